@@ -6,8 +6,8 @@
 
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{
-    Block, BlsSignature, CommitProof, CommittedSegment, Digest, Message, Peer, Progress, QuorumCertificate,
-    Rank, SyncResponse,
+    Block, CommitProof, CommittedSegment, Digest, Message, Peer, Progress, QuorumCertificate, Rank,
+    SyncResponse, VoteSignature,
 };
 
 use crate::attack::{Attack, Context};
@@ -22,14 +22,14 @@ const ABANDON_DIVISOR: usize = 3;
 
 #[derive(Default)]
 pub(super) struct InvalidSignatures {
-    unrelated_signature: Option<BlsSignature>,
+    unrelated_signature: Option<VoteSignature>,
     /// The rank of the replica's last proposal, and the block that replaces it, if any.
     rank: Rank,
     forgery: Option<ConflictingBlock>,
     producers: Vec<Peer>,
 }
 
-fn find_signature(message: &mut Message) -> Option<&mut BlsSignature> {
+fn find_signature(message: &mut Message) -> Option<&mut VoteSignature> {
     Some(match message {
         Message::Vote(vote) => &mut vote.signature,
         Message::Timeout(timeout) => &mut timeout.signature,
@@ -46,10 +46,10 @@ fn find_signature(message: &mut Message) -> Option<&mut BlsSignature> {
 }
 
 impl InvalidSignatures {
-    fn forge_signature(&mut self, context: &mut Context<'_>) -> BlsSignature {
+    fn forge_signature(&mut self, context: &mut Context<'_>) -> VoteSignature {
         context.record_action();
         match context.choose_index(MALFORMED_DIVISOR) {
-            0 => BlsSignature::default(),
+            0 => VoteSignature::default(),
             _ => {
                 *self.unrelated_signature.get_or_insert_with(|| context.signer.sign_share(&Digest::default()))
             }
