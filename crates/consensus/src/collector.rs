@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wildgate_types::{AggregateSignature, Committee, Digest, SignerSet, ValidatorIndex, VoteSignature};
+use wildgate_types::{AggregateSignature, BlsSignature, Committee, Digest, SignerSet, ValidatorIndex};
 
-type Share = (ValidatorIndex, VoteSignature);
+type Share = (ValidatorIndex, BlsSignature);
 
 /// Takes one share per validator, so all searches together cost fewer than `2n` pairing checks.
 pub struct ShareCollector {
@@ -18,7 +18,7 @@ pub struct ShareCollector {
     reserve_needed_since: BTreeMap<usize, Duration>,
     verified_signers: Vec<ValidatorIndex>,
     /// One aggregate per verified group. Groups stay whole, since their shares may be valid only in sum.
-    verified_aggregates: Vec<VoteSignature>,
+    verified_aggregates: Vec<BlsSignature>,
     invalid_signers: Vec<ValidatorIndex>,
 }
 
@@ -37,14 +37,14 @@ impl ShareCollector {
     }
 
     /// `signer` must be a member of the committee.
-    pub fn insert_share(&mut self, signer: ValidatorIndex, signature: VoteSignature) {
+    pub fn insert_share(&mut self, signer: ValidatorIndex, signature: BlsSignature) {
         if self.senders.insert(signer) {
             self.unverified.push((signer, signature));
         }
     }
 
     /// Holds the share in reserve unless its signer `is_proven`.
-    pub(crate) fn offer_share(&mut self, signer: ValidatorIndex, signature: VoteSignature, is_proven: bool) {
+    pub(crate) fn offer_share(&mut self, signer: ValidatorIndex, signature: BlsSignature, is_proven: bool) {
         if is_proven {
             self.insert_share(signer, signature);
         } else if self.senders.insert(signer) {
@@ -151,7 +151,7 @@ impl ShareCollector {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{ByteArray, NodeKeys, Parameters, Peer, ShareSigner, VoteSigner, generate_genesis};
+    use wildgate_types::{BlsSigner, ByteArray, NodeKeys, Parameters, Peer, ShareSigner, generate_genesis};
 
     use super::*;
 
@@ -161,7 +161,7 @@ mod tests {
         let (committee, message) = (Committee::new(genesis).unwrap(), ByteArray([1; 32]));
         let mut collector = ShareCollector::new(message);
         for signer in committee.list_validators() {
-            let key = VoteSigner::new(&NodeKeys::derive_from_seed(7, Peer::Validator(signer)).bls).unwrap();
+            let key = BlsSigner::new(&NodeKeys::derive_from_seed(7, Peer::Validator(signer)).bls).unwrap();
             let signed = if [0, 3].contains(&signer.0) { Digest::default() } else { message };
             collector.offer_share(signer, key.sign_share(&signed), signer.0 >= 4);
         }

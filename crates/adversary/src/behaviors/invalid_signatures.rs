@@ -6,8 +6,8 @@
 
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{
-    Block, CommitProof, CommittedSegment, Digest, Message, Peer, Progress, QuorumCertificate, Rank,
-    SyncResponse, VoteSignature,
+    Block, BlsSignature, CommitProof, CommittedSegment, Digest, Message, Peer, Progress, QuorumCertificate,
+    Rank, SyncResponse,
 };
 
 use crate::attack::{Attack, Context};
@@ -22,14 +22,14 @@ const ABANDON_DIVISOR: usize = 3;
 
 #[derive(Default)]
 pub(super) struct InvalidSignatures {
-    unrelated_signature: Option<VoteSignature>,
+    unrelated_signature: Option<BlsSignature>,
     /// The rank of the replica's last proposal, and the block that replaces it, if any.
     rank: Rank,
     forgery: Option<ConflictingBlock>,
     producers: Vec<Peer>,
 }
 
-fn find_signature(message: &mut Message) -> Option<&mut VoteSignature> {
+fn find_signature(message: &mut Message) -> Option<&mut BlsSignature> {
     Some(match message {
         Message::Vote(vote) => &mut vote.signature,
         Message::Timeout(timeout) => &mut timeout.signature,
@@ -46,10 +46,10 @@ fn find_signature(message: &mut Message) -> Option<&mut VoteSignature> {
 }
 
 impl InvalidSignatures {
-    fn forge_signature(&mut self, context: &mut Context<'_>) -> VoteSignature {
+    fn forge_signature(&mut self, context: &mut Context<'_>) -> BlsSignature {
         context.record_action();
         match context.choose_index(MALFORMED_DIVISOR) {
-            0 => VoteSignature::default(),
+            0 => BlsSignature::default(),
             _ => {
                 *self.unrelated_signature.get_or_insert_with(|| context.signer.sign_share(&Digest::default()))
             }
