@@ -11,7 +11,7 @@ use wildgate_consensus::{Envelope, Event, Input, Now, Output, Phase, ReplicaConf
 use wildgate_node::{NodeConfig, NodeFaults, NodeReport, get_unix_time_ms};
 use wildgate_storage::LogReader;
 use wildgate_transport::{Event as TransportEvent, EventReceiver};
-use wildgate_types::{Committee, Message, ValidatorIndex, View, VoteSigner};
+use wildgate_types::{BlsSigner, Committee, Message, ValidatorIndex, View};
 
 use crate::Validator;
 use crate::shard_server::{RequestQueue, ShardRequest, read_requested_shards};
@@ -53,7 +53,7 @@ pub(crate) fn create_participant(
     let replica_config = ReplicaConfig {
         committee: committee.clone(),
         index,
-        signer: Box::new(VoteSigner::new(&config.keys.bls).context("keys.bls is not a valid secret key")?),
+        signer: Box::new(BlsSigner::new(&config.keys.bls).context("keys.bls is not a valid secret key")?),
         tuning: config.tuning,
         nonce: rand::random(),
         is_first_start: config.is_first_start,
