@@ -1,7 +1,7 @@
 //! Prepares this process to generate load.
 
-use anyhow::{Result, ensure};
-use rustix::process::{Resource, getrlimit};
+use anyhow::{Result, bail, ensure};
+use rustix::process::{Pid, Resource, getrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// About the number of a host's ephemeral ports.
@@ -38,6 +38,31 @@ pub(crate) fn leave_cores(network_cores: &[usize]) -> Result<()> {
     Ok(sched_setaffinity(None, &cores)?)
 }
 
+/// Runs `action`, and the processes that it starts, on `cores`; if that is empty, on this thread's.
+pub(crate) fn run_on_cores<T: Send>(cores: &[usize], action: impl FnOnce() -> T + Send) -> Result<T> {
+    let run_action = || {
+        if !cores.is_empty() {
+            wildgate_testnet::pin_to_cores(cores)?;
+        }
+        Ok(action())
+    };
+    std::thread::scope(|scope| scope.spawn(run_action).join().expect("the action does not panic"))
+}
+
+/// `--cores` does not move a running network, whose figures would then pass for those of fewer cores.
+pub(crate) fn check_network_cores(pids: &[u32], cores: &[usize]) -> Result<()> {
+    for &pid in pids.iter().filter(|_| !cores.is_empty()) {
+        // A fault may have killed the process.
+        let Ok(allowed) = sched_getaffinity(Pid::from_raw(pid.cast_signed())) else { continue };
+        if let Some(core) = (0..CpuSet::MAX_CPU).find(|core| allowed.is_set(*core) && !cores.contains(core)) {
+            bail!(
+                "--cores is {cores:?}, but pid {pid} of the running network may use core {core}; start it under `taskset`"
+            );
+        }
+    }
+    Ok(())
+}
+
 /// The requests that may be in flight, besides one connection for each of `client_count` clients.
 /// Without descriptors, the generator's own connection failures would be measured as latency.
 pub(crate) fn compute_request_limit(client_count: u32) -> Result<usize> {
@@ -54,6 +79,23 @@ pub(crate) fn compute_request_limit(client_count: u32) -> Result<usize> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn action_runs_on_the_given_cores_only() {
+        let allowed = sched_getaffinity(None).unwrap();
+        let core = (0..CpuSet::MAX_CPU).find(|core| allowed.is_set(*core)).unwrap();
+        let inner = run_on_cores(&[core], || sched_getaffinity(None).unwrap()).unwrap();
+        assert!(inner.count() == 1 && inner.is_set(core));
+        assert_eq!(sched_getaffinity(None).unwrap(), allowed);
+    }
+
+    #[test]
+    fn running_network_must_be_within_the_stated_cores() {
+        let (pids, all_cores) = ([std::process::id()], Vec::from_iter(0..CpuSet::MAX_CPU));
+        check_network_cores(&pids, &[]).unwrap();
+        check_network_cores(&pids, &all_cores).unwrap();
+        assert!(check_network_cores(&pids, &[CpuSet::MAX_CPU - 1]).is_err());
+    }
 
     #[test]
     fn parses_core_lists() {

@@ -1,6 +1,7 @@
 //! Offers open-loop load through a gateway's HTTP API, checks every answer, and measures the network.
 
 mod chain;
+mod checks;
 mod draws;
 mod host;
 mod latency;

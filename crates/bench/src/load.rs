@@ -54,7 +54,7 @@ impl DrawClock {
 }
 
 pub(crate) struct Load {
-    options: LoadOptions,
+    pub options: LoadOptions,
     clock: DrawClock,
     /// The position after the highest one that has a receipt.
     saved_end: AtomicU64,
@@ -91,6 +91,10 @@ impl Load {
             ledger: Ledger::default(),
             draws: DrawTracker::default(),
         }
+    }
+
+    pub fn get_saved_end(&self) -> u64 {
+        self.saved_end.load(Ordering::Acquire)
     }
 
     /// Saves one record outside of the statistics.
@@ -163,7 +167,7 @@ impl Load {
     }
 
     async fn save_request(&self, client: &Client, scheduled: ScheduledRequest) {
-        let earlier_end = self.saved_end.load(Ordering::Acquire);
+        let earlier_end = self.get_saved_end();
         let (key, request, receipt) = loop {
             let request =
                 self.generator.generate_request(scheduled.record_count, self.clock.get_draw_round());

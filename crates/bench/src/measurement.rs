@@ -7,25 +7,26 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::task::block_in_place;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep_until};
 use wildgate_sdk::Network;
-use wildgate_testnet::{NetworkState, NodeState};
+use wildgate_testnet::{NetworkState, NodeState, Timeline};
 use wildgate_types::Height;
 
 use crate::load::Load;
-use crate::resources::{CpuSeconds, ResourceMonitor, measure_disk_mib, measure_own_cpu_seconds};
+use crate::resources::{CpuUsage, ResourceMonitor, measure_disk_mib};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
 const SAMPLES_PER_PROGRESS_LINE: u32 = 3;
 
 /// What changed between the start of the load and its last receipt.
 pub(crate) struct Measurement {
-    pub elapsed_s: f64,
-    pub cpu: CpuSeconds,
-    pub generator_cpu_s: f64,
+    pub cpu: CpuUsage,
+    /// Up to the end of the schedule only. The wait for a few late receipts would lower the average.
+    pub scheduled_cpu: CpuUsage,
     pub memory_mib: f64,
     pub disk_mib: f64,
     pub heights: (Height, Height),
+    pub timeline: Timeline,
     start_state: NetworkState,
     end_state: NetworkState,
 }
@@ -39,31 +40,40 @@ pub(crate) async fn measure_load(network: &Network, load: &Arc<Load>) -> Result<
     let (client, mut monitor) = (network.get_client(), ResourceMonitor::new(network.get_data_dir()));
     let start_state = network.get_control().get_state().await?;
     let start_height = client.get_status().await?.committed_height;
-    let (start_cpu, start_generator_cpu_s) = (monitor.sample_processes()?, measure_own_cpu_seconds());
-    let start_time = Instant::now();
+    let (start_cpu, mut scheduled_cpu) = (monitor.sample_processes()?, None);
     tokio::select! {
         result = load.offer_load(client) => result?,
-        result = sample_periodically(&mut monitor, load) => result?,
+        result = sample_periodically(&mut monitor, load, &mut scheduled_cpu) => result?,
     }
-    let (elapsed_s, end_height) =
-        (start_time.elapsed().as_secs_f64(), client.get_status().await?.committed_height);
+    let end_cpu = monitor.sample_processes()?;
+    let end_height = client.get_status().await?.committed_height;
     Ok(Measurement {
-        elapsed_s,
-        cpu: monitor.sample_processes()?.subtract_earlier(start_cpu),
-        generator_cpu_s: measure_own_cpu_seconds() - start_generator_cpu_s,
+        cpu: end_cpu.subtract_earlier(start_cpu),
+        scheduled_cpu: scheduled_cpu.unwrap_or(end_cpu).subtract_earlier(start_cpu),
         memory_mib: monitor.peak_memory_mib,
         disk_mib: measure_disk_mib(network.get_data_dir()),
         heights: (start_height, end_height),
+        timeline: network.get_control().get_timeline().await?,
         start_state,
         end_state: network.get_control().get_state().await?,
     })
 }
 
 /// Returns only on an error.
-async fn sample_periodically(monitor: &mut ResourceMonitor, load: &Load) -> Result<()> {
+async fn sample_periodically(
+    monitor: &mut ResourceMonitor,
+    load: &Load,
+    scheduled_cpu: &mut Option<CpuUsage>,
+) -> Result<()> {
     let start_time = Instant::now();
+    let schedule_end = start_time + load.options.duration;
     for sample_count in 1.. {
-        tokio::time::sleep_until(start_time + SAMPLE_PERIOD * sample_count).await;
+        let sample_time = start_time + SAMPLE_PERIOD * sample_count;
+        if scheduled_cpu.is_none() && schedule_end <= sample_time {
+            sleep_until(schedule_end).await;
+            *scheduled_cpu = Some(block_in_place(|| monitor.sample_processes())?);
+        }
+        sleep_until(sample_time).await;
         block_in_place(|| monitor.sample_processes())?;
         if sample_count % SAMPLES_PER_PROGRESS_LINE == 0 {
             let (latency, in_flight_count) = {
@@ -112,13 +122,5 @@ impl Measurement {
             .map(|(.., increase)| increase)
             .max()
             .unwrap_or(0)
-    }
-
-    /// The processes that exited without a fault, with their causes.
-    pub fn list_failures(&self) -> impl Iterator<Item = String> {
-        let nodes = self.end_state.list_nodes().zip(self.start_state.list_nodes());
-        nodes.filter(|(end, start)| end.failure != start.failure).filter_map(|(node, _)| {
-            Some(format!("{} {} failed: {}", node.role, node.index, node.failure.as_ref()?))
-        })
     }
 }

@@ -24,7 +24,7 @@ const MAX_DURATION: Duration = Duration::from_secs(7 * 24 * 3_600);
 pub enum Workload {
     /// Bets, draws and a few large results, from batching and single-record clients
     Mixed,
-    /// Incompressible records of 200 bytes
+    /// Records of 200 bytes, with base64 of random bytes as their data
     Random,
     /// The records of `mixed`, one per request, from 4,000 clients
     Single,

@@ -40,6 +40,10 @@ pub struct BenchReport {
     pub timeout_certificate_count: u64,
     pub chain: ChainSummary,
     pub hostile_turn_share: f64,
+    /// The faults that started since launch; each repeat counts.
+    pub started_fault_count: usize,
+    /// The scenario's faults that the load never met, each with the reason.
+    pub unfired_faults: Vec<String>,
     /// The validators' counters during the load, summed.
     pub counters: BTreeMap<String, u64>,
     /// Null for a network that was already running.
@@ -150,7 +154,7 @@ impl BenchReport {
     }
 
     /// Scripts parse this line: add keys at its end, and never rename one.
-    fn list_summary_pairs(&self) -> [(&str, String); 18] {
+    fn list_summary_pairs(&self) -> [(&str, String); 20] {
         [
             ("result", if self.violations.is_empty() { "pass" } else { "fail" }.to_owned()),
             ("records", self.latency.count.to_string()),
@@ -170,6 +174,8 @@ impl BenchReport {
             ("timeout_certificates", self.timeout_certificate_count.to_string()),
             ("hostile_turn_share", format!("{:.2}", self.hostile_turn_share)),
             ("draw_p99_ms", format!("{:.1}", self.draw_latency.p99_ms)),
+            ("faults_started", self.started_fault_count.to_string()),
+            ("faults_unfired", self.unfired_faults.len().to_string()),
         ]
     }
 }
@@ -177,9 +183,9 @@ impl BenchReport {
 impl fmt::Display for BenchReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let violations = self.violations.iter().map(|violation| ("VIOLATION", violation.clone()));
-        for (label, text) in
-            self.list_load_rows().into_iter().chain(self.list_network_rows()).chain(violations)
-        {
+        let unfired_faults = self.unfired_faults.iter().map(|fault| ("NOT FIRED", fault.clone()));
+        let rows = self.list_load_rows().into_iter().chain(self.list_network_rows());
+        for (label, text) in rows.chain(unfired_faults).chain(violations) {
             writeln!(output, "{label:<13}{text}")?;
         }
         output.write_str(&self.list_summary_pairs().map(|(key, value)| format!("{key}={value}")).join(" "))

@@ -3,49 +3,52 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use procfs::ProcResult;
 use procfs::process::Process;
 use wildgate_testnet::NetworkDescriptor;
 
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct CpuSeconds {
-    pub total: f64,
-    pub validators: f64,
-    pub gateways: f64,
+pub(crate) struct CpuUsage {
+    pub elapsed_s: f64,
+    pub total_s: f64,
+    pub validators_s: f64,
+    pub gateways_s: f64,
+    pub generator_s: f64,
 }
 
-impl CpuSeconds {
+impl CpuUsage {
     pub fn subtract_earlier(self, earlier: Self) -> Self {
         Self {
-            total: self.total - earlier.total,
-            validators: self.validators - earlier.validators,
-            gateways: self.gateways - earlier.gateways,
+            elapsed_s: self.elapsed_s - earlier.elapsed_s,
+            total_s: self.total_s - earlier.total_s,
+            validators_s: self.validators_s - earlier.validators_s,
+            gateways_s: self.gateways_s - earlier.gateways_s,
+            generator_s: self.generator_s - earlier.generator_s,
         }
     }
 }
 
-pub(crate) struct ResourceMonitor {
-    data_dir: PathBuf,
-    /// A process that a fault has killed keeps its last sample.
-    cpu_by_pid: BTreeMap<u32, CpuSeconds>,
-    pub peak_memory_mib: f64,
+struct ProcessSample {
+    cpu_s: f64,
+    /// The whole CPU time of the children that have exited.
+    reaped_cpu_s: f64,
+    pss_bytes: u64,
 }
 
-fn read_cpu_seconds(process: &Process) -> Option<f64> {
-    let stat = process.stat().ok()?;
-    Some((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
-}
-
-fn read_pss_bytes(process: &Process) -> Option<u64> {
-    process.smaps_rollup().ok()?.memory_map_rollup.iter().next()?.extension.map.get("Pss").copied()
-}
-
-/// The CPU time of the load generator.
-pub(crate) fn measure_own_cpu_seconds() -> f64 {
-    Process::myself().ok().and_then(|process| read_cpu_seconds(&process)).unwrap_or(0.0)
+fn sample_process(pid: u32) -> ProcResult<ProcessSample> {
+    let process = Process::new(pid.cast_signed())?;
+    let (stat, memory) = (process.stat()?, process.smaps_rollup()?.memory_map_rollup);
+    let ticks_per_s = procfs::ticks_per_second() as f64;
+    Ok(ProcessSample {
+        cpu_s: (stat.utime + stat.stime) as f64 / ticks_per_s,
+        reaped_cpu_s: (stat.cutime + stat.cstime) as f64 / ticks_per_s,
+        pss_bytes: memory.iter().filter_map(|map| map.extension.map.get("Pss")).sum(),
+    })
 }
 
 /// Allocated blocks, as `du` counts them.
@@ -56,28 +59,87 @@ pub(crate) fn measure_disk_mib(data_dir: &Path) -> f64 {
         / BYTES_PER_MIB
 }
 
+pub(crate) struct ResourceMonitor {
+    data_dir: PathBuf,
+    start_time: Instant,
+    /// A process that a fault has killed keeps its last sample.
+    cpu_s_by_pid: BTreeMap<u32, f64>,
+    usage: CpuUsage,
+    pub peak_memory_mib: f64,
+}
+
 impl ResourceMonitor {
     pub fn new(data_dir: &Path) -> Self {
-        Self { data_dir: data_dir.to_owned(), cpu_by_pid: BTreeMap::new(), peak_memory_mib: 0.0 }
+        Self {
+            data_dir: data_dir.to_owned(),
+            start_time: Instant::now(),
+            cpu_s_by_pid: BTreeMap::new(),
+            usage: CpuUsage::default(),
+            peak_memory_mib: 0.0,
+        }
     }
 
-    /// Updates `peak_memory_mib`, and returns the CPU time since each process started.
-    pub fn sample_processes(&mut self) -> Result<CpuSeconds> {
+    /// Updates `peak_memory_mib`, and returns the CPU time since the processes started.
+    pub fn sample_processes(&mut self) -> Result<CpuUsage> {
         let descriptor = NetworkDescriptor::read_from(&self.data_dir)?;
-        let open_process = |pid: u32| Some((pid, Process::new(pid.cast_signed()).ok()?));
-        let mut pss_bytes = 0;
-        for (pid, process) in descriptor.list_pids().into_iter().filter_map(open_process) {
-            let Some(total) = read_cpu_seconds(&process) else { continue };
-            let [validators, gateways] = [&descriptor.validators, &descriptor.gateways]
-                .map(|nodes| if nodes.iter().any(|node| node.pid == Some(pid)) { total } else { 0.0 });
-            self.cpu_by_pid.insert(pid, CpuSeconds { total, validators, gateways });
-            pss_bytes += read_pss_bytes(&process).unwrap_or(0);
+        let (mut pss_bytes, mut present_total_s) = (0, 0.0);
+        for pid in descriptor.list_pids() {
+            let sample = match sample_process(pid) {
+                // A fault may have killed a node. Any other gap would be reported as zero usage.
+                Err(_) if descriptor.supervisor_pid != Some(pid) => continue,
+                result => result.with_context(|| format!("cannot measure the supervisor, pid {pid}"))?,
+            };
+            let increase_s = sample.cpu_s - self.cpu_s_by_pid.insert(pid, sample.cpu_s).unwrap_or(0.0);
+            let [validator_s, gateway_s] = [&descriptor.validators, &descriptor.gateways]
+                .map(|nodes| if nodes.iter().any(|node| node.pid == Some(pid)) { increase_s } else { 0.0 });
+            self.usage.total_s += increase_s;
+            self.usage.validators_s += validator_s;
+            self.usage.gateways_s += gateway_s;
+            present_total_s += sample.cpu_s + sample.reaped_cpu_s;
+            pss_bytes += sample.pss_bytes;
         }
+        // Both are lower bounds: the first lacks what killed nodes used after their last sample, and
+        // the second a node that is exiting.
+        self.usage.total_s = self.usage.total_s.max(present_total_s);
+        self.usage.generator_s = sample_process(std::process::id())?.cpu_s;
+        self.usage.elapsed_s = self.start_time.elapsed().as_secs_f64();
         self.peak_memory_mib = self.peak_memory_mib.max(pss_bytes as f64 / BYTES_PER_MIB);
-        Ok(self.cpu_by_pid.values().fold(CpuSeconds::default(), |sum, sample| CpuSeconds {
-            total: sum.total + sample.total,
-            validators: sum.validators + sample.validators,
-            gateways: sum.gateways + sample.gateways,
-        }))
+        Ok(self.usage)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn create_monitor(data_dir: &Path, supervisor_pid: u32) -> ResourceMonitor {
+        let descriptor = json!({
+            "format_version": 1, "network_id": "0".repeat(64), "seed": 0, "beacon_lag": 4,
+            "supervisor_pid": supervisor_pid, "control_url": "", "control_token": "", "dashboard_url": "",
+            "gateway_url": "", "gateways": [], "validators": [], "operators": [], "machines": [],
+        });
+        std::fs::write(data_dir.join("network.json"), descriptor.to_string()).unwrap();
+        ResourceMonitor::new(data_dir)
+    }
+
+    #[test]
+    fn process_that_exits_between_samples_is_counted() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let mut monitor = create_monitor(data_dir.path(), std::process::id());
+        let start = monitor.sample_processes().unwrap();
+        // The kernel ends the loop after 1 s of CPU time.
+        std::process::Command::new("sh").args(["-c", "ulimit -t 1; while :; do :; done"]).status().unwrap();
+        let usage = monitor.sample_processes().unwrap().subtract_earlier(start);
+        assert!(usage.total_s - usage.generator_s > 0.5, "{usage:?}");
+        assert!(monitor.peak_memory_mib > 0.0);
+    }
+
+    #[test]
+    fn unreadable_supervisor_is_an_error_and_not_zero_usage() {
+        let data_dir = tempfile::tempdir().unwrap();
+        let error = create_monitor(data_dir.path(), i32::MAX as u32).sample_processes().unwrap_err();
+        assert!(error.to_string().contains("cannot measure the supervisor"), "{error}");
     }
 }

@@ -1,14 +1,15 @@
 //! The phases of a run: launch, load, checks, audit and stop.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use tokio::task::block_in_place;
 use wildgate_sdk::{LaunchOptions, Network, NetworkOptions};
 use wildgate_types::Committee;
 
 use crate::chain::{check_log, summarize_chain};
+use crate::checks::{list_failures, run_audit};
 use crate::ledger::LogScope;
 use crate::load::{DrawClock, Load};
 use crate::measurement::{Measurement, measure_load, print_progress};
@@ -34,12 +35,12 @@ pub fn run_bench(launch: LaunchOptions, options: &LoadOptions) -> Result<BenchRe
         tokio::runtime::Builder::new_multi_thread().worker_threads(worker_count).enable_all().build()?;
     runtime.block_on(async {
         if let Some(network) = find_running_network(&launch).await? {
-            return measure_network(&network, options, None).await;
+            return measure_network(&network, options, &launch.cores, None).await;
         }
-        let launch_time = Instant::now();
+        let (launch_time, cores) = (Instant::now(), launch.cores.clone());
         let network =
             Network::launch(LaunchOptions { executable: Some(std::env::current_exe()?), ..launch }).await?;
-        let report = measure_network(&network, options, Some(launch_time)).await;
+        let report = measure_network(&network, options, &cores, Some(launch_time)).await;
         let stop_time = Instant::now();
         let stop_result = network.stop().await;
         let report = BenchReport { stop_s: Some(stop_time.elapsed().as_secs_f64()), ..report? };
@@ -59,6 +60,7 @@ async fn find_running_network(launch: &LaunchOptions) -> Result<Option<Network>>
         "a network is already running in {}; omit the options that describe a new one, or stop it with `wildgate down`",
         network.get_data_dir().display()
     );
+    host::check_network_cores(&network.get_descriptor().list_pids(), &launch.cores)?;
     Ok(Some(network))
 }
 
@@ -66,9 +68,11 @@ async fn find_running_network(launch: &LaunchOptions) -> Result<Option<Network>>
 async fn measure_network(
     network: &Network,
     options: &LoadOptions,
+    cores: &[usize],
     launch_time: Option<Instant>,
 ) -> Result<BenchReport> {
-    let client = network.get_client();
+    let (client, control) = (network.get_client(), network.get_control());
+    let earlier_state = if launch_time.is_none() { Some(control.get_state().await?) } else { None };
     let committee = Arc::new(Committee::new(client.get_genesis().await?)?);
     let status = client.get_status().await?;
     let load = Arc::new(Load::new(
@@ -97,11 +101,14 @@ async fn measure_network(
 
     print_progress("auditing");
     let audit_time = Instant::now();
-    if let Err(error) = run_audit(network.get_data_dir()).await {
+    if let Err(error) = block_in_place(|| run_audit(network.get_data_dir(), cores, load.get_saved_end())) {
         load.ledger.report_violation(format!("{error:#}"));
     }
     let audit_s = audit_time.elapsed().as_secs_f64();
-    let report = build_report(network, &committee, options, &load, &measurement).await?;
+    for failure in list_failures(&control.get_state().await?, earlier_state.as_ref()) {
+        load.ledger.report_violation(failure);
+    }
+    let report = build_report(network, &committee, &load, &measurement).await?;
     Ok(BenchReport { first_record_s, read_records_per_s, audit_s, ..report })
 }
 
@@ -119,7 +126,6 @@ async fn run_load(
         }
     });
     let measurement = measure_load(network, load).await?;
-    measurement.list_failures().for_each(|failure| load.ledger.report_violation(failure));
     let unsaved_count = load.statistics.lock().total.summarize_samples().missing_count;
     if unsaved_count > 0 {
         load.ledger.report_violation(format!("{unsaved_count} records have no receipt"));
@@ -127,6 +133,7 @@ async fn run_load(
     if is_owned && let Err(error) = network.get_control().heal_network().await {
         load.ledger.report_violation(format!("cannot heal the network: {error:#}"));
     }
+    print_progress("waiting for the draws");
     let timeout = DRAW_TIMEOUT + 2 * Duration::from_secs(committee.get_parameters().beacon_period_s.into());
     tokio::select! {
         () = load.draws.wait_until_checked() => {}
@@ -139,32 +146,18 @@ async fn run_load(
     Ok(measurement)
 }
 
-/// Runs the command that a user would, which also covers a network on several machines.
-async fn run_audit(data_dir: &Path) -> Result<()> {
-    let mut command = tokio::process::Command::new(std::env::current_exe()?);
-    let output = command.args(["audit", "--data-dir"]).arg(data_dir).kill_on_drop(true).output().await?;
-    let text = [output.stdout, output.stderr].concat();
-    ensure!(
-        output.status.success(),
-        "the audit ended with {}:\n{}",
-        output.status,
-        String::from_utf8_lossy(&text).trim()
-    );
-    Ok(())
-}
-
 /// The report, without the durations of the phases around the load.
 async fn build_report(
     network: &Network,
     committee: &Committee,
-    options: &LoadOptions,
     load: &Load,
     measurement: &Measurement,
 ) -> Result<BenchReport> {
     let hostile_validators = measurement.list_hostile_validators();
     let chain =
         summarize_chain(network.get_client(), committee, measurement.heights, &hostile_validators).await?;
-    let (statistics, Measurement { elapsed_s, cpu, .. }) = (load.statistics.lock(), measurement);
+    let (statistics, options) = (load.statistics.lock(), &load.options);
+    let Measurement { cpu, scheduled_cpu, .. } = measurement;
     let latency = statistics.total.summarize_samples();
     let saved_count = (latency.count - latency.missing_count) as f64;
     Ok(BenchReport {
@@ -192,16 +185,18 @@ async fn build_report(
         mean_record_bytes: statistics.saved_bytes as f64 / saved_count.max(1.0),
         retry_count: statistics.retry_count,
         draw_latency: load.draws.summarize_latency(),
-        cores: cpu.total / elapsed_s,
-        gateway_cores: cpu.gateways / elapsed_s,
-        generator_cores: measurement.generator_cpu_s / elapsed_s,
+        cores: scheduled_cpu.total_s / scheduled_cpu.elapsed_s,
+        gateway_cores: scheduled_cpu.gateways_s / scheduled_cpu.elapsed_s,
+        generator_cores: scheduled_cpu.generator_s / scheduled_cpu.elapsed_s,
         memory_mib: measurement.memory_mib,
         disk_mib: measurement.disk_mib,
-        blocks_per_s: chain.block_count as f64 / elapsed_s,
-        cpu_ms_per_block: cpu.validators * 1e3 / chain.block_count.max(1) as f64,
+        blocks_per_s: chain.block_count as f64 / cpu.elapsed_s,
+        cpu_ms_per_block: cpu.validators_s * 1e3 / chain.block_count.max(1) as f64,
         timeout_certificate_count: measurement.count_timeout_certificates(),
         hostile_turn_share: chain.hostile_turn_count as f64 / chain.turn_count.max(1) as f64,
         chain,
+        started_fault_count: measurement.timeline.faults.len(),
+        unfired_faults: measurement.timeline.unfired_faults.iter().map(ToString::to_string).collect(),
         counters: measurement.sum_counters(),
         violations: load.ledger.list_violations(),
         first_record_s: None,

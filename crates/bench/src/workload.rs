@@ -177,7 +177,7 @@ impl RecordWriter<'_> {
         self.body.push(b'"');
     }
 
-    /// Base64 of random bytes: the usual way to put incompressible data into JSON.
+    /// Base64 of random bytes: the usual way to put binary data into JSON. It compresses by a quarter.
     fn write_random_text(&mut self, length: usize) {
         let mut bytes = vec![0; length.div_ceil(4) * 3];
         self.rng.fill_bytes(&mut bytes);

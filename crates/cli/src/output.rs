@@ -18,6 +18,19 @@ impl OutputArguments {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
         print_text(&(line + "\n"))
     }
+
+    /// Returns `exit_code` even if the reader of standard output has exited, so that a closed pipe
+    /// cannot turn a failed check into a success.
+    pub fn print_verdict(
+        self,
+        report: &(impl Serialize + std::fmt::Display),
+        exit_code: u8,
+    ) -> Result<ExitCode> {
+        match self.print_result(report, report) {
+            Err(error) if !is_broken_pipe(&error) => Err(error),
+            _ => Ok(exit_code.into()),
+        }
+    }
 }
 
 /// Unlike `print!`, this returns an error instead of panicking if standard output is closed.

@@ -28,6 +28,7 @@ use wildgate_types::{Committee, Peer};
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::launcher::encode_line;
+use crate::process_limits::reserve_descriptor_table;
 
 /// The hidden subcommand that calls `run_node`.
 pub const NODE_COMMAND: &str = "node";
@@ -137,7 +138,7 @@ async fn serve_role(
         rustix::process::nice(VALIDATOR_NICE_INCREMENT)?;
     }
     if matches!(config.identity, Peer::Producer(_)) {
-        crate::reserve_descriptor_table()?;
+        reserve_descriptor_table()?;
     }
     let committee = Arc::new(Committee::new(network_dir.read_genesis()?)?);
     let (fault_sender, faults) = watch::channel(faults);

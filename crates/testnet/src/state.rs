@@ -115,3 +115,9 @@ pub struct UnfiredFault {
     /// Whether the schedule has no further start of it.
     pub is_cancelled: bool,
 }
+
+impl std::fmt::Display for UnfiredFault {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "{}: {}", self.fault.describe_on(self.fault.get_selector()), self.reason)
+    }
+}

@@ -10,7 +10,7 @@ use wildgate_audit::{AuditReport, audit_data_dir, audit_export};
 use wildgate_types::Digest;
 
 use crate::arguments::DataDirArguments;
-use crate::output::{OutputArguments, is_broken_pipe};
+use crate::output::OutputArguments;
 
 const UNCHECKED_EXIT_CODE: u8 = 2;
 const READ_BUFFER_BYTES: usize = 1 << 20;
@@ -43,14 +43,9 @@ pub fn run_audit(arguments: &Arguments) -> ExitCode {
     print_report(arguments.output, result)
 }
 
-/// The exit code is the verdict's even if the reader of standard output has exited.
 pub fn print_report(output: OutputArguments, result: Result<AuditReport>) -> ExitCode {
-    let exit_code = result.and_then(|report| match output.print_result(&report, &report) {
-        Err(error) if !is_broken_pipe(&error) => Err(error),
-        _ => Ok(report.get_exit_code()),
-    });
-    ExitCode::from(exit_code.unwrap_or_else(|error| {
+    result.and_then(|report| output.print_verdict(&report, report.get_exit_code())).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
-        UNCHECKED_EXIT_CODE
-    }))
+        UNCHECKED_EXIT_CODE.into()
+    })
 }

@@ -7,7 +7,7 @@ use wildgate_bench::{CoreList, LoadOptions};
 use wildgate_testnet::{LaunchOptions, NetworkOptions};
 
 use crate::arguments::DataDirArguments;
-use crate::output::{OutputArguments, is_broken_pipe};
+use crate::output::OutputArguments;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -32,9 +32,5 @@ pub fn run_bench(arguments: Arguments) -> Result<ExitCode> {
         ..LaunchOptions::default()
     };
     let report = wildgate_bench::run_bench(launch, &arguments.load)?;
-    match arguments.output.print_result(&report, &report) {
-        // A closed pipe must not turn a failed run into a success.
-        Err(error) if !is_broken_pipe(&error) => Err(error),
-        _ => Ok(if report.violations.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }),
-    }
+    arguments.output.print_verdict(&report, (!report.violations.is_empty()).into())
 }

@@ -40,6 +40,5 @@ pub fn run_simulate(arguments: &Arguments) -> Result<ExitCode> {
     })?;
     let options = SimulationOptions { validator_count: validators, profile, should_trace: trace };
     let summary = simulate_seeds(seed..=last_seed, options);
-    output.print_result(&summary, &summary)?;
-    Ok(if summary.failures.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    output.print_verdict(&summary, (!summary.failures.is_empty()).into())
 }

@@ -1,4 +1,4 @@
-//! `wildgate submit`, `tail`, `draw` and `bench`.
+//! `wildgate submit`, `tail` and `draw`.
 
 use std::io::{BufRead, BufReader};
 use std::process::Stdio;
@@ -43,44 +43,4 @@ fn a_replayed_draw_has_the_same_outcome() {
     assert_eq!(serde_json::from_str::<Value>(&output).unwrap()["outcome"].as_array().unwrap().len(), 5);
     assert_eq!(network.run_successfully(&["draw", "0", "--json"]), output);
     expect_failure(network.run_command(&["draw", "--shuffle", "4", "--count", "5"]), "draw.count is 5");
-}
-
-#[test]
-fn bench_starts_and_stops_a_network_and_ends_with_the_summary_line() {
-    let network = TestNetwork::new();
-    let output =
-        network.run_successfully(&["bench", "--validators", "4", "--rate", "1000", "--duration", "2s"]);
-    let summary = output.lines().last().unwrap();
-    assert!(summary.starts_with("result=pass records=2000 unsaved=0 "), "{output}");
-    assert_eq!(network.read_descriptor().supervisor_pid, None);
-}
-
-#[test]
-fn bench_fails_on_a_running_network_that_has_no_quorum() {
-    let network = TestNetwork::start(&["--validators", "4"]);
-    network.submit_bet("other-writer");
-    let arguments = [
-        "bench",
-        "--json",
-        "--rate",
-        "100",
-        "--duration",
-        "6s",
-        "--drain-timeout",
-        "1s",
-        "--workload",
-        "random",
-    ];
-    let mut bench =
-        network.create_command(&arguments).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
-    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
-    assert!(progress.next().unwrap().unwrap().contains("offering"));
-    network.start_fault(serde_json::json!({"type": "pause", "validators": [0, 1]}));
-
-    let output = bench.wait_with_output().unwrap();
-    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
-    assert_eq!(output.status.code(), Some(1));
-    assert_eq!(report["latency"]["max_ms"], Value::Null);
-    let expected = format!("{} records have no receipt", report["latency"]["missing_count"]);
-    assert_eq!(report["violations"], serde_json::json!([expected]));
 }

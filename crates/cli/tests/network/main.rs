@@ -3,6 +3,7 @@
 mod audit;
 mod beacon;
 mod behaviors;
+mod bench;
 mod client_commands;
 mod embedded_client;
 mod fault_control;

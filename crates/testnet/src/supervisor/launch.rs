@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use rustix::thread::CpuSet;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::unix::pipe;
 use tokio::sync::{Notify, watch};
@@ -17,7 +16,7 @@ use wildgate_types::Peer;
 
 use super::machines::MachineLinks;
 use super::node::NodeEnvironment;
-use super::sockets::{Listeners, bind_listener, check_descriptor_limit};
+use super::sockets::{Listeners, bind_listener};
 use super::{NetworkClock, Phase, State, Supervisor, control};
 use crate::addresses::NetworkAddresses;
 use crate::control_client::create_http_client;
@@ -27,6 +26,7 @@ use crate::fault::plan::FaultPlan;
 use crate::history::MachineHistory;
 use crate::launcher::{LaunchRequest, LaunchResult, LauncherMessage, encode_line};
 use crate::lock::acquire_lock;
+use crate::process_limits::{check_descriptor_limit, pin_to_cores};
 use crate::role::Role;
 use crate::settings::Settings;
 use crate::signals::{StopSignals, signal_process_and_group};
@@ -87,15 +87,6 @@ pub async fn run_supervisor() -> Result<()> {
         remove_directory(request.data_dir.get_path())?;
     }
     result.inspect_err(|error| send_launch_result(Err(error)))
-}
-
-fn pin_to_cores(cores: &[usize]) -> Result<()> {
-    let mut set = CpuSet::new();
-    for &core in cores {
-        ensure!(core < CpuSet::MAX_CPU, "core {core} is out of range; expected 0 to {}", CpuSet::MAX_CPU - 1);
-        set.set(core);
-    }
-    rustix::thread::sched_setaffinity(None, &set).with_context(|| format!("cannot run on cores {cores:?}"))
 }
 
 fn load_settings(request: &LaunchRequest) -> Result<(Settings, MachineHistory)> {

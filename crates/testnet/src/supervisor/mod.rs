@@ -23,7 +23,6 @@ use wildgate_types::{Peer, Tuning};
 pub use self::launch::run_supervisor;
 use self::machines::MachineLinks;
 use self::node::{NodeEnvironment, NodeHandle};
-pub use self::sockets::{raise_descriptor_limit, reserve_descriptor_table};
 use crate::addresses::NetworkAddresses;
 use crate::descriptor::NetworkDescriptor;
 use crate::fault::FaultId;
@@ -34,7 +33,6 @@ use crate::state::FaultRecord;
 
 struct Supervisor {
     addresses: NetworkAddresses,
-
     tuning: Tuning,
     environment: Arc<NodeEnvironment>,
     http: reqwest::Client,

@@ -1,4 +1,4 @@
-//! Listening sockets and the descriptor limit.
+//! Listening sockets.
 //!
 //! The supervisor keeps every listener open for its whole life, so no other process can take a port
 //! between its choice and its use, or while a node is down.
@@ -7,8 +7,7 @@ use std::convert::Infallible;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use anyhow::{Context, Result};
 use socket2::{Domain, Socket, Type};
 use wildgate_types::Peer;
 
@@ -17,10 +16,7 @@ use crate::settings::Settings;
 
 /// Holds thousands of clients, or every peer, connecting at once.
 const LISTEN_BACKLOG: i32 = 8_192;
-/// Two listeners, the control channel and a pidfd.
-const DESCRIPTORS_PER_NODE: usize = 4;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
-const SPARE_DESCRIPTOR_COUNT: usize = 64;
 
 pub(super) struct Listeners {
     pub peer: TcpListener,
@@ -63,33 +59,4 @@ pub(super) async fn close_connections(listener: &TcpListener) -> std::io::Result
             tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
         }
     }
-}
-
-/// Raises the soft limit on open files to the hard limit. Child processes inherit it.
-pub fn raise_descriptor_limit() -> Result<()> {
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
-        .context("cannot raise the limit on open files")
-}
-
-/// Grows the process's descriptor table ahead of a burst of connections. Call it before the process has
-/// other threads: with them, each doubling blocks for an RCU grace period, which takes 20 to 60 ms.
-pub fn reserve_descriptor_table() -> Result<()> {
-    /// Costs 256 KiB of kernel memory.
-    const MAX_RESERVED_COUNT: u64 = 1 << 15;
-    let count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_RESERVED_COUNT);
-    let descriptor = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1);
-    descriptor.map(drop).with_context(|| format!("cannot reserve {count} file descriptors"))
-}
-
-pub(super) fn check_descriptor_limit(local_node_count: usize, validator_count: usize) -> Result<()> {
-    // A validator may have a connection in each direction to every other.
-    let required =
-        (DESCRIPTORS_PER_NODE * local_node_count).max(2 * validator_count) + SPARE_DESCRIPTOR_COUNT;
-    let hard_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-    ensure!(
-        hard_limit >= required as u64,
-        "the hard limit on open files (ulimit -Hn) is {hard_limit}; {validator_count} validators need at least {required}"
-    );
-    Ok(())
 }

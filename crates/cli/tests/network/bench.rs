@@ -1,0 +1,65 @@
+//! `wildgate bench`, and the ways in which it must fail.
+
+use std::io::{BufRead, BufReader, Lines};
+use std::process::{Child, ChildStderr, Stdio};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::{TestNetwork, send_signal};
+
+/// Starts `bench --json` with the space-separated `options`, and returns once its load begins.
+fn start_bench(network: &TestNetwork, options: &str) -> (Child, Lines<BufReader<ChildStderr>>) {
+    let mut command = network.create_command(&["bench", "--json"]);
+    let mut bench =
+        command.args(options.split(' ')).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(bench.stderr.take().unwrap()).lines();
+    assert!(progress.next().unwrap().unwrap().contains("offering"));
+    (bench, progress)
+}
+
+fn read_failed_report(bench: Child) -> Value {
+    let output = bench.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    serde_json::from_slice(&output.stdout).unwrap()
+}
+
+#[test]
+fn bench_starts_and_stops_a_network_and_ends_with_the_summary_line() {
+    let network = TestNetwork::new();
+    let options = "bench --validators 4 --scenario beacon-outage --rate 1000 --duration 2s";
+    let output = network.run_successfully(&options.split(' ').collect::<Vec<_>>());
+    let summary = output.lines().last().unwrap();
+    assert!(summary.starts_with("result=pass records=2000 unsaved=0 "), "{output}");
+    assert!(summary.contains(" faults_started=0 faults_unfired=1"), "{output}");
+    assert!(output.contains("NOT FIRED    beacon_stall on all operators"), "{output}");
+    assert_eq!(network.read_descriptor().supervisor_pid, None);
+}
+
+#[test]
+fn bench_fails_on_a_running_network_that_has_no_quorum() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    network.submit_bet("other-writer");
+    let (bench, _progress) =
+        start_bench(&network, "--rate 100 --duration 6s --drain-timeout 1s --workload random");
+    network.start_fault(json!({"type": "pause", "validators": [0, 1]}));
+
+    let report = read_failed_report(bench);
+    assert_eq!(report["latency"]["max_ms"], Value::Null);
+    let expected = format!("{} records have no receipt", report["latency"]["missing_count"]);
+    assert_eq!(report["violations"], json!([expected]));
+}
+
+#[test]
+fn bench_fails_if_a_process_exits_after_the_last_receipt() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    // The run waits for its draws after the load, and they stay pending until the stall ends.
+    let fault_id = network.start_fault(json!({"type": "beacon_stall"}));
+    let (bench, mut progress) = start_bench(&network, "--rate 10 --duration 1s --workload draws");
+    assert!(progress.any(|line| line.unwrap().contains("waiting for the draws")));
+    send_signal(network.read_descriptor().validators[3].pid.unwrap(), Signal::KILL);
+    network.end_fault(fault_id);
+
+    let report = read_failed_report(bench);
+    assert!(report["violations"][0].as_str().unwrap().starts_with("validator 3 failed"), "{report}");
+}
