@@ -1,7 +1,7 @@
 //! The handle through which an application writes and reads.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
 use futures::stream::FuturesOrdered;
@@ -13,10 +13,10 @@ use wildgate_payload::Request;
 use wildgate_transport::Transport;
 use wildgate_types::{ByteArray, Ed25519Signer, NodeKeys, Peer, ProducerId, Round, Tuning};
 
-use crate::driver::Driver;
+use crate::driver::{Driver, ShardServer};
 use crate::queue::{SharedQueue, WriteQueue};
 use crate::session::{Session, SessionConfig};
-use crate::shards::ShardFetcher;
+use crate::shards::{ShardFetcher, ShardRequest};
 use crate::{ChainObserver, ClientStatus, ProducerPhase, Receipt, WriteError};
 
 const MAX_QUEUED_ROUND_COUNT: usize = 64;
@@ -38,6 +38,7 @@ pub struct Client {
     rounds: mpsc::Sender<Round>,
     transport: Transport,
     fetcher: ShardFetcher,
+    shard_server: Arc<OnceLock<ShardServer>>,
 }
 
 impl Client {
@@ -62,18 +63,20 @@ impl Client {
         let session = Session::new(config, follower, Instant::now());
         let (status_sender, status) = watch::channel(session.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
+        let shard_server = Arc::new(OnceLock::new());
         let driver = Driver {
             committee,
             session,
             transport: transport.clone(),
             fetcher: fetcher.clone(),
+            shard_server: shard_server.clone(),
             queue: queue.clone(),
             observer,
             status: status_sender,
             sealing: FuturesOrdered::new(),
         };
         tokio::spawn(driver.run_until_stopped(events, round_receiver));
-        Ok(Self { queue, status, rounds, transport, fetcher })
+        Ok(Self { queue, status, rounds, transport, fetcher, shard_server })
     }
 
     /// Saves `request` exactly once, after all requests that were queued before it.
@@ -132,7 +135,13 @@ impl Client {
         &self.fetcher
     }
 
-    /// For connection state and traffic counts.
+    /// For an owner that stores payloads: passes validators' requests for their own shards to
+    /// `queue_request`, which must not block. Only the first call has an effect.
+    pub fn set_shard_server(&self, queue_request: impl Fn(ShardRequest) + Send + Sync + 'static) {
+        _ = self.shard_server.set(Box::new(queue_request));
+    }
+
+    /// For connection state, traffic counts and the responses of a shard server.
     pub fn get_transport(&self) -> &Transport {
         &self.transport
     }

@@ -1,6 +1,6 @@
 //! The task that connects a `Session` to the transport, the clock and the sealing threads.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -16,11 +16,13 @@ use wildgate_types::{Committee, Message, Peer, Round};
 use crate::queue::{QueuedWrite, SharedQueue, sum_write_bytes};
 use crate::rounds::ROUND_POLL_INTERVAL;
 use crate::session::{Output, SealedWrites, Session};
-use crate::shards::ShardFetcher;
+use crate::shards::{ShardFetcher, ShardRequest};
 use crate::{ChainEvent, ChainObserver, ClientStatus, ProducerPhase, WriteError};
 
 /// The batches that are being sealed, each on its own thread, or that wait for the window to open.
 const MAX_SEALING_BATCH_COUNT: usize = 6;
+
+pub(crate) type ShardServer = Box<dyn Fn(ShardRequest) + Send + Sync>;
 
 pub(crate) struct SealResult {
     writes: SealedWrites,
@@ -33,6 +35,7 @@ pub(crate) struct Driver {
     pub session: Session,
     pub transport: Transport,
     pub fetcher: ShardFetcher,
+    pub shard_server: Arc<OnceLock<ShardServer>>,
     pub queue: Arc<SharedQueue>,
     pub observer: ChainObserver,
     pub status: watch::Sender<ClientStatus>,
@@ -84,6 +87,14 @@ impl Driver {
         match event {
             Event::Message(sender, Message::ShardResponse { request_id, blocks }) => {
                 self.fetcher.handle_response(sender, request_id, blocks);
+            }
+            Event::Message(peer, Message::ShardRequest { request_id, heights }) => {
+                let request = ShardRequest { peer, request_id, heights };
+                match self.shard_server.get() {
+                    Some(queue_request) => queue_request(request),
+                    // The validator then asks its peers without waiting for a timeout.
+                    None => self.transport.send(peer, &request.build_response(Vec::new())),
+                }
             }
             Event::Message(sender, message) => self.session.handle_message(Instant::now(), sender, message),
             Event::Connected(Peer::Validator(index)) => self.session.handle_connected(Instant::now(), index),

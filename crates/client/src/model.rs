@@ -1,7 +1,7 @@
 //! What a client reports to its owner.
 
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
-use wildgate_types::{Blob, CommittedSegment, Height, Position, Round, ValidatorIndex, View};
+use wildgate_types::{CommittedSegment, Height, Position, Round, StoredPayload, ValidatorIndex, View};
 
 use crate::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, ProducerPhase};
 
@@ -42,7 +42,7 @@ pub enum WriteError {
 pub struct Commit {
     pub segment: CommittedSegment,
     /// By block and batch: the payload, if this client sealed it.
-    pub payloads: Vec<Vec<Option<Blob>>>,
+    pub payloads: Vec<Vec<Option<StoredPayload>>>,
 }
 
 #[derive(Clone, Debug)]

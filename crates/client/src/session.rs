@@ -10,8 +10,8 @@ use wildgate_consensus::{FollowError, Follower};
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BatchHeader, BeaconEntry, Blob, Block, CommittedSegment, Committee, Digest, Ed25519Signer, Height,
-    Message, OperatorIndex, Peer, Position, ProducerId, Progress, Round, ValidatorIndex, View,
+    BatchHeader, BeaconEntry, Block, CommittedSegment, Committee, Digest, Ed25519Signer, Height, Message,
+    OperatorIndex, Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
 };
 
 use crate::pacer::SealPacer;
@@ -43,7 +43,7 @@ pub(crate) struct SealedWrites {
 }
 
 struct Attachment {
-    payload: Blob,
+    payload: StoredPayload,
     replies: Vec<(u32, oneshot::Sender<Receipt>)>,
 }
 
@@ -240,7 +240,7 @@ impl Session {
     }
 
     /// Issues the receipts of `block`, and returns the payloads of the batches that this session sent.
-    fn apply_block(&mut self, now: Instant, block: &Block) -> Vec<Option<Blob>> {
+    fn apply_block(&mut self, now: Instant, block: &Block) -> Vec<Option<StoredPayload>> {
         for entry in block.list_beacon_entries() {
             self.rounds.record_committed_entry(entry);
             self.waiting_entries.retain(|waiting| waiting.round != entry.round);
@@ -295,7 +295,7 @@ impl Session {
         }
         self.counters.batches_sent += 1;
         self.counters.beacon_entries_submitted += u64::from(entry.is_some());
-        let attachment = Attachment { payload: sealed.payload.clone(), replies };
+        let attachment = Attachment { payload: sealed.build_stored_payload(), replies };
         let batch = self.stream.sign_batch(now, sealed, entry, attachment).batch.clone();
         self.unanswered_batch_count += 1;
         let leader = self.follower.get_leader().map(Peer::Validator);

@@ -4,7 +4,9 @@
 //! validators that should suffice, and asks more as soon as one lies, lacks a shard or is late.
 
 mod collector;
+mod own_shards;
 mod ranking;
+mod serving;
 #[cfg(test)]
 mod tests;
 
@@ -21,7 +23,9 @@ use wildgate_transport::Transport;
 use wildgate_types::{Blob, Block, BlockData, Committee, Height, Message, Peer, Shard, ValidatorIndex};
 
 use self::collector::ShardCollector;
+pub use self::own_shards::{OwnShardFetcher, OwnShards};
 use self::ranking::{Outcome, PeerRanking};
+pub use self::serving::{RequestQueue, ShardRequest};
 
 /// A group's payloads total at most this much, unless it is a single block.
 const MAX_GROUP_PAYLOAD_BYTES: usize = 512 << 10;
@@ -67,21 +71,23 @@ pub struct LocalShards {
 
 /// The operations of a [`Transport`] that a fetcher uses. Tests replace it, to run on a paused clock.
 pub trait RequestTransport: Send + Sync + 'static {
-    fn send_request(&self, peer: ValidatorIndex, request: &Message);
-    fn is_connected(&self, peer: ValidatorIndex) -> bool;
+    fn send_request(&self, peer: Peer, request: &Message);
+    fn is_connected(&self, peer: Peer) -> bool;
 }
 
 impl RequestTransport for Transport {
-    fn send_request(&self, peer: ValidatorIndex, request: &Message) {
-        self.send(Peer::Validator(peer), request);
+    fn send_request(&self, peer: Peer, request: &Message) {
+        self.send(peer, request);
     }
 
-    fn is_connected(&self, peer: ValidatorIndex) -> bool {
-        Transport::is_connected(self, Peer::Validator(peer))
+    fn is_connected(&self, peer: Peer) -> bool {
+        Transport::is_connected(self, peer)
     }
 }
 
-type Response = (ValidatorIndex, Vec<(Height, Vec<Shard>)>);
+/// The content of a `ShardResponse`: one shard per batch of each height.
+pub type HeightShards = Vec<(Height, Vec<Shard>)>;
+type Response = (ValidatorIndex, HeightShards);
 
 /// Where a group's responses go. `senders` admits one response per request, which bounds the channel.
 struct ResponseRoute {
@@ -118,7 +124,7 @@ impl ShardFetcher {
     }
 
     /// Never blocks. Drops a response that was not requested, or whose group has finished.
-    pub fn handle_response(&self, sender: Peer, request_id: u64, blocks: Vec<(Height, Vec<Shard>)>) {
+    pub fn handle_response(&self, sender: Peer, request_id: u64, blocks: HeightShards) {
         if let Peer::Validator(sender) = sender
             && let Some(route) = self.0.state.lock().routes.get_mut(&request_id)
             && route.senders.remove(&sender)
@@ -143,7 +149,8 @@ impl ShardFetcher {
         let fetch_group = move |(blocks, permit)| {
             GroupFetch::new(shared.clone(), blocks).fetch_payloads().map(|result| (result, permit))
         };
-        let groups = stream::iter(split_groups(blocks.into_iter())).then(reserve_bytes);
+        let groups =
+            stream::iter(split_groups(blocks.into_iter(), MAX_GROUP_PAYLOAD_BYTES)).then(reserve_bytes);
         groups.map(fetch_group).buffered(MAX_PIPELINE_GROUP_COUNT).map(|(result, _permit)| result)
     }
 
@@ -158,14 +165,17 @@ fn sum_payload_bytes(blocks: &[Block]) -> usize {
     blocks.iter().map(Block::sum_payload_bytes).sum()
 }
 
-fn split_groups(blocks: impl Iterator<Item = Block>) -> impl Iterator<Item = Vec<Block>> {
+fn split_groups(
+    blocks: impl Iterator<Item = Block>,
+    max_payload_bytes: usize,
+) -> impl Iterator<Item = Vec<Block>> {
     let mut blocks = blocks.peekable();
     std::iter::from_fn(move || {
         let (mut group, mut byte_count, mut batch_count) = (Vec::new(), 0, 0);
         while let Some(block) = blocks.next_if(|block| {
             byte_count += block.sum_payload_bytes();
             batch_count += block.batches.len().max(1);
-            group.is_empty() || byte_count <= MAX_GROUP_PAYLOAD_BYTES && batch_count <= MAX_GROUP_BATCH_COUNT
+            group.is_empty() || byte_count <= max_payload_bytes && batch_count <= MAX_GROUP_BATCH_COUNT
         }) {
             group.push(block);
         }
@@ -252,7 +262,7 @@ impl GroupFetch {
         let SharedFetcher { transport, local, state, .. } = &*self.shared;
         let is_candidate =
             |peer| !self.asked.contains(&peer) && local.as_ref().is_none_or(|local| local.owner != peer);
-        let is_connected = |peer| transport.is_connected(peer);
+        let is_connected = |peer| transport.is_connected(Peer::Validator(peer));
         let mut state = state.lock();
         let awaited = self.awaited.keys().copied();
         let chosen =
@@ -269,11 +279,11 @@ impl GroupFetch {
             }
         }
         drop(state);
-        requests.iter().for_each(|(peer, request)| transport.send_request(*peer, request));
+        requests.iter().for_each(|(peer, request)| transport.send_request(Peer::Validator(*peer), request));
     }
 
     /// Returns whether the response had a new shard.
-    fn apply_response(&mut self, sender: ValidatorIndex, blocks: Vec<(Height, Vec<Shard>)>) -> bool {
+    fn apply_response(&mut self, sender: ValidatorIndex, blocks: HeightShards) -> bool {
         self.awaited.remove(&sender);
         let previous_count = self.collector.count_shards();
         let outcome = self.collector.insert_shards(sender, blocks);

@@ -157,7 +157,11 @@ fn read_own_requests(gateway: &Gateway, heights: impl Iterator<Item = u64>) -> a
         let mut position = block.first_position;
         for (header, payload) in block.list_headers().zip(payloads) {
             if is_own_batch(gateway, header) {
-                update.add_batch(&DecodedBatch::from_verified_payload(header, &payload), position, height);
+                update.add_batch(
+                    &DecodedBatch::from_verified_payload(header, &payload.bytes),
+                    position,
+                    height,
+                );
             }
             position = Position(position.0 + u64::from(header.record_count));
         }

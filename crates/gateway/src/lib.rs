@@ -9,6 +9,7 @@ mod key_index;
 mod local_log;
 mod maintenance;
 mod payloads;
+mod shard_server;
 mod state;
 mod trusted;
 mod write_route;
@@ -156,6 +157,7 @@ async fn run_tasks(
         serve_with_fast_path(listener, router, &access, route_write).await.context("cannot serve HTTP")
     });
     let indexer = Indexer::new(gateway.clone(), index_path);
+    tasks.spawn(shard_server::serve_shards(gateway.clone()));
     tasks.spawn(maintenance::write_log(gateway.clone()));
     tasks.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     tasks.spawn(maintenance::stop_reads_when_superseded(gateway.clone()));

@@ -11,7 +11,9 @@ use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use wildgate_client::Commit;
 use wildgate_storage::{Log, LogReader, StorageError};
-use wildgate_types::{Blob, Block, BlockData, CommitProof, Digest, Height, History, LogRecord};
+use wildgate_types::{
+    Blob, Block, BlockData, CommitProof, Digest, Height, History, LogRecord, StoredPayload,
+};
 
 /// What the commits in memory hold.
 #[derive(Clone, Copy, Default)]
@@ -57,7 +59,7 @@ impl LocalLog {
         for commit in self.unwritten.lock().iter() {
             size.block_count += commit.segment.blocks.len();
             size.payload_bytes +=
-                commit.payloads.iter().flatten().flatten().map(|payload| payload.len()).sum::<usize>();
+                commit.payloads.iter().flatten().flatten().map(|payload| payload.bytes.len()).sum::<usize>();
         }
         size
     }
@@ -112,10 +114,19 @@ impl LocalLog {
     pub fn read_payload(&self, height: Height, batch_index: usize) -> Option<Blob> {
         let unwritten =
             self.find_unwritten(height, |commit, index| commit.payloads[index].get(batch_index)?.clone());
-        unwritten.flatten().or_else(|| self.read_written_payloads(height)?.into_iter().nth(batch_index))
+        let stored =
+            unwritten.flatten().or_else(|| self.read_written_payloads(height)?.into_iter().nth(batch_index));
+        stored.map(|stored| stored.bytes)
     }
 
-    pub fn read_written_payloads(&self, height: Height) -> Option<Vec<Blob>> {
+    /// The payloads of all batches of a committed block; `None` if one has to be fetched.
+    pub fn read_payloads(&self, height: Height) -> Option<Vec<StoredPayload>> {
+        let unwritten =
+            self.find_unwritten(height, |commit, index| commit.payloads[index].iter().cloned().collect());
+        unwritten.flatten().or_else(|| self.read_written_payloads(height))
+    }
+
+    pub fn read_written_payloads(&self, height: Height) -> Option<Vec<StoredPayload>> {
         match self.get_reader().read_data(height)? {
             BlockData::Payloads(payloads) => Some(payloads),
             BlockData::Shards(_) => None,
@@ -144,7 +155,7 @@ impl History for LocalLog {
     }
 }
 
-pub(crate) fn build_data_record(block: &Block, payloads: Vec<Blob>) -> LogRecord {
+pub(crate) fn build_data_record(block: &Block, payloads: Vec<StoredPayload>) -> LogRecord {
     LogRecord::Data {
         height: block.get_height(),
         block: block.compute_hash(),

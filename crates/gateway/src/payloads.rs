@@ -12,8 +12,8 @@ use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
 use wildgate_client::Client;
 use wildgate_client::shards::FetchedBlock;
-use wildgate_payload::{DecodedBatch, decode_batch};
-use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, History, Round};
+use wildgate_payload::{DecodedBatch, verify_payload};
+use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, History, LogRecord, Round};
 
 use crate::identity::list_draw_rounds;
 use crate::local_log::{LocalLog, build_data_record};
@@ -119,10 +119,8 @@ impl PayloadStore {
     ) -> anyhow::Result<(Vec<FetchedBlock>, anyhow::Result<()>)> {
         let (committee, log) = (self.committee.clone(), self.log.clone());
         let (group, draw_rounds, write_result) = spawn_blocking(move || {
-            let draw_rounds = verify_group(&committee, &mut group);
-            let build_record =
-                |fetched: &FetchedBlock| build_data_record(&fetched.block, fetched.payloads.clone());
-            let write_result = log.write_records(&group.iter().map(build_record).collect::<Vec<_>>());
+            let (records, draw_rounds) = verify_group(&committee, &mut group);
+            let write_result = log.write_records(&records);
             (group, draw_rounds, write_result)
         })
         .await?;
@@ -136,17 +134,18 @@ impl PayloadStore {
 }
 
 /// Empties each payload that does not match its header, so that it reads as placeholders. Returns the
-/// rounds that the group's draws name.
-fn verify_group(committee: &Committee, group: &mut [FetchedBlock]) -> BTreeSet<Round> {
-    let mut draw_rounds = BTreeSet::new();
+/// group's data records, and the rounds that its draws name.
+fn verify_group(committee: &Committee, group: &mut [FetchedBlock]) -> (Vec<LogRecord>, BTreeSet<Round>) {
+    let (mut records, mut draw_rounds) = (Vec::new(), BTreeSet::new());
     for FetchedBlock { block, payloads } in group {
-        for (header, payload) in block.list_headers().zip(payloads) {
-            let batch = decode_batch(committee, header, payload);
+        let verify_batch = |(header, payload): (_, &mut Blob)| {
+            let (batch, stored) = verify_payload(committee, header, payload.clone());
             draw_rounds.extend(list_draw_rounds(&batch));
-            if batch.is_placeholder() {
-                *payload = Blob::default();
-            }
-        }
+            *payload = stored.bytes.clone();
+            stored
+        };
+        records
+            .push(build_data_record(block, block.list_headers().zip(payloads).map(verify_batch).collect()));
     }
-    draw_rounds
+    (records, draw_rounds)
 }

@@ -5,9 +5,11 @@ use std::ops::Range;
 use wildgate_beacon::DrawRequest;
 use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT};
 use wildgate_types::merkle::{MerkleTree, hash_leaf};
-use wildgate_types::{BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, ShardSet};
+use wildgate_types::{
+    BatchHeader, BatchNumber, Blob, Committee, Digest, ProducerId, ShardSet, StoredPayload,
+};
 
-use crate::erasure::{encode_shards, matches_shards_root};
+use crate::erasure::{build_shard_tree, encode_shards};
 use crate::layout::{Content, decode_payload, encode_payload};
 use crate::{MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan};
 
@@ -24,6 +26,10 @@ pub struct SealedPayload {
 }
 
 impl SealedPayload {
+    pub fn build_stored_payload(&self) -> StoredPayload {
+        StoredPayload { bytes: self.payload.clone(), shard_tree: self.shards.get_tree().clone() }
+    }
+
     /// The header of this payload, without beacon entries.
     pub fn build_header(&self, producer: ProducerId, number: BatchNumber, previous: Digest) -> BatchHeader {
         BatchHeader {
@@ -81,14 +87,35 @@ pub fn seal_batch(committee: &Committee, requests: &[Request]) -> Result<SealedP
 /// The payload is encoded again and must give `shards_root`. Then the shards are one codeword, and
 /// every choice of them gives this payload; otherwise no choice passes, and all give placeholders.
 pub fn decode_batch(committee: &Committee, header: &BatchHeader, payload: &[u8]) -> DecodedBatch {
-    let is_codeword = matches_shards_root(committee, header, payload);
-    let batch = DecodedBatch::from_verified_payload(header, if is_codeword { payload } else { &[] });
-    if batch.is_placeholder()
-        || batch.has_canonical_records() && batch.build_tree().get_root() == header.records_root
-    {
-        return batch;
+    decode_with_tree(committee, header, payload).0
+}
+
+/// Like [`decode_batch`], and also returns what a local copy stores for the batch.
+pub fn verify_payload(
+    committee: &Committee,
+    header: &BatchHeader,
+    payload: Blob,
+) -> (DecodedBatch, StoredPayload) {
+    let (batch, shard_tree) = decode_with_tree(committee, header, &payload);
+    (batch, shard_tree.map(|shard_tree| StoredPayload { bytes: payload, shard_tree }).unwrap_or_default())
+}
+
+/// The tree of the shards is `None` for a batch of placeholders.
+fn decode_with_tree(
+    committee: &Committee,
+    header: &BatchHeader,
+    payload: &[u8],
+) -> (DecodedBatch, Option<MerkleTree>) {
+    if let Some(shard_tree) = build_shard_tree(committee, header, payload, |_, _| {}) {
+        let batch = DecodedBatch::from_verified_payload(header, payload);
+        if !batch.is_placeholder()
+            && batch.has_canonical_records()
+            && batch.build_tree().get_root() == header.records_root
+        {
+            return (batch, Some(shard_tree));
+        }
     }
-    DecodedBatch { record_count: batch.record_count, content: None }
+    (DecodedBatch { record_count: header.record_count as usize, content: None }, None)
 }
 
 /// The records of a batch. There are always as many as its header states.

@@ -5,6 +5,7 @@
 
 mod engine;
 mod multiplier;
+mod single_shard;
 
 use std::ops::Range;
 
@@ -18,6 +19,7 @@ use wildgate_types::{
 };
 
 use self::engine::CompactEngine;
+pub use self::single_shard::SingleShardEncoder;
 
 /// A multiple of the library's 64-byte symbol block, so striping does not change the shards.
 const STRIPE_BYTES: usize = 2_048;
@@ -137,7 +139,7 @@ pub fn encode_shards(committee: &Committee, payload: &[u8]) -> ShardSet {
 }
 
 /// The Merkle tree of the shards of `payload` if it matches `header`, without storing the shards.
-fn build_shard_tree(
+pub(crate) fn build_shard_tree(
     committee: &Committee,
     header: &BatchHeader,
     payload: &[u8],
@@ -153,10 +155,6 @@ fn build_shard_tree(
     let tree =
         MerkleTree::new(hashers.into_iter().map(|hasher| ByteArray(hasher.finalize().into())).collect());
     (payload.len() == header.payload_size as usize && tree.get_root() == header.shards_root).then_some(tree)
-}
-
-pub(crate) fn matches_shards_root(committee: &Committee, header: &BatchHeader, payload: &[u8]) -> bool {
-    build_shard_tree(committee, header, payload, |_, _| {}).is_some()
 }
 
 /// The shard of `owner`, from the result of [`restore_payload`].

@@ -9,9 +9,11 @@ mod erasure;
 mod layout;
 mod record;
 
-pub use batch::{DecodedBatch, PLACEHOLDER_RECORD, SealError, SealedPayload, decode_batch, seal_batch};
+pub use batch::{
+    DecodedBatch, PLACEHOLDER_RECORD, SealError, SealedPayload, decode_batch, seal_batch, verify_payload,
+};
 pub use body::parse_request_body;
-pub use erasure::{RestoreError, encode_shards, rebuild_shard, restore_payload};
+pub use erasure::{RestoreError, SingleShardEncoder, encode_shards, rebuild_shard, restore_payload};
 pub use layout::{MAX_BATCH_CONTENT_BYTES, Request, RequestSpan, hash_records};
 pub use record::{
     MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES, Record, RecordError, RecordFields, write_positioned_record,

@@ -106,9 +106,13 @@ impl Log {
         result
     }
 
+    pub fn count_unsynced_bytes(&self) -> u64 {
+        self.end_offset - self.synced_offset
+    }
+
     /// Makes all appended records durable. Makes no system call if there are none.
     pub fn sync(&mut self) -> Result<(), StorageError> {
-        let unsynced_size = self.end_offset - self.synced_offset;
+        let unsynced_size = self.count_unsynced_bytes();
         if unsynced_size == 0 && !self.has_failed {
             return Ok(());
         }

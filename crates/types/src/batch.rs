@@ -145,6 +145,10 @@ impl ShardSet {
         self.tree.get_root()
     }
 
+    pub fn get_tree(&self) -> &MerkleTree {
+        &self.tree
+    }
+
     pub fn build_shard(&self, owner: ValidatorIndex) -> Shard {
         let index = owner.to_usize() % self.shards.len();
         Shard { data: self.shards[index].clone(), path: self.tree.build_path(index) }

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::merkle::MerkleTree;
 use crate::{Blob, Block, Digest, Height, QuorumCertificate, Rank, Shard, TimeoutCertificate, View};
 
 /// Whether a validator can trust its own record of what it has voted for.
@@ -33,13 +34,21 @@ impl VotingState {
     }
 }
 
+/// A batch in a gateway's verified copy. The default stands for one that does not match its header.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StoredPayload {
+    /// Compressed.
+    pub bytes: Blob,
+    /// Gives the path of one shard without encoding and hashing all the others.
+    pub shard_tree: MerkleTree,
+}
+
 /// The bulk data of a block, with one element per batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BlockData {
     /// A validator's own shards.
     Shards(Vec<Shard>),
-    /// A gateway's compressed payloads.
-    Payloads(Vec<Blob>),
+    Payloads(Vec<StoredPayload>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

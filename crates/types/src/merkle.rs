@@ -1,5 +1,7 @@
 //! The Merkle tree of RFC 6962, used for a batch's records and for its shards.
 
+use borsh::{BorshDeserialize, BorshSerialize};
+
 use crate::{Digest, hash_parts};
 
 pub fn hash_leaf(data: &[u8]) -> Digest {
@@ -11,7 +13,7 @@ fn hash_node(left: &Digest, right: &Digest) -> Digest {
 }
 
 /// All levels of a tree, from the leaf hashes to the root.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MerkleTree {
     levels: Vec<Vec<Digest>>,
 }

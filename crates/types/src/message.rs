@@ -44,12 +44,13 @@ pub enum Message {
     },
     Progress(Progress),
 
-    // From a validator or a producer to a validator, and back.
+    // Between a validator and another validator or a producer, in either direction.
     ShardRequest {
         request_id: u64,
         heights: Vec<Height>,
     },
-    /// The sender's own shards for those of the requested committed heights that it has.
+    /// The shards of those of the requested committed heights that the sender has. A validator sends its
+    /// own, and a producer the recipient's.
     ShardResponse {
         request_id: u64,
         blocks: Vec<(Height, Vec<Shard>)>,

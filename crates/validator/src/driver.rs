@@ -7,14 +7,14 @@ use anyhow::Context;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use wildgate_adversary::Participant;
+use wildgate_client::shards::{RequestQueue, ShardRequest};
 use wildgate_consensus::{Envelope, Event, Input, Now, Output, Phase, ReplicaConfig, Restored};
 use wildgate_node::{NodeConfig, NodeFaults, NodeReport, get_unix_time_ms};
 use wildgate_storage::LogReader;
 use wildgate_transport::{Event as TransportEvent, EventReceiver};
-use wildgate_types::{BlsSigner, Committee, Message, ValidatorIndex, View};
+use wildgate_types::{BlockData, BlsSigner, Committee, Message, Peer, ValidatorIndex, View};
 
 use crate::Validator;
-use crate::shard_server::{RequestQueue, ShardRequest, read_requested_shards};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A report that is nearly due goes out with any input, which saves an idle validator a wake-up.
@@ -154,7 +154,13 @@ impl Driver {
                 return Ok(());
             }
             TransportEvent::Message(sender, Message::ShardResponse { request_id, blocks }) => {
-                self.validator.fetcher.handle_response(sender, request_id, blocks);
+                let Validator { fetcher, own_shard_fetcher, .. } = &*self.validator;
+                match sender {
+                    Peer::Producer(producer) => {
+                        own_shard_fetcher.handle_response(producer, request_id, blocks)
+                    }
+                    _ => fetcher.handle_response(sender, request_id, blocks),
+                }
                 return Ok(());
             }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
@@ -203,14 +209,15 @@ impl Driver {
 
     fn serve_shard_request(&mut self) {
         let Some(request) = self.shard_requests.pop_request() else { return };
-        let blocks = read_requested_shards(&self.validator.reader, &request.heights);
+        let blocks = request.collect_shards(|height| match self.validator.reader.read_data(height)? {
+            BlockData::Shards(shards) => Some(shards),
+            BlockData::Payloads(_) => None,
+        });
         if self.validator.reader.count_missing_heights() > 0 {
             self.validator.repair.request_repair();
         }
         if let Some(blocks) = self.participant.edit_shard_response(blocks) {
-            self.validator
-                .transport
-                .send(request.peer, &Message::ShardResponse { request_id: request.request_id, blocks });
+            self.validator.transport.send(request.peer, &request.build_response(blocks));
         }
     }
 

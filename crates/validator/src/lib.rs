@@ -8,7 +8,6 @@ mod evidence;
 mod forged_responses;
 mod http;
 mod repair;
-mod shard_server;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,7 +19,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
 use wildgate_api::ChainIndex;
-use wildgate_client::shards::{LocalShards, ShardFetcher};
+use wildgate_client::shards::{LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_node::{NodeConfig, NodeContext};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Event, EventReceiver, Transport};
@@ -40,6 +39,7 @@ struct Validator {
     chain_index: Arc<ChainIndex>,
     transport: Transport,
     fetcher: ShardFetcher,
+    own_shard_fetcher: OwnShardFetcher,
     repair: RepairControl,
     /// An HTTP reader asks the driver to verify its deferred certificates, and waits for `chain_settled`.
     read_requested: Notify,
@@ -89,6 +89,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
             transport.clone(),
             Some(LocalShards { owner: index, log: log.get_reader() }),
         ),
+        own_shard_fetcher: OwnShardFetcher::new(committee.clone(), index, transport.clone()),
         log: Mutex::new(log),
         transport,
         repair: RepairControl::default(),

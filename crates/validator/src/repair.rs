@@ -1,4 +1,4 @@
-//! Rebuilds this validator's missing shards from those of its peers.
+//! Restores this validator's missing shards: from a gateway's copy, or else from the shards of its peers.
 //!
 //! The validator votes once the first pass has ended, or has met a height that cannot be restored:
 //! abstaining for that height would restore nothing and could cost the quorum.
@@ -9,10 +9,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::sync::Notify;
 use tokio::time::sleep;
-use wildgate_client::shards::FetchedBlock;
+use wildgate_client::shards::{FetchedBlock, OwnShards};
 use wildgate_payload::rebuild_shard;
 use wildgate_storage::StorageError;
-use wildgate_types::{BlockData, Height, History, LogRecord};
+use wildgate_types::{Block, BlockData, Height, History, LogRecord, Shard};
 
 use crate::{Validator, run_computation};
 
@@ -24,6 +24,9 @@ const MAX_PASS_DELAY: Duration = Duration::from_secs(16);
 /// A leader that withholds shards makes a third of the validators repair, each with requests to a quarter
 /// of them. The passes are spread over this time per validator; at once, they time out the next leader.
 const SPREAD_PER_VALIDATOR: Duration = Duration::from_millis(40);
+
+/// Writing a whole repaired log back at once would delay the fsyncs of the other validators on the disk.
+const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
 
 /// The signals between the driver and the repair.
 #[derive(Default)]
@@ -73,40 +76,53 @@ async fn repair_missing_heights(validator: &Validator) -> Result<bool, StorageEr
     let heights = std::iter::successors(find_next(&Height(0)), find_next);
     let blocks =
         heights.take_while(|&height| height <= last_height).filter_map(|height| reader.read_block(height));
-    let mut groups = std::pin::pin!(validator.fetcher.stream_groups(blocks));
+    let mut groups = std::pin::pin!(validator.own_shard_fetcher.stream_groups(blocks));
     let mut is_complete = true;
-    while let Some(group) = groups.next().await {
-        match group {
-            Ok(blocks) => {
-                for block in blocks {
-                    store_shards(validator, block).await?;
+    while let Some(OwnShards { fetched, unavailable }) = groups.next().await {
+        validator.counters.add_count("heights_repaired_from_gateway", "", fetched.len() as u64);
+        store_shards(validator, fetched)?;
+        let mut peer_groups = std::pin::pin!(validator.fetcher.stream_groups(unavailable));
+        while let Some(group) = peer_groups.next().await {
+            match group {
+                Ok(blocks) => store_shards(validator, rebuild_shards(validator, blocks).await)?,
+                Err(error) => {
+                    if std::mem::replace(&mut is_complete, false) {
+                        tracing::warn!("cannot repair shards yet: {error}");
+                    }
+                    validator.repair.initial_pass_end.notify_one();
                 }
-            }
-            Err(error) => {
-                if std::mem::replace(&mut is_complete, false) {
-                    tracing::warn!("cannot repair shards yet: {error}");
-                }
-                validator.repair.initial_pass_end.notify_one();
             }
         }
     }
     Ok(is_complete)
 }
 
-/// The record becomes durable with the next vote; if it is lost before that, it is repaired again.
-async fn store_shards(
-    validator: &Validator,
-    FetchedBlock { block, payloads }: FetchedBlock,
-) -> Result<(), StorageError> {
-    let (committee, owner) = (validator.committee.clone(), validator.index);
-    let record = run_computation(block.sum_payload_bytes(), move || {
-        let batches = block.list_headers().zip(&payloads);
-        let shards = batches.map(|(header, payload)| rebuild_shard(&committee, header, payload, owner));
-        let data = BlockData::Shards(shards.collect());
-        LogRecord::Data { height: block.get_height(), block: block.compute_hash(), data }
-    })
-    .await;
-    validator.log.lock().append(&[record])?;
-    validator.counters.add_count("heights_repaired", "", 1);
-    Ok(())
+async fn rebuild_shards(validator: &Validator, blocks: Vec<FetchedBlock>) -> Vec<(Block, Vec<Shard>)> {
+    let mut rebuilt = Vec::new();
+    for FetchedBlock { block, payloads } in blocks {
+        let (committee, owner) = (validator.committee.clone(), validator.index);
+        let computation = run_computation(block.sum_payload_bytes(), move || {
+            let batches = block.list_headers().zip(&payloads);
+            let shards =
+                batches.map(|(header, payload)| rebuild_shard(&committee, header, payload, owner)).collect();
+            (block, shards)
+        });
+        rebuilt.push(computation.await);
+    }
+    rebuilt
+}
+
+/// The records become durable with the next vote at the latest; if they are lost before that, they are
+/// repaired again.
+fn store_shards(validator: &Validator, blocks: Vec<(Block, Vec<Shard>)>) -> Result<(), StorageError> {
+    let build_record = |(block, shards): (Block, _)| LogRecord::Data {
+        height: block.get_height(),
+        block: block.compute_hash(),
+        data: BlockData::Shards(shards),
+    };
+    let records: Vec<_> = blocks.into_iter().map(build_record).collect();
+    let mut log = validator.log.lock();
+    log.append(&records)?;
+    validator.counters.add_count("heights_repaired", "", records.len() as u64);
+    if log.count_unsynced_bytes() > MAX_UNSYNCED_BYTES { log.sync() } else { Ok(()) }
 }

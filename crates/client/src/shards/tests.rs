@@ -33,17 +33,18 @@ struct TestNetwork {
 struct MockTransport(Vec<mpsc::UnboundedSender<Message>>);
 
 impl RequestTransport for MockTransport {
-    fn send_request(&self, peer: ValidatorIndex, request: &Message) {
+    fn send_request(&self, peer: Peer, request: &Message) {
+        let Peer::Validator(peer) = peer else { panic!("peer is {peer}; expected a validator") };
         self.0[peer.to_usize()].send(request.clone()).unwrap();
     }
 
-    fn is_connected(&self, _peer: ValidatorIndex) -> bool {
+    fn is_connected(&self, _peer: Peer) -> bool {
         true
     }
 }
 
 /// Height `h` has `h % 3` batches.
-fn create_block(committee: &Committee, height: u64) -> (Block, Vec<Blob>, Vec<ShardSet>) {
+pub(super) fn create_block(committee: &Committee, height: u64) -> (Block, Vec<Blob>, Vec<ShardSet>) {
     let create_payload =
         |index: u64| (0..40_000 + height).map(|offset| (offset * height + index) as u8).collect::<Vec<_>>();
     let payloads: Vec<Blob> = (0..height % 3).map(create_payload).map(Blob::from).collect();
@@ -103,11 +104,15 @@ async fn serve_shards(
     }
 }
 
-fn start_network(block_count: u64, get_answer: impl Fn(u16) -> Answer) -> TestNetwork {
+pub(super) fn create_committee() -> Arc<Committee> {
     let parameters =
         Parameters { data_shards: DATA_SHARD_COUNT, ..Parameters::new(VALIDATOR_COUNT.into(), 0) };
-    let genesis = generate_genesis(SEED, Digest::default(), parameters, VALIDATOR_COUNT, 1);
-    let committee = Arc::new(Committee::new(genesis).unwrap());
+    let genesis = generate_genesis(SEED, Digest::default(), parameters, VALIDATOR_COUNT, 2);
+    Arc::new(Committee::new(genesis).unwrap())
+}
+
+fn start_network(block_count: u64, get_answer: impl Fn(u16) -> Answer) -> TestNetwork {
+    let committee = create_committee();
     let (blocks, payloads, shards): (Vec<_>, Vec<_>, Vec<_>) =
         (1..=block_count).map(|height| create_block(&committee, height)).collect();
     let (senders, receivers): (_, Vec<_>) =

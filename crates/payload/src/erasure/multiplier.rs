@@ -5,7 +5,7 @@ use std::ops::BitXor;
 use reed_solomon_simd::engine::{GfElement, tables};
 
 /// The low bytes of 32 symbols, then their high bytes.
-type SymbolBlock = [u8; 64];
+pub type SymbolBlock = [u8; 64];
 
 #[derive(Clone, Copy)]
 pub enum Operation {

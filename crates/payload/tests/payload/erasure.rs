@@ -38,6 +38,12 @@ fn any_data_shards_restore_the_payload_and_rebuild_any_shard() {
             let rebuilt = rebuild_shard(&committee, &header, &payload, owner);
             assert_eq!(rebuilt, shards.build_shard(owner));
             rebuilt.verify_path(&committee, &header, owner).unwrap();
+
+            let stored = StoredPayload { bytes: payload.into(), shard_tree: shards.get_tree().clone() };
+            for owner in [owner.0, 0, data_shards - 1, data_shards, validator_count - 1].map(ValidatorIndex) {
+                let encoded = SingleShardEncoder::new(&committee, owner).encode_shard(&stored);
+                assert_eq!(encoded, shards.build_shard(owner), "shard {owner} of {size} bytes");
+            }
         }
     }
 }

@@ -3,23 +3,46 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
-use wildgate_storage::LogReader;
-use wildgate_types::{BlockData, Height, Peer, Shard};
+use wildgate_types::{Height, Message, Peer, Shard};
+
+use super::HeightShards;
 
 const MAX_REQUEST_HEIGHT_COUNT: usize = 256;
 /// A response ends with the first block that reaches this size.
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const MAX_QUEUED_REQUEST_COUNT_PER_PEER: usize = 64;
 
-pub(crate) struct ShardRequest {
+pub struct ShardRequest {
     pub peer: Peer,
     pub request_id: u64,
     pub heights: Vec<Height>,
 }
 
+impl ShardRequest {
+    /// The requested heights for which `read_shards` has a result, up to the size limit of a response.
+    pub fn collect_shards(&self, mut read_shards: impl FnMut(Height) -> Option<Vec<Shard>>) -> HeightShards {
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        for &height in &self.heights {
+            if byte_count >= MAX_RESPONSE_BYTES {
+                break;
+            }
+            if let Some(shards) = read_shards(height) {
+                byte_count +=
+                    shards.iter().map(|shard| shard.data.len() + size_of_val(&shard.path[..])).sum::<usize>();
+                blocks.push((height, shards));
+            }
+        }
+        blocks
+    }
+
+    pub fn build_response(&self, blocks: HeightShards) -> Message {
+        Message::ShardResponse { request_id: self.request_id, blocks }
+    }
+}
+
 /// Round-robin over the peers, so that one peer's backlog does not delay another's request.
 #[derive(Default)]
-pub(crate) struct RequestQueue {
+pub struct RequestQueue {
     /// No queue is empty.
     queues: BTreeMap<Peer, VecDeque<ShardRequest>>,
     last_served: Option<Peer>,
@@ -30,7 +53,7 @@ impl RequestQueue {
         self.queues.is_empty()
     }
 
-    /// Drops the request if its peer has too many queued; the peer then asks another validator.
+    /// Drops the request if its peer has too many queued; the peer then asks another node.
     pub fn push_request(&mut self, mut request: ShardRequest) {
         request.heights.truncate(MAX_REQUEST_HEIGHT_COUNT);
         request.heights.shrink_to_fit();
@@ -51,22 +74,6 @@ impl RequestQueue {
         self.last_served = Some(peer);
         request
     }
-}
-
-/// This validator's shards of the committed `heights`, except those that are missing or damaged.
-pub(crate) fn read_requested_shards(reader: &LogReader, heights: &[Height]) -> Vec<(Height, Vec<Shard>)> {
-    let (mut blocks, mut byte_count) = (Vec::new(), 0);
-    for &height in heights {
-        if byte_count >= MAX_RESPONSE_BYTES {
-            break;
-        }
-        if let Some(BlockData::Shards(shards)) = reader.read_data(height) {
-            byte_count +=
-                shards.iter().map(|shard| shard.data.len() + size_of_val(&shard.path[..])).sum::<usize>();
-            blocks.push((height, shards));
-        }
-    }
-    blocks
 }
 
 #[cfg(test)]

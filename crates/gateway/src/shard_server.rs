@@ -1,0 +1,65 @@
+//! Encodes the shards that validators have lost from the local log, on one thread of low priority.
+//!
+//! That thread also paces the repairs: however many validators wait for it, they get at most one core.
+
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::mpsc;
+use wildgate_client::shards::{HeightShards, RequestQueue, ShardRequest};
+use wildgate_node::spawn_background_thread;
+use wildgate_payload::SingleShardEncoder;
+use wildgate_types::{Peer, StoredPayload};
+
+use crate::state::Gateway;
+
+const MAX_UNSENT_RESPONSE_COUNT: usize = 2;
+
+#[derive(Default)]
+struct SharedRequests {
+    queue: Mutex<RequestQueue>,
+    arrival: Condvar,
+}
+
+impl SharedRequests {
+    fn push_request(&self, request: ShardRequest) {
+        self.queue.lock().push_request(request);
+        self.arrival.notify_one();
+    }
+
+    fn wait_for_request(&self) -> Option<ShardRequest> {
+        let mut queue = self.queue.lock();
+        self.arrival.wait_while(&mut queue, |queue| queue.is_empty());
+        queue.pop_request()
+    }
+}
+
+pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
+    let requests = Arc::<SharedRequests>::default();
+    let (response_sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
+    let (thread_gateway, thread_requests) = (gateway.clone(), requests.clone());
+    spawn_background_thread("gateway-shards", move || {
+        while let Some(request) = thread_requests.wait_for_request() {
+            let response = request.build_response(encode_requested_shards(&thread_gateway, &request));
+            if response_sender.blocking_send((request.peer, response)).is_err() {
+                break;
+            }
+        }
+    })?;
+    gateway.client.set_shard_server(move |request| requests.push_request(request));
+    loop {
+        // Sending locks the connection, so a preempted thread of low priority would hold up the client.
+        let (peer, response) = responses.recv().await.context("the shard thread has stopped")?;
+        gateway.client.get_transport().send(peer, &response);
+    }
+}
+
+fn encode_requested_shards(gateway: &Gateway, request: &ShardRequest) -> HeightShards {
+    let Peer::Validator(owner) = request.peer else { return Vec::new() };
+    let encoder = SingleShardEncoder::new(gateway.chain_index.get_committee(), owner);
+    // The log has no bytes for a batch that does not match its header.
+    let encode_shard =
+        |payload: &StoredPayload| (!payload.bytes.is_empty()).then(|| encoder.encode_shard(payload));
+    request.collect_shards(|height| gateway.log.read_payloads(height)?.iter().map(encode_shard).collect())
+}
