@@ -161,22 +161,45 @@ fn a_bare_quorum_commits_without_the_beacon_and_one_fewer_does_not() {
     check_network(&network, &load.stop_writers());
 }
 
-#[test]
-fn repaired_shards_restore_the_log_after_other_disks_are_lost() {
-    let network = start_network();
-    let load = Load::start(&network);
-    // Every disk is lost in turn, so in the end the first records exist only as repaired shards.
+/// Wipes every validator in turn, so that the earlier records exist only as repaired shards.
+fn wipe_validators_in_turn(network: &TestNetwork) {
     for index in 0..7 {
         let fault_id = network.start_fault(json!({"type": "crash", "validators": [index], "disk": "wipe"}));
         network.end_fault(fault_id);
         wait_until("the wiped validator has recovered", || {
-            let report = get_validator(&network, index).report;
+            let report = get_validator(network, index).report;
             report.counters.contains_key("voting_state_losses") && report.pending.is_none()
         });
     }
+}
+
+fn sum_counters(network: &TestNetwork, name: &str) -> u64 {
+    (0..7).map(|index| get_counter(network, index, name)).sum()
+}
+
+#[test]
+fn shards_repaired_from_a_gateway_restore_the_log_after_other_disks_are_lost() {
+    let network = start_network();
+    let load = Load::start(&network);
+    wipe_validators_in_turn(&network);
+    assert!(sum_counters(&network, "heights_repaired_from_gateway") > 0);
     let receipts = load.stop_writers();
     network.start_fault(json!({"type": "gateway_crash", "gateways": [0], "disk": "wipe"}));
     check_network(&network, &receipts);
+}
+
+#[test]
+fn shards_repaired_without_a_gateway_restore_the_log_and_the_rebuilt_gateway_repairs_again() {
+    let network = start_network();
+    let load = Load::start(&network);
+    let receipts = load.stop_writers();
+    network.start_fault(json!({"type": "gateway_crash", "gateways": [0], "disk": "wipe"}));
+    wipe_validators_in_turn(&network);
+    assert_eq!(sum_counters(&network, "heights_repaired_from_gateway"), 0);
+    check_network(&network, &receipts);
+    // Now every payload of the gateway is one that it has fetched.
+    wipe_validators_in_turn(&network);
+    assert!(sum_counters(&network, "heights_repaired_from_gateway") > 0);
 }
 
 #[test]
