@@ -1,5 +1,6 @@
 //! The in-memory index of a committed chain that the read routes share.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,14 +9,17 @@ use tokio::sync::watch;
 use wildgate_beacon::BeaconLedger;
 use wildgate_types::{Block, Committee, Height, Position, ValidatorIndex, View};
 
-/// The records and draws up to and including one height.
+/// The index has one entry per this many heights, and readers search the blocks in between.
+const SPAN_HEIGHT_COUNT: u64 = 128;
+
+/// The records and draws up to the end of one span.
 #[derive(Clone, Copy, Default)]
 struct Totals {
     record_count: u64,
     draw_count: u64,
 }
 
-/// 16 bytes per height, and the beacon ledger.
+/// 16 bytes per span of heights, and the beacon ledger.
 pub struct ChainIndex {
     committee: Arc<Committee>,
     state: RwLock<IndexState>,
@@ -23,7 +27,8 @@ pub struct ChainIndex {
 }
 
 pub(crate) struct IndexState {
-    /// By height; never empty.
+    committed_height: Height,
+    /// By span; never empty. Span 0 is height 0 alone, and the last one ends at `committed_height`.
     totals: Vec<Totals>,
     pub ledger: BeaconLedger,
     pub view: View,
@@ -35,6 +40,7 @@ impl ChainIndex {
     /// An index at height 0 that is not ready.
     pub fn new(committee: Arc<Committee>) -> Self {
         let state = IndexState {
+            committed_height: Height(0),
             totals: vec![Totals::default()],
             ledger: BeaconLedger::new(committee.get_parameters()),
             view: View::default(),
@@ -58,6 +64,8 @@ impl ChainIndex {
         );
         let draw_count: u64 = block.list_headers().map(|header| u64::from(header.draw_count)).sum();
         let draw_count = state.get_totals().draw_count + draw_count;
+        state.committed_height = block.get_height();
+        state.totals.truncate(locate_span(block.get_height()));
         state.totals.push(Totals { record_count: block.get_end_position().0, draw_count });
         state.ledger.append_block(block);
         drop(state);
@@ -82,16 +90,17 @@ impl ChainIndex {
         self.read_state().get_totals().record_count
     }
 
-    /// The height of the block that contains `position`.
-    pub fn find_height(&self, position: Position) -> Option<Height> {
-        self.read_state().find_first_height(|totals| totals.record_count > position.0)
+    /// A few heights, among which is that of the block that contains `position`.
+    pub(crate) fn find_record_heights(&self, position: Position) -> Option<RangeInclusive<u64>> {
+        self.read_state().find_first_span(|totals| totals.record_count > position.0)
     }
 
-    /// The first height after `height` whose block contains a draw.
-    pub(crate) fn find_next_draw_height(&self, height: Height) -> Option<Height> {
-        let state = self.read_state();
-        let draw_count = state.totals.get(height.to_usize())?.draw_count;
-        state.find_first_height(|totals| totals.draw_count > draw_count)
+    /// The first height after `height` whose span contains a draw.
+    pub(crate) fn find_next_draw_candidate(&self, height: Height) -> Option<Height> {
+        let (state, next_height) = (self.read_state(), height.get_next());
+        let draw_count = state.totals.get(locate_span(next_height) - 1)?.draw_count;
+        let span = state.find_first_span(|totals| totals.draw_count > draw_count)?;
+        (next_height.0 <= *span.end()).then(|| next_height.max(Height(*span.start())))
     }
 
     /// Changes after each appended block.
@@ -117,7 +126,7 @@ impl ChainIndex {
 
 impl IndexState {
     pub fn get_committed_height(&self) -> Height {
-        Height(self.totals.len() as u64 - 1)
+        self.committed_height
     }
 
     pub fn get_record_count(&self) -> u64 {
@@ -128,9 +137,56 @@ impl IndexState {
         self.totals[self.totals.len() - 1]
     }
 
-    /// `is_reached` must be monotonic in the height.
-    fn find_first_height(&self, is_reached: impl Fn(&Totals) -> bool) -> Option<Height> {
+    /// `is_reached` must be monotonic in the height, and false for height 0.
+    fn find_first_span(&self, is_reached: impl Fn(&Totals) -> bool) -> Option<RangeInclusive<u64>> {
         let index = self.totals.partition_point(|totals| !is_reached(totals));
-        (index < self.totals.len()).then_some(Height(index as u64))
+        let last_height = index as u64 * SPAN_HEIGHT_COUNT;
+        (index < self.totals.len())
+            .then(|| last_height + 1 - SPAN_HEIGHT_COUNT..=last_height.min(self.committed_height.0))
+    }
+}
+
+fn locate_span(height: Height) -> usize {
+    height.0.div_ceil(SPAN_HEIGHT_COUNT) as usize
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_payload::seal_batch;
+    use wildgate_types::*;
+
+    use super::*;
+
+    #[test]
+    fn spans_locate_every_record_and_skip_no_draw() {
+        const DRAW_HEIGHTS: [u64; 4] = [1, 128, 385, 600];
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        let index = ChainIndex::new(committee.clone());
+        let sealed = seal_batch(&committee, &[]).unwrap();
+        let mut parent_certificate = QuorumCertificate::create_genesis(&committee).into_inner();
+        for height in 1..=600 {
+            let mut header = sealed.build_header(ProducerId(0), BatchNumber::default(), Digest::default());
+            (header.record_count, header.draw_count) = (2, DRAW_HEIGHTS.contains(&height).into());
+            parent_certificate.vote.height = Height(height - 1);
+            index.append_block(&Block {
+                rank: Rank::default(),
+                proposer: ValidatorIndex(0),
+                proposer_time_ms: 0,
+                first_position: Position(2 * (height - 1)),
+                parent_certificate: parent_certificate.clone(),
+                beacon_entries: Vec::new(),
+                batches: vec![SignedBatchHeader { header, signature: ByteArray::default() }],
+            });
+            assert_eq!(index.find_record_heights(Position(2 * height - 1)).unwrap().last(), Some(height));
+            assert_eq!(index.find_record_heights(Position(2 * height)), None);
+            assert_eq!(index.find_next_draw_candidate(Height(height)), None);
+        }
+        assert!((0..1_200).all(|position| {
+            index.find_record_heights(Position(position)).unwrap().contains(&(position / 2 + 1))
+        }));
+        let candidates =
+            std::iter::successors(Some(Height(0)), |&height| index.find_next_draw_candidate(height));
+        assert!(candidates.map(|height| height.0).eq((0..=128).chain(385..=600)));
     }
 }

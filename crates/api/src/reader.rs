@@ -58,6 +58,21 @@ impl LogReader {
         self.source.read_block(height).ok_or_else(|| create_unreadable(height))
     }
 
+    /// The height of the block that contains `position`.
+    fn find_height(&self, position: Position) -> Result<Option<Height>, Problem> {
+        let Some(heights) = self.index.find_record_heights(position) else { return Ok(None) };
+        let (mut low, mut high) = heights.into_inner();
+        while low < high {
+            let middle = low.midpoint(high);
+            if self.read_block(Height(middle))?.get_end_position() > position {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        Ok(Some(Height(low)))
+    }
+
     /// The batch that contains `position`.
     pub async fn load_batch_at(&self, position: Position) -> Result<LoadedBatch, Problem> {
         self.load_next_batch(position, BatchFilter::HasRecords).await?.ok_or_else(|| {
@@ -73,10 +88,10 @@ impl LogReader {
         position: Position,
         filter: BatchFilter,
     ) -> Result<Option<LoadedBatch>, Problem> {
-        // A cached batch is loaded without suspending, and the node's other work shares this thread.
-        tokio::task::coop::consume_budget().await;
-        let mut next_height = self.index.find_height(position);
+        let mut next_height = self.find_height(position)?;
         while let Some(height) = next_height {
+            // Blocks and cached batches are read without suspending, and the node's other work shares this thread.
+            tokio::task::coop::consume_budget().await;
             let block = self.read_block(height)?;
             let mut first_position = block.first_position;
             for (batch_index, header) in block.list_headers().enumerate() {
@@ -88,7 +103,7 @@ impl LogReader {
                 }
                 first_position = end_position;
             }
-            next_height = self.index.find_next_draw_height(height);
+            next_height = self.index.find_next_draw_candidate(height);
         }
         Ok(None)
     }

@@ -4,11 +4,8 @@
 //! with timely entries, and the highest round among those. The state is that round's value if the
 //! round is also timely for the deciding block, and missing otherwise.
 
-use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
-
 use wildgate_types::{
-    BeaconEntry, Block, Digest, Height, OperatorIndex, Parameters, Round, compute_beacon_value,
+    BeaconEntry, Block, BlsSignature, Digest, Height, OperatorIndex, Parameters, Round, compute_beacon_value,
 };
 
 use crate::is_timely;
@@ -23,16 +20,18 @@ pub struct BeaconValue {
     pub operators: [OperatorIndex; 2],
 }
 
-/// A round's first entry in the chain.
+/// A round's first entry in the chain, without the operators' signatures: every node keeps all of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct CommittedRound {
-    pub entry: BeaconEntry,
+    pub round: Round,
+    pub group_signature: BlsSignature,
+    pub operators: [OperatorIndex; 2],
     pub height: Height,
 }
 
 impl CommittedRound {
     pub fn compute_value(&self) -> Digest {
-        compute_beacon_value(&self.entry.group_signature)
+        compute_beacon_value(&self.group_signature)
     }
 }
 
@@ -40,8 +39,8 @@ impl CommittedRound {
 pub struct BeaconLedger {
     parameters: Parameters,
     height: Height,
-    /// Boxed because ascending insertion leaves the nodes of a B-tree half empty.
-    rounds: BTreeMap<Round, Box<CommittedRound>>,
+    /// In ascending order of round. Rounds are committed nearly in that order, so an insertion moves few.
+    rounds: Vec<CommittedRound>,
     /// The highest timely round of the last block that had one.
     candidate: Option<Round>,
     /// The deciding heights at which the shown round changes, in ascending order.
@@ -53,7 +52,7 @@ impl BeaconLedger {
         Self {
             parameters: *parameters,
             height: Height(0),
-            rounds: BTreeMap::new(),
+            rounds: Vec::new(),
             candidate: None,
             transitions: Vec::new(),
         }
@@ -65,8 +64,11 @@ impl BeaconLedger {
         let is_timely = |round: &Round| is_timely(&self.parameters, *round, block.proposer_time_ms);
         let mut highest_timely = None;
         for entry in block.list_beacon_entries() {
-            if let Entry::Vacant(slot) = self.rounds.entry(entry.round) {
-                slot.insert(Box::new(CommittedRound { entry: *entry, height: self.height }));
+            if let Err(index) = self.find_round(entry.round) {
+                let BeaconEntry { round, group_signature, signers } = *entry;
+                let operators = signers.map(|signer| signer.operator);
+                self.rounds
+                    .insert(index, CommittedRound { round, group_signature, operators, height: self.height });
                 highest_timely = highest_timely.max(Some(entry.round).filter(is_timely));
             }
         }
@@ -92,22 +94,26 @@ impl BeaconLedger {
             round,
             value: committed.compute_value(),
             committed_height: committed.height,
-            operators: committed.entry.signers.map(|signer| signer.operator),
+            operators: committed.operators,
         })
     }
 
+    fn find_round(&self, round: Round) -> Result<usize, usize> {
+        self.rounds.binary_search_by_key(&round, |committed| committed.round)
+    }
+
     pub fn get_round(&self, round: Round) -> Option<&CommittedRound> {
-        self.rounds.get(&round).map(Box::as_ref)
+        self.rounds.get(self.find_round(round).ok()?)
     }
 
     pub fn contains_round(&self, round: Round) -> bool {
-        self.rounds.contains_key(&round)
+        self.find_round(round).is_ok()
     }
 
     /// The highest committed round up to `last_round`. The bound excludes far-future rounds, which
     /// two operators and a leader can commit.
     pub fn get_latest_round(&self, last_round: Round) -> Option<&CommittedRound> {
-        self.rounds.range(..=last_round).next_back().map(|(_, committed)| committed.as_ref())
+        self.rounds[..self.rounds.partition_point(|committed| committed.round <= last_round)].last()
     }
 
     pub fn count_rounds(&self) -> usize {

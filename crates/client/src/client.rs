@@ -154,10 +154,10 @@ fn create_queue(follower: &Follower) -> WriteQueue {
         (WriteQueue::new(parameters), wildgate_beacon::get_current_round(&parameters, unix_ms));
     let mut last_round = Round(u64::MAX);
     while let Some(committed) = chain.get_ledger().get_latest_round(last_round)
-        && committed.entry.round > current_round
+        && committed.round > current_round
     {
-        queue.record_committed_round(committed.entry.round, unix_ms);
-        last_round = Round(committed.entry.round.0 - 1);
+        queue.record_committed_round(committed.round, unix_ms);
+        last_round = Round(committed.round.0 - 1);
     }
     queue
 }

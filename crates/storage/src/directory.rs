@@ -9,6 +9,7 @@ use wildgate_types::Digest;
 use crate::StorageError;
 use crate::error::IoContext as _;
 use crate::frame::FileHeader;
+use crate::height_table::HeightTable;
 
 pub const LOG_FILE_NAME: &str = "chain.log";
 
@@ -42,6 +43,11 @@ impl LockedDirectory {
 
     pub fn open_log(&self) -> Result<File, StorageError> {
         File::options().read(true).write(true).open(&self.log_path).name_operation("open", &self.log_path)
+    }
+
+    pub fn create_height_table(&self) -> Result<HeightTable, StorageError> {
+        let file = tempfile::tempfile_in(self.log_path.with_file_name("."));
+        file.map(HeightTable::with_file).name_operation("create an index for", &self.log_path)
     }
 
     /// Atomically replaces the log with an empty one.

@@ -6,6 +6,7 @@ use std::os::unix::fs::FileExt as _;
 use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytemuck::{Pod, Zeroable};
 use wildgate_types::{
     Block, BlockData, Digest, Height, LogRecord, QuorumCertificate, Rank, Recovery, TimeoutCertificate,
     VotingState, encode_value,
@@ -52,8 +53,8 @@ impl FileHeader {
 }
 
 /// Where a frame is. The default is no frame.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-#[repr(Rust, packed(4))]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C, packed)]
 pub struct Location {
     pub offset: u64,
     pub body_size: u32,

@@ -2,20 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wildgate_types::{Block, CommitProof, Digest, Height, Position, QuorumCertificate, VotingState};
+use wildgate_types::{Block, CommitProof, Digest, Height, QuorumCertificate, VotingState};
 
 use crate::StorageError;
 use crate::frame::{Entry, FrameFile, Location};
-
-#[derive(Clone, Copy)]
-pub struct HeightEntry {
-    pub block: Location,
-    /// `NO_BATCHES`, `MISSING_DATA` or a data frame.
-    pub data: Location,
-    pub end_position: Position,
-}
-
-const _: () = assert!(size_of::<HeightEntry>() == 32);
+use crate::height_table::{HeightEntry, HeightTable};
 
 pub const NO_BATCHES: Location = Location { offset: 0, body_size: 0 };
 pub const MISSING_DATA: Location = Location { offset: 0, body_size: 1 };
@@ -26,35 +17,48 @@ struct UncommittedBlock {
 }
 
 pub struct Index {
-    /// Element `i` is height `i + 1`.
-    pub heights: Vec<HeightEntry>,
+    /// Entry `i` is height `i + 1`.
+    heights: HeightTable,
     pub committed_hash: Digest,
     pub latest_proof: Option<CommitProof>,
     pub voting_state: Option<VotingState>,
     /// The number of `heights` with `MISSING_DATA`.
     pub missing_count: usize,
+    /// No lower height has `MISSING_DATA`.
+    missing_floor: Height,
     /// Consensus bounds these; each is dropped when its height is committed.
     uncommitted: BTreeMap<(Height, Digest), UncommittedBlock>,
 }
 
 impl Index {
-    pub fn new(network_id: Digest) -> Self {
+    pub fn new(network_id: Digest, heights: HeightTable) -> Self {
         Self {
-            heights: Vec::new(),
+            heights,
             committed_hash: network_id,
             latest_proof: None,
             voting_state: None,
             missing_count: 0,
+            missing_floor: Height(1),
             uncommitted: BTreeMap::new(),
         }
     }
 
     pub fn get_committed_height(&self) -> Height {
-        Height(self.heights.len() as u64)
+        Height(self.heights.count_entries() as u64)
     }
 
-    pub fn get_entry(&self, height: Height) -> Option<HeightEntry> {
-        self.heights.get(height.to_usize().checked_sub(1)?).copied()
+    pub fn read_entry(&mut self, height: Height) -> Option<HeightEntry> {
+        self.heights.read_entry(height.to_usize().checked_sub(1)?)
+    }
+
+    /// The lowest `limit` heights with `MISSING_DATA` from `first_height` on.
+    pub fn list_missing_heights(&mut self, first_height: Height, limit: usize) -> Vec<Height> {
+        let heights = (first_height.max(self.missing_floor).0..=self.get_committed_height().0).map(Height);
+        let limit = limit.min(self.missing_count);
+        heights
+            .filter(|&height| self.read_entry(height).is_some_and(|entry| entry.data == MISSING_DATA))
+            .take(limit)
+            .collect()
     }
 
     /// The blocks that descend from the committed block, parents first.
@@ -88,15 +92,23 @@ impl Index {
 
     /// `height` must be committed and have batches.
     pub fn set_data(&mut self, height: Height, location: Location) {
-        let previous = std::mem::replace(&mut self.heights[height.to_usize() - 1].data, location);
-        self.missing_count += usize::from(location == MISSING_DATA);
+        let Some(previous) = self.heights.replace_data(height.to_usize() - 1, location) else { return };
         self.missing_count -= usize::from(previous == MISSING_DATA);
+        self.count_if_missing(height, location);
+    }
+
+    fn count_if_missing(&mut self, height: Height, data: Location) {
+        if data == MISSING_DATA {
+            self.missing_floor =
+                if self.missing_count == 0 { height } else { self.missing_floor.min(height) };
+            self.missing_count += 1;
+        }
     }
 
     fn insert_block(&mut self, location: Location, block: Block) {
         if block.get_height() > self.get_committed_height() {
             let data = if block.batches.is_empty() { NO_BATCHES } else { MISSING_DATA };
-            let entry = HeightEntry { block: location, data, end_position: block.get_end_position() };
+            let entry = HeightEntry { block: location, data };
             let key = (block.get_height(), block.compute_hash());
             self.uncommitted.entry(key).or_insert(UncommittedBlock { block, entry });
         }
@@ -107,7 +119,7 @@ impl Index {
             if uncommitted.entry.data != NO_BATCHES {
                 uncommitted.entry.data = location;
             }
-        } else if let Some(entry) = self.get_entry(height).filter(|entry| entry.data != NO_BATCHES) {
+        } else if let Some(entry) = self.read_entry(height).filter(|entry| entry.data != NO_BATCHES) {
             // The data could be of an orphaned block at this height, and the index holds no hashes.
             let is_committed = hash == self.committed_hash && height == self.get_committed_height()
                 || frames.read_body(entry.block).is_some_and(|block: Block| block.compute_hash() == hash);
@@ -134,8 +146,10 @@ impl Index {
         if hash != self.committed_hash {
             return Err(StorageError::UnlinkedCommit { height });
         }
-        self.missing_count += entries.iter().filter(|entry| entry.data == MISSING_DATA).count();
-        self.heights.extend(entries.into_iter().rev());
+        for entry in entries.into_iter().rev() {
+            self.heights.push_entry(entry);
+            self.count_if_missing(self.get_committed_height(), entry.data);
+        }
         self.uncommitted.retain(|(block_height, _), _| *block_height > height);
         self.committed_hash = child.get_parent();
         self.latest_proof = Some(CommitProof { child, certificate });

@@ -1,4 +1,4 @@
-//! One append-only, checksummed log per node directory, with an index in memory.
+//! One append-only, checksummed log per node directory, with an index that is derived from it.
 //!
 //! [`Log`] is the only writer. [`LogReader`] reads the committed chain from any thread, or from another
 //! process. `docs/storage.md` specifies the format and the handling of damage.
@@ -6,6 +6,7 @@
 mod directory;
 mod error;
 mod frame;
+mod height_table;
 mod index;
 mod log;
 mod reader;

@@ -11,6 +11,8 @@ use crate::error::IoContext as _;
 use crate::frame::{
     BodyCodec, Entry, FRAME_HEADER_BYTES, FileHeader, FrameFile, FrameHeader, FrameKind, Location,
 };
+use crate::height_table::HeightTable;
+use crate::index::Index;
 use crate::replay::Replay;
 use crate::{LogReader, StorageError};
 
@@ -46,15 +48,17 @@ impl Log {
         if !path.try_exists().name_operation("open", path)? {
             directory.create_log(network_id)?;
         }
-        let (reader, codec, end_offset) =
-            match LogReader::replay_file(directory.open_log()?, path, network_id) {
-                Err(error @ StorageError::CorruptHeader { .. }) => {
-                    tracing::error!("{error}; the log starts again from genesis, without a voting state");
-                    directory.create_log(network_id)?;
-                    LogReader::replay_file(directory.open_log()?, path, network_id)?
-                }
-                result => result?,
-            };
+        let replay_log = || {
+            LogReader::replay_file(directory.open_log()?, path, network_id, directory.create_height_table()?)
+        };
+        let (reader, codec, end_offset) = match replay_log() {
+            Err(error @ StorageError::CorruptHeader { .. }) => {
+                tracing::error!("{error}; the log starts again from genesis, without a voting state");
+                directory.create_log(network_id)?;
+                replay_log()?
+            }
+            result => result?,
+        };
         let mut log = Self {
             reader,
             directory,
@@ -98,7 +102,7 @@ impl Log {
         self.run_operation("write", |frames| frames.file.write_all_at(&bytes, offset))?;
         self.end_offset += bytes.len() as u64;
 
-        let mut index = self.reader.0.index.write();
+        let mut index = self.reader.0.index.lock();
         let mut result = Ok(());
         for (location, entry) in entries {
             result = result.and(index.apply_entry(&self.reader.0.frames, location, entry));
@@ -198,9 +202,10 @@ pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
     let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
     let frames = FrameFile { file, salt };
     let mut sync_points = Vec::new();
-    let replay = Replay::read_log(&frames, network_id, |offset, index| {
-        sync_points.push((offset, index.get_committed_height()));
-    });
+    let replay =
+        Replay::read_log(&frames, Index::new(network_id, HeightTable::default()), |offset, index| {
+            sync_points.push((offset, index.get_committed_height()));
+        });
     let committed_height = replay.name_operation("read", path)?.index.get_committed_height();
     let Some(&(offset, height)) = sync_points.iter().rfind(|(_, height)| height.0 <= committed_height.0 / 2)
     else {

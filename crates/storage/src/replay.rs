@@ -3,8 +3,6 @@
 use std::io::{self, BufReader, Read as _, Seek as _, SeekFrom};
 use std::os::unix::fs::FileExt as _;
 
-use wildgate_types::Digest;
-
 use crate::frame::{
     BodyCodec, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
 };
@@ -40,13 +38,13 @@ enum Remainder {
 }
 
 impl Replay {
-    /// Passes the offset of each frame that follows a sync to `visit_sync_point`.
+    /// Applies the frames to the empty `index`. Passes the offset of each frame that follows a sync to `visit_sync_point`.
     pub fn read_log(
         frames: &FrameFile,
-        network_id: Digest,
+        index: Index,
         mut visit_sync_point: impl FnMut(u64, &Index),
     ) -> io::Result<Self> {
-        let (index, end_offset) = (Index::new(network_id), FILE_HEADER_BYTES as u64);
+        let end_offset = FILE_HEADER_BYTES as u64;
         let mut replay = Self { index, codec: BodyCodec::default(), damage: Damage::default(), end_offset };
         // A concurrent writer can complete a frame and its successor between two reads, so a frame is
         // damaged only if it is still invalid after its successor was seen.

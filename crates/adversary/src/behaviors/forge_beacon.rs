@@ -13,6 +13,9 @@ use crate::conflicting_block::ConflictingBlock;
 pub(super) struct ForgeBeacon {
     /// Each operator's latest attestation. Those of equivocating operators make the best forgeries.
     attestations: [Option<BeaconAttestation>; OPERATOR_COUNT],
+    /// The latest entry that a leader has proposed, and the latest such entry that is committed.
+    proposed_entry: Option<BeaconEntry>,
+    committed_entry: Option<BeaconEntry>,
     forgery: Option<ConflictingBlock>,
     last_view: Option<View>,
 }
@@ -35,9 +38,8 @@ impl ForgeBeacon {
         if !is_true(&entry) {
             return entry;
         }
-        let committed = context.replica.get_chain().get_ledger().get_latest_round(round);
-        match (context.choose_index(4), committed) {
-            (0, Some(committed)) => committed.entry,
+        match (context.choose_index(4), self.committed_entry) {
+            (0, Some(committed)) => committed,
             (1, _) => BeaconEntry { signers: [signer, signer], ..entry },
             (2, _) => BeaconEntry { round: round.get_next(), ..entry },
             _ => BeaconEntry { group_signature: context.signer.sign_share(&hash_round(round)), ..entry },
@@ -52,6 +54,12 @@ impl Attack for ForgeBeacon {
             && let Some(slot) = self.attestations.get_mut(attestation.signer.operator.to_usize())
         {
             *slot = Some(*attestation);
+        }
+        let is_committed =
+            |entry: &mut BeaconEntry| context.replica.get_chain().get_ledger().contains_round(entry.round);
+        self.committed_entry = self.proposed_entry.take_if(is_committed).or(self.committed_entry);
+        if let Input::Message(_, Message::Proposal(proposal)) = &input {
+            self.proposed_entry = proposal.block.beacon_entries.first().copied().or(self.proposed_entry);
         }
         Some(input)
     }

@@ -13,14 +13,14 @@ use crate::reader::LogReader;
 impl RoundSource for LogReader {
     fn get_signature(&self, round: Round) -> Option<BlsSignature> {
         let mut signature =
-            self.index.read_ledger(|ledger| Some(ledger.get_round(round)?.entry.group_signature))?;
+            self.index.read_ledger(|ledger| Some(ledger.get_round(round)?.group_signature))?;
         self.source.get_editor().inspect(|editor| editor.edit_round(round, &mut signature));
         Some(signature)
     }
 
     fn get_latest_round(&self) -> Option<Round> {
         let due_round = get_current_round(self.index.get_committee().get_parameters(), get_unix_time_ms());
-        self.index.read_ledger(|ledger| Some(ledger.get_latest_round(due_round)?.entry.round))
+        self.index.read_ledger(|ledger| Some(ledger.get_latest_round(due_round)?.round))
     }
 
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {

@@ -70,7 +70,7 @@ fn a_far_future_round_does_not_hide_the_next_value() {
         (get_time_ms(7), vec![7]),
     ];
     assert_eq!(list_decided_rounds(&blocks), [Some(far_round), None, Some(6), Some(u64::MAX), Some(7)]);
-    assert_eq!(build_ledger(&blocks).get_latest_round(Round(9)).unwrap().entry.round, Round(7));
+    assert_eq!(build_ledger(&blocks).get_latest_round(Round(9)).unwrap().round, Round(7));
 }
 
 #[test]

@@ -26,14 +26,22 @@ fn a_log_reads_the_same_while_open_and_after_reopening() {
 }
 
 #[test]
-fn positions_map_to_heights_across_empty_blocks() {
-    let (directory, chain) = (tempdir().unwrap(), Chain::new(6));
-    chain.write_log(directory.path());
-    let log = LogReader::open(directory.path(), NETWORK_ID).unwrap();
-    let heights =
-        [0, 9, 10, 19, 20, 29, 30].map(|position| log.find_height(Position(position)).map(|height| height.0));
-    assert_eq!(heights, [Some(1), Some(1), Some(2), Some(2), Some(4), Some(4), None]);
-    assert_eq!(log.get_end_position(), Position(30));
+fn late_data_fills_heights_whose_index_entries_have_left_memory() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(1_000));
+    let mut log = Log::open(directory.path(), NETWORK_ID).unwrap();
+    let mut records: Vec<_> = chain.blocks.iter().flat_map(build_vote_records).collect();
+    let data: Vec<_> = records.extract_if(.., |record| matches!(record, LogRecord::Data { .. })).collect();
+    log.append(&records).unwrap();
+    for (index, records) in data.chunks(100).rev().enumerate() {
+        assert_eq!(log.list_missing_heights(Height(0), 1), [Height(1)], "before group {index}");
+        log.append(records).unwrap();
+        chain.assert_prefix(&log);
+    }
+    assert_eq!(log.count_missing_heights(), 0);
+    drop(log);
+    let log = Log::open(directory.path(), NETWORK_ID).unwrap();
+    chain.assert_complete(&log);
+    assert_eq!(log.count_missing_heights(), 0);
 }
 
 #[test]

@@ -1,0 +1,143 @@
+//! Where each committed height's frames are, in a table whose memory does not grow with the log.
+//!
+//! The table is derived from the log at every start, so its file has no name and needs no sync.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt as _;
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::frame::Location;
+
+/// Small in tests, so that they span several pages.
+const PAGE_ENTRY_COUNT: usize = if cfg!(test) { 4 } else { 128 };
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
+#[repr(C)]
+pub struct HeightEntry {
+    pub block: Location,
+    /// `NO_BATCHES`, `MISSING_DATA` or a data frame.
+    pub data: Location,
+}
+
+struct CachedPage {
+    first_index: usize,
+    entries: Box<[HeightEntry; PAGE_ENTRY_COUNT]>,
+    is_modified: bool,
+}
+
+/// The default has no file, and keeps every entry in memory. So does a table whose disk is full.
+#[derive(Default)]
+pub struct HeightTable {
+    file: Option<File>,
+    /// The entries in `file`; a multiple of the page size.
+    written_count: usize,
+    /// The entries after those.
+    newest: Vec<HeightEntry>,
+    /// Replays, repairs and syncs of peers go through the heights in order, so one page suffices.
+    cached_page: Option<CachedPage>,
+}
+
+fn locate_entry(index: usize) -> u64 {
+    (index * size_of::<HeightEntry>()) as u64
+}
+
+impl HeightTable {
+    /// `file` must be empty.
+    pub fn with_file(file: File) -> Self {
+        Self { file: Some(file), ..Self::default() }
+    }
+
+    pub fn count_entries(&self) -> usize {
+        self.written_count + self.newest.len()
+    }
+
+    pub fn push_entry(&mut self, entry: HeightEntry) {
+        // A page stays, so that reads of recent heights need no system call.
+        if self.newest.len() >= 2 * PAGE_ENTRY_COUNT
+            && let Some(file) = &self.file
+            && file
+                .write_all_at(
+                    bytemuck::cast_slice(&self.newest[..PAGE_ENTRY_COUNT]),
+                    locate_entry(self.written_count),
+                )
+                .is_ok()
+        {
+            self.newest.drain(..PAGE_ENTRY_COUNT);
+            self.written_count += PAGE_ENTRY_COUNT;
+        }
+        self.newest.push(entry);
+    }
+
+    /// `None` if `index` is beyond the table, or its page cannot be read.
+    pub fn read_entry(&mut self, index: usize) -> Option<HeightEntry> {
+        match index.checked_sub(self.written_count) {
+            Some(offset) => self.newest.get(offset).copied(),
+            None => Some(self.load_page(index)?.entries[index % PAGE_ENTRY_COUNT]),
+        }
+    }
+
+    /// Returns the previous location. Changes nothing where [`Self::read_entry`] returns `None`.
+    pub fn replace_data(&mut self, index: usize, data: Location) -> Option<Location> {
+        let entry = match index.checked_sub(self.written_count) {
+            Some(offset) => self.newest.get_mut(offset)?,
+            None => {
+                let page = self.load_page(index)?;
+                page.is_modified = true;
+                &mut page.entries[index % PAGE_ENTRY_COUNT]
+            }
+        };
+        Some(std::mem::replace(&mut entry.data, data))
+    }
+
+    fn load_page(&mut self, index: usize) -> Option<&mut CachedPage> {
+        let (file, first_index) = (self.file.as_ref()?, index - index % PAGE_ENTRY_COUNT);
+        if self.cached_page.as_ref().is_none_or(|page| page.first_index != first_index) {
+            if let Some(page) = self.cached_page.as_ref().filter(|page| page.is_modified) {
+                file.write_all_at(bytemuck::cast_slice(&page.entries[..]), locate_entry(page.first_index))
+                    .ok()?;
+            }
+            let mut entries = Box::new([HeightEntry::zeroed(); PAGE_ENTRY_COUNT]);
+            file.read_exact_at(bytemuck::cast_slice_mut(&mut entries[..]), locate_entry(first_index)).ok()?;
+            self.cached_page = Some(CachedPage { first_index, entries, is_modified: false });
+        }
+        self.cached_page.as_mut()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn create_location(offset: usize) -> Location {
+        Location { offset: offset as u64, body_size: 1 }
+    }
+
+    proptest! {
+        #[test]
+        fn behaves_as_a_vector_with_a_file_without_one_and_with_an_unwritable_one(
+            operations in prop::collection::vec((0..3, 0..40_usize), 0..300),
+        ) {
+            let read_only = tempfile::NamedTempFile::new().unwrap();
+            let files = [tempfile::tempfile().unwrap(), File::open(&read_only).unwrap()];
+            let [spilling, unwritable] = files.map(HeightTable::with_file);
+            let (mut tables, mut expected) = ([spilling, unwritable, HeightTable::default()], Vec::new());
+            for (step, (operation, index)) in operations.into_iter().enumerate() {
+                let location = create_location(step);
+                if operation == 0 {
+                    expected.push(HeightEntry { block: location, data: location });
+                    tables.iter_mut().for_each(|table| table.push_entry(expected[expected.len() - 1]));
+                } else if operation == 1 {
+                    let previous = expected.get_mut(index).map(|entry| std::mem::replace(&mut entry.data, location));
+                    prop_assert_eq!(tables.each_mut().map(|table| table.replace_data(index, location)), [previous; 3]);
+                } else {
+                    prop_assert_eq!(tables.each_mut().map(|table| table.read_entry(index)), [expected.get(index).copied(); 3]);
+                }
+                prop_assert_eq!(tables.each_ref().map(HeightTable::count_entries), [expected.len(); 3]);
+                prop_assert!(tables[0].newest.len() <= 2 * PAGE_ENTRY_COUNT);
+            }
+        }
+    }
+}
