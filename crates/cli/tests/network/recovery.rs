@@ -164,11 +164,12 @@ fn a_bare_quorum_commits_without_the_beacon_and_one_fewer_does_not() {
 /// Wipes every validator in turn, so that the earlier records exist only as repaired shards.
 fn wipe_validators_in_turn(network: &TestNetwork) {
     for index in 0..7 {
+        let loss_count = get_counter(network, index, "voting_state_losses");
         let fault_id = network.start_fault(json!({"type": "crash", "validators": [index], "disk": "wipe"}));
         network.end_fault(fault_id);
         wait_until("the wiped validator has recovered", || {
             let report = get_validator(network, index).report;
-            report.counters.contains_key("voting_state_losses") && report.pending.is_none()
+            report.counters.get("voting_state_losses") > Some(&loss_count) && report.pending.is_none()
         });
     }
 }
