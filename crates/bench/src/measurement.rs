@@ -13,7 +13,7 @@ use wildgate_testnet::{NetworkState, NodeState, Timeline};
 use wildgate_types::Height;
 
 use crate::load::Load;
-use crate::resources::{CpuUsage, ResourceMonitor, measure_disk_mib};
+use crate::resources::{CpuUsage, MemoryUsage, ResourceMonitor, measure_disk_mib};
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
 const SAMPLES_PER_PROGRESS_LINE: u32 = 3;
@@ -24,6 +24,7 @@ pub(crate) struct Measurement {
     /// Up to the end of the schedule only. The wait for a few late receipts would lower the average.
     pub scheduled_cpu: CpuUsage,
     pub memory_mib: f64,
+    pub window_memory: Vec<MemoryUsage>,
     pub disk_mib: f64,
     pub heights: (Height, Height),
     pub timeline: Timeline,
@@ -50,7 +51,8 @@ pub(crate) async fn measure_load(network: &Network, load: &Arc<Load>) -> Result<
     Ok(Measurement {
         cpu: end_cpu.subtract_earlier(start_cpu),
         scheduled_cpu: scheduled_cpu.unwrap_or(end_cpu).subtract_earlier(start_cpu),
-        memory_mib: monitor.peak_memory_mib,
+        memory_mib: monitor.find_peak_memory_mib(),
+        window_memory: monitor.average_memory(load.options.get_window(), load.options.duration),
         disk_mib: measure_disk_mib(network.get_data_dir()),
         heights: (start_height, end_height),
         timeline: network.get_control().get_timeline().await?,
@@ -85,7 +87,7 @@ async fn sample_periodically(
                 start_time.elapsed().as_secs(),
                 latency.count - latency.missing_count,
                 latency.p99_ms,
-                monitor.peak_memory_mib,
+                monitor.find_peak_memory_mib(),
             ));
         }
     }

@@ -5,6 +5,7 @@ use std::fmt;
 
 use serde::Serialize;
 
+use crate::resources::MemoryUsage;
 use crate::{ChainSummary, LatencySummary, Workload};
 
 /// Resource figures cover the network's processes on this machine, and never the load generator.
@@ -33,6 +34,8 @@ pub struct BenchReport {
     pub generator_cores: f64,
     /// The peak of the total proportional set size.
     pub memory_mib: f64,
+    /// The mean in each window.
+    pub window_memory: Vec<MemoryUsage>,
     pub disk_mib: f64,
     pub blocks_per_s: f64,
     /// Of all validators together.
@@ -70,12 +73,15 @@ impl fmt::Display for LatencySummary {
 }
 
 impl BenchReport {
-    fn list_load_rows(&self) -> [(&str, String); 6] {
+    fn list_load_rows(&self) -> [(&str, String); 7] {
         let Self {
             validator_count, hostile_count, seed, workload, offered_per_s, duration_s, window_s, ..
         } = self;
         let Self { records_per_s, mean_record_bytes, retry_count, max_gap_ms, .. } = self;
         let windows: Vec<_> = self.window_p99_ms.iter().map(|p99_ms| format!("{p99_ms:.0}")).collect();
+        let (totals, gateways): (Vec<_>, Vec<_>) = (self.window_memory.iter())
+            .map(|usage| (format!("{:.0}", usage.total_mib), format!("{:.0}", usage.gateways_mib)))
+            .unzip();
         [
             ("network", format!("{validator_count} validators, {hostile_count} hostile, seed {seed}")),
             (
@@ -92,6 +98,7 @@ impl BenchReport {
                 ),
             ),
             ("p99 by time", format!("{} ms, in windows of {window_s} s", windows.join(" "))),
+            ("PSS by time", format!("{} MiB, of which gateway {}", totals.join(" "), gateways.join(" "))),
             ("draws", self.draw_latency.to_string()),
         ]
     }

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use procfs::ProcResult;
 use procfs::process::Process;
+use serde::Serialize;
 use wildgate_testnet::NetworkDescriptor;
 
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
@@ -31,6 +32,37 @@ impl CpuUsage {
             generator_s: self.generator_s - earlier.generator_s,
         }
     }
+}
+
+/// Proportional set sizes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize)]
+pub struct MemoryUsage {
+    pub total_mib: f64,
+    pub gateways_mib: f64,
+}
+
+/// The mean of the samples in each `window` that starts within `duration`. One without a sample gets the
+/// previous sample.
+fn average_windows(
+    samples: &[(Duration, MemoryUsage)],
+    window: Duration,
+    duration: Duration,
+) -> Vec<MemoryUsage> {
+    let average_window = |index| {
+        let [start, end] =
+            [index, index + 1].map(|index| samples.partition_point(|(time, _)| *time < window * index));
+        let start = start.min(end.saturating_sub(1));
+        let compute_mean = |get_mib: fn(&MemoryUsage) -> f64| {
+            samples[start..end]
+                .iter()
+                .fold(0.0, |mean, (_, usage)| mean + get_mib(usage) / (end - start) as f64)
+        };
+        MemoryUsage {
+            total_mib: compute_mean(|usage| usage.total_mib),
+            gateways_mib: compute_mean(|usage| usage.gateways_mib),
+        }
+    };
+    (0..duration.div_duration_f64(window).ceil() as u32).map(average_window).collect()
 }
 
 struct ProcessSample {
@@ -65,7 +97,8 @@ pub(crate) struct ResourceMonitor {
     /// A process that a fault has killed keeps its last sample.
     cpu_s_by_pid: BTreeMap<u32, f64>,
     usage: CpuUsage,
-    pub peak_memory_mib: f64,
+    /// With the time since `start_time`.
+    memory_samples: Vec<(Duration, MemoryUsage)>,
 }
 
 impl ResourceMonitor {
@@ -75,14 +108,22 @@ impl ResourceMonitor {
             start_time: Instant::now(),
             cpu_s_by_pid: BTreeMap::new(),
             usage: CpuUsage::default(),
-            peak_memory_mib: 0.0,
+            memory_samples: Vec::new(),
         }
     }
 
-    /// Updates `peak_memory_mib`, and returns the CPU time since the processes started.
+    pub fn find_peak_memory_mib(&self) -> f64 {
+        self.memory_samples.iter().map(|(_, usage)| usage.total_mib).fold(0.0, f64::max)
+    }
+
+    pub fn average_memory(&self, window: Duration, duration: Duration) -> Vec<MemoryUsage> {
+        average_windows(&self.memory_samples, window, duration)
+    }
+
+    /// Records the memory, and returns the CPU time since the processes started.
     pub fn sample_processes(&mut self) -> Result<CpuUsage> {
         let descriptor = NetworkDescriptor::read_from(&self.data_dir)?;
-        let (mut pss_bytes, mut present_total_s) = (0, 0.0);
+        let (mut memory, mut present_total_s) = (MemoryUsage::default(), 0.0);
         for pid in descriptor.list_pids() {
             let sample = match sample_process(pid) {
                 // A fault may have killed a node. Any other gap would be reported as zero usage.
@@ -90,20 +131,23 @@ impl ResourceMonitor {
                 result => result.with_context(|| format!("cannot measure the supervisor, pid {pid}"))?,
             };
             let increase_s = sample.cpu_s - self.cpu_s_by_pid.insert(pid, sample.cpu_s).unwrap_or(0.0);
-            let [validator_s, gateway_s] = [&descriptor.validators, &descriptor.gateways]
-                .map(|nodes| if nodes.iter().any(|node| node.pid == Some(pid)) { increase_s } else { 0.0 });
+            // 1 for a process of that role, and otherwise 0.
+            let [validator_share, gateway_share] = [&descriptor.validators, &descriptor.gateways]
+                .map(|nodes| f64::from(nodes.iter().any(|node| node.pid == Some(pid))));
             self.usage.total_s += increase_s;
-            self.usage.validators_s += validator_s;
-            self.usage.gateways_s += gateway_s;
+            self.usage.validators_s += validator_share * increase_s;
+            self.usage.gateways_s += gateway_share * increase_s;
             present_total_s += sample.cpu_s + sample.reaped_cpu_s;
-            pss_bytes += sample.pss_bytes;
+            let pss_mib = sample.pss_bytes as f64 / BYTES_PER_MIB;
+            memory.total_mib += pss_mib;
+            memory.gateways_mib += gateway_share * pss_mib;
         }
         // Both are lower bounds: the first lacks what killed nodes used after their last sample, and
         // the second a node that is exiting.
         self.usage.total_s = self.usage.total_s.max(present_total_s);
         self.usage.generator_s = sample_process(std::process::id())?.cpu_s;
         self.usage.elapsed_s = self.start_time.elapsed().as_secs_f64();
-        self.peak_memory_mib = self.peak_memory_mib.max(pss_bytes as f64 / BYTES_PER_MIB);
+        self.memory_samples.push((self.start_time.elapsed(), memory));
         Ok(self.usage)
     }
 }
@@ -133,7 +177,16 @@ mod tests {
         std::process::Command::new("sh").args(["-c", "ulimit -t 1; while :; do :; done"]).status().unwrap();
         let usage = monitor.sample_processes().unwrap().subtract_earlier(start);
         assert!(usage.total_s - usage.generator_s > 0.5, "{usage:?}");
-        assert!(monitor.peak_memory_mib > 0.0);
+        assert!(monitor.find_peak_memory_mib() > 0.0);
+    }
+
+    #[test]
+    fn each_window_gets_the_mean_of_its_own_samples() {
+        let create_usage = |total_mib| MemoryUsage { total_mib, gateways_mib: total_mib / 2.0 };
+        let samples = [(0, 2.0), (9, 4.0), (20, 8.0), (31, 99.0)]
+            .map(|(time_s, mib)| (Duration::from_secs(time_s), create_usage(mib)));
+        let means = average_windows(&samples, Duration::from_secs(10), Duration::from_secs(25));
+        assert_eq!(means, [3.0, 4.0, 8.0].map(create_usage));
     }
 
     #[test]

@@ -189,6 +189,7 @@ async fn build_report(
         gateway_cores: scheduled_cpu.gateways_s / scheduled_cpu.elapsed_s,
         generator_cores: scheduled_cpu.generator_s / scheduled_cpu.elapsed_s,
         memory_mib: measurement.memory_mib,
+        window_memory: measurement.window_memory.clone(),
         disk_mib: measurement.disk_mib,
         blocks_per_s: chain.block_count as f64 / cpu.elapsed_s,
         cpu_ms_per_block: cpu.validators_s * 1e3 / chain.block_count.max(1) as f64,
