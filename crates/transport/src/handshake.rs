@@ -10,14 +10,14 @@
 
 use std::sync::Arc;
 
-use curve25519_dalek::MontgomeryPoint;
-use snow::{Builder, HandshakeState, StatelessTransportState};
+use snow::{HandshakeState, StatelessTransportState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use wildgate_types::{Committee, Digest, Peer, SecretKey, encode_value, hash_parts};
+use wildgate_types::{Committee, Digest, Peer, encode_value, hash_parts};
 
 use crate::error::ConnectionError;
 use crate::framing::TAG_BYTES;
+use crate::noise::{ExchangeKey, KEY_BYTES, create_builder};
 
 const MAGIC: [u8; 8] = *b"wildgate";
 const WIRE_VERSION: u16 = 1;
@@ -25,12 +25,12 @@ const NOISE_PROTOCOL: &str = "Noise_NNpsk0_25519_AESGCM_SHA256";
 /// The magic, wire version, network id and identity, padded with zeros.
 const PREAMBLE_BYTES: usize = 48;
 /// An ephemeral public key and an empty ciphertext.
-const NOISE_MESSAGE_BYTES: usize = 32 + TAG_BYTES;
+const NOISE_MESSAGE_BYTES: usize = KEY_BYTES + TAG_BYTES;
 
 pub(crate) struct Credentials {
     pub committee: Arc<Committee>,
     pub identity: Peer,
-    pub secret_key: SecretKey,
+    pub secret_key: ExchangeKey,
 }
 
 impl Credentials {
@@ -59,11 +59,11 @@ impl Credentials {
     fn create_noise_state(&self, peer: Peer, is_dialer: bool) -> Result<HandshakeState, ConnectionError> {
         let peer_key = self.committee.get_genesis().get_transport_key(peer).filter(|_| peer != self.identity);
         let peer_key = peer_key.ok_or(ConnectionError::UnknownPeer(peer))?;
-        let shared_secret = MontgomeryPoint(peer_key.0).mul_clamped(self.secret_key.0);
-        let shared_key = hash_parts(&[b"wildgate/v1/transport", &shared_secret.0]);
+        let shared_secret = self.secret_key.compute_shared_secret(&peer_key.0)?;
+        let shared_key = hash_parts(&[b"wildgate/v1/transport", &shared_secret]);
         let identities = if is_dialer { [self.identity, peer] } else { [peer, self.identity] };
         let prologue = identities.map(|identity| self.encode_preamble(identity)).concat();
-        let builder = Builder::new(NOISE_PROTOCOL.parse()?).prologue(&prologue)?.psk(0, &shared_key.0)?;
+        let builder = create_builder(NOISE_PROTOCOL)?.prologue(&prologue)?.psk(0, &shared_key.0)?;
         Ok(if is_dialer { builder.build_initiator() } else { builder.build_responder() }?)
     }
 

@@ -13,6 +13,7 @@ mod framing;
 mod handshake;
 mod link;
 mod listener;
+mod noise;
 mod outbox;
 mod round_trip;
 
@@ -34,6 +35,7 @@ use wildgate_types::{Committee, Message, NodeKeys, OperatorIndex, Peer, Producer
 
 use crate::handshake::Credentials;
 use crate::link::Link;
+use crate::noise::ExchangeKey;
 
 /// A connection waits for a free slot in FIFO order, so a flooding peer cannot starve the others.
 const MAX_QUEUED_EVENT_COUNT: usize = 32;
@@ -96,7 +98,7 @@ impl Transport {
         let endpoint = Arc::new(Endpoint {
             links: links.collect(),
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
-            credentials: Credentials { committee, identity, secret_key: keys.transport },
+            credentials: Credentials { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0) },
             faults,
             events,
             sent_by_kind: Mutex::default(),

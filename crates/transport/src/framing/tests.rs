@@ -9,7 +9,7 @@ use super::*;
 const FRAME_LIMIT: usize = 1 << 20;
 
 fn create_codec() -> (Encryptor, Decoder) {
-    let create_builder = || snow::Builder::new("Noise_NN_25519_AESGCM_SHA256".parse().unwrap());
+    let create_builder = || crate::noise::create_builder("Noise_NN_25519_AESGCM_SHA256").unwrap();
     let mut sides =
         [create_builder().build_initiator().unwrap(), create_builder().build_responder().unwrap()];
     for sender in 0..2 {
