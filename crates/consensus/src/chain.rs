@@ -139,7 +139,7 @@ impl ChainState {
     }
 
     /// `block` must be the next committed block.
-    pub(crate) fn append_block(&mut self, block: &Block) {
+    pub fn append_block(&mut self, block: &Block) {
         (self.height, self.hash) = (block.get_height(), block.compute_hash());
         self.next_position = block.get_end_position();
         block.list_headers().for_each(|header| advance_cursor(&mut self.cursors, &self.committee, header));

@@ -35,7 +35,7 @@ use tokio::task::JoinSet;
 use wildgate_api::{ChainIndex, build_read_router, serve_with_fast_path};
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, Follower};
 use wildgate_node::{HttpAccess, NodeConfig, NodeContext, NodeReport};
-use wildgate_types::{Committee, Height, Peer};
+use wildgate_types::{Committee, Peer};
 
 use crate::indexer::Indexer;
 use crate::local_log::LocalLog;
@@ -89,14 +89,12 @@ fn start_gateway(
     let Peer::Producer(producer) = identity else {
         anyhow::bail!("the identity of a gateway is {identity}; expected a producer");
     };
-    let log = Arc::new(LocalLog::open(&data_dir, committee.get_network_id())?);
     let (chain_index, mut follower) =
         (Arc::new(ChainIndex::new(committee.clone())), Follower::new(committee.clone()));
-    for height in 1..=log.get_reader().get_committed_height().0 {
-        let block = log.read_committed_block(Height(height))?;
-        follower.apply_trusted_block(&block)?;
-        chain_index.append_block(&block);
-    }
+    let log = Arc::new(LocalLog::open(&data_dir, committee.get_network_id(), |block| {
+        follower.apply_trusted_block(block).expect("the log commits only blocks that extend its chain");
+        chain_index.append_block(block);
+    })?);
     let trust_validator = |index: wildgate_types::ValidatorIndex| -> anyhow::Result<_> {
         let address = addresses.validators.get(index.to_usize());
         let address =

@@ -33,8 +33,12 @@ pub(crate) struct LocalLog {
 }
 
 impl LocalLog {
-    pub fn open(directory: &Path, network_id: Digest) -> Result<Self, StorageError> {
-        let log = Log::open(directory, network_id)?;
+    pub fn open(
+        directory: &Path,
+        network_id: Digest,
+        visit_block: impl FnMut(&Block),
+    ) -> Result<Self, StorageError> {
+        let log = Log::open_and_visit(directory, network_id, visit_block)?;
         Ok(Self {
             directory: directory.to_owned(),
             network_id,

@@ -1,11 +1,12 @@
 //! One validator's log in memory, with the boundary of its last fsync.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use rand::Rng;
-use wildgate_consensus::Restored;
+use wildgate_consensus::{ChainState, Restored};
 use wildgate_types::{
-    Block, CommitProof, Digest, Height, History, LogRecord, QuorumCertificate, VotingState,
+    Block, CommitProof, Committee, Digest, Height, History, LogRecord, QuorumCertificate, VotingState,
 };
 
 use crate::Generator;
@@ -104,9 +105,12 @@ impl Disk {
         self.sync_records();
     }
 
-    pub fn build_restored(&self) -> Restored {
+    pub fn build_restored(&self, committee: Arc<Committee>) -> Restored {
+        let mut chain = ChainState::new(committee);
+        self.committed.iter().for_each(|&index| chain.append_block(self.get_block(index)));
         let blocks = self.blocks.values().map(|&index| self.get_block(index));
         Restored {
+            chain,
             voting_state: find_voting_state(&self.records).cloned(),
             uncommitted: blocks
                 .filter(|block| block.get_height().to_usize() > self.committed.len())

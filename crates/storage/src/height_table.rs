@@ -10,11 +10,12 @@ use bytemuck::{Pod, Zeroable};
 use crate::frame::Location;
 
 /// Small in tests, so that they span several pages.
-const PAGE_ENTRY_COUNT: usize = if cfg!(test) { 4 } else { 128 };
+const PAGE_ENTRY_COUNT: usize = if cfg!(test) { 4 } else { 64 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Pod, Zeroable)]
 #[repr(C)]
 pub struct HeightEntry {
+    pub block_hash: [u8; 32],
     pub block: Location,
     /// `NO_BATCHES`, `MISSING_DATA` or a data frame.
     pub data: Location,
@@ -127,7 +128,7 @@ mod tests {
             for (step, (operation, index)) in operations.into_iter().enumerate() {
                 let location = create_location(step);
                 if operation == 0 {
-                    expected.push(HeightEntry { block: location, data: location });
+                    expected.push(HeightEntry { block_hash: [0; 32], block: location, data: location });
                     tables.iter_mut().for_each(|table| table.push_entry(expected[expected.len() - 1]));
                 } else if operation == 1 {
                     let previous = expected.get_mut(index).map(|entry| std::mem::replace(&mut entry.data, location));

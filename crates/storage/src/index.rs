@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wildgate_types::{Block, CommitProof, Digest, Height, QuorumCertificate, VotingState};
 
 use crate::StorageError;
-use crate::frame::{Entry, FrameFile, Location};
+use crate::frame::{Entry, Location};
 use crate::height_table::{HeightEntry, HeightTable};
 
 pub const NO_BATCHES: Location = Location { offset: 0, body_size: 0 };
@@ -74,18 +74,18 @@ impl Index {
         self.uncommitted.get(&(height, hash)).map(|uncommitted| uncommitted.entry)
     }
 
-    /// An entry that fails has no effect.
+    /// Passes each block that `entry` commits to `visit_block`. An entry that fails has no effect.
     pub fn apply_entry(
         &mut self,
-        frames: &FrameFile,
         location: Location,
         entry: Entry,
+        visit_block: impl FnMut(&Block),
     ) -> Result<(), StorageError> {
         match entry {
             Entry::Block(block) => self.insert_block(location, block),
-            Entry::Data { height, block } => self.attach_data(frames, location, height, block),
+            Entry::Data { height, block } => self.attach_data(location, height, block),
             Entry::VotingState(state) => self.voting_state = state,
-            Entry::Commit(certificate) => return self.commit_blocks(certificate),
+            Entry::Commit(certificate) => return self.commit_blocks(certificate, visit_block),
         }
         Ok(())
     }
@@ -108,28 +108,30 @@ impl Index {
     fn insert_block(&mut self, location: Location, block: Block) {
         if block.get_height() > self.get_committed_height() {
             let data = if block.batches.is_empty() { NO_BATCHES } else { MISSING_DATA };
-            let entry = HeightEntry { block: location, data };
-            let key = (block.get_height(), block.compute_hash());
-            self.uncommitted.entry(key).or_insert(UncommittedBlock { block, entry });
+            let hash = block.compute_hash();
+            let entry = HeightEntry { block_hash: hash.0, block: location, data };
+            self.uncommitted.entry((block.get_height(), hash)).or_insert(UncommittedBlock { block, entry });
         }
     }
 
-    fn attach_data(&mut self, frames: &FrameFile, location: Location, height: Height, hash: Digest) {
+    fn attach_data(&mut self, location: Location, height: Height, hash: Digest) {
         if let Some(uncommitted) = self.uncommitted.get_mut(&(height, hash)) {
             if uncommitted.entry.data != NO_BATCHES {
                 uncommitted.entry.data = location;
             }
-        } else if let Some(entry) = self.read_entry(height).filter(|entry| entry.data != NO_BATCHES) {
-            // The data could be of an orphaned block at this height, and the index holds no hashes.
-            let is_committed = hash == self.committed_hash && height == self.get_committed_height()
-                || frames.read_body(entry.block).is_some_and(|block: Block| block.compute_hash() == hash);
-            if is_committed {
-                self.set_data(height, location);
-            }
+        } else if self
+            .read_entry(height)
+            .is_some_and(|entry| entry.data != NO_BATCHES && entry.block_hash == hash.0)
+        {
+            self.set_data(height, location);
         }
     }
 
-    fn commit_blocks(&mut self, certificate: QuorumCertificate) -> Result<(), StorageError> {
+    fn commit_blocks(
+        &mut self,
+        certificate: QuorumCertificate,
+        mut visit_block: impl FnMut(&Block),
+    ) -> Result<(), StorageError> {
         let vote = certificate.vote;
         let Some(height) = vote.get_committed_height().filter(|height| *height > self.get_committed_height())
         else {
@@ -137,16 +139,17 @@ impl Index {
         };
         let get_block = |key| self.uncommitted.get(&key).ok_or(StorageError::UnlinkedCommit { height });
         let child = get_block((vote.height, vote.block))?.block.clone();
-        let (mut entries, mut hash) = (Vec::new(), child.get_parent());
+        let (mut ancestors, mut hash) = (Vec::new(), child.get_parent());
         for ancestor_height in (self.get_committed_height().0 + 1..=height.0).rev() {
             let ancestor = get_block((Height(ancestor_height), hash))?;
-            entries.push(ancestor.entry);
+            ancestors.push(ancestor);
             hash = ancestor.block.get_parent();
         }
         if hash != self.committed_hash {
             return Err(StorageError::UnlinkedCommit { height });
         }
-        for entry in entries.into_iter().rev() {
+        ancestors.iter().rev().for_each(|ancestor| visit_block(&ancestor.block));
+        for entry in ancestors.iter().rev().map(|ancestor| ancestor.entry).collect::<Vec<_>>() {
             self.heights.push_entry(entry);
             self.count_if_missing(self.get_committed_height(), entry.data);
         }

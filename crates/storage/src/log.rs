@@ -13,7 +13,7 @@ use crate::frame::{
 };
 use crate::height_table::HeightTable;
 use crate::index::Index;
-use crate::replay::Replay;
+use crate::replay::{Replay, ReplayEvent};
 use crate::{LogReader, StorageError};
 
 /// A sync that extends the file also writes its metadata, which costs more than writing zeros ahead
@@ -43,13 +43,28 @@ impl Log {
     ///
     /// A torn tail is dropped. Corruption drops the frames from there on, and durably loses the voting state.
     pub fn open(directory: &Path, network_id: Digest) -> Result<Self, StorageError> {
+        Self::open_and_visit(directory, network_id, |_| {})
+    }
+
+    /// Like [`Self::open`], and passes the committed blocks to `visit_block` in order, which saves reading them again.
+    pub fn open_and_visit(
+        directory: &Path,
+        network_id: Digest,
+        mut visit_block: impl FnMut(&Block),
+    ) -> Result<Self, StorageError> {
         let directory = LockedDirectory::acquire_lock(directory)?;
         let path = &directory.log_path;
         if !path.try_exists().name_operation("open", path)? {
             directory.create_log(network_id)?;
         }
-        let replay_log = || {
-            LogReader::replay_file(directory.open_log()?, path, network_id, directory.create_height_table()?)
+        let mut replay_log = || {
+            LogReader::replay_file(
+                directory.open_log()?,
+                path,
+                network_id,
+                directory.create_height_table()?,
+                &mut visit_block,
+            )
         };
         let (reader, codec, end_offset) = match replay_log() {
             Err(error @ StorageError::CorruptHeader { .. }) => {
@@ -105,7 +120,7 @@ impl Log {
         let mut index = self.reader.0.index.lock();
         let mut result = Ok(());
         for (location, entry) in entries {
-            result = result.and(index.apply_entry(&self.reader.0.frames, location, entry));
+            result = result.and(index.apply_entry(location, entry, |_| {}));
         }
         result
     }
@@ -202,10 +217,11 @@ pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
     let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
     let frames = FrameFile { file, salt };
     let mut sync_points = Vec::new();
-    let replay =
-        Replay::read_log(&frames, Index::new(network_id, HeightTable::default()), |offset, index| {
-            sync_points.push((offset, index.get_committed_height()));
-        });
+    let replay = Replay::read_log(&frames, Index::new(network_id, HeightTable::default()), |event| {
+        if let ReplayEvent::SyncPoint { offset, committed_height } = event {
+            sync_points.push((offset, committed_height));
+        }
+    });
     let committed_height = replay.name_operation("read", path)?.index.get_committed_height();
     let Some(&(offset, height)) = sync_points.iter().rfind(|(_, height)| height.0 <= committed_height.0 / 2)
     else {

@@ -11,7 +11,7 @@ use crate::error::IoContext as _;
 use crate::frame::{BodyCodec, DataBody, FileHeader, FrameFile};
 use crate::height_table::HeightTable;
 use crate::index::{Index, MISSING_DATA, NO_BATCHES};
-use crate::replay::Replay;
+use crate::replay::{Replay, ReplayEvent};
 use crate::{Damage, LOG_FILE_NAME, StorageError};
 
 pub(crate) struct SharedLog {
@@ -30,7 +30,7 @@ impl LogReader {
     pub fn open(directory: &Path, network_id: Digest) -> Result<Self, StorageError> {
         let path = directory.join(LOG_FILE_NAME);
         let file = File::open(&path).name_operation("open", &path)?;
-        Ok(Self::replay_file(file, &path, network_id, HeightTable::default())?.0)
+        Ok(Self::replay_file(file, &path, network_id, HeightTable::default(), |_| {})?.0)
     }
 
     /// Also returns the state that a writer continues from: the codec and the end offset.
@@ -39,14 +39,20 @@ impl LogReader {
         path: &Path,
         expected: Digest,
         heights: HeightTable,
+        mut visit_block: impl FnMut(&Block),
     ) -> Result<(Self, BodyCodec, u64), StorageError> {
         let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
         if network_id != expected {
             return Err(StorageError::Network { path: path.to_owned(), actual: network_id, expected });
         }
         let frames = FrameFile { file, salt };
+        let visit_event = |event: ReplayEvent<'_>| {
+            if let ReplayEvent::Committed(block) = event {
+                visit_block(block);
+            }
+        };
         let Replay { index, codec, damage, end_offset } =
-            Replay::read_log(&frames, Index::new(network_id, heights), |_, _| {})
+            Replay::read_log(&frames, Index::new(network_id, heights), visit_event)
                 .name_operation("read", path)?;
         Ok((Self(Arc::new(SharedLog { frames, index: Mutex::new(index), damage })), codec, end_offset))
     }

@@ -3,6 +3,8 @@
 use std::io::{self, BufReader, Read as _, Seek as _, SeekFrom};
 use std::os::unix::fs::FileExt as _;
 
+use wildgate_types::{Block, Height};
+
 use crate::frame::{
     BodyCodec, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
 };
@@ -29,6 +31,16 @@ pub struct Replay {
     pub end_offset: u64,
 }
 
+/// What a replay passes, in file order.
+pub enum ReplayEvent<'a> {
+    /// A frame that follows a sync, before it is applied.
+    SyncPoint {
+        offset: u64,
+        committed_height: Height,
+    },
+    Committed(&'a Block),
+}
+
 /// What follows the valid frames.
 enum Remainder {
     Zeros,
@@ -38,11 +50,11 @@ enum Remainder {
 }
 
 impl Replay {
-    /// Applies the frames to the empty `index`. Passes the offset of each frame that follows a sync to `visit_sync_point`.
+    /// Applies the frames to the empty `index`.
     pub fn read_log(
         frames: &FrameFile,
         index: Index,
-        mut visit_sync_point: impl FnMut(u64, &Index),
+        mut visit_event: impl FnMut(ReplayEvent<'_>),
     ) -> io::Result<Self> {
         let end_offset = FILE_HEADER_BYTES as u64;
         let mut replay = Self { index, codec: BodyCodec::default(), damage: Damage::default(), end_offset };
@@ -50,7 +62,7 @@ impl Replay {
         // damaged only if it is still invalid after its successor was seen.
         let mut suspect_offset = None;
         loop {
-            let invalid_data = replay.apply_frames(frames, suspect_offset, &mut visit_sync_point)?;
+            let invalid_data = replay.apply_frames(frames, suspect_offset, &mut visit_event)?;
             let offset = Some(replay.end_offset);
             if suspect_offset == offset {
                 replay.damage.corrupt_offset = offset;
@@ -78,7 +90,7 @@ impl Replay {
         &mut self,
         frames: &FrameFile,
         suspect_offset: Option<u64>,
-        visit_sync_point: &mut impl FnMut(u64, &Index),
+        visit_event: &mut impl FnMut(ReplayEvent<'_>),
     ) -> io::Result<Option<Location>> {
         let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, &frames.file);
         input.seek(SeekFrom::Start(self.end_offset))?;
@@ -94,13 +106,20 @@ impl Replay {
                 break;
             }
             if header.follows_sync {
-                visit_sync_point(offset, &self.index);
+                visit_event(ReplayEvent::SyncPoint {
+                    offset,
+                    committed_height: self.index.get_committed_height(),
+                });
             }
             let location = Location { offset, body_size: header.body_size };
             match header.matches_body(&bytes).then(|| self.codec.decode_entry(header.kind, &bytes)).flatten()
             {
                 // `Log::append` has reported an entry that fails, and it had no effect then either.
-                Some(entry) => _ = self.index.apply_entry(frames, location, entry),
+                Some(entry) => {
+                    _ = self
+                        .index
+                        .apply_entry(location, entry, |block| visit_event(ReplayEvent::Committed(block)))
+                }
                 None if header.kind != FrameKind::Data => break,
                 None if suspect_offset == Some(offset) => self.damage.damaged_data_count += 1,
                 None => return Ok(Some(location)),

@@ -27,5 +27,6 @@ pub const MAX_IN_FLIGHT_PAYLOAD_BYTES: usize = 16 * MIB;
 
 /// The largest ratio of validators to data shards, except for full replication.
 pub const MAX_EXPANSION_FACTOR: usize = 10;
-/// The block count at which a `CommittedSegment` ends at its next commit proof.
-pub const SEGMENT_BLOCK_COUNT: u64 = 256;
+/// The block count at which a `CommittedSegment` ends at its next commit proof. Both sides verify that
+/// proof, which costs as much as transferring about 400 blocks.
+pub const SEGMENT_BLOCK_COUNT: u64 = 512;

@@ -8,7 +8,7 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 use wildgate_adversary::Participant;
 use wildgate_client::shards::{RequestQueue, ShardRequest};
-use wildgate_consensus::{Envelope, Event, Input, Now, Output, Phase, ReplicaConfig, Restored};
+use wildgate_consensus::{ChainState, Envelope, Event, Input, Now, Output, Phase, ReplicaConfig, Restored};
 use wildgate_node::{NodeConfig, NodeFaults, NodeReport, get_unix_time_ms};
 use wildgate_storage::LogReader;
 use wildgate_transport::{Event as TransportEvent, EventReceiver};
@@ -48,6 +48,7 @@ pub(crate) fn create_participant(
     committee: &Arc<Committee>,
     index: ValidatorIndex,
     log: &LogReader,
+    chain: ChainState,
     start_time: Instant,
 ) -> anyhow::Result<Participant> {
     let replica_config = ReplicaConfig {
@@ -59,7 +60,7 @@ pub(crate) fn create_participant(
         is_first_start: config.is_first_start,
     };
     let restored =
-        Restored { voting_state: log.get_voting_state(), uncommitted: log.list_uncommitted_blocks() };
+        Restored { chain, voting_state: log.get_voting_state(), uncommitted: log.list_uncommitted_blocks() };
     Ok(Participant::new(replica_config, restored, log, read_clock(start_time)))
 }
 

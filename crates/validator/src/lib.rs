@@ -8,6 +8,7 @@ mod evidence;
 mod forged_responses;
 mod http;
 mod repair;
+mod restore;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,12 +24,13 @@ use wildgate_client::shards::{LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_node::{NodeConfig, NodeContext};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Event, EventReceiver, Transport};
-use wildgate_types::{Committee, Height, History, LogRecord, Peer, ValidatorIndex, VotingState};
+use wildgate_types::{Committee, LogRecord, Peer, ValidatorIndex, VotingState};
 
 use crate::counters::Counters;
 use crate::driver::Driver;
 use crate::evidence::EvidenceStore;
 use crate::repair::RepairControl;
+use crate::restore::{RestoredLog, restore_log};
 
 /// What the driver, the repair and the HTTP routes share.
 struct Validator {
@@ -66,7 +68,8 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
         anyhow::bail!("identity is {}; expected a validator", config.identity);
     };
     ensure!(index.to_usize() < committee.get_validator_count(), "validator {index} is not in genesis");
-    let log = open_log(&mut config, &committee)?;
+    let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee).await?;
+    write_genesis_state(&mut log, &mut config, &committee)?;
     let addresses = std::mem::take(&mut config.addresses);
     let (transport, mut events) = Transport::start(
         committee.clone(),
@@ -79,11 +82,11 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
     .context("cannot listen for peers")?;
     let early_events = wait_for_connections(&transport, &mut events, committee.get_validator_count()).await;
     let start_time = Instant::now();
-    let participant = driver::create_participant(&config, &committee, index, &log, start_time)?;
+    let participant = driver::create_participant(&config, &committee, index, &log, chain, start_time)?;
     let validator = Arc::new(Validator {
         index,
         reader: log.get_reader(),
-        chain_index: Arc::new(build_chain_index(&committee, &log)?),
+        chain_index: Arc::new(chain_index),
         fetcher: ShardFetcher::new(
             committee.clone(),
             transport.clone(),
@@ -133,24 +136,13 @@ async fn wait_for_connections(
 }
 
 /// Writes the genesis voting state at the first start, so that its absence later proves a loss.
-fn open_log(config: &mut NodeConfig, committee: &Committee) -> anyhow::Result<Log> {
-    let mut log = Log::open(&config.data_dir, committee.get_network_id())?;
+fn write_genesis_state(log: &mut Log, config: &mut NodeConfig, committee: &Committee) -> anyhow::Result<()> {
     config.is_first_start &= log.get_voting_state().is_none() && log.get_damage().corrupt_offset.is_none();
     if config.is_first_start {
         log.append(&[LogRecord::VotingState(VotingState::create_genesis(committee))])?;
         log.sync()?;
     }
-    Ok(log)
-}
-
-fn build_chain_index(committee: &Arc<Committee>, log: &Log) -> anyhow::Result<ChainIndex> {
-    let chain_index = ChainIndex::new(committee.clone());
-    for height in (1..=log.get_committed_height().0).map(Height) {
-        let block =
-            log.read_block(height).with_context(|| format!("cannot read the block at height {height}"))?;
-        chain_index.append_block(&block);
-    }
-    Ok(chain_index)
+    Ok(())
 }
 
 /// Codes or decodes `payload_bytes` without delaying a vote by more than about a millisecond. Only a

@@ -20,9 +20,8 @@ use std::time::Duration;
 
 use wildgate_beacon::AttestationPool;
 use wildgate_types::{
-    Block, CommittedSegment, Committee, Height, History, Message, Misconduct, Peer, ProducerId,
-    QuorumCertificate, Rank, Recovery, ShareSigner, Timeout, Tuning, ValidatorIndex, Verified, View,
-    VotingState,
+    Block, CommittedSegment, Committee, History, Message, Misconduct, Peer, ProducerId, QuorumCertificate,
+    Rank, Recovery, ShareSigner, Timeout, Tuning, ValidatorIndex, Verified, View, VotingState,
 };
 
 use crate::batch_pool::BatchPool;
@@ -49,9 +48,10 @@ pub struct ReplicaConfig {
     pub is_first_start: bool,
 }
 
-/// What the log held at start, besides the committed chain.
-#[derive(Clone, Debug, Default)]
+/// What the log held at start.
 pub struct Restored {
+    /// The state after all committed blocks.
+    pub chain: ChainState,
     /// `None` if the state was lost.
     pub voting_state: Option<VotingState>,
     pub uncommitted: Vec<Block>,
@@ -142,7 +142,7 @@ impl Replica {
             next_deadline: now.elapsed,
             output: Output::default(),
             safety: Safety::new(committee.clone(), index, signer, voting_state),
-            chain: ChainState::new(committee.clone()),
+            chain: restored.chain,
             tree: BlockTree::default(),
             commit_certificate: None,
             pending_commit: None,
@@ -172,10 +172,6 @@ impl Replica {
 
     fn restore_chain(&mut self, mut uncommitted: Vec<Block>, history: &dyn History) {
         if let Some(proof) = history.get_latest_proof() {
-            let heights = (1..=proof.get_committed_height().0).map(Height);
-            heights
-                .map_while(|height| history.read_block(height))
-                .for_each(|block| self.chain.append_block(&block));
             self.safety.raise_lock(&Verified::assume_verified(proof.certificate.clone()));
             self.commit_certificate = Some(proof.certificate);
             uncommitted.push(proof.child);

@@ -81,7 +81,8 @@ impl Cluster {
         // Opening the real log fsyncs it.
         process.disk.sync_records();
         let now = process.read_clock(self.network.now);
-        let mut participant = Participant::new(config, process.disk.build_restored(), &process.disk, now);
+        let restored = process.disk.build_restored(config.committee.clone());
+        let mut participant = Participant::new(config, restored, &process.disk, now);
         participant.set_hostility(process.hostility.clone());
         (process.committed_height, process.is_repair_started) = (participant.get_chain().get_height(), false);
         self.checkers.check_chain(participant.get_chain());

@@ -39,7 +39,9 @@ fn late_data_fills_heights_whose_index_entries_have_left_memory() {
     }
     assert_eq!(log.count_missing_heights(), 0);
     drop(log);
-    let log = Log::open(directory.path(), NETWORK_ID).unwrap();
+    let mut visited = Vec::new();
+    let log = Log::open_and_visit(directory.path(), NETWORK_ID, |block| visited.push(block.clone())).unwrap();
+    assert!(visited == chain.blocks[..998]);
     chain.assert_complete(&log);
     assert_eq!(log.count_missing_heights(), 0);
 }
