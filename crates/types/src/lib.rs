@@ -21,6 +21,7 @@ pub mod merkle;
 mod message;
 mod signature;
 mod tuning;
+mod voting;
 
 pub use batch::*;
 pub use beacon::*;
@@ -38,3 +39,4 @@ pub use log::*;
 pub use message::*;
 pub use signature::*;
 pub use tuning::*;
+pub use voting::*;
