@@ -1,18 +1,13 @@
-//! Lists signature shares over one message, with one batch check if all are valid.
-//!
-//! A share whose nonce has a small-order component can pass in one batch and fail in another. So a
-//! certificate is either exactly a list that passed, or consists of shares that each passed alone.
+//! Aggregates signature shares over one message, with one pairing check if all are valid.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wildgate_types::{
-    AggregateSignature, Committee, Digest, SignatureList, SignerSet, ValidatorIndex, VoteSignature,
-};
+use wildgate_types::{AggregateSignature, BlsSignature, Committee, Digest, SignerSet, ValidatorIndex};
 
-type Share = (ValidatorIndex, VoteSignature);
+type Share = (ValidatorIndex, BlsSignature);
 
-/// Takes one share per validator, and verifies each alone at most once.
+/// Takes one share per validator, so all searches together cost fewer than `2n` pairing checks.
 pub struct ShareCollector {
     message: Digest,
     senders: BTreeSet<ValidatorIndex>,
@@ -21,10 +16,9 @@ pub struct ShareCollector {
     reserve: Vec<Share>,
     /// By required count: a relay needs both `f + 1` shares and a quorum.
     reserve_needed_since: BTreeMap<usize, Duration>,
-    /// The shares that passed alone.
-    verified: Vec<Share>,
-    /// The last list that passed as a batch.
-    valid_batch: Option<AggregateSignature>,
+    verified_signers: Vec<ValidatorIndex>,
+    /// One aggregate per verified group. Groups stay whole, since their shares may be valid only in sum.
+    verified_aggregates: Vec<BlsSignature>,
     invalid_signers: Vec<ValidatorIndex>,
 }
 
@@ -36,21 +30,21 @@ impl ShareCollector {
             unverified: Vec::new(),
             reserve: Vec::new(),
             reserve_needed_since: BTreeMap::new(),
-            verified: Vec::new(),
-            valid_batch: None,
+            verified_signers: Vec::new(),
+            verified_aggregates: Vec::new(),
             invalid_signers: Vec::new(),
         }
     }
 
     /// `signer` must be a member of the committee.
-    pub fn insert_share(&mut self, signer: ValidatorIndex, signature: VoteSignature) {
+    pub fn insert_share(&mut self, signer: ValidatorIndex, signature: BlsSignature) {
         if self.senders.insert(signer) {
             self.unverified.push((signer, signature));
         }
     }
 
     /// Holds the share in reserve unless its signer `is_proven`.
-    pub(crate) fn offer_share(&mut self, signer: ValidatorIndex, signature: VoteSignature, is_proven: bool) {
+    pub(crate) fn offer_share(&mut self, signer: ValidatorIndex, signature: BlsSignature, is_proven: bool) {
         if is_proven {
             self.insert_share(signer, signature);
         } else if self.senders.insert(signer) {
@@ -74,7 +68,9 @@ impl ShareCollector {
     /// Verifies one reserve share by itself, so that its signer can prove itself. `false` if there is none.
     pub(crate) fn probe_reserve(&mut self, committee: &Committee) -> bool {
         let Some(share) = self.reserve.pop() else { return false };
-        self.verify_single_share(committee, share);
+        if !self.accept_group(committee, &[share]) {
+            self.invalid_signers.push(share.0);
+        }
         true
     }
 
@@ -84,7 +80,7 @@ impl ShareCollector {
 
     /// The shares that are neither in reserve nor known to be invalid.
     pub fn count_shares(&self) -> usize {
-        self.verified.len() + self.unverified.len()
+        self.verified_signers.len() + self.unverified.len()
     }
 
     /// The senders of the invalid shares found since the last call.
@@ -92,23 +88,16 @@ impl ShareCollector {
         std::mem::take(&mut self.invalid_signers)
     }
 
-    /// Checks all shares as one batch. `false` means that some are invalid, and takes no search.
+    /// Checks the unverified shares as one group. `false` means that some are invalid, and takes no search.
     pub fn verify_shares(&mut self, committee: &Committee) -> bool {
-        if self.unverified.is_empty() {
-            return true;
+        let shares = std::mem::take(&mut self.unverified);
+        if !shares.is_empty() && !self.accept_group(committee, &shares) {
+            self.unverified = shares;
         }
-        let list = self.list_shares(committee);
-        let is_valid = list == self.valid_batch
-            || list.as_ref().is_some_and(|list| {
-                committee.get_scheme().verify_aggregate(&self.message, &list.signers, &list.signature)
-            });
-        if is_valid {
-            self.valid_batch = list;
-        }
-        is_valid
+        self.unverified.is_empty()
     }
 
-    /// A verified list of all valid shares, if there are at least `required_count`.
+    /// A verified aggregate of all valid shares, if there are at least `required_count`.
     pub fn build_aggregate(
         &mut self,
         committee: &Committee,
@@ -117,40 +106,52 @@ impl ShareCollector {
         if self.count_shares() < required_count {
             return None;
         }
-        // After a search only a few shares are new, and a batch would check the others again.
-        let is_batch_cheaper = 2 * self.unverified.len() > self.verified.len();
-        if !(is_batch_cheaper && self.verify_shares(committee)) {
-            for share in std::mem::take(&mut self.unverified) {
-                self.verify_single_share(committee, share);
-            }
+        if !self.verify_shares(committee) {
+            let shares = std::mem::take(&mut self.unverified);
+            self.bisect_invalid_group(committee, &shares);
         }
-        (self.count_shares() >= required_count).then(|| self.list_shares(committee))?
-    }
-
-    fn list_shares(&self, committee: &Committee) -> Option<AggregateSignature> {
-        let mut shares = [&self.verified[..], &self.unverified].concat();
-        shares.sort_unstable_by_key(|share| share.0);
-        let (signers, signatures): (Vec<_>, Vec<_>) = shares.into_iter().unzip();
+        if self.verified_signers.len() < required_count {
+            return None;
+        }
         Some(AggregateSignature {
-            signers: SignerSet::new(committee.get_validator_count(), signers),
-            signature: committee.get_scheme().aggregate_shares(&signatures)?,
+            signers: SignerSet::new(committee.get_validator_count(), self.verified_signers.iter().copied()),
+            signature: committee.get_scheme().aggregate_shares(&self.verified_aggregates)?,
         })
     }
 
-    fn verify_single_share(&mut self, committee: &Committee, (signer, signature): Share) {
-        let signers = SignerSet::new(committee.get_validator_count(), [signer]);
-        if committee.get_scheme().verify_aggregate(&self.message, &signers, &SignatureList::new(&[signature]))
-        {
-            self.verified.push((signer, signature));
-        } else {
-            self.invalid_signers.push(signer);
+    fn accept_group(&mut self, committee: &Committee, shares: &[Share]) -> bool {
+        let (signers, signatures): (Vec<_>, Vec<_>) = shares.iter().copied().unzip();
+        let signer_set = SignerSet::new(committee.get_validator_count(), signers.iter().copied());
+        let scheme = committee.get_scheme();
+        let aggregate = scheme.aggregate_shares(&signatures);
+        let Some(aggregate) =
+            aggregate.filter(|sum| scheme.verify_aggregate(&self.message, &signer_set, sum))
+        else {
+            return false;
+        };
+        self.verified_signers.extend(signers);
+        self.verified_aggregates.push(aggregate);
+        true
+    }
+
+    fn bisect_invalid_group(&mut self, committee: &Committee, shares: &[Share]) {
+        if let [(signer, _)] = shares {
+            return self.invalid_signers.push(*signer);
         }
+        let (left, right) = shares.split_at(shares.len() / 2);
+        if !self.accept_group(committee, left) {
+            self.bisect_invalid_group(committee, left);
+            if self.accept_group(committee, right) {
+                return;
+            }
+        }
+        self.bisect_invalid_group(committee, right);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{ByteArray, NodeKeys, Parameters, Peer, ShareSigner, VoteSigner, generate_genesis};
+    use wildgate_types::{BlsSigner, ByteArray, NodeKeys, Parameters, Peer, ShareSigner, generate_genesis};
 
     use super::*;
 
@@ -160,7 +161,7 @@ mod tests {
         let (committee, message) = (Committee::new(genesis).unwrap(), ByteArray([1; 32]));
         let mut collector = ShareCollector::new(message);
         for signer in committee.list_validators() {
-            let key = VoteSigner::new(&NodeKeys::derive_from_seed(7, Peer::Validator(signer)).bls).unwrap();
+            let key = BlsSigner::new(&NodeKeys::derive_from_seed(7, Peer::Validator(signer)).bls).unwrap();
             let signed = if [0, 3].contains(&signer.0) { Digest::default() } else { message };
             collector.offer_share(signer, key.sign_share(&signed), signer.0 >= 4);
         }

@@ -7,8 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use wildgate_types::{
     BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, GENESIS_FORMAT_VERSION, Genesis,
     GenesisOperator, GenesisValidator, GenesisWriter, OperatorIndex, Parameters, Peer, ProducerId, Round,
-    ShareSigner, SignatureList, SignatureScheme, SignerSet, ValidatorIndex, VoteSignature, hash_parts,
-    hash_round,
+    ShareSigner, SignatureScheme, SignerSet, ValidatorIndex, hash_parts, hash_round,
 };
 
 /// The finalizer of SplitMix64.
@@ -48,15 +47,15 @@ pub(crate) fn sign_round(seed: u64, round: Round) -> BlsSignature {
 }
 
 /// Does not count as a pairing, so that the checkers can use it.
-pub(crate) fn is_aggregate_valid(message: &Digest, signers: &SignerSet, signature: &SignatureList) -> bool {
+pub(crate) fn is_aggregate_valid(message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
     let tags = signers.iter().map(|signer| compute_tag(Peer::Validator(signer), message));
-    SignatureList::new(&tags.map(encode_tag).collect::<Vec<_>>()) == *signature
+    tags.reduce(u64::wrapping_add).map(encode_tag) == Some(*signature)
 }
 
 pub struct CheapSigner(pub ValidatorIndex);
 
 impl ShareSigner for CheapSigner {
-    fn sign_share(&self, message: &Digest) -> VoteSignature {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
         sign_digest(Peer::Validator(self.0), message)
     }
 }
@@ -67,11 +66,14 @@ struct CheapScheme {
 }
 
 impl SignatureScheme for CheapScheme {
-    fn aggregate_shares(&self, shares: &[VoteSignature]) -> Option<SignatureList> {
-        (!shares.is_empty()).then(|| SignatureList::new(shares))
+    fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature> {
+        let add_share = |sum: u64, share: &BlsSignature| {
+            (encode_tag(read_prefix(share)) == *share).then(|| sum.wrapping_add(read_prefix(share)))
+        };
+        shares.iter().try_fold(0, add_share).filter(|_| !shares.is_empty()).map(encode_tag)
     }
 
-    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &SignatureList) -> bool {
+    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
         self.pairing_count.fetch_add(1, Ordering::Relaxed);
         is_aggregate_valid(message, signers, signature)
     }

@@ -121,7 +121,7 @@ impl FrameHeader {
 
 /// The body of a data frame.
 pub type DataBody = (Height, Digest, BlockData);
-type VotingStateBody = (Rank, Option<Option<QuorumCertificate>>, Option<TimeoutCertificate>, Recovery);
+type VotingStateBody = (Rank, Option<QuorumCertificate>, Option<TimeoutCertificate>, Recovery);
 
 /// A decoded frame, without its bulk data.
 pub enum Entry {
@@ -134,12 +134,10 @@ pub enum Entry {
 /// Converts between records and frame bodies, which must pass through it in file order.
 ///
 /// A block's parent certificate is usually also the new lock and the new commit certificate. Those two
-/// are stored as `None` when they equal the parent certificate of the latest block frame. A lock
-/// has an outer `None` if it is unchanged, as it is for most votes under deferred verification.
+/// are stored as `None` when they equal the parent certificate of the latest block frame.
 #[derive(Default)]
 pub struct BodyCodec {
     latest_certificate: Option<QuorumCertificate>,
-    latest_lock: Option<QuorumCertificate>,
 }
 
 impl BodyCodec {
@@ -156,11 +154,7 @@ impl BodyCodec {
                 (FrameKind::Data, (height, block, data).serialize(output))
             }
             LogRecord::VotingState(VotingState { last_voted, lock, timeout_certificate, recovery }) => {
-                let is_changed = self.latest_lock.as_ref() != Some(lock);
-                if is_changed {
-                    self.latest_lock = Some(lock.clone());
-                }
-                let body = (last_voted, is_changed.then(|| omit_latest(lock)), timeout_certificate, recovery);
+                let body = (last_voted, omit_latest(lock), timeout_certificate, recovery);
                 (FrameKind::VotingState, body.serialize(output))
             }
             LogRecord::Commit(certificate) => (FrameKind::Commit, omit_latest(certificate).serialize(output)),
@@ -184,8 +178,7 @@ impl BodyCodec {
             FrameKind::VotingState => {
                 let (last_voted, lock, timeout_certificate, recovery): VotingStateBody =
                     borsh::from_slice(body).ok()?;
-                let lock = lock.map_or_else(|| self.latest_lock.clone(), restore_latest)?;
-                self.latest_lock = Some(lock.clone());
+                let lock = restore_latest(lock)?;
                 Entry::VotingState(Some(VotingState { last_voted, lock, timeout_certificate, recovery }))
             }
             FrameKind::Commit => Entry::Commit(restore_latest(borsh::from_slice(body).ok()?)?),

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use wildgate_types::{BEACON_DST, BlsSigner, ByteArray, Tuning};
+use wildgate_types::{BlsSigner, ByteArray, ShareSigner, Tuning};
 
 /// How many times longer this machine takes for a vote than the one that `Tuning::new` assumes, at least 1.
 /// Blocks at the assumed rate would overload a slower machine, and time its honest leaders out.
@@ -11,11 +11,10 @@ fn measure_slowdown() -> f64 {
     const ASSUMED_SIGNING_TIME: Duration = Duration::from_micros(250);
     const SAMPLE_COUNT: usize = 15;
     const MAX_SLOWDOWN: f64 = 4.0;
-    // A signature in G1, so that every vote scheme gets the same block interval.
     let signer = BlsSigner::new(&ByteArray([1; 32])).expect("the key is a non-zero scalar");
     let mut samples: [Duration; SAMPLE_COUNT] = std::array::from_fn(|index| {
         let start_time = Instant::now();
-        black_box(signer.sign_message(&[index as u8; 32], BEACON_DST));
+        black_box(signer.sign_share(&ByteArray([index as u8; 32])));
         start_time.elapsed()
     });
     samples.sort_unstable();

@@ -1,15 +1,30 @@
-//! BLS12-381 signing and verification for the beacon.
+//! BLS12-381 signing and verification. Every validator does both once per block, so this is most of
+//! a network's CPU time; `journal/certificate-cost.md` has the gain of each step.
 
-use blst::{blst_fp12, blst_p1_affine, blst_p2_affine, min_sig};
+use std::cell::RefCell;
+
+use blst::{MultiPoint, blst_fp12, blst_p1_affine, blst_p2_affine, min_sig};
 use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::Field;
 use group::prime::PrimeCurveAffine;
 use group::{Curve, Group};
 
-use crate::{BlsPublicKey, BlsSignature, ByteArray, SecretKey};
+use crate::{
+    BlsPublicKey, BlsSignature, ByteArray, Digest, SecretKey, ShareSigner, SignerSet, VALIDATOR_DST,
+};
 
+/// A validator verifies a certificate over the message that it signed last, and a leader's search
+/// for invalid shares verifies one message many times, so the last result is kept.
 fn hash_to_curve(message: &[u8], dst: &[u8]) -> G1Affine {
-    G1Projective::hash_to_curve(message, dst, &[]).to_affine()
+    thread_local! {
+        static LAST_RESULT: RefCell<Option<([Vec<u8>; 2], G1Affine)>> = const { RefCell::new(None) };
+    }
+    LAST_RESULT.with_borrow_mut(|result| {
+        result.take_if(|(input, _)| *input != [message, dst]);
+        let compute_result =
+            || ([message.into(), dst.into()], G1Projective::hash_to_curve(message, dst, &[]).to_affine());
+        result.get_or_insert_with(compute_result).1
+    })
 }
 
 pub struct BlsSigner(Scalar);
@@ -26,6 +41,12 @@ impl BlsSigner {
 
     pub fn sign_message(&self, message: &[u8], dst: &[u8]) -> BlsSignature {
         ByteArray((hash_to_curve(message, dst) * self.0).to_compressed())
+    }
+}
+
+impl ShareSigner for BlsSigner {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
+        self.sign_message(&message.0, VALIDATOR_DST)
     }
 }
 
@@ -50,4 +71,45 @@ pub(crate) fn verify_pairing(
     // The default point is the identity, and the default field element is 1.
     key != blst_p2_affine::default()
         && blst_fp12::miller_loop_n(&g2_points, &g1_points).final_exp() == blst_fp12::default()
+}
+
+/// The validators' public keys, with their sum.
+pub(crate) struct VotingKeys {
+    keys: Vec<min_sig::PublicKey>,
+    total: Option<min_sig::AggregatePublicKey>,
+}
+
+fn add_keys(keys: &[min_sig::PublicKey]) -> Option<min_sig::AggregatePublicKey> {
+    (!keys.is_empty()).then(|| keys.add())
+}
+
+impl VotingKeys {
+    pub fn new(keys: Vec<min_sig::PublicKey>) -> Self {
+        Self { total: add_keys(&keys), keys }
+    }
+
+    /// Returns `None` if `signers` is empty or names an unknown validator. For a majority it
+    /// subtracts the absent keys from the total, which is fewer additions.
+    pub fn sum_keys(&self, signers: &SignerSet) -> Option<min_sig::PublicKey> {
+        let is_signer = |&(index, _): &(usize, _)| signers.contains(crate::ValidatorIndex(index as u16));
+        let select_keys = |is_present: bool| -> Vec<_> {
+            self.keys
+                .iter()
+                .enumerate()
+                .filter(|entry| is_signer(entry) == is_present)
+                .map(|(_, key)| *key)
+                .collect()
+        };
+        if signers.iter().any(|signer| signer.to_usize() >= self.keys.len()) {
+            return None;
+        }
+        if 2 * signers.count_signers() <= self.keys.len() {
+            return add_keys(&select_keys(true)).map(|sum| sum.to_public_key());
+        }
+        let mut sum = self.total?;
+        if let Some(absent_sum) = add_keys(&select_keys(false)) {
+            sum.sub_aggregate(&absent_sum);
+        }
+        Some(sum.to_public_key())
+    }
 }

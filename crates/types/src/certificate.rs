@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Deref;
 use serde::{Deserialize, Serialize};
 
-use crate::{Committee, Digest, Domain, Epoch, Height, Rank, SignatureList, ValidatorIndex, View};
+use crate::{BlsSignature, Committee, Digest, Domain, Epoch, Height, Rank, ValidatorIndex, View};
 
 /// A bitmap of validators: validator `i` is bit `i % 8` of byte `i / 8`, least significant bit first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -36,7 +36,7 @@ impl SignerSet {
 #[serde(deny_unknown_fields)]
 pub struct AggregateSignature {
     pub signers: SignerSet,
-    pub signature: SignatureList,
+    pub signature: BlsSignature,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

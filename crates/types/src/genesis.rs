@@ -9,8 +9,8 @@ use crate::limits::{
     MAX_EXPANSION_FACTOR, MAX_VALIDATOR_COUNT, MAX_WRITER_COUNT, MIN_VALIDATOR_COUNT, OPERATOR_COUNT,
 };
 use crate::{
-    BlsPublicKey, ByteArray, Digest, Domain, Ed25519PublicKey, Peer, VoteSignature, VotingKey, hash_value,
-    verify_possession,
+    BlsPublicKey, BlsSignature, ByteArray, Digest, Domain, Ed25519PublicKey, POSSESSION_DST, Peer,
+    hash_value, verify_bls,
 };
 
 pub const GENESIS_FORMAT_VERSION: u32 = 1;
@@ -46,8 +46,8 @@ pub struct Parameters {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisValidator {
-    pub voting_key: VotingKey,
-    pub possession_proof: VoteSignature,
+    pub voting_key: BlsPublicKey,
+    pub possession_proof: BlsSignature,
     pub transport_key: TransportKey,
 }
 
@@ -142,7 +142,7 @@ impl Genesis {
     pub fn verify_possession_proofs(&self) -> Result<(), GenesisError> {
         let invalid =
             self.validators.iter().position(|GenesisValidator { voting_key, possession_proof, .. }| {
-                !verify_possession(voting_key, possession_proof)
+                !verify_bls(voting_key, &voting_key.0, POSSESSION_DST, possession_proof)
             });
         invalid.map_or(Ok(()), |index| Err(GenesisError::PossessionProof(index)))
     }

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BlsSigner, ByteArray, Digest, Domain, Ed25519Signer, GENESIS_FORMAT_VERSION, Genesis, GenesisOperator,
-    GenesisValidator, GenesisWriter, OperatorIndex, Parameters, Peer, ProducerId, SecretKey, TransportKey,
-    ValidatorIndex, VoteSigner, hash_value,
+    GenesisValidator, GenesisWriter, OperatorIndex, POSSESSION_DST, Parameters, Peer, ProducerId, SecretKey,
+    TransportKey, ValidatorIndex, hash_value,
 };
 
 /// The secrets of one node. Each role uses the keys that genesis lists for it.
@@ -64,9 +64,9 @@ pub fn generate_genesis(
 ) -> Genesis {
     let generate_validator = |index| {
         let keys = NodeKeys::derive_from_seed(seed, Peer::Validator(ValidatorIndex(index)));
-        let signer = VoteSigner::new(&keys.bls).expect("a derived scalar is not zero");
+        let signer = create_signer(&keys.bls);
         let voting_key = signer.derive_public_key();
-        let possession_proof = signer.prove_possession();
+        let possession_proof = signer.sign_message(&voting_key.0, POSSESSION_DST);
         GenesisValidator { voting_key, possession_proof, transport_key: keys.derive_transport_key() }
     };
     let generate_writer = |index| {

@@ -21,7 +21,6 @@ pub mod merkle;
 mod message;
 mod signature;
 mod tuning;
-mod voting;
 
 pub use batch::*;
 pub use beacon::*;
@@ -39,4 +38,3 @@ pub use log::*;
 pub use message::*;
 pub use signature::*;
 pub use tuning::*;
-pub use voting::*;

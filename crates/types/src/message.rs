@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
     Batch, BatchNumber, BeaconAttestation, Block, BlsSignature, CommittedSegment, Height, QuorumCertificate,
-    Round, Shard, TimeoutCertificate, View, VoteData, VoteSignature,
+    Round, Shard, TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -74,7 +74,7 @@ pub struct Proposal {
     pub shards: Vec<Shard>,
     /// The leader's own vote. The connection authenticates the proposal, so this is verified only
     /// when it is evidence of a double proposal.
-    pub signature: VoteSignature,
+    pub signature: BlsSignature,
     /// The evidence for the block's view, unless the parent's certificate is.
     pub timeout_certificate: Option<TimeoutCertificate>,
 }
@@ -82,13 +82,13 @@ pub struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub data: VoteData,
-    pub signature: VoteSignature,
+    pub signature: BlsSignature,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Timeout {
     pub view: View,
-    pub signature: VoteSignature,
+    pub signature: BlsSignature,
 }
 
 /// The certificates that prove a validator's lock, committed height and view.

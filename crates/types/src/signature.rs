@@ -1,14 +1,13 @@
-//! Signature types, and their production scheme: BLS12-381 for the beacon, Ed25519 for the rest.
+//! Signature types, and their production scheme: BLS12-381 for validators, Ed25519 for the others.
 
 use std::cell::Cell;
 
 use blst::min_sig;
 use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 
-use crate::bls::verify_pairing;
+use crate::bls::{VotingKeys, verify_pairing};
 use crate::{
-    ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignatureList, SignerSet,
-    VoteSignature, VotingKeys, hash_parts,
+    ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignerSet, hash_parts,
 };
 
 /// A compressed G1 point. The type admits no other encoding of a point.
@@ -19,14 +18,16 @@ pub type Ed25519Signature = ByteArray<64>;
 pub type Ed25519PublicKey = ByteArray<32>;
 pub type SecretKey = ByteArray<32>;
 
+pub const VALIDATOR_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+pub const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// The domain separation tag of drand's quicknet.
 pub const BEACON_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
 
 /// Checks signatures against the keys of one network. The simulator substitutes a cheap scheme.
 pub trait SignatureScheme: Send + Sync {
-    /// `shares` are in the order of their signers. Returns `None` if there are none.
-    fn aggregate_shares(&self, shares: &[VoteSignature]) -> Option<SignatureList>;
-    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &SignatureList) -> bool;
+    /// Returns `None` if `shares` is empty or has a malformed element.
+    fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature>;
+    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool;
     fn verify_writer(&self, producer: ProducerId, message: &Digest, signature: &Ed25519Signature) -> bool;
     fn verify_operator(
         &self,
@@ -39,7 +40,7 @@ pub trait SignatureScheme: Send + Sync {
 
 /// Holds a validator's voting key.
 pub trait ShareSigner: Send + Sync {
-    fn sign_share(&self, message: &Digest) -> VoteSignature;
+    fn sign_share(&self, message: &Digest) -> BlsSignature;
 }
 
 /// Holds a writer's or an operator's key.
@@ -82,7 +83,9 @@ impl GenesisKeys {
         };
         let Genesis { validators, writers, operators, .. } = genesis;
         Ok(Self {
-            validators: VotingKeys::new(validators.iter().map(|entry| &entry.voting_key))?,
+            validators: VotingKeys::new(
+                validators.iter().map(|entry| decode_bls(&entry.voting_key)).collect::<Result<_, _>>()?,
+            ),
             writers: writers
                 .iter()
                 .map(|entry| decode_ed25519(&entry.signing_key))
@@ -97,19 +100,22 @@ impl GenesisKeys {
 }
 
 impl SignatureScheme for GenesisKeys {
-    fn aggregate_shares(&self, shares: &[VoteSignature]) -> Option<SignatureList> {
-        (!shares.is_empty()).then(|| SignatureList::new(shares))
+    fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature> {
+        let shares: Vec<&[u8]> = shares.iter().map(|share| &share.0[..]).collect();
+        let aggregate = min_sig::AggregateSignature::aggregate_serialized(&shares, false).ok()?;
+        Some(ByteArray(aggregate.to_signature().compress()))
     }
 
-    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &SignatureList) -> bool {
+    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
         thread_local! {
             /// A commit proof's first certificate is usually the previous proof's second.
             static LAST_VALID: Cell<Digest> = const { Cell::new(ByteArray([0; 32])) };
         }
         // `message` includes the network id, which determines the keys.
-        let statement = hash_parts(&[&message.0, &signers.0.len().to_le_bytes(), &signers.0, &signature.0]);
+        let statement = hash_parts(&[&message.0, &signature.0, &signers.0]);
+        let verify_with_key = |key| verify_pairing(&key, &message.0, VALIDATOR_DST, signature);
         let is_valid =
-            LAST_VALID.get() == statement || self.validators.verify_aggregate(message, signers, signature);
+            LAST_VALID.get() == statement || self.validators.sum_keys(signers).is_some_and(verify_with_key);
         if is_valid {
             LAST_VALID.set(statement);
         }

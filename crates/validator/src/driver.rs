@@ -12,7 +12,7 @@ use wildgate_consensus::{ChainState, Envelope, Event, Input, Now, Output, Phase,
 use wildgate_node::{NodeConfig, NodeFaults, NodeReport, get_unix_time_ms};
 use wildgate_storage::LogReader;
 use wildgate_transport::{Event as TransportEvent, EventReceiver};
-use wildgate_types::{BlockData, Committee, Message, Peer, ValidatorIndex, View, VoteSigner};
+use wildgate_types::{BlockData, BlsSigner, Committee, Message, Peer, ValidatorIndex, View};
 
 use crate::Validator;
 
@@ -54,7 +54,7 @@ pub(crate) fn create_participant(
     let replica_config = ReplicaConfig {
         committee: committee.clone(),
         index,
-        signer: Box::new(VoteSigner::new(&config.keys.bls).context("keys.bls is not a valid secret key")?),
+        signer: Box::new(BlsSigner::new(&config.keys.bls).context("keys.bls is not a valid secret key")?),
         tuning: config.tuning,
         nonce: rand::random(),
         is_first_start: config.is_first_start,

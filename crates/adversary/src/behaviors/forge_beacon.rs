@@ -3,8 +3,7 @@
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BEACON_DST, BeaconAttestation, BeaconEntry, Block, BlsSigner, ByteArray, Message, OperatorIndex,
-    OperatorSignature, Round, View, hash_round,
+    BeaconAttestation, BeaconEntry, Block, Message, OperatorIndex, OperatorSignature, Round, View, hash_round,
 };
 
 use crate::attack::{Attack, Context};
@@ -43,13 +42,7 @@ impl ForgeBeacon {
             (0, Some(committed)) => committed,
             (1, _) => BeaconEntry { signers: [signer, signer], ..entry },
             (2, _) => BeaconEntry { round: round.get_next(), ..entry },
-            _ => {
-                let signer = BlsSigner::new(&ByteArray([1; 32])).expect("the key is a non-zero scalar");
-                BeaconEntry {
-                    group_signature: signer.sign_message(&hash_round(round).0, BEACON_DST),
-                    ..entry
-                }
-            }
+            _ => BeaconEntry { group_signature: context.signer.sign_share(&hash_round(round)), ..entry },
         }
     }
 }

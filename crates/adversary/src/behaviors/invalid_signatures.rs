@@ -6,8 +6,8 @@
 
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{
-    Block, CommitProof, CommittedSegment, Digest, Message, Peer, Progress, QuorumCertificate, Rank,
-    SyncResponse, VoteSignature,
+    Block, BlsSignature, CommitProof, CommittedSegment, Digest, Message, Peer, Progress, QuorumCertificate,
+    Rank, SyncResponse,
 };
 
 use crate::attack::{Attack, Context};
@@ -22,40 +22,34 @@ const ABANDON_DIVISOR: usize = 3;
 
 #[derive(Default)]
 pub(super) struct InvalidSignatures {
-    unrelated_signature: Option<VoteSignature>,
+    unrelated_signature: Option<BlsSignature>,
     /// The rank of the replica's last proposal, and the block that replaces it, if any.
     rank: Rank,
     forgery: Option<ConflictingBlock>,
     producers: Vec<Peer>,
 }
 
-fn find_signature(message: &mut Message) -> Option<&mut [u8]> {
+fn find_signature(message: &mut Message) -> Option<&mut BlsSignature> {
     Some(match message {
-        Message::Vote(vote) => &mut vote.signature.0,
-        Message::Timeout(timeout) => &mut timeout.signature.0,
-        Message::TimeoutAggregate(certificate) => &mut certificate.aggregate.signature.0,
+        Message::Vote(vote) => &mut vote.signature,
+        Message::Timeout(timeout) => &mut timeout.signature,
+        Message::TimeoutAggregate(certificate) => &mut certificate.aggregate.signature,
         Message::Evidence(evidence) | Message::Status { evidence, .. } => {
             match &mut evidence.timeout_certificate {
-                Some(certificate) => &mut certificate.aggregate.signature.0,
-                None => &mut evidence.highest_certificate.aggregate.signature.0,
+                Some(certificate) => &mut certificate.aggregate.signature,
+                None => &mut evidence.highest_certificate.aggregate.signature,
             }
         }
-        Message::SyncResponse(response) => &mut response.evidence.highest_certificate.aggregate.signature.0,
+        Message::SyncResponse(response) => &mut response.evidence.highest_certificate.aggregate.signature,
         _ => return None,
     })
 }
 
 impl InvalidSignatures {
-    fn replace_last_signature(&mut self, context: &mut Context<'_>, signatures: &mut [u8]) {
-        if let Some(signature) = signatures.last_chunk_mut() {
-            *signature = self.forge_signature(context).0;
-        }
-    }
-
-    fn forge_signature(&mut self, context: &mut Context<'_>) -> VoteSignature {
+    fn forge_signature(&mut self, context: &mut Context<'_>) -> BlsSignature {
         context.record_action();
         match context.choose_index(MALFORMED_DIVISOR) {
-            0 => VoteSignature::default(),
+            0 => BlsSignature::default(),
             _ => {
                 *self.unrelated_signature.get_or_insert_with(|| context.signer.sign_share(&Digest::default()))
             }
@@ -107,10 +101,7 @@ impl Attack for InvalidSignatures {
                 if std::mem::replace(&mut self.rank, proposal.block.rank) != self.rank {
                     self.forgery = (context.choose_index(FORGERY_DIVISOR) == 0).then(|| {
                         let mut block = proposal.block.clone();
-                        self.replace_last_signature(
-                            context,
-                            &mut block.parent_certificate.aggregate.signature.0,
-                        );
+                        block.parent_certificate.aggregate.signature = self.forge_signature(context);
                         ConflictingBlock::new(context, block)
                     });
                 }
@@ -119,7 +110,7 @@ impl Attack for InvalidSignatures {
             Message::Progress(_) if context.is_leader() => self.producers.clone_from(&envelope.recipients),
             message => {
                 if let Some(signature) = find_signature(message) {
-                    self.replace_last_signature(context, signature);
+                    *signature = self.forge_signature(context);
                 }
             }
         }

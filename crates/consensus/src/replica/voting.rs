@@ -3,8 +3,8 @@
 use std::cell::LazyCell;
 
 use wildgate_types::{
-    Block, BlockData, LogRecord, Message, Misconduct, Peer, Proposal, Rank, Shard, SignatureList, SignerSet,
-    ValidatorIndex, Vote, VoteData, VoteSignature,
+    Block, BlockData, BlsSignature, LogRecord, Message, Misconduct, Peer, Proposal, Rank, Shard, SignerSet,
+    ValidatorIndex, Vote, VoteData,
 };
 
 use super::Replica;
@@ -128,7 +128,7 @@ impl Replica {
             committee.get_scheme().verify_aggregate(
                 &vote.data.hash_message(committee),
                 &signers,
-                &SignatureList::new(&[vote.signature]),
+                &vote.signature,
             )
         };
         if self.reported.contains(&key) {
@@ -182,7 +182,7 @@ impl Replica {
         Ok(())
     }
 
-    fn accept_block(&mut self, block: &Block, shards: Vec<Shard>, leader_signature: VoteSignature) {
+    fn accept_block(&mut self, block: &Block, shards: Vec<Shard>, leader_signature: BlsSignature) {
         let data = block.build_vote_data();
         self.store_proposed_block(&data, block, shards);
         let leader_vote = Vote { data, signature: leader_signature };
