@@ -115,7 +115,10 @@ mod tests {
         assert_eq!(noise_key.pubkey(), first.derive_transport_key().0);
         let mut secret = [0; KEY_BYTES];
         noise_key.dh(&second.derive_transport_key().0, &mut secret).unwrap();
-        assert_eq!(ExchangeKey::new(&second.transport.0).compute_shared_secret(noise_key.pubkey()), Ok(secret));
+        assert_eq!(
+            ExchangeKey::new(&second.transport.0).compute_shared_secret(noise_key.pubkey()),
+            Ok(secret)
+        );
     }
 
     #[test]
