@@ -16,11 +16,12 @@ use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use wildgate_types::Peer;
 
+use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
+use crate::event::Event;
 use crate::framing::{Decoder, Encryptor, compute_frame_limit};
 use crate::link::{Connection, ConnectionSignal, Direction, Link};
 use crate::outbox::{FlushOutcome, Writer};
-use crate::{Endpoint, Event, dialer};
 
 const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Unacknowledged data closes the connection after this long. Otherwise the kernel's exponential
@@ -56,13 +57,14 @@ pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) -> io::R
     Ok(())
 }
 
-/// Adds an authenticated connection to the link of `peer` and starts its task.
-pub(crate) async fn start_connection(
+/// Adds an authenticated connection to the link of `peer` and starts its task, which calls `on_loss` last.
+pub(crate) async fn spawn_connection(
     endpoint: &Arc<Endpoint>,
     peer: Peer,
     direction: Direction,
     stream: TcpStream,
     cipher: StatelessTransportState,
+    on_loss: fn(&Arc<Endpoint>, &Link),
 ) {
     let (read_half, write_half) = stream.into_split();
     let (write_half, cipher, signal) = (Arc::new(write_half), Arc::new(cipher), ConnectionSignal::default());
@@ -84,7 +86,7 @@ pub(crate) async fn start_connection(
             tracing::warn!("dropped the connection to {peer}: {error}");
         }
         link.remove_connection(&signal, &endpoint.events).await;
-        dialer::ensure_dialer(endpoint, link);
+        on_loss(endpoint, link);
     });
 }
 

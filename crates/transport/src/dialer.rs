@@ -5,13 +5,14 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use snow::StatelessTransportState;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Peer, ValidatorIndex};
 
-use crate::Endpoint;
-use crate::connection::{configure_socket, start_connection};
+use crate::connection::{configure_socket, spawn_connection};
+use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::handshake::confirm_handshake;
 use crate::link::{Direction, Link};
@@ -66,6 +67,17 @@ pub(crate) fn ensure_dialer(endpoint: &Arc<Endpoint>, link: &Link) {
     }
 }
 
+/// Uses an authenticated connection, and dials `peer` if that leaves the link unconnected later.
+pub(crate) async fn start_connection(
+    endpoint: &Arc<Endpoint>,
+    peer: Peer,
+    direction: Direction,
+    stream: TcpStream,
+    cipher: StatelessTransportState,
+) {
+    spawn_connection(endpoint, peer, direction, stream, cipher, ensure_dialer).await;
+}
+
 /// A validator paces its mesh: if all handshakes of a large network ran at once, most would time out.
 pub(crate) fn start_initial_dialers(endpoint: &Arc<Endpoint>) {
     let mut peers: Vec<_> = list_initial_links(endpoint).into_iter().map(|link| link.peer).collect();
@@ -91,10 +103,18 @@ pub(crate) fn list_initial_links(endpoint: &Endpoint) -> Vec<&Link> {
         return endpoint.links.values().collect();
     };
     let validator_count = endpoint.credentials.committee.get_validator_count();
-    let offsets = (1..=validator_count / 2).filter(|_| endpoint.has_mesh);
-    let indexes =
-        offsets.map(|offset| ValidatorIndex(((own_index.to_usize() + offset) % validator_count) as u16));
+    let indexes = list_mesh_peers(own_index, validator_count).filter(|_| endpoint.has_mesh);
     indexes.map(|index| &endpoint.links[&Peer::Validator(index)]).collect()
+}
+
+/// The next half of the validators, in a ring. Of two opposite ones, only the lower index dials.
+fn list_mesh_peers(
+    own_index: ValidatorIndex,
+    validator_count: usize,
+) -> impl Iterator<Item = ValidatorIndex> {
+    let own_index = own_index.to_usize();
+    let peer_count = (validator_count - usize::from(own_index >= validator_count / 2)) / 2;
+    (1..=peer_count).map(move |offset| ValidatorIndex(((own_index + offset) % validator_count) as u16))
 }
 
 async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
@@ -159,6 +179,21 @@ mod tests {
         let create_addresses =
             |index| NodeAddresses { peer: format!("{}:{index}", format_host(index)), http: String::new() };
         (0..validator_count).map(create_addresses).collect()
+    }
+
+    #[test]
+    fn each_pair_of_validators_is_dialed_once() {
+        for validator_count in 4..12_u16 {
+            let list_pairs = |dialer| {
+                let peers = list_mesh_peers(ValidatorIndex(dialer), validator_count.into());
+                peers.map(move |peer| (dialer.min(peer.0), dialer.max(peer.0)))
+            };
+            let mut pairs: Vec<_> = (0..validator_count).flat_map(list_pairs).collect();
+            pairs.sort_unstable();
+            let expected =
+                (0..validator_count).flat_map(|low| (low + 1..validator_count).map(move |high| (low, high)));
+            assert_eq!(pairs, expected.collect::<Vec<_>>());
+        }
     }
 
     #[test]

@@ -8,7 +8,9 @@
 
 mod connection;
 mod dialer;
+mod endpoint;
 mod error;
+mod event;
 mod framing;
 mod handshake;
 mod link;
@@ -21,7 +23,6 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,25 +34,12 @@ use wildgate_node::{AddressBook, NodeFaults};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{Committee, Message, NodeKeys, OperatorIndex, Peer, ProducerId};
 
+use crate::endpoint::Endpoint;
+use crate::event::MAX_QUEUED_EVENT_COUNT;
+pub use crate::event::{Event, EventReceiver};
 use crate::handshake::Credentials;
 use crate::link::Link;
 use crate::noise::ExchangeKey;
-
-/// A connection waits for a free slot in FIFO order, so a flooding peer cannot starve the others.
-const MAX_QUEUED_EVENT_COUNT: usize = 32;
-
-#[derive(Debug, PartialEq, Eq)]
-#[allow(clippy::large_enum_variant, reason = "nearly all events are messages")]
-pub enum Event {
-    Message(Peer, Message),
-    /// A connection was established, or a block on it ended. Earlier messages may have been lost, and
-    /// the peer may have restarted. It can repeat without a `Disconnected` in between.
-    Connected(Peer),
-    /// The peer is known to be down: its connection was lost or a dial failed.
-    Disconnected(Peer),
-}
-
-pub type EventReceiver = mpsc::Receiver<Event>;
 
 /// Totals of the messages of one kind that were accepted for sending.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -60,25 +48,18 @@ pub struct TrafficCount {
     pub byte_count: u64,
 }
 
+#[derive(Default)]
+struct Traffic {
+    sent_by_kind: BTreeMap<&'static str, TrafficCount>,
+    dropped_count: u64,
+}
+
 /// A handle to one node's connections. Dropping its last clone closes them.
 #[derive(Clone)]
 pub struct Transport {
     endpoint: Arc<Endpoint>,
+    traffic: Arc<Mutex<Traffic>>,
     _shutdown_guard: Arc<DropGuard>,
-}
-
-/// The state that the handle and the tasks share.
-struct Endpoint {
-    credentials: Credentials,
-    links: BTreeMap<Peer, Link>,
-    /// Whether validators connect to each other ahead of need.
-    has_mesh: bool,
-    faults: watch::Receiver<NodeFaults>,
-    events: mpsc::Sender<Event>,
-    sent_by_kind: Mutex<BTreeMap<&'static str, TrafficCount>>,
-    dropped_count: AtomicU64,
-    runtime: Handle,
-    shutdown: CancellationToken,
 }
 
 impl Transport {
@@ -101,8 +82,6 @@ impl Transport {
             credentials: Credentials { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0) },
             faults,
             events,
-            sent_by_kind: Mutex::default(),
-            dropped_count: AtomicU64::new(0),
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),
         });
@@ -114,7 +93,7 @@ impl Transport {
         dialer::start_initial_dialers(&endpoint);
         endpoint.spawn_task(report_unblocked_peers(endpoint.clone()));
         let guard = Arc::new(endpoint.shutdown.clone().drop_guard());
-        Ok((Self { endpoint, _shutdown_guard: guard }, receiver))
+        Ok((Self { endpoint, traffic: Arc::default(), _shutdown_guard: guard }, receiver))
     }
 
     /// Never blocks. If nothing is queued for `peer`, the message is written before this returns.
@@ -126,18 +105,19 @@ impl Transport {
     pub fn multicast(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {
         let endpoint = &self.endpoint;
         let (frame, now) = (framing::encode_frame(message), Instant::now());
-        let mut message_count = 0;
+        let (mut message_count, mut dropped_count) = (0, 0);
         for link in peers.into_iter().filter_map(|peer| endpoint.links.get(&peer)) {
             let delay = endpoint.sample_delay(link.peer);
             if delay.is_some_and(|delay| link.send_frame(frame.clone(), now, delay)) {
                 message_count += 1;
             } else {
-                endpoint.dropped_count.fetch_add(1, Ordering::Relaxed);
+                dropped_count += 1;
             }
             dialer::ensure_dialer(endpoint, link);
         }
-        let mut sent_by_kind = endpoint.sent_by_kind.lock();
-        let count = sent_by_kind.entry(message.into()).or_default();
+        let mut traffic = self.traffic.lock();
+        traffic.dropped_count += dropped_count;
+        let count = traffic.sent_by_kind.entry(message.into()).or_default();
         count.message_count += message_count;
         count.byte_count += message_count * frame.len() as u64;
     }
@@ -176,30 +156,12 @@ impl Transport {
     }
 
     pub fn get_sent_counts(&self) -> BTreeMap<&'static str, TrafficCount> {
-        self.endpoint.sent_by_kind.lock().clone()
+        self.traffic.lock().sent_by_kind.clone()
     }
 
     /// The messages that were refused by a link fault or by a full queue.
     pub fn get_dropped_count(&self) -> u64 {
-        self.endpoint.dropped_count.load(Ordering::Relaxed)
-    }
-}
-
-impl Endpoint {
-    fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> tokio::task::AbortHandle {
-        // Without the box, the wrapping futures reserve space for three copies of `task`.
-        self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(Box::pin(task))).abort_handle()
-    }
-
-    /// The delay that the link faults add to a message for `peer`; `None` if they drop it.
-    fn sample_delay(&self, peer: Peer) -> Option<Duration> {
-        let faults = &self.faults.borrow().links;
-        if matches!(peer, Peer::Validator(index) if faults.blocked_validators.contains(&index)) {
-            return None;
-        }
-        let delay =
-            faults.delay.map(|fault| fault.delay.saturating_add(fault.jitter.mul_f64(rand::random())));
-        Some(delay.unwrap_or_default())
+        self.traffic.lock().dropped_count
     }
 }
 

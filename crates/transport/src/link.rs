@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use wildgate_types::Peer;
 use wildgate_types::limits::{MAX_EXPANSION_FACTOR, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 
-use crate::Event;
+use crate::event::Event;
 use crate::outbox::{FlushOutcome, Outbox, Writer};
 use crate::round_trip::read_round_trip;
 

@@ -10,8 +10,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::Endpoint;
-use crate::connection::{configure_socket, start_connection};
+use crate::connection::configure_socket;
+use crate::dialer::start_connection;
+use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::link::Direction;
 
