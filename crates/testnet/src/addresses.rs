@@ -7,8 +7,8 @@ use wildgate_types::{Digest, Peer};
 
 use crate::data_dir::FORMAT_VERSION;
 use crate::descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
-use crate::fault::plan::LastingState;
 use crate::placement::Ports;
+use crate::plan::LastingState;
 use crate::role::Role;
 use crate::settings::Settings;
 

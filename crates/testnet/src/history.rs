@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_types::Peer;
 
 use crate::data_dir::{DataDir, FORMAT_VERSION, read_versioned_json, write_json_durably};
-use crate::fault::plan::LastingState;
+use crate::plan::LastingState;
 
 /// A random number that distinguishes a machine from a replacement with a fresh copy of its directory.
 pub(crate) type Incarnation = u64;

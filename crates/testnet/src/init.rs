@@ -12,10 +12,10 @@ use wildgate_types::{Digest, Tuning};
 
 use crate::addresses::NetworkAddresses;
 use crate::data_dir::{DataDir, write_json};
-use crate::fault::plan::{FaultPlan, LastingState};
+use crate::network_options::NetworkOptions;
 use crate::placement::Placement;
+use crate::plan::{FaultPlan, LastingState};
 use crate::role::Role;
-use crate::scenario::NetworkOptions;
 use crate::settings::{Settings, count_cores};
 
 const DEFAULT_CORES_PER_MACHINE: u16 = 2;

@@ -16,7 +16,8 @@ use tokio::process::{Child, ChildStdin, Command};
 use crate::control_client::ControlClient;
 use crate::data_dir::DataDir;
 use crate::descriptor::NetworkDescriptor;
-use crate::scenario::{NetworkOptions, Scenario};
+use crate::network_options::NetworkOptions;
+use crate::scenario::Scenario;
 use crate::settings::select_scenario;
 
 /// The hidden subcommand that calls `run_supervisor`.

@@ -1,6 +1,7 @@
 //! Converts the control API's responses into the input of the dashboard and the run report.
 
-use crate::state::{NetworkState, NodeState, Timeline, UnfiredFault};
+use crate::fault::UnfiredFault;
+use crate::state::{NetworkState, NodeState, Timeline};
 
 pub fn create_report_state(state: &NetworkState, timeline: &Timeline) -> wildgate_report::NetworkState {
     let convert_node = |node: &NodeState| {

@@ -10,9 +10,10 @@ use wildgate_types::{ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesi
 use crate::calibration::measure_tuning;
 use crate::data_dir::{DataDir, FORMAT_VERSION, KeyFile, read_versioned_json, remove_directory, write_json};
 use crate::history::MachineHistory;
+use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
 use crate::role::Role;
-use crate::scenario::{NetworkOptions, Scenario};
+use crate::scenario::Scenario;
 
 /// `settings.json`
 #[derive(Clone, Debug, Serialize, Deserialize)]

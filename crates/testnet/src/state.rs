@@ -5,7 +5,7 @@ use wildgate_node::NodeReport;
 use wildgate_report::Sample;
 use wildgate_types::{Behavior, Digest, Height, Tuning, ValidatorIndex, View};
 
-use crate::fault::{Fault, FaultId, Selector};
+use crate::fault::{FaultRecord, UnfiredFault};
 use crate::role::Role;
 use crate::scenario::Scenario;
 
@@ -82,42 +82,4 @@ pub struct Timeline {
     pub faults: Vec<FaultRecord>,
     /// The faults of the scenario that have not started once.
     pub unfired_faults: Vec<UnfiredFault>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct FaultRecord {
-    pub id: FaultId,
-    pub fault: Fault,
-    /// The indexes that the fault's selector chose.
-    pub targets: Vec<u16>,
-    /// The time after ready at which the scenario planned this start.
-    pub scheduled_ms: Option<u64>,
-    pub start_unix_ms: u64,
-    pub end_unix_ms: Option<u64>,
-}
-
-impl FaultRecord {
-    pub fn has_target(&self, role: Role, index: u16) -> bool {
-        self.fault.fault_type.get_target_role() == role && self.targets.contains(&index)
-    }
-}
-
-impl std::fmt::Display for FaultRecord {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.fault.describe_on(&Selector::Indexes(self.targets.clone())))
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct UnfiredFault {
-    pub fault: Fault,
-    pub reason: String,
-    /// Whether the schedule has no further start of it.
-    pub is_cancelled: bool,
-}
-
-impl std::fmt::Display for UnfiredFault {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}: {}", self.fault.describe_on(self.fault.get_selector()), self.reason)
-    }
 }

@@ -1,14 +1,13 @@
 //! The fault vocabulary that scenario files, the command line and the control API share.
 
-pub(crate) mod effects;
-pub(crate) mod plan;
+mod record;
 mod selector;
-mod validation;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 use wildgate_types::Behavior;
 
+pub use self::record::{FaultRecord, UnfiredFault};
 pub use self::selector::Selector;
 use crate::input::{Name, TimeSpan, parse_name};
 use crate::role::Role;

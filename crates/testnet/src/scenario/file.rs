@@ -16,13 +16,13 @@ use crate::input::{FieldError, normalize_name, suggest_name};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
-pub(super) struct ScenarioFile {
+pub(crate) struct ScenarioFile {
     pub name: String,
     pub text: String,
 }
 
 impl ScenarioFile {
-    pub(super) fn read_from(path: &Path) -> Result<Self> {
+    pub(crate) fn read_from(path: &Path) -> Result<Self> {
         let name = path.display().to_string();
         let mut bytes = Vec::new();
         File::open(path)
@@ -38,12 +38,12 @@ impl ScenarioFile {
         Ok(Self { name, text })
     }
 
-    pub(super) fn parse_scenario(&self) -> Result<Scenario> {
+    pub(crate) fn parse_scenario(&self) -> Result<Scenario> {
         let document = toml::de::Deserializer::from(self.parse_document()?);
         Scenario::deserialize(document).map_err(|error| self.render_toml_error(&error))
     }
 
-    pub(super) fn render_field_error(&self, error: &FieldError) -> anyhow::Error {
+    pub(crate) fn render_field_error(&self, error: &FieldError) -> anyhow::Error {
         let span = self.parse_document().ok().and_then(|document| find_span(document, &error.field));
         self.render_error(error.to_string(), span)
     }

@@ -14,7 +14,7 @@ const CHAOS_CYCLE_MS: u64 = 30_000;
 
 #[derive(Clone, Copy, Debug, strum::Display, strum::VariantArray)]
 #[strum(serialize_all = "kebab-case")]
-pub(super) enum Preset {
+pub(crate) enum Preset {
     Healthy,
     BeaconOutage,
     Chaos,
@@ -23,7 +23,7 @@ pub(super) enum Preset {
 
 impl Preset {
     /// Completes `base`, which has the seed and the counts from the command line.
-    pub(super) fn apply_to(self, base: Scenario) -> Scenario {
+    pub(crate) fn apply_to(self, base: Scenario) -> Scenario {
         let fault_limit = base.get_fault_limit();
         let outage = Fault {
             at: Some(TimeSpan::from_seconds(15)),

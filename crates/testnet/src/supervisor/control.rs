@@ -16,7 +16,8 @@ use serde_json::{Value, json};
 use tower_service::Service;
 use wildgate_api::Problem;
 
-use super::machines::{REGISTRATION_PATH, SYNC_PATH};
+use super::machines::SYNC_PATH;
+use super::registration::REGISTRATION_PATH;
 use super::{Phase, Supervisor};
 use crate::fault::{Fault, FaultId};
 use crate::report_state::create_report_state;

@@ -1,14 +1,8 @@
-//! What the supervisors of one network tell each other.
+//! Keeps the fault plan and the gateways' placement equal on the machines of one network.
 //!
-//! **Coordination.** The reachable machine with the lowest index is the coordinator. It alone changes the
+//! The reachable machine with the lowest index is the coordinator. It alone changes the
 //! fault plan, sends it to the others after each change and once a second, and collects their statuses.
 //! A machine that stops hearing from a lower index takes over. Each machine ends expired faults itself.
-//!
-//! **Registration.** A fresh directory cannot tell a first launch from the replacement of a lost machine,
-//! whose validators have voted. So a machine announces a random incarnation, and each other machine
-//! durably keeps the first incarnation that it hears for that index. A machine is new only if machines
-//! with a quorum of validators, itself included, know no earlier one. Two quorums share more than `f`
-//! validators, so a replacement is detected unless more than `f` validators are lost at once.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,14 +19,12 @@ use super::node::NodeStatus;
 use super::sockets::Listeners;
 use super::{NetworkClock, Supervisor};
 use crate::data_dir::{KeyFile, write_json_durably};
-use crate::fault::plan::{Adoption, FaultPlan};
-use crate::history::Incarnation;
+use crate::plan::{Adoption, FaultPlan};
 use crate::role::Role;
 use crate::settings::Settings;
 use crate::state::ProcessState;
 
 pub(super) const SYNC_PATH: &str = "/v1/machine/sync";
-pub(super) const REGISTRATION_PATH: &str = "/v1/machine/registration";
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
@@ -43,8 +35,8 @@ const TAKEOVER_STAGGER: Duration = Duration::from_millis(200);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Envelope<T> {
     network_id: Digest,
-    machine: usize,
-    body: T,
+    pub machine: usize,
+    pub body: T,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -124,7 +116,7 @@ impl Supervisor {
     }
 
     /// Posts `body` to all other machines at once, and passes each index and response to `handle`.
-    async fn call_machines<R: DeserializeOwned>(
+    pub(super) async fn call_machines<R: DeserializeOwned>(
         &self,
         path: &str,
         body: impl Serialize,
@@ -155,7 +147,7 @@ impl Supervisor {
         .await;
     }
 
-    fn check_envelope<T>(&self, envelope: &Envelope<T>) -> Result<()> {
+    pub(super) fn check_envelope<T>(&self, envelope: &Envelope<T>) -> Result<()> {
         let (received, own) = (envelope.network_id, self.addresses.network_id);
         ensure!(received == own, "network_id is {received}; this machine belongs to network {own}");
         let machine_count = self.get_settings().placement.hosts.len();
@@ -222,55 +214,6 @@ impl Supervisor {
         let update = (state.plan != plan)
             .then(|| PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() });
         Ok(SyncResponse { update, statuses: state.list_local_statuses() })
-    }
-
-    /// Makes one attempt to learn whether this machine replaces an earlier one, unless that is known.
-    pub(super) async fn register_machine(&self) -> Result<()> {
-        let settings = self.get_settings();
-        let incarnation = {
-            let state = &mut *self.state.lock();
-            if state.history.is_replacement.is_some() {
-                return Ok(());
-            }
-            // The incarnation is durable before others hear it, so that a restart is not a replacement.
-            self.store_history(state, state.history.clone())?;
-            state.history.incarnation
-        };
-        let responses = parking_lot::Mutex::new(BTreeMap::<usize, BTreeMap<usize, Incarnation>>::new());
-        let handle_response =
-            |machine, known: Option<_>| responses.lock().extend(known.map(|known| (machine, known)));
-        self.call_machines(REGISTRATION_PATH, incarnation, handle_response).await;
-        let responses = responses.into_inner();
-        let validator_count = settings.scenario.get_node_count(Role::Validator);
-        let machines = responses.keys().chain([&settings.machine]);
-        let witness_count: usize =
-            machines.map(|machine| settings.placement.count_validators(*machine, validator_count)).sum();
-        let is_replacement =
-            responses.values().any(|known| known.get(&settings.machine) != Some(&incarnation));
-        let state = &mut *self.state.lock();
-        let mut history = state.history.clone();
-        for (machine, incarnation) in responses.into_values().flatten() {
-            history.first_incarnations.entry(machine).or_insert(incarnation);
-        }
-        if is_replacement || witness_count >= settings.get_quorum() {
-            tracing::info!(is_replacement, witness_count, "registered with the other machines");
-            history.is_replacement.get_or_insert(is_replacement);
-            self.environment.status_changed.notify_one();
-        }
-        self.store_history(state, history)
-    }
-
-    /// Returns the first incarnation of each machine, as far as this one knows.
-    pub(super) fn handle_registration(
-        &self,
-        envelope: &Envelope<Incarnation>,
-    ) -> Result<BTreeMap<usize, Incarnation>> {
-        self.check_envelope(envelope)?;
-        let state = &mut *self.state.lock();
-        let mut history = state.history.clone();
-        history.first_incarnations.entry(envelope.machine).or_insert(envelope.body);
-        self.store_history(state, history)?;
-        Ok(state.history.first_incarnations.clone())
     }
 
     /// Starts a gateway of another machine here. That machine stops it if it ever learns of the move.

@@ -1,14 +1,15 @@
 //! The supervisor process: it starts, faults and stops the nodes of one machine.
 //!
 //! `launch` builds the `Supervisor` and ends it, `reconcile` applies the fault plan to the local `node`
-//! tasks, `machines` exchanges the plan with other machines, and `control` serves the API. Everything
-//! runs on the main thread.
+//! tasks, `machines` exchanges the plan with other machines, `registration` detects a replaced machine, and
+//! `control` serves the API. Everything runs on the main thread.
 
 mod control;
 mod launch;
 mod machines;
 mod node;
 mod reconcile;
+mod registration;
 mod sockets;
 mod status;
 
@@ -25,11 +26,10 @@ use self::machines::MachineLinks;
 use self::node::{NodeEnvironment, NodeHandle};
 use crate::addresses::NetworkAddresses;
 use crate::descriptor::NetworkDescriptor;
-use crate::fault::FaultId;
-use crate::fault::plan::FaultPlan;
+use crate::fault::{FaultId, FaultRecord};
 use crate::history::MachineHistory;
+use crate::plan::FaultPlan;
 use crate::settings::Settings;
-use crate::state::FaultRecord;
 
 struct Supervisor {
     addresses: NetworkAddresses,

@@ -15,11 +15,12 @@ use super::sockets::Listeners;
 use super::{LocalNode, Phase, State, Supervisor};
 use crate::data_dir::write_json;
 use crate::descriptor::NetworkDescriptor;
-use crate::fault::effects::{NodeEffects, compute_effects};
-use crate::fault::plan::{FaultPlan, Moment};
+use crate::fault::FaultRecord;
 use crate::history::MachineHistory;
+use crate::plan::effects::{NodeEffects, compute_effects};
+use crate::plan::{FaultPlan, Moment};
 use crate::role::Role;
-use crate::state::{FaultRecord, ProcessState};
+use crate::state::ProcessState;
 
 /// How long a node may take to acknowledge a directive before the supervisor stops waiting for it.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);

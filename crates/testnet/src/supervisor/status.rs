@@ -6,9 +6,9 @@ use wildgate_types::Peer;
 
 use super::node::NodeStatus;
 use super::{State, Supervisor};
-use crate::fault::FaultType;
+use crate::fault::{FaultRecord, FaultType};
 use crate::role::Role;
-use crate::state::{FaultRecord, NetworkState, NodeState, ProcessState, Timeline};
+use crate::state::{NetworkState, NodeState, ProcessState, Timeline};
 
 /// After this time since launch, the network can become ready without the machines that are missing.
 const MISSING_MACHINE_TIMEOUT_MS: u64 = 60_000;

@@ -5,10 +5,12 @@ use std::path::Path;
 use anyhow::{Result, anyhow, bail};
 use serde_json::json;
 
-use super::Scenario;
-use super::file::ScenarioFile;
-use super::presets::Preset;
 use crate::input::parse_name;
+use crate::plan::validate_scenario;
+use crate::role::Role;
+use crate::scenario::Scenario;
+use crate::scenario::file::ScenarioFile;
+use crate::scenario::presets::Preset;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 #[command(next_help_heading = "Network")]
@@ -80,14 +82,14 @@ impl NetworkOptions {
         let complete_scenario = |scenario: Scenario| {
             let mut scenario = self.override_keys(scenario);
             scenario.seed = scenario.seed.or(defaults.seed);
-            scenario.validators.get_or_insert(defaults.get_node_count(crate::Role::Validator));
+            scenario.validators.get_or_insert(defaults.get_node_count(Role::Validator));
             scenario
         };
         let name = self.scenario.as_deref().unwrap_or("healthy");
         match parse_name::<Preset>(name) {
             Ok(preset) => {
                 let scenario = preset.apply_to(complete_scenario(Scenario::default()));
-                scenario.validate_fields()?;
+                validate_scenario(&scenario)?;
                 Ok(scenario)
             }
             Err(error) if !Path::new(name).exists() => {
@@ -96,7 +98,7 @@ impl NetworkOptions {
             Err(_) => {
                 let file = ScenarioFile::read_from(Path::new(name))?;
                 let scenario = complete_scenario(file.parse_scenario()?);
-                scenario.validate_fields().map_err(|error| file.render_field_error(&error))?;
+                validate_scenario(&scenario).map_err(|error| file.render_field_error(&error))?;
                 Ok(scenario)
             }
         }

@@ -2,10 +2,10 @@
 
 use wildgate_types::Behavior;
 
-use super::{Fault, FaultType, Selector};
+use super::Scenario;
+use crate::fault::{Fault, FaultType, Selector};
 use crate::input::{FieldError, TimeSpan, check_field};
 use crate::role::Role;
-use crate::scenario::Scenario;
 
 const COMMON_FIELDS: [&str; 4] = ["type", "at", "every", "duration"];
 const MIN_REPEAT_PERIOD: TimeSpan = TimeSpan::from_milliseconds(100);

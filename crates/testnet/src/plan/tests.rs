@@ -3,8 +3,8 @@ use serde_json::{Value, json};
 use strum::VariantArray;
 
 use super::*;
-use crate::fault::effects::compute_effects;
-use crate::scenario::NetworkOptions;
+use crate::network_options::NetworkOptions;
+use crate::plan::effects::compute_effects;
 
 fn parse_scenario(value: Value) -> Scenario {
     serde_json::from_value(value).unwrap()

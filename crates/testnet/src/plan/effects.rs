@@ -5,16 +5,14 @@ use std::collections::BTreeSet;
 use wildgate_node::{BeaconEquivocation, BeaconStall, ClockDrift, Delay, NodeFaults};
 use wildgate_types::{Behavior, OperatorIndex, Peer, ValidatorIndex};
 
-use super::{Disk, Fault, FaultId, FaultType};
+use crate::fault::{Disk, Fault, FaultId, FaultRecord, FaultType};
 use crate::role::Role;
-use crate::state::FaultRecord;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct NodeEffects {
     /// The node is down while there is one.
     pub crashes: Vec<(FaultId, Disk)>,
     pub is_paused: bool,
-    pub is_partitioned: bool,
     pub faults: NodeFaults,
 }
 
@@ -87,7 +85,8 @@ impl NodeEffects {
                 self.crashes.push((record.id, fault.disk.unwrap_or_default()))
             }
             FaultType::Pause => self.is_paused = true,
-            FaultType::Partition => self.is_partitioned = true,
+            // It also affects the validators that are not its targets; see `list_blocked_validators`.
+            FaultType::Partition => {}
             FaultType::Delay => add_delay(&mut links.delay, fault),
             FaultType::BeaconStall => {
                 let stall = beacon.stall.get_or_insert(BeaconStall { release_backlog: true });

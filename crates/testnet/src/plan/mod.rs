@@ -3,17 +3,20 @@
 //! The machines of one network replicate the plan. Times are milliseconds on the network clock, which
 //! starts at launch; no wall clock decides when a fault starts or ends.
 
+pub(crate) mod effects;
+mod validation;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wildgate_types::{Behavior, Peer, ValidatorIndex};
 
-use super::{Fault, FaultId, FaultType, Selector};
+pub(crate) use self::validation::validate_scenario;
+use crate::fault::{Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
 use crate::input::{FieldError, TimeSpan, check_field};
 use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::seeded::shuffle_items;
-use crate::state::{FaultRecord, UnfiredFault};
 
 const MAX_ACTIVE_FAULT_COUNT: usize = 2_000;
 

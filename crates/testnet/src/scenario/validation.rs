@@ -1,0 +1,89 @@
+//! The checks of a scenario's fields.
+
+use std::collections::BTreeSet;
+
+use wildgate_types::GenesisError;
+
+use super::{MAX_GATEWAY_COUNT, Scenario};
+use crate::fault::{FaultType, Selector};
+use crate::input::{FieldError, check_field};
+use crate::role::Role;
+
+const MAX_SCHEDULED_FAULT_COUNT: usize = 1_000;
+
+impl Scenario {
+    pub(crate) fn validate_fields(&self) -> Result<(), FieldError> {
+        self.validate_parameters()?;
+        for origin in &self.allowed_origins {
+            let parsed = reqwest::Url::parse(origin).map(|url| url.origin().ascii_serialization());
+            let is_origin = parsed.is_ok_and(|parsed| &parsed == origin);
+            check_field!(is_origin, "allowed_origins", "has {origin:?}; expected scheme://host[:port]");
+        }
+        let (fault_count, limit) = (self.faults.len(), MAX_SCHEDULED_FAULT_COUNT);
+        check_field!(fault_count <= limit, "faults", "has {fault_count} entries; expected at most {limit}");
+        for (index, fault) in self.faults.iter().enumerate() {
+            let add_prefix =
+                |error: FieldError| FieldError { field: format!("faults.{index}.{}", error.field), ..error };
+            fault.validate_for(self).map_err(add_prefix)?;
+            check_field!(
+                fault.at.is_some() || *fault.get_selector() != Selector::Leader,
+                format!("faults.{index}.validators"),
+                "is \"leader\", which requires `at`: there is no leader before launch"
+            );
+        }
+        self.validate_hostile_count()
+    }
+
+    fn validate_parameters(&self) -> Result<(), FieldError> {
+        let gateway_count = self.get_node_count(Role::Gateway);
+        let is_in_range = (1..=MAX_GATEWAY_COUNT).contains(&gateway_count);
+        check_field!(is_in_range, "gateways", "is {gateway_count}; expected 1 to {MAX_GATEWAY_COUNT}");
+        if let Some(period) = self.beacon_period {
+            let is_whole = period.milliseconds > 0 && period.milliseconds % 1_000 == 0;
+            check_field!(
+                is_whole,
+                "beacon_period",
+                "is {period}; expected a positive whole number of seconds"
+            );
+        }
+        let validator_count = self.get_node_count(Role::Validator);
+        if let Err(GenesisError::OutOfRange { name, value, minimum, maximum }) =
+            self.get_parameters(0).check_ranges(validator_count.into(), self.get_writer_count().into())
+        {
+            let (field, qualifier) = name.split_at(name.find(' ').unwrap_or(name.len()));
+            let problem = format!("is {value}; expected {minimum} to {maximum}{qualifier}");
+            return Err(FieldError { field: field.into(), problem });
+        }
+        if let Some(index) = self.trusted_validator {
+            let last_index = validator_count - 1;
+            check_field!(index <= last_index, "trusted_validator", "is {index}; expected 0 to {last_index}");
+        }
+        if let Some(interval) = self.tuning.block_interval {
+            let is_in_range = (1..=60_000).contains(&interval.milliseconds);
+            check_field!(is_in_range, "tuning.block_interval", "is {interval}; expected 1ms to 60s");
+        }
+        Ok(())
+    }
+
+    /// Counts each `leader` as a distinct validator, so that no scheduled fault is refused later.
+    fn validate_hostile_count(&self) -> Result<(), FieldError> {
+        let (validator_count, limit) = (self.get_node_count(Role::Validator), self.get_fault_limit());
+        let limit_text = format!("{validator_count} validators tolerate at most {limit}");
+        let mut chosen_count = usize::from(self.hostile.unwrap_or(0));
+        check_field!(chosen_count <= limit.into(), "hostile", "is {chosen_count}; {limit_text}");
+        let mut listed = BTreeSet::<u16>::new();
+        for (index, fault) in self.faults.iter().enumerate() {
+            match fault.get_selector() {
+                _ if fault.fault_type != FaultType::Hostile => continue,
+                Selector::Indexes(indexes) => listed.extend(indexes),
+                Selector::Count(count) => chosen_count += usize::from(*count),
+                Selector::Leader => chosen_count += 1,
+                Selector::All => listed.extend(0..validator_count),
+            }
+            let total = chosen_count + listed.len();
+            let field = format!("faults.{index}.validators");
+            check_field!(total <= limit.into(), field, "raises the hostile count to {total}; {limit_text}");
+        }
+        Ok(())
+    }
+}
