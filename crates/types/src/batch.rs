@@ -3,7 +3,10 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::limits::{MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT};
+use crate::encoding::decode_bounded_list;
+use crate::limits::{
+    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT, MAX_VALIDATOR_COUNT,
+};
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{BeaconEntry, Blob, Committee, Digest, Domain, Ed25519Signature, ProducerId, ValidatorIndex};
 
@@ -163,7 +166,12 @@ impl ShardSet {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub signed_header: SignedBatchHeader,
+    #[borsh(deserialize_with = "decode_batch_shards")]
     pub shards: Vec<Blob>,
+}
+
+fn decode_batch_shards(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Blob>> {
+    decode_bounded_list(reader, MAX_VALIDATOR_COUNT, Blob::deserialize_reader)
 }
 
 impl Batch {

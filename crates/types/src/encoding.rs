@@ -72,6 +72,25 @@ impl BorshDeserialize for Blob {
     }
 }
 
+/// Decodes a list of at most `max_count` elements. For elements that can be much larger in memory than
+/// on the wire, so that a frame's size limit alone does not bound what it decodes to.
+pub(crate) fn decode_bounded_list<R: io::Read, T>(
+    reader: &mut R,
+    max_count: usize,
+    decode_element: impl Fn(&mut R) -> io::Result<T>,
+) -> io::Result<Vec<T>> {
+    let count = u32::deserialize_reader(reader)? as usize;
+    if count > max_count {
+        let message = format!("a list has {count} elements; the limit is {max_count}");
+        return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+    }
+    let mut elements = Vec::with_capacity(count);
+    for _ in 0..count {
+        elements.push(decode_element(reader)?);
+    }
+    Ok(elements)
+}
+
 /// Separates the uses of SHA-256, so that a hash or signature of one kind is never valid as another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "kebab-case", prefix = "wildgate/v1/")]

@@ -25,6 +25,9 @@ pub const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
 /// A producer sends no further batch while its uncommitted payloads total this much.
 pub const MAX_IN_FLIGHT_PAYLOAD_BYTES: usize = 16 * MIB;
 
+/// The heights that one shard request is answered for.
+pub const MAX_SHARD_REQUEST_HEIGHT_COUNT: usize = 256;
+
 /// The largest ratio of validators to data shards, except for full replication.
 pub const MAX_EXPANSION_FACTOR: usize = 10;
 /// The block count at which a `CommittedSegment` ends at its next commit proof. Both sides verify that

@@ -1,7 +1,11 @@
 //! Everything that travels on an authenticated connection between two nodes.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::decode_bounded_list;
+use crate::limits::{MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
     Batch, BatchNumber, BeaconAttestation, Block, BlsSignature, CommittedSegment, Height, QuorumCertificate,
     Round, Shard, TimeoutCertificate, View, VoteData,
@@ -53,6 +57,7 @@ pub enum Message {
     /// own, and a producer the recipient's.
     ShardResponse {
         request_id: u64,
+        #[borsh(deserialize_with = "decode_shards_by_height")]
         blocks: Vec<(Height, Vec<Shard>)>,
     },
 
@@ -67,10 +72,21 @@ pub enum Message {
     Attestation(BeaconAttestation),
 }
 
+fn decode_block_shards(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {
+    decode_bounded_list(reader, MAX_BLOCK_BATCH_COUNT, Shard::deserialize_reader)
+}
+
+fn decode_shards_by_height(reader: &mut impl io::Read) -> io::Result<Vec<(Height, Vec<Shard>)>> {
+    decode_bounded_list(reader, MAX_SHARD_REQUEST_HEIGHT_COUNT, |reader| {
+        Ok((Height::deserialize_reader(reader)?, decode_block_shards(reader)?))
+    })
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Proposal {
     pub block: Block,
     /// The receiver's shard of each batch.
+    #[borsh(deserialize_with = "decode_block_shards")]
     pub shards: Vec<Shard>,
     /// The leader's own vote. The connection authenticates the proposal, so this is verified only
     /// when it is evidence of a double proposal.

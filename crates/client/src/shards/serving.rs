@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
+use wildgate_types::limits::MAX_SHARD_REQUEST_HEIGHT_COUNT;
 use wildgate_types::{Height, Message, Peer, Shard};
 
 use super::HeightShards;
 
-const MAX_REQUEST_HEIGHT_COUNT: usize = 256;
 /// A response ends with the first block that reaches this size.
 const MAX_RESPONSE_BYTES: usize = 4 << 20;
 const MAX_QUEUED_REQUEST_COUNT_PER_PEER: usize = 64;
@@ -55,7 +55,7 @@ impl RequestQueue {
 
     /// Drops the request if its peer has too many queued; the peer then asks another node.
     pub fn push_request(&mut self, mut request: ShardRequest) {
-        request.heights.truncate(MAX_REQUEST_HEIGHT_COUNT);
+        request.heights.truncate(MAX_SHARD_REQUEST_HEIGHT_COUNT);
         request.heights.shrink_to_fit();
         let queue = self.queues.entry(request.peer).or_default();
         if queue.len() < MAX_QUEUED_REQUEST_COUNT_PER_PEER {
@@ -92,7 +92,7 @@ mod tests {
         let requests: Vec<_> = std::iter::from_fn(|| queue.pop_request()).collect();
         assert_eq!(requests.len(), MAX_QUEUED_REQUEST_COUNT_PER_PEER + 1);
         assert_eq!(requests[1].peer, other);
-        assert!(requests.iter().all(|request| request.heights.len() == MAX_REQUEST_HEIGHT_COUNT));
+        assert!(requests.iter().all(|request| request.heights.len() == MAX_SHARD_REQUEST_HEIGHT_COUNT));
         assert!(queue.is_empty());
     }
 }
