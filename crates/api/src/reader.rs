@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use tokio::sync::Semaphore;
 use wildgate_payload::DecodedBatch;
 use wildgate_types::{Block, Height, Position};
 
@@ -10,12 +11,15 @@ use crate::{ChainIndex, LogSource, Problem};
 
 /// Bounds a page's latency on a validator, which fetches the shards of each batch from its peers.
 pub(crate) const MAX_PAGE_BATCH_COUNT: usize = 256;
+/// Each proof that is being built holds a batch and a thread.
+const MAX_CONCURRENT_PROOF_COUNT: usize = 2;
 
 /// The state of the read routes.
 #[derive(Clone)]
 pub(crate) struct LogReader {
     pub index: Arc<ChainIndex>,
     pub source: Arc<dyn LogSource>,
+    pub proof_permits: Arc<Semaphore>,
 }
 
 pub(crate) struct LoadedBatch {
@@ -46,6 +50,10 @@ pub(crate) enum BatchFilter {
 }
 
 impl LogReader {
+    pub fn new(index: Arc<ChainIndex>, source: Arc<dyn LogSource>) -> Self {
+        Self { index, source, proof_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PROOF_COUNT)) }
+    }
+
     /// A node that has not caught up would answer from a stale log.
     pub fn check_ready(&self) -> Result<(), Problem> {
         match &self.index.read_state().pending {

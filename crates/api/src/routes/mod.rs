@@ -34,7 +34,7 @@ pub(crate) struct ReadApi;
 
 /// A gateway merges `POST /v1/records` into this router.
 pub fn build_read_router(index: Arc<ChainIndex>, source: Arc<dyn LogSource>) -> Router {
-    let reader = LogReader { index, source };
+    let reader = LogReader::new(index, source);
     let drand_router = build_drand_router(reader.index.get_committee().clone(), Arc::new(reader.clone()));
     Router::new()
         .route("/v1/records", get(records::list_records))
