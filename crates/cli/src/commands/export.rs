@@ -38,6 +38,7 @@ fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
     output.flush().with_context(describe_failure)?;
     drop(output);
     if report.verdict == Verdict::Passed {
+        file.as_file().sync_all().with_context(describe_failure)?;
         file.persist(path).with_context(describe_failure)?;
     }
     Ok(report)
