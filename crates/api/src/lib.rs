@@ -4,6 +4,7 @@
 mod drand;
 mod guard;
 mod index;
+mod listener;
 mod metrics;
 mod model;
 mod openapi;
@@ -19,7 +20,7 @@ mod source;
 pub use drand::{RoundSource, build_drand_router};
 pub use guard::check_bearer_token;
 pub use index::ChainIndex;
-pub use metrics::{LatencyHistogram, Metrics};
+pub use metrics::LatencyHistogram;
 pub use model::*;
 pub use openapi::build_openapi_document;
 pub use problem::{PROBLEM_CONTENT_TYPE, Problem};

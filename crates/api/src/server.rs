@@ -8,19 +8,15 @@ use std::sync::Arc;
 use axum::Router;
 use axum::http::{HeaderName, HeaderValue, Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use axum::serve::Listener;
 use futures::FutureExt;
 use hyper::body::Incoming;
-use hyper::server::conn::http1;
 use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
 use tower_service::Service;
 use wildgate_node::HttpAccess;
 
+use crate::listener::{accept_connections, serve_connection};
 use crate::{PROBLEM_CONTENT_TYPE, Problem, guard};
 
-/// Bounds a request's headers, and the read buffer that a connection keeps while its write waits.
-const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
 const MAX_REJECTION_BYTES: usize = 16 << 10;
 
 const PREFLIGHT_HEADERS: [(HeaderName, &str); 3] = [
@@ -29,7 +25,7 @@ const PREFLIGHT_HEADERS: [(HeaderName, &str); 3] = [
     (header::ACCESS_CONTROL_MAX_AGE, "600"),
 ];
 
-/// Serves `router` until the future is dropped. A failed `accept`, such as EMFILE, is retried.
+/// Serves `router` until the future is dropped.
 ///
 /// With `access.write_token` set, every method but GET, HEAD and OPTIONS requires the token.
 pub async fn serve_http(
@@ -48,25 +44,17 @@ pub async fn serve_with_fast_path<Answer: Future<Output = Response> + Send + 'st
     access: &HttpAccess,
     fast_path: impl Fn(Request<Incoming>) -> Result<Answer, Box<Request<Incoming>>> + Send + Sync + 'static,
 ) -> io::Result<()> {
-    listener.set_nonblocking(true)?;
-    let mut listener = tokio::net::TcpListener::from_std(listener)?;
     let server = Arc::new(Server { router: router.with_state(()), access: access.clone(), fast_path });
-    loop {
-        let (stream, _) = Listener::accept(&mut listener).await;
+    let serve_stream = |stream| {
         let server = server.clone();
-        // `axum::serve` adds protocol detection, upgrades and a shutdown signal to every poll.
-        tokio::spawn(async move {
-            stream.set_nodelay(true).ok()?;
+        async move {
             let service = service_fn(|request| {
                 guard_request(&server, request).map(|result| Ok::<_, Infallible>(result.into_response()))
             });
-            http1::Builder::new()
-                .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-                .serve_connection(TokioIo::new(stream), service)
-                .await
-                .ok()
-        });
-    }
+            serve_connection(stream, service).await;
+        }
+    };
+    accept_connections(listener, access.max_connection_count, serve_stream).await
 }
 
 struct Server<FastPath> {

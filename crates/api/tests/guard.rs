@@ -20,6 +20,7 @@ impl TestServer {
             write_token: write_token.map(String::from),
             allowed_hosts: vec!["runner.example".to_owned()],
             allowed_origins: vec![GAME_ORIGIN.to_owned()],
+            ..HttpAccess::default()
         };
         let router = Router::new().route("/", get(async || "read").post(async || "written"));
         tokio::spawn(async move { serve_http(listener, router, &access).await });

@@ -75,7 +75,7 @@ pub struct NodeAddresses {
 }
 
 /// Who may use a node's HTTP port.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HttpAccess {
     /// The bearer token that writes require; set when the port is not on loopback.
     pub write_token: Option<String>,
@@ -83,6 +83,19 @@ pub struct HttpAccess {
     pub allowed_hosts: Vec<String>,
     /// Web origins that may call the node, besides its own.
     pub allowed_origins: Vec<String>,
+    /// Further connections are refused, so that the node keeps descriptors for its peers and files.
+    pub max_connection_count: usize,
+}
+
+impl Default for HttpAccess {
+    fn default() -> Self {
+        Self {
+            write_token: None,
+            allowed_hosts: Vec::new(),
+            allowed_origins: Vec::new(),
+            max_connection_count: 25_000,
+        }
+    }
 }
 
 /// The combined effect on one node of all faults in force. The default is no fault.

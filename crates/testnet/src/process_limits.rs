@@ -4,10 +4,6 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::CpuSet;
 
-/// Two listeners, the control channel and a pidfd.
-const DESCRIPTORS_PER_NODE: usize = 4;
-const SPARE_DESCRIPTOR_COUNT: usize = 64;
-
 /// Restricts the calling thread, and the threads and processes that it starts later.
 pub fn pin_to_cores(cores: &[usize]) -> Result<()> {
     let mut set = CpuSet::new();
@@ -35,14 +31,22 @@ pub fn reserve_descriptor_table() -> Result<()> {
     descriptor.map(drop).with_context(|| format!("cannot reserve {count} file descriptors"))
 }
 
-pub(crate) fn check_descriptor_limit(local_node_count: usize, validator_count: usize) -> Result<()> {
-    // A validator may have a connection in each direction to every other.
-    let required =
-        (DESCRIPTORS_PER_NODE * local_node_count).max(2 * validator_count) + SPARE_DESCRIPTOR_COUNT;
-    let hard_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+/// Every process of a network raises its soft limit to this.
+fn get_descriptor_limit() -> usize {
+    getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |limit| limit as usize)
+}
+
+pub(crate) fn check_descriptor_limit(required_count: usize, validator_count: u16) -> Result<()> {
+    let limit = get_descriptor_limit();
     ensure!(
-        hard_limit >= required as u64,
-        "the hard limit on open files (ulimit -Hn) is {hard_limit}; {validator_count} validators need at least {required}"
+        limit >= required_count,
+        "the hard limit on open files (ulimit -Hn) is {limit}; {validator_count} validators need at least {required_count}"
     );
     Ok(())
+}
+
+/// What is left for clients. `required_count` has enough slack for the minimum.
+pub(crate) fn count_free_descriptors(required_count: usize) -> usize {
+    const MIN_FREE_COUNT: usize = 16;
+    get_descriptor_limit().saturating_sub(required_count).max(MIN_FREE_COUNT)
 }

@@ -12,6 +12,7 @@ use crate::data_dir::{DataDir, FORMAT_VERSION, KeyFile, read_versioned_json, rem
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
+use crate::process_limits::count_free_descriptors;
 use crate::role::Role;
 use crate::scenario::Scenario;
 
@@ -79,11 +80,25 @@ impl Settings {
         hash_parts(&[b"wildgate/v1/write_token", self.control_token.as_bytes()]).to_string()
     }
 
+    /// The file descriptors that any one process of this machine needs, besides those of HTTP clients.
+    pub fn count_required_descriptors(&self) -> usize {
+        /// The supervisor's two listeners, control channel and pidfd.
+        const DESCRIPTORS_PER_NODE: usize = 4;
+        const SPARE_DESCRIPTOR_COUNT: usize = 64;
+        let is_local = |identity: &Peer| self.placement.get_machine(*identity) == self.machine;
+        let supervisor_count = DESCRIPTORS_PER_NODE * self.scenario.list_processes().filter(is_local).count();
+        // A validator may have a connection in each direction to every other.
+        let peer_count = 2 * usize::from(self.scenario.get_node_count(Role::Validator));
+        supervisor_count.max(peer_count) + SPARE_DESCRIPTOR_COUNT
+    }
+
     pub fn get_http_access(&self) -> HttpAccess {
         HttpAccess {
             write_token: (!self.placement.is_loopback()).then(|| self.derive_write_token()),
             allowed_hosts: vec![self.placement.hosts[self.machine].clone()],
             allowed_origins: self.scenario.allowed_origins.clone(),
+            max_connection_count: count_free_descriptors(self.count_required_descriptors())
+                .min(HttpAccess::default().max_connection_count),
         }
     }
 

@@ -2,13 +2,14 @@
 
 use axum::Json;
 use axum::extract::State;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use wildgate_beacon::get_next_draw_round;
 use wildgate_node::get_unix_time_ms;
 
+use crate::metrics::render_metrics;
 use crate::reader::LogReader;
-use crate::{Metrics, Problem, Status, build_openapi_document};
+use crate::{Problem, Status, build_openapi_document};
 
 fn read_status(reader: &LogReader) -> Status {
     let (committee, state) = (reader.index.get_committee(), reader.index.read_state());
@@ -55,7 +56,7 @@ pub(super) async fn get_readiness(State(reader): State<LogReader>) -> Result<Jso
 #[utoipa::path(get, path = "/metrics", tag = "node", responses(
     (status = 200, description = "Prometheus text", content_type = "text/plain", body = String),
 ))]
-pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Response {
+pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Result<Response, Problem> {
     let status = read_status(&reader);
     let gauges = &[
         ("ready", status.ready.into()),
@@ -64,9 +65,9 @@ pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Response {
         ("view_epoch", status.view.epoch.0),
         ("view_attempt", status.view.attempt.into()),
     ];
-    let counters = &reader.source.list_counters();
-    let text = Metrics { gauges, counters, write_latency: reader.source.get_write_latency() }.to_string();
-    ([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response()
+    let text = render_metrics(gauges, &reader.source.list_counters(), reader.source.get_write_latency())
+        .map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response())
 }
 
 /// Reads this document.

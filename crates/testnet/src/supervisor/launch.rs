@@ -164,7 +164,10 @@ fn bind_ports(
     identities: &[Peer],
 ) -> Result<(TcpListener, Vec<Listeners>)> {
     let settings = &addresses.settings;
-    check_descriptor_limit(identities.len(), settings.scenario.get_node_count(Role::Validator).into())?;
+    check_descriptor_limit(
+        settings.count_required_descriptors(),
+        settings.scenario.get_node_count(Role::Validator),
+    )?;
     // A port that the user chose is bound first, so that the kernel cannot give it to another node.
     let mut order: Vec<Peer> = identities.to_vec();
     order.sort_by_key(|identity| settings.get_ports(*identity).http == 0);
