@@ -39,12 +39,20 @@ impl BatchPool {
         let stream = self.streams.entry(header.producer).or_default();
         if header.number < chain.get_cursor(header.producer).next
             || stream.get(&header.number).is_some_and(|pooled| pooled.signed_header == batch.signed_header)
-            || stream.len() >= MAX_PENDING_BATCH_COUNT
-            || stream.values().map(PooledBatch::get_payload_size).sum::<usize>() > MAX_PENDING_PAYLOAD_BYTES
         {
             return Ok(());
         }
         batch.signed_header.verify_signature(committee)?;
+        // The producer has seen the batches before its window committed, even if this validator lags.
+        let window_start = header.number.sequence.saturating_sub(MAX_IN_FLIGHT_BATCH_COUNT as u64);
+        stream.retain(|number, _| {
+            number.generation != header.number.generation || number.sequence >= window_start
+        });
+        if stream.len() >= MAX_PENDING_BATCH_COUNT
+            || stream.values().map(PooledBatch::get_payload_size).sum::<usize>() > MAX_PENDING_PAYLOAD_BYTES
+        {
+            return Ok(());
+        }
         header.beacon_entries.iter().try_for_each(|entry| verify_entry(committee, entry))?;
         let shards = batch.verify_shards(committee)?;
         stream.insert(header.number, PooledBatch { signed_header: batch.signed_header, shards });
@@ -87,5 +95,44 @@ impl BatchPool {
             .iter()
             .filter_map(|number| stream.get(number))
             .find(|batch| cursor.accepts_header(&batch.signed_header.header))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use wildgate_types::*;
+
+    use super::*;
+
+    fn create_batch(committee: &Committee, sequence: u64) -> Batch {
+        let shards = ShardSet::new(vec![vec![0; 2].into(); count_distinct_shards(committee)]);
+        let header = BatchHeader {
+            producer: ProducerId(0),
+            number: BatchNumber { generation: 1, sequence },
+            previous: Digest::default(),
+            record_count: 0,
+            draw_count: 0,
+            payload_size: 0,
+            records_root: Digest::default(),
+            shards_root: shards.get_root(),
+            beacon_entries: Vec::new(),
+        };
+        let signer =
+            Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Producer(ProducerId(0))).ed25519);
+        let signature = signer.sign_digest(&header.compute_hash(committee));
+        Batch { signed_header: SignedBatchHeader { header, signature }, shards: shards.into_shards() }
+    }
+
+    #[test]
+    fn a_lagging_validator_keeps_only_the_latest_window_of_batches() {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
+        let (chain, mut pool) =
+            (ChainState::new(Arc::new(Committee::new(genesis).unwrap())), BatchPool::default());
+        for sequence in (0..100).chain([120]) {
+            pool.insert_batch(&chain, create_batch(chain.get_committee(), sequence)).unwrap();
+        }
+        assert!(pool.streams[&ProducerId(0)].keys().map(|number| number.sequence).eq((88..100).chain([120])));
     }
 }
