@@ -87,7 +87,7 @@ class FinalLog:
             require_equal(encoded, expected, "agreement", "the certificate of height 0")
         elif not self.committee.is_certificate_valid(certificate):
             epoch_end = (rank["view"]["epoch"] + 1) * self.committee.genesis["parameters"]["epoch_length"]
-            is_deferred = continues_view and certificate["vote"]["height"] < epoch_end
+            is_deferred = not (continues_view and certificate["vote"]["height"] == epoch_end)
             require(is_deferred, "saved", f"the parent certificate of {subject} is invalid")
             self.invalid_deferred_count += 1
 

@@ -119,9 +119,11 @@ impl VerifiedChain {
             format!("the certificate of height {height} is invalid: {error}"),
         );
         let epoch_length = self.follower.get_chain().get_committee().get_parameters().epoch_length;
-        // Voters always check the bitmap, and at the end of an epoch the signature too.
-        if error != CertificateError::Signature || child.parent_certificate.vote.is_at_epoch_end(epoch_length)
-        {
+        let vote = &child.parent_certificate.vote;
+        let is_epoch_end = child.rank.view == vote.rank.view
+            && vote.height.0 == vote.rank.view.epoch.get_next().0.saturating_mul(epoch_length.into());
+        // Voters always check the bitmap, and for the last height of an epoch the signature too.
+        if error != CertificateError::Signature || is_epoch_end {
             return Err(failure);
         }
         self.forged_certificate_count += 1;

@@ -91,7 +91,11 @@ impl ProgressPoller {
     }
 
     /// `oldest_send_time` is that of the oldest uncommitted batch.
-    pub fn compute_poll_time(&self, oldest_send_time: Option<Instant>) -> Instant {
+    pub fn compute_poll_time(
+        &self,
+        oldest_send_time: Option<Instant>,
+        leader: Option<ValidatorIndex>,
+    ) -> Instant {
         if let Some((last_poll_time, poll_count)) = self.polls {
             let widening_count =
                 self.validators.len().div_ceil(INITIAL_POLL_WIDTH).next_power_of_two().ilog2();
@@ -99,9 +103,13 @@ impl ProgressPoller {
             return last_poll_time + self.block_interval.saturating_mul(factor).min(MAX_POLL_DELAY);
         }
         let idle_time = self.last_progress_time + IDLE_TIMEOUT.max(self.block_interval * 4);
-        // A batch commits within two blocks, and under load each block brings progress.
+        // A batch commits within two blocks, and under load each block brings progress. If the leader's reports
+        // are ignored, polls are the only source of receipts.
+        let is_leader_ignored =
+            leader.is_some_and(|leader| self.is_penalized(self.last_progress_time, leader));
+        let silence = self.block_interval * if is_leader_ignored { 1 } else { 2 };
         oldest_send_time.map_or(idle_time, |send_time| {
-            (send_time + self.block_interval * 5 / 2).max(self.last_progress_time + self.block_interval * 2)
+            (send_time + self.block_interval * 5 / 2).max(self.last_progress_time + silence)
         })
     }
 
@@ -142,14 +150,14 @@ mod tests {
         let (mut poller, start) = create_connected_poller();
         let (mut widths, mut times) = (Vec::new(), Vec::new());
         for _ in 0..100 {
-            times.push(poller.compute_poll_time(Some(start)));
+            times.push(poller.compute_poll_time(Some(start), None));
             widths.push(poller.select_validators(*times.last().unwrap()).len());
         }
         assert_eq!(widths[..7], [4, 8, 16, 32, 64, 100, 100]);
         assert_eq!(times[5] - times[0], INTERVAL * 5);
         assert_eq!(times[99] - times[98], MAX_POLL_DELAY);
         poller.record_progress(times[99]);
-        assert_eq!(poller.compute_poll_time(None), times[99] + IDLE_TIMEOUT);
+        assert_eq!(poller.compute_poll_time(None, None), times[99] + IDLE_TIMEOUT);
         assert_eq!(poller.select_validators(times[99]).len(), INITIAL_POLL_WIDTH);
     }
 

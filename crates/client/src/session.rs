@@ -30,7 +30,7 @@ const MAX_WAITING_ENTRY_COUNT: usize = 8;
 
 /// An entry doubles the cost of its block, so batches with records carry one per this many block intervals.
 const ENTRY_INTERVAL_COUNT: u32 = 8;
-const MAX_UNANSWERED_BATCH_COUNT: u32 = 2;
+const MAX_UNANSWERED_BATCH_COUNT: u32 = 4;
 /// A batch normally commits within 1.5 block intervals. Only a later one is announced, because each
 /// announcement wakes every validator.
 const ANNOUNCEMENT_INTERVAL_COUNT: f64 = 1.75;
@@ -192,6 +192,7 @@ impl Session {
         let Progress { committed, evidence, next_proposal_delay_us } = progress;
         let is_valid = committed.is_none_or(|segment| self.apply_segment(now, segment))
             && self.follower.apply_evidence(&evidence).is_ok();
+        self.follower.record_reporter(sender, next_proposal_delay_us.is_some());
         self.follow_leader(now);
         if !is_valid {
             self.counters.invalid_reports += 1;
@@ -348,7 +349,7 @@ impl Session {
     }
 
     fn compute_poll_time(&self) -> Instant {
-        self.poller.compute_poll_time(self.get_oldest_send_time())
+        self.poller.compute_poll_time(self.get_oldest_send_time(), self.follower.get_leader())
     }
 
     fn compute_resend_time(&self) -> Instant {

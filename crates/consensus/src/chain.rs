@@ -1,6 +1,6 @@
 //! The state that the committed chain determines, and the rules for a block's contents.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wildgate_beacon::{BeaconLedger, EntryError, verify_entry};
@@ -152,13 +152,14 @@ impl ChainState {
     /// The state after `uncommitted`, which must extend the chain.
     pub(crate) fn create_branch(&self, uncommitted: &[&Block]) -> Branch<'_> {
         let next_position = uncommitted.last().map_or(self.next_position, |block| block.get_end_position());
-        let rounds =
-            uncommitted.iter().flat_map(|block| &block.beacon_entries).map(|entry| entry.round).collect();
+        let entries = uncommitted.iter().flat_map(|block| block.list_beacon_entries());
+        let rounds = entries.map(|entry| entry.round).collect();
         let mut branch = Branch { chain: self, next_position, cursors: self.cursors.clone(), rounds };
-        uncommitted
-            .iter()
-            .flat_map(|block| block.list_headers())
-            .for_each(|header| branch.append_header(header));
+        // Up to an epoch of blocks is uncommitted, and only each producer's last header needs its hash.
+        let headers = uncommitted.iter().flat_map(|block| block.list_headers());
+        let mut last_headers = BTreeMap::new();
+        headers.for_each(|header| _ = last_headers.insert(header.producer, header));
+        last_headers.values().for_each(|header| branch.append_header(header));
         branch
     }
 }
@@ -181,6 +182,11 @@ pub(crate) struct Branch<'a> {
 impl Branch<'_> {
     pub fn get_cursor(&self, producer: ProducerId) -> Option<&ProducerCursor> {
         self.cursors.get(producer.to_usize())
+    }
+
+    /// By producer.
+    pub fn list_next_numbers(&self) -> Vec<BatchNumber> {
+        self.cursors.iter().map(|cursor| cursor.next).collect()
     }
 
     pub fn contains_round(&self, round: Round) -> bool {

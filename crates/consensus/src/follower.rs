@@ -24,26 +24,34 @@ pub struct Follower {
     chain: ChainState,
     view: View,
     leader: Option<ValidatorIndex>,
+    /// The previous epoch's last view and its leader, while that leader is finishing its turn.
+    outgoing: Option<(View, ValidatorIndex)>,
 }
 
 impl Follower {
     pub fn new(committee: Arc<Committee>) -> Self {
         let (chain, view) = (ChainState::new(committee), View::default());
-        Self { leader: chain.compute_leader(view), chain, view }
+        Self { leader: chain.compute_leader(view), chain, view, outgoing: None }
     }
 
     pub fn get_chain(&self) -> &ChainState {
         &self.chain
     }
 
-    /// The highest view that a verified certificate proves.
+    /// The highest view that a verified certificate proves, unless the previous leader is finishing its turn.
     pub fn get_view(&self) -> View {
-        self.view
+        self.outgoing.map_or(self.view, |(view, _)| view)
     }
 
     /// `None` while the chain has not reached the view's epoch, so that blocks have to be requested.
     pub fn get_leader(&self) -> Option<ValidatorIndex> {
-        self.leader
+        self.outgoing.map(|(_, leader)| leader).or(self.leader)
+    }
+
+    /// Call after each report. An outgoing leader keeps the turn only while it alone reports, as leading.
+    pub fn record_reporter(&mut self, sender: ValidatorIndex, is_leading: bool) {
+        let is_finishing_turn = is_leading && self.leader != Some(sender);
+        self.outgoing.take_if(|(_, leader)| *leader != sender || !is_finishing_turn);
     }
 
     /// Verifies `segment` and returns its new blocks. A segment with none costs no pairing check.
@@ -66,6 +74,7 @@ impl Follower {
         self.chain.check_parent(block)?;
         self.chain.append_block(block);
         self.raise_view(block.rank.view);
+        self.outgoing.take_if(|(view, _)| *view < block.rank.view);
         Ok(())
     }
 
@@ -92,6 +101,10 @@ impl Follower {
     }
 
     fn raise_view(&mut self, view: View) {
+        if view > self.view {
+            let is_next_epoch = view == View::new(self.view.epoch.get_next(), 0);
+            self.outgoing = self.leader.filter(|_| is_next_epoch).map(|leader| (self.view, leader));
+        }
         if view > self.view || self.leader.is_none() {
             self.view = self.view.max(view);
             self.leader = self.chain.compute_leader(self.view);

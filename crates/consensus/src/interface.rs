@@ -108,6 +108,8 @@ pub enum TimeoutCause {
     LeaderResigned,
     /// At least `f + 1` validators have timed out.
     Amplified,
+    /// The validator cannot vote in this view, as it has voted in a later one without proof of it.
+    VotedInLaterView,
 }
 
 /// A message that no honest peer sends.

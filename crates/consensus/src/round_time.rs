@@ -5,11 +5,13 @@ use std::time::Duration;
 
 const VIEW_SAMPLE_COUNT: usize = 8;
 const MAX_GAP_COUNT: usize = 64;
-/// A view's first round includes every validator's check of the view's evidence. On a slow or busy machine it
-/// takes several block intervals while later rounds keep pace, so it counts with this weight.
+const COLD_PROPOSAL_COUNT: u32 = 5;
+/// On a slow or busy machine some rounds take several block intervals while the others keep pace, so a view's
+/// first round and its slowest tenth count too, with these weights.
 const FIRST_GAP_WEIGHT: f64 = 0.9;
-/// Beyond this multiple of the median, a first gap is an outage.
-const MAX_FIRST_GAP_RATIO: u32 = 4;
+const SLOW_GAP_WEIGHT: f64 = 0.6;
+/// Beyond this multiple of the median, a gap is an outage.
+const MAX_GAP_RATIO: u32 = 4;
 pub(crate) const MAX_ESTIMATE: Duration = Duration::from_secs(2);
 
 /// Each view contributes one sample, and the estimate is their lower quartile. Slow leaders could
@@ -21,6 +23,8 @@ pub(crate) struct RoundTime {
     gaps: Vec<Duration>,
     view_samples: VecDeque<Duration>,
     estimate: Duration,
+    /// The proposals left until the initial estimate expires.
+    cold_proposal_count: u32,
 }
 
 fn find_quantile(mut samples: Vec<Duration>, divisor: usize) -> Option<Duration> {
@@ -29,9 +33,15 @@ fn find_quantile(mut samples: Vec<Duration>, divisor: usize) -> Option<Duration>
 }
 
 impl RoundTime {
-    /// `estimate` holds until the first view has been measured.
+    /// `estimate` holds for the first few proposals.
     pub fn new(estimate: Duration) -> Self {
-        Self { estimate, ..Self::default() }
+        // Otherwise a slow leader of the first view would set the estimate by itself.
+        Self {
+            estimate,
+            cold_proposal_count: COLD_PROPOSAL_COUNT,
+            view_samples: [Duration::ZERO].into(),
+            ..Self::default()
+        }
     }
 
     pub fn get_estimate(&self) -> Duration {
@@ -45,6 +55,10 @@ impl RoundTime {
             self.gaps.push(now.saturating_sub(start_time));
         }
         self.busy_since = is_work_pending.then_some(now);
+        if self.cold_proposal_count == 1 {
+            self.update_estimate();
+        }
+        self.cold_proposal_count = self.cold_proposal_count.saturating_sub(1);
     }
 
     pub fn finish_view(&mut self) {
@@ -54,16 +68,20 @@ impl RoundTime {
         let first_gap = gaps.first().copied().unwrap_or_default();
         gaps.sort_unstable();
         gaps.pop();
+        let slow_gap = gaps.get(gaps.len() * 9 / 10).copied().unwrap_or_default();
         let Some(median) = find_quantile(gaps, 2) else { return };
         if self.view_samples.len() == VIEW_SAMPLE_COUNT {
             self.view_samples.pop_front();
         }
-        let is_outage = first_gap > median * MAX_FIRST_GAP_RATIO;
-        self.view_samples.push_back(if is_outage {
-            median
-        } else {
-            median.max(first_gap.mul_f64(FIRST_GAP_WEIGHT))
-        });
+        let weighted_gaps = [(first_gap, FIRST_GAP_WEIGHT), (slow_gap, SLOW_GAP_WEIGHT)]
+            .into_iter()
+            .filter(|&(gap, _)| gap <= median * MAX_GAP_RATIO);
+        self.view_samples
+            .push_back(weighted_gaps.map(|(gap, weight)| gap.mul_f64(weight)).fold(median, Duration::max));
+        self.update_estimate();
+    }
+
+    fn update_estimate(&mut self) {
         let quartile = find_quantile(self.view_samples.iter().copied().collect(), 4);
         self.estimate = quartile.unwrap_or_default().min(MAX_ESTIMATE);
     }

@@ -73,7 +73,12 @@ impl Safety {
 
     /// The highest rank that the lock may have once the deferred certificates are verified.
     pub fn get_lock_bound(&self) -> Rank {
-        self.deferred.last().unwrap_or(&self.state.lock).vote.rank
+        self.get_highest_certificate().vote.rank
+    }
+
+    /// The result may be unverified.
+    pub fn get_highest_certificate(&self) -> &QuorumCertificate {
+        self.deferred.last().unwrap_or(&self.state.lock)
     }
 
     pub fn is_deferred(&self, certificate: &QuorumCertificate) -> bool {
@@ -151,9 +156,10 @@ impl Safety {
     }
 
     /// `highest_view` is the highest that `n - f` other validators proved after the loss. A lost vote
-    /// can be from any of its direct successors, of which the next epoch's first view is the highest.
+    /// can be from any attempt of the next epoch, as the evidence for an attempt may have been unverified.
     pub fn bound_lost_votes(&mut self, highest_view: View) -> Pending<()> {
-        self.modify_state().recovery = Recovery::AbstainThrough(View::new(highest_view.epoch.get_next(), 0));
+        self.modify_state().recovery =
+            Recovery::AbstainThrough(View::new(highest_view.epoch.get_next(), u32::MAX));
         self.create_pending(())
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct PendingWork {
     /// The total time earned by committing batches, so that a backlog does not depose an honest leader.
     credit: Duration,
     turn_initial_credit: Duration,
+    /// Whether the peers are on this machine, where a small backlog takes no time to transfer.
+    pub is_local: bool,
 }
 
 impl PendingWork {
@@ -128,12 +130,20 @@ impl PendingWork {
 
     /// The time that a new leader needs to receive a large backlog, which producers send all at once.
     pub fn compute_handover_time(&self) -> Duration {
-        self.compute_backlog_time().saturating_sub(compute_transfer_time(MIN_BULK_PAYLOAD_BYTES))
+        compute_transfer_time(self.sum_backlog_bytes().saturating_sub(MIN_BULK_PAYLOAD_BYTES))
     }
 
     fn compute_backlog_time(&self) -> Duration {
+        if self.is_local {
+            self.compute_handover_time()
+        } else {
+            compute_transfer_time(self.sum_backlog_bytes())
+        }
+    }
+
+    fn sum_backlog_bytes(&self) -> usize {
         let payload_bytes: usize = self.list_batches().map(|batch| batch.payload_size).sum();
-        compute_transfer_time(payload_bytes.min(MAX_BATCH_PAYLOAD_BYTES))
+        payload_bytes.min(MAX_BATCH_PAYLOAD_BYTES)
     }
 
     fn find_oldest_batch(&self) -> Option<&AnnouncedBatch> {

@@ -145,6 +145,7 @@ impl Producer {
         }
         // Invalid evidence changes nothing, and the valid part of it still counts.
         let _ = self.follower.apply_evidence(&progress.evidence);
+        self.follower.record_reporter(sender, progress.next_proposal_delay_us.is_some());
         let turn = self.follower.get_leader().map(|leader| (self.follower.get_view(), leader));
         if std::mem::replace(&mut self.turn, turn) != turn {
             self.transmit_batches(0, false);

@@ -120,7 +120,7 @@ impl VoteData {
         (self.height.0 > 1 && self.parent_view == self.rank.view).then(|| Height(self.height.0 - 1))
     }
 
-    /// Whether the block's commit would end its epoch. A vote for its child vouches for its certificate.
+    /// Whether the block's commit would end its epoch. A vote for its child vouches for such a commit.
     pub fn is_at_epoch_end(&self, epoch_length: u32) -> bool {
         Epoch(self.height.0 / u64::from(epoch_length)) > self.rank.view.epoch
     }

@@ -22,6 +22,8 @@ pub enum Message {
     TimeoutAggregate(TimeoutCertificate),
     /// A new certificate, or the reply to a message from an older view or below the sender's lock.
     Evidence(Evidence),
+    /// The reply to a proposal below a certificate that the sender has not verified. It may be invalid.
+    DeferredCertificate(QuorumCertificate),
     StatusRequest {
         nonce: u64,
     },

@@ -51,7 +51,7 @@ impl Attack for DiscardParent {
             self.attempt.take_if(|attempt| attempt.fork.inject_certificate(context));
             return None;
         }
-        if let Input::Message(sender, Message::Evidence(_)) = &input
+        if let Input::Message(sender, Message::Evidence(_) | Message::DeferredCertificate(_)) = &input
             && let Some((recipients, message)) = attempt.held_proposals.remove_entry(&vec![*sender])
         {
             context.send_envelope(Envelope { recipients, message });

@@ -2,12 +2,13 @@
 //! replacements are valid curve points, which only a pairing check can refuse.
 //!
 //! As a leader it exploits deferred verification. It mixes blocks whose parent certificate is forged
-//! with valid ones, collects the votes for them, and presents each result as a commit proof.
+//! with valid ones, collects the votes for them, and presents each result as a commit proof. As the next leader it answers
+//! each timeout with a proposal on a forged timeout certificate.
 
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{
-    Block, BlsSignature, CommitProof, CommittedSegment, Digest, Message, Peer, Progress, QuorumCertificate,
-    Rank, SyncResponse,
+    AggregateSignature, Block, BlsSignature, CommitProof, CommittedSegment, Digest, Message, Peer, Progress,
+    Proposal, QuorumCertificate, Rank, SignerSet, SyncResponse, TimeoutCertificate, ValidatorIndex, View,
 };
 
 use crate::attack::{Attack, Context};
@@ -56,10 +57,33 @@ impl InvalidSignatures {
         }
     }
 
+    /// Proposes to `target` in the attempt after `view`, as if `view` had timed out.
+    fn offer_false_view(&mut self, context: &mut Context<'_>, target: ValidatorIndex, view: View) {
+        let (replica, committee) = (context.replica, context.get_committee());
+        let Some(path) = replica.find_certified_path() else { return };
+        let block = Block {
+            rank: Rank { view: view.get_next_attempt(), step: 1 },
+            proposer: replica.get_index(),
+            proposer_time_ms: 0,
+            first_position: path
+                .last()
+                .map_or(replica.get_chain().get_next_position(), |parent| parent.get_end_position()),
+            parent_certificate: replica.build_evidence().highest_certificate,
+            beacon_entries: Vec::new(),
+            batches: Vec::new(),
+        };
+        let signers = SignerSet::new(committee.get_validator_count(), committee.list_validators());
+        let aggregate = AggregateSignature { signers, signature: self.forge_signature(context) };
+        let timeout_certificate = Some(TimeoutCertificate { view, aggregate });
+        let proposal = Proposal { timeout_certificate, ..context.sign_proposal(block) };
+        context.send_message([target], Message::Proposal(proposal));
+    }
+
     /// The proof is valid but for the certificate inside `child`. It goes to the producers and to the
     /// honest validator whose turn is furthest off.
     fn offer_false_proof(&self, context: &mut Context<'_>, child: Block, certificate: QuorumCertificate) {
-        let blocks = context.replica.find_certified_path().into_iter().flatten().cloned().collect();
+        let blocks: Vec<_> = context.replica.find_certified_path().into_iter().flatten().cloned().collect();
+        let uncommitted = blocks.iter().chain([&child]).cloned().collect();
         let evidence = build_evidence(certificate.clone());
         let committed = Some(CommittedSegment { blocks, proof: CommitProof { child, certificate } });
         let progress = Progress {
@@ -73,15 +97,22 @@ impl InvalidSignatures {
         });
         let target = context.partition_validators().1.pop();
         context.send_message(target, Message::Evidence(evidence.clone()));
-        context.send_message(
-            target,
-            Message::SyncResponse(SyncResponse { committed, uncommitted: Vec::new(), evidence }),
-        );
+        // Without the proof, the target has the blocks and the valid certificate, and must find the forgery itself.
+        let committed = committed.filter(|_| context.choose_index(2) == 0);
+        context
+            .send_message(target, Message::SyncResponse(SyncResponse { committed, uncommitted, evidence }));
     }
 }
 
 impl Attack for InvalidSignatures {
     fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+        if let Input::Message(Peer::Validator(sender), Message::Timeout(timeout)) = &input
+            && timeout.view == context.replica.get_view()
+            && context.replica.get_schedule().get_leader(timeout.view.get_next_attempt().attempt)
+                == context.replica.get_index()
+        {
+            self.offer_false_view(context, *sender, timeout.view);
+        }
         if let Some(forgery) = &mut self.forgery
             && forgery.collect_vote(&input)
             && let Some(certificate) = forgery.build_certificate(context)

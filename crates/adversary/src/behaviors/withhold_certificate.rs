@@ -24,6 +24,7 @@ fn reveals_certificate(message: &Message) -> bool {
     match message {
         Message::Proposal(proposal) => proposal.block.rank.step > 2,
         Message::Evidence(_)
+        | Message::DeferredCertificate(_)
         | Message::Status { .. }
         | Message::SyncResponse(_)
         | Message::Progress(_)

@@ -1,12 +1,11 @@
-//! Applies certificates: they raise the lock, commit blocks and start views.
+//! Applies certificates: they raise the lock and commit blocks.
 
 use wildgate_types::{
     Block, CertificateError, CommitProof, CommittedSegment, Digest, Evidence, LogRecord, Message,
-    QuorumCertificate, TimeoutCertificate, ValidatorIndex, Verified, View,
+    QuorumCertificate, TimeoutCertificate, ValidatorIndex, Verified,
 };
 
-use super::{Replica, ViewState};
-use crate::Event;
+use super::Replica;
 
 impl Replica {
     /// The certificates that prove this validator's lock, committed height and view.
@@ -30,20 +29,6 @@ impl Replica {
         })
     }
 
-    /// The highest view that the evidence in the log and in the voting state proves.
-    pub(super) fn get_proven_view(&self) -> View {
-        let state = self.safety.get_state();
-        let after_timeout =
-            state.timeout_certificate.as_ref().map(|certificate| certificate.view.get_next_attempt());
-        let after_commit =
-            self.commit_certificate.as_ref().map(|certificate| self.get_view_proven_by(certificate));
-        state.lock.vote.rank.view.max(after_timeout.max(after_commit).unwrap_or_default())
-    }
-
-    pub(super) fn get_view_proven_by(&self, certificate: &QuorumCertificate) -> View {
-        certificate.vote.get_proven_view(self.committee.get_parameters().epoch_length)
-    }
-
     /// Verifies only the parts of `evidence` that are news.
     pub(super) fn handle_evidence(
         &mut self,
@@ -56,11 +41,11 @@ impl Replica {
                 self.accept_certificate(sender, certificate)?;
             }
         }
-        evidence
-            .timeout_certificate
-            .iter()
-            .try_for_each(|certificate| self.accept_timeout_certificate(certificate))?;
         let previous_view = self.current.view;
+        if let Some(certificate) = &evidence.timeout_certificate {
+            self.accept_timeout_certificate(certificate)?;
+        }
+        self.current.is_turn_over |= sender != self.current.leader && self.is_incoming_leader();
         self.enter_proven_view();
         // The sender may have hidden the evidence from the one validator that must act on it.
         if self.current.view > previous_view && sender != self.current.leader {
@@ -70,16 +55,14 @@ impl Replica {
     }
 
     fn is_certificate_new(&self, certificate: &QuorumCertificate) -> bool {
-        let pending_height =
-            self.pending_commit.as_ref().and_then(|pending| pending.vote.get_committed_height());
-        certificate.vote.rank > self.safety.get_lock().vote.rank
-            || (self.is_epoch_commit(certificate)
-                && certificate.vote.get_committed_height()
-                    > pending_height.max(Some(self.chain.get_height())))
+        let pending_height = self.pending_commit.as_ref().map(|pending| pending.vote.height);
+        certificate.vote.rank > self.safety.get_lock_bound()
+            || (self.ends_epoch(certificate) && Some(certificate.vote.height) > pending_height)
     }
 
-    fn is_epoch_commit(&self, certificate: &QuorumCertificate) -> bool {
-        self.get_view_proven_by(certificate) > certificate.vote.rank.view
+    /// Whether `certificate` proves the end of an epoch whose last height this validator has not committed.
+    fn ends_epoch(&self, certificate: &QuorumCertificate) -> bool {
+        self.get_view_proven_by(certificate) > certificate.vote.rank.view.max(self.get_committed_view())
     }
 
     /// Verifies `certificate`, unless it is byte for byte the lock, and applies it.
@@ -91,40 +74,38 @@ impl Replica {
         if certificate != self.safety.get_lock() {
             self.apply_certificate(certificate.verify_quorum(&self.committee)?);
             self.sync.suggest_source(sender);
+            self.record_pairing_check();
         }
         Ok(())
     }
 
-    pub(super) fn accept_timeout_certificate(
-        &mut self,
-        certificate: &TimeoutCertificate,
-    ) -> Result<(), CertificateError> {
-        if certificate.view >= self.get_proven_view() {
-            self.safety.record_timeout_certificate(certificate.verify_quorum(&self.committee)?);
-        }
-        Ok(())
-    }
-
-    /// Raises the lock, and commits if that needs no further pairing check.
+    /// Raises the lock, and commits if that needs no further pairing check or ends the epoch.
     pub(super) fn apply_certificate(&mut self, certificate: Verified<QuorumCertificate>) {
-        let (child, is_epoch_commit) =
-            (self.tree.get_block(&certificate.vote.block), self.is_epoch_commit(&certificate));
+        let child = self.tree.get_block(&certificate.vote.block);
         let is_parent_verified =
-            is_epoch_commit || child.is_some_and(|child| child.parent_certificate == *self.safety.get_lock());
+            child.is_some_and(|child| child.parent_certificate == *self.safety.get_lock());
         self.check_own_signature(&certificate);
         let was_recovering = self.is_recovering();
         self.safety.raise_lock(&certificate);
         if was_recovering && !self.is_recovering() {
             self.persist_recovery();
         }
+        if certificate.vote.get_committed_height() <= Some(self.chain.get_height()) {
+            return;
+        }
         let is_higher = |pending: &Verified<QuorumCertificate>| pending.vote.height < certificate.vote.height;
-        if is_parent_verified
-            && certificate.vote.get_committed_height() > Some(self.chain.get_height())
-            && !self.commit_blocks(&certificate)
-            && self.pending_commit.as_ref().is_none_or(is_higher)
-        {
+        if is_parent_verified || (self.ends_epoch(&certificate) && self.verify_parent(&certificate)) {
+            self.commit_blocks(&certificate);
+        } else if self.ends_epoch(&certificate) && self.pending_commit.as_ref().is_none_or(is_higher) {
             self.pending_commit = Some(certificate);
         }
+    }
+
+    /// Whether the block that `certificate` certifies is known, and carries a valid certificate. Only then are
+    /// its voters locked on its parent.
+    pub(super) fn verify_parent(&self, certificate: &QuorumCertificate) -> bool {
+        let child = self.tree.get_block(&certificate.vote.block);
+        child.is_some_and(|child| child.parent_certificate.verify_quorum(&self.committee).is_ok())
     }
 
     /// Adds a block to the tree and to the log, if it is new and its parent is known.
@@ -137,12 +118,12 @@ impl Replica {
         }
     }
 
-    /// Commits the ancestors of the block that `certificate` certifies; `false` if some are missing.
+    /// Commits the ancestors of the block that `certificate` certifies, unless some are missing.
     /// That block's own certificate for its parent must be known to be valid.
-    pub(super) fn commit_blocks(&mut self, certificate: &QuorumCertificate) -> bool {
+    pub(super) fn commit_blocks(&mut self, certificate: &QuorumCertificate) {
         let path = self.tree.find_path(&self.chain, certificate.vote.block);
         let mut blocks: Vec<Block> = path.into_iter().flatten().cloned().collect();
-        let Some(child) = blocks.pop() else { return false };
+        let Some(child) = blocks.pop() else { return };
         for block in &blocks {
             self.chain.append_block(block);
             block.list_beacon_entries().for_each(|entry| self.attestations.remove_committed(entry));
@@ -152,26 +133,12 @@ impl Replica {
         self.pacemaker.work.remove_committed(&self.chain);
         self.record_leader_activity(certificate.vote.rank);
         self.pacemaker.record_commit(self.now.elapsed);
-        self.pending_commit.take_if(|pending| pending.vote.height <= certificate.vote.height);
         self.commit_certificate = Some(certificate.clone());
+        self.pending_commit = self.pending_commit.take().filter(|pending| self.ends_epoch(pending));
         self.output.records.push(LogRecord::Commit(certificate.clone()));
         let segment =
             CommittedSegment { blocks, proof: CommitProof { child, certificate: certificate.clone() } };
         self.queue_commit_for_producers(&segment);
         self.output.committed.push(segment);
-        true
-    }
-
-    /// Enters the proven view once the chain determines its leader. Until then blocks are missing.
-    pub(super) fn enter_proven_view(&mut self) {
-        let (view, now) = (self.get_proven_view(), self.now.elapsed);
-        if view <= self.current.view {
-            return;
-        }
-        let Some(schedule) = self.chain.compute_schedule(view.epoch) else { return };
-        let previous = std::mem::replace(&mut self.current, ViewState::new(now, view, schedule));
-        self.pacemaker.start_turn(now, self.current.leader, view == previous.view.get_next_attempt());
-        self.output.events.push(Event::EnteredView { view, leader: self.current.leader });
-        self.replay_early_timeouts();
     }
 }

@@ -4,9 +4,12 @@
 //! the certificate in between is valid, provided that a valid one binds it like a lock. `Safety` enforces that.
 //! The child may be from a later view: the argument in `docs/protocol.md` uses only the order of the votes.
 
-use wildgate_types::{Block, Peer, QuorumCertificate, Verified};
+use std::collections::BTreeSet;
+
+use wildgate_types::{Block, Message, Peer, QuorumCertificate, Rank, ValidatorIndex, VoteData};
 
 use super::Replica;
+use crate::rate_limiter::RateLimiter;
 use crate::{TimeoutCause, Violation};
 
 /// Bounds the uncommitted chain if `epoch_length` does not.
@@ -15,34 +18,99 @@ const MAX_DEFERRED_HEIGHT_COUNT: u64 = 40;
 /// ahead of `block_interval` is checked at once.
 const DEFERRAL_BURST_BLOCK_COUNT: u32 = 5;
 
+#[derive(Default)]
+pub(super) struct DeferralState {
+    pace: RateLimiter,
+    /// Whether this validator has shown the leader a deferred certificate.
+    has_replied: bool,
+    /// The validators that have shown one to this leader. Each causes at most one pairing check in a view.
+    reply_senders: BTreeSet<ValidatorIndex>,
+    last_invalid: Option<QuorumCertificate>,
+}
+
 impl Replica {
-    /// Whether voters skip the check of `certificate`. They never do at the end of an epoch, so the
-    /// certificate that starts the next one is evidence by itself.
-    pub(super) fn is_deferrable(&self, certificate: &QuorumCertificate) -> bool {
+    /// Whether the check of a certificate for `vote` may be skipped. At the end of an epoch that takes the
+    /// epoch's commit, so a certificate that starts the next epoch shows that this commit exists.
+    pub(super) fn is_deferrable(&self, vote: &VoteData) -> bool {
+        let has_epoch_ended = vote.rank.view.epoch < self.get_committed_view().max(self.current.view).epoch;
         self.tuning.defer_verification
-            && !certificate.vote.is_at_epoch_end(self.committee.get_parameters().epoch_length)
+            && (has_epoch_ended || !vote.is_at_epoch_end(self.committee.get_parameters().epoch_length))
     }
 
     /// Returns `false` if the current leader's `certificate` must be verified now.
     pub(super) fn defer_certificate(&mut self, certificate: &QuorumCertificate) -> bool {
         let (now, interval) = (self.now.elapsed, self.tuning.block_interval);
-        let is_allowed = self.is_deferrable(certificate)
+        let is_allowed = self.is_deferrable(&certificate.vote)
             && certificate.vote.height.0 <= self.chain.get_height().0 + MAX_DEFERRED_HEIGHT_COUNT
             && certificate.aggregate.check_signers(&self.committee, self.committee.get_quorum()).is_ok();
         if !is_allowed || self.safety.is_deferred(certificate) {
             return is_allowed;
         }
-        let is_paced = self.current.deferrals.get_ready_time(interval * DEFERRAL_BURST_BLOCK_COUNT) <= now;
+        let is_paced =
+            self.current.deferrals.pace.get_ready_time(interval * DEFERRAL_BURST_BLOCK_COUNT) <= now;
         let is_deferred = is_paced && self.safety.defer_certificate(certificate);
         if is_deferred {
-            self.current.deferrals.charge_cost(now, interval);
+            self.current.deferrals.pace.charge_cost(now, interval);
         }
         is_deferred
     }
 
+    /// Resolves a proposal whose parent is below a deferred certificate. The first time in a view the leader
+    /// verifies that certificate, instead of every validator; the result is then `false`, and the proposal is void.
+    pub(super) fn settle_lock_for(&mut self, rank: Rank, parent_rank: Rank) -> bool {
+        let highest = self.safety.get_highest_certificate();
+        if parent_rank >= highest.vote.rank {
+            return true;
+        }
+        let is_deferred = parent_rank >= self.safety.get_lock().vote.rank;
+        if is_deferred
+            && rank.view == self.current.view
+            && !std::mem::replace(&mut self.current.deferrals.has_replied, true)
+        {
+            self.send_message([self.current.leader], Message::DeferredCertificate(highest.clone()));
+            return false;
+        }
+        self.settle_lock_above(parent_rank);
+        true
+    }
+
+    /// Builds on `certificate` if it is valid. Otherwise repeats the proposal, which makes `sender` verify it too.
+    pub(super) fn handle_deferred_certificate(
+        &mut self,
+        sender: ValidatorIndex,
+        certificate: QuorumCertificate,
+    ) {
+        if !self.is_leader()
+            || certificate.vote.rank <= self.safety.get_lock().vote.rank
+            || !self.current.deferrals.reply_senders.insert(sender)
+        {
+            return;
+        }
+        if self.current.deferrals.last_invalid.as_ref() == Some(&certificate)
+            || self.accept_certificate(sender, &certificate).is_err()
+        {
+            self.current.deferrals.last_invalid = Some(certificate);
+            self.send_open_proposal([sender]);
+        }
+    }
+
+    /// The other validators probably do the same check, which slows the leader's round.
+    pub(super) fn record_pairing_check(&mut self) {
+        if !self.is_leader() {
+            self.pacemaker.record_pairing_check(self.now.elapsed);
+        }
+    }
+
     /// Raises the lock to the highest valid deferred certificate.
     pub(super) fn settle_lock(&mut self) {
-        while let Some(certificate) = self.safety.take_highest_deferred() {
+        self.settle_lock_above(Rank::default());
+    }
+
+    fn settle_lock_above(&mut self, rank: Rank) {
+        while self.safety.get_lock_bound() > rank
+            && let Some(certificate) = self.safety.take_highest_deferred()
+        {
+            self.record_pairing_check();
             match certificate.verify_quorum(&self.committee) {
                 Ok(certificate) => self.apply_certificate(certificate),
                 Err(error) if certificate.vote.rank.view == self.current.view => {
@@ -60,16 +128,12 @@ impl Replica {
     /// Brings the lock and the committed chain up to date, normally with two pairing checks.
     pub(super) fn settle_commit(&mut self) {
         self.settle_lock();
-        let lock = Verified::assume_verified(self.safety.get_lock().clone());
-        if lock.vote.get_committed_height() <= Some(self.chain.get_height())
-            || lock.vote.rank == self.settled_rank
+        let lock = self.safety.get_lock().clone();
+        if lock.vote.get_committed_height() > Some(self.chain.get_height())
+            && self.tree.get_block(&lock.vote.block).is_some()
+            && std::mem::replace(&mut self.settled_rank, lock.vote.rank) != lock.vote.rank
+            && self.verify_parent(&lock)
         {
-            return;
-        }
-        let Some(child) = self.tree.get_block(&lock.vote.block) else { return };
-        self.settled_rank = lock.vote.rank;
-        // The child's voters are locked on its parent only if the certificate that they held is valid.
-        if child.parent_certificate.verify_quorum(&self.committee).is_ok() {
             self.commit_blocks(&lock);
         }
     }

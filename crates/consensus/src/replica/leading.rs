@@ -40,6 +40,7 @@ pub(super) struct LeaderState {
     ready_time: Duration,
     last_proposal_time: Option<Duration>,
     has_proposed_batch: bool,
+    pub last_batch_time: Duration,
     pace: RateLimiter,
     open: Option<OpenProposal>,
     /// The proposals since the view started or since one had a beacon entry.
@@ -59,6 +60,7 @@ impl LeaderState {
             ready_time: now,
             last_proposal_time: None,
             has_proposed_batch: false,
+            last_batch_time: Duration::ZERO,
             pace: RateLimiter::default(),
             open: None,
             plain_block_count: 0,
@@ -96,8 +98,7 @@ impl Replica {
             }
         }
         if first_vote.data != vote.data {
-            let votes = [first_vote, vote];
-            self.report_conflict(Misconduct::DoubleVote { validator: sender, votes }, sender, &votes);
+            self.double_votes.insert(sender, [first_vote, vote]);
         }
     }
 
@@ -107,17 +108,32 @@ impl Replica {
         }
         self.settle_lock();
         let view = self.current.view;
+        let open = self.current.leading.open.as_ref();
+        let is_deferrable = open.is_some_and(|open| self.is_deferrable(&open.own_vote.data));
         let has_new_certificate = self.form_certificate();
         if self.current.view > view {
             return self.hand_over_view(self.pacemaker.get_unit().mul_f64(HEAD_START_UNITS));
         }
-        if self.get_proven_view() == view {
+        if !self.is_view_outdated() {
             self.advance_proposal();
         }
-        // Without deferral, validators verify a certificate best while they would wait anyway.
-        let is_awaited = self.current.leading.is_idle || !self.tuning.defer_verification;
+        if has_new_certificate && self.current.leading.open.is_none() {
+            self.report_double_vote();
+        }
+        // A certificate that validators cannot defer is best verified while they would wait anyway.
+        let is_awaited = self.current.leading.is_idle || !is_deferrable;
         if has_new_certificate && is_awaited && self.current.leading.open.is_none() {
             self.send_message(self.list_followers(), Message::Evidence(self.build_evidence()));
+        }
+    }
+
+    /// Takes two pairing checks, so it runs only between rounds.
+    fn report_double_vote(&mut self) {
+        self.double_votes.retain(|&validator, &mut votes| {
+            !self.reported.contains(&(validator, (&Misconduct::DoubleVote { validator, votes }).into()))
+        });
+        if let Some((validator, votes)) = self.double_votes.pop_first() {
+            self.report_conflict(Misconduct::DoubleVote { validator, votes }, validator, &votes);
         }
     }
 
@@ -141,6 +157,7 @@ impl Replica {
         let Some(aggregate) = aggregate else { return false };
         let leading = &mut self.current.leading;
         (leading.open, leading.ready_time, leading.is_progress_due) = (None, self.now.elapsed, true);
+
         self.apply_certificate(Verified::assume_verified(QuorumCertificate { vote, aggregate }));
         self.enter_proven_view();
         true
@@ -177,7 +194,8 @@ impl Replica {
         let ancestors = self.tree.find_path(&self.chain, self.safety.get_lock().vote.block)?;
         let mut branch = self.chain.create_branch(&ancestors);
         let batches = self.batches.select_batches(&mut branch, self.chain.get_height().to_usize());
-        let is_loaded = !batches.is_empty() && ancestors.iter().any(|block| !block.batches.is_empty());
+        let is_batch_expected = !batches.is_empty() || self.current.leading.last_proposal_time.is_none();
+        let is_loaded = is_batch_expected && ancestors.iter().any(|block| !block.batches.is_empty());
         let spacing = BEACON_ENTRY_SPACING.min(self.committee.get_parameters().epoch_length as usize / 2);
         let has_batch_entry =
             batches.iter().any(|batch| !batch.signed_header.header.beacon_entries.is_empty());
@@ -201,11 +219,9 @@ impl Replica {
 
     /// The earliest time that the rate limit allows the next proposal.
     pub(super) fn get_paced_time(&self) -> Duration {
-        // An epoch's last block holds up the next leader, and commits nothing of its own.
+        // A turn's last block holds up the next leader, and commits nothing of its own.
         let lock = &self.safety.get_lock().vote;
-        if lock.rank.view == self.current.view
-            && lock.is_at_epoch_end(self.committee.get_parameters().epoch_length)
-        {
+        if lock.rank.view == self.current.view && self.count_remaining_blocks(lock) <= 1 {
             return Duration::ZERO;
         }
         self.current.leading.pace.get_ready_time(self.tuning.block_interval * BURST_BLOCK_COUNT)
@@ -214,14 +230,15 @@ impl Replica {
     fn get_proposal_time(&self, draft: &Draft) -> Duration {
         let (leading, interval) = (&self.current.leading, self.tuning.block_interval);
         let paced_time = self.get_paced_time();
-        if !draft.batches.is_empty() {
-            return paced_time;
-        }
+        // Producers aim at `paced_time`; a batch that just missed it would wait a whole interval, and so would each later one.
+        let is_batch_due = paced_time > leading.ready_time && leading.last_batch_time < leading.ready_time;
+        let busy_time = paced_time + if is_batch_due { interval / 4 } else { Duration::ZERO };
         let Some(last_proposal_time) = leading.last_proposal_time else {
-            // Busy producers are about to send their batches to the new leader.
-            let is_batch_expected = draft.has_uncommitted_input || !self.pacemaker.work.is_empty();
-            return leading.ready_time + if is_batch_expected { interval / 5 } else { Duration::ZERO };
+            return self.get_first_proposal_time(draft);
         };
+        if !draft.batches.is_empty() {
+            return busy_time;
+        }
         let is_urgent = draft.has_uncommitted_input
             || draft.beacon_entry.is_some()
             || self.chain.has_shallow_beacon_entry()
@@ -231,11 +248,21 @@ impl Replica {
             paced_time.max(last_proposal_time + self.pacemaker.get_unit())
         } else if !is_urgent {
             last_proposal_time + IDLE_BLOCK_INTERVAL
-        } else if paced_time > leading.ready_time {
-            // Producers aim at `paced_time`; a batch that just missed it would wait a whole interval.
-            paced_time + interval / 4
         } else {
-            paced_time
+            busy_time
+        }
+    }
+
+    /// Busy producers send a new leader their batches in a row. One that misses this block waits a further round.
+    fn get_first_proposal_time(&self, draft: &Draft) -> Duration {
+        let (leading, interval) = (&self.current.leading, self.tuning.block_interval);
+        let latest_time = leading.ready_time + interval / 4;
+        if !draft.batches.is_empty() {
+            latest_time.min(leading.last_batch_time + interval / 20)
+        } else if draft.has_uncommitted_input || !self.pacemaker.work.is_empty() {
+            latest_time
+        } else {
+            leading.ready_time
         }
     }
 
@@ -283,24 +310,30 @@ impl Replica {
 
     /// Sends the open proposal, when due, to each validator whose vote is missing.
     fn resend_proposal(&mut self) {
-        let Some(mut open) = self.current.leading.open.take() else { return };
-        if open.resend_time <= self.now.elapsed {
-            for recipient in
-                self.list_followers().into_iter().filter(|&index| !open.collector.has_share(index))
-            {
-                let proposal = Proposal {
-                    block: open.block.clone(),
-                    shards: open.shards.iter().map(|set| set.build_shard(recipient)).collect(),
-                    signature: open.own_vote.signature,
-                    timeout_certificate: self.get_timeout_certificate().cloned(),
-                };
-                self.send_durable_message([recipient], Message::Proposal(proposal));
-            }
-            let interval = PROPOSAL_RESEND_INTERVAL.max(2 * self.pacemaker.get_unit());
-            open.resend_time =
-                self.now.elapsed + interval + compute_transfer_time(open.block.sum_payload_bytes());
+        let (now, interval) = (self.now.elapsed, PROPOSAL_RESEND_INTERVAL.max(2 * self.pacemaker.get_unit()));
+        let Some(open) = &mut self.current.leading.open else { return };
+        let is_due = open.resend_time <= now;
+        if is_due {
+            open.resend_time = now + interval + compute_transfer_time(open.block.sum_payload_bytes());
         }
-        self.poll_timer(open.resend_time);
+        self.next_deadline = self.next_deadline.min(open.resend_time);
+        if is_due {
+            self.send_open_proposal(self.list_followers());
+        }
+    }
+
+    /// Skips the `recipients` that have voted.
+    pub(super) fn send_open_proposal(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>) {
+        let Some(open) = self.current.leading.open.take() else { return };
+        for recipient in recipients.into_iter().filter(|&index| !open.collector.has_share(index)) {
+            let proposal = Proposal {
+                block: open.block.clone(),
+                shards: open.shards.iter().map(|set| set.build_shard(recipient)).collect(),
+                signature: open.own_vote.signature,
+                timeout_certificate: self.get_timeout_certificate().cloned(),
+            };
+            self.send_durable_message([recipient], Message::Proposal(proposal));
+        }
         self.current.leading.open = Some(open);
     }
 }

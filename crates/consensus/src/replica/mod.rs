@@ -5,6 +5,7 @@
 
 mod certificates;
 mod deferring;
+mod entering;
 mod handover;
 mod leading;
 mod relaying;
@@ -21,7 +22,8 @@ use std::time::Duration;
 use wildgate_beacon::AttestationPool;
 use wildgate_types::{
     Block, CommittedSegment, Committee, History, Message, Misconduct, Peer, ProducerId, QuorumCertificate,
-    Rank, Recovery, ShareSigner, Timeout, Tuning, ValidatorIndex, Verified, View, VotingState,
+    Rank, Recovery, ShareSigner, Timeout, TimeoutCertificate, Tuning, ValidatorIndex, Verified, View, Vote,
+    VotingState,
 };
 
 use crate::batch_pool::BatchPool;
@@ -63,13 +65,17 @@ struct ViewState {
     leader: ValidatorIndex,
     schedule: Schedule,
     accepted: Option<voting::AcceptedBlock>,
-    deferrals: RateLimiter,
+    deferrals: deferring::DeferralState,
     leading: leading::LeaderState,
     timeout: Option<timing_out::OwnTimeout>,
     relay: Option<relaying::RelayState>,
     has_announced_recovery: bool,
     /// When to broadcast the view's evidence, if this validator formed it.
     broadcast_time: Option<Duration>,
+    /// The leader's evidence for the view, before its pairing check.
+    deferred_timeouts: Option<TimeoutCertificate>,
+    /// A peer has moved on, so the validator does not stay for the leader's blocks after the epoch's end.
+    is_turn_over: bool,
 }
 
 impl ViewState {
@@ -79,12 +85,14 @@ impl ViewState {
             leader: schedule.get_leader(view.attempt),
             schedule,
             accepted: None,
-            deferrals: RateLimiter::default(),
+            deferrals: deferring::DeferralState::default(),
             leading: leading::LeaderState::new(now),
             timeout: None,
             relay: None,
             has_announced_recovery: false,
             broadcast_time: None,
+            deferred_timeouts: None,
+            is_turn_over: false,
         }
     }
 }
@@ -95,6 +103,8 @@ struct PeerState {
     replies: RateLimiter,
     /// The peer's timeout for a view that this validator has not entered.
     early_timeout: Option<Timeout>,
+    /// The peer sent an invalid timeout certificate, so its later ones are verified at once.
+    has_forged_timeouts: bool,
 }
 
 pub struct Replica {
@@ -110,7 +120,7 @@ pub struct Replica {
     tree: BlockTree,
     /// The certificate that committed the end of `chain`.
     commit_certificate: Option<QuorumCertificate>,
-    /// A certificate that ends an epoch, while its blocks are missing.
+    /// A certificate that ends an epoch, while the blocks or the proof of that commit are missing.
     pending_commit: Option<Verified<QuorumCertificate>>,
     /// The last lock whose commit was checked on demand, so that a failed check is not repeated.
     settled_rank: Rank,
@@ -128,6 +138,8 @@ pub struct Replica {
     unpublished_commits: Vec<CommittedSegment>,
     /// The validators whose misconduct has been reported, by kind; one proof of each is enough.
     reported: BTreeSet<(ValidatorIndex, &'static str)>,
+    /// Conflicting votes whose signatures are not yet checked.
+    double_votes: BTreeMap<ValidatorIndex, [Vote; 2]>,
 }
 
 impl Replica {
@@ -152,7 +164,7 @@ impl Replica {
                 View::default(),
                 Schedule::new(&committee, View::default().epoch, None),
             ),
-            pacemaker: Pacemaker::new(now.elapsed, tuning, committee.get_fault_limit()),
+            pacemaker: Pacemaker::new(now.elapsed, tuning, committee.get_fault_limit(), is_first_start),
             startup: starting::Startup::new(nonce, is_first_start),
             sync: syncing::SyncState::new(index),
             batches: BatchPool::default(),
@@ -163,6 +175,7 @@ impl Replica {
             producers: BTreeSet::new(),
             unpublished_commits: Vec::new(),
             reported: BTreeSet::new(),
+            double_votes: BTreeMap::new(),
             committee,
         };
         replica.pacemaker.start_turn(now.elapsed, replica.current.leader, false);
@@ -281,6 +294,9 @@ impl Replica {
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::TimeoutAggregate(aggregate) => self.handle_timeout_aggregate(sender, &aggregate)?,
             Message::Evidence(evidence) => self.handle_evidence(sender, &evidence)?,
+            Message::DeferredCertificate(certificate) => {
+                self.handle_deferred_certificate(sender, certificate)
+            }
             Message::StatusRequest { nonce } => self.answer_status_request(sender, nonce),
             Message::Status { nonce, evidence } => self.handle_status(sender, nonce, &evidence)?,
             Message::SyncRequest { first_height } => self.answer_sync_request(sender, first_height, history),
@@ -302,6 +318,8 @@ impl Replica {
         match message {
             Message::Batch(batch) if batch.signed_header.header.producer == producer => {
                 self.batches.insert_batch(&self.chain, batch)?;
+                self.current.leading.last_batch_time = self.now.elapsed;
+                self.current.is_turn_over |= self.is_incoming_leader();
             }
             Message::Acknowledgement(next) => {
                 self.pacemaker.handle_acknowledgement(self.now.elapsed, producer, next)
@@ -352,6 +370,7 @@ impl Replica {
             self.advance_timeout();
             self.advance_relay();
             self.advance_handover();
+            self.enter_proven_view();
             if self.current.view == view {
                 break;
             }

@@ -33,8 +33,13 @@ pub(super) struct RelayState {
 
 impl Replica {
     pub(super) fn handle_timeout(&mut self, sender: ValidatorIndex, timeout: Timeout) {
-        if timeout.view < self.current.view {
-            self.reply_with_evidence(sender);
+        if self.is_past_view(timeout.view) {
+            // The last timeouts for a view cross the next leader's proposal, which spares their senders a pairing check.
+            if timeout.view.get_next_attempt() < self.current.view
+                || !self.pacemaker.is_turn_new(self.now.elapsed)
+            {
+                self.reply_with_evidence(sender);
+            }
         } else if timeout.view > self.current.view {
             self.peers.entry(Peer::Validator(sender)).or_default().early_timeout = Some(timeout);
         } else {
@@ -136,7 +141,7 @@ impl Replica {
         let (now, required_count) = (self.now.elapsed, self.committee.get_fault_limit() + 1);
         self.admit_reserve_when_due(&mut relay.collector, required_count);
         // Timeouts cannot be withdrawn. If this relay sees progress, the ones that it holds are stale.
-        if relay.collector.count_shares() < required_count || self.get_view_deadline().0 > now {
+        if relay.collector.count_shares() < required_count || !self.is_view_overdue() {
             return;
         }
         let delay = || self.pacemaker.get_unit().mul_f64(AMPLIFICATION_UNITS) + self.get_stagger_delay();

@@ -51,6 +51,7 @@ impl Replica {
         history: &dyn History,
     ) -> Option<CommittedSegment> {
         self.settle_commit();
+        self.settle_view();
         let history = PendingHistory { stored: history, pending: &self.output.committed };
         let segment = history.read_segment(&self.committee, first_height, SEGMENT_BLOCK_COUNT)?;
         let cost = SERVED_BLOCK_COST * segment.blocks.len() as u32;
@@ -77,6 +78,7 @@ impl Replica {
             && self.reserve_reply(Peer::Validator(sender))
         {
             self.settle_lock();
+            self.settle_view();
             self.send_message([sender], Message::Status { nonce, evidence: self.build_evidence() });
         }
     }

@@ -37,8 +37,7 @@ impl Replica {
     /// Whether the blocks that the lock or the proven view requires are missing. Unlike the block of
     /// `pending_commit`, which may be orphaned, peers always serve these.
     pub(super) fn is_behind_evidence(&self) -> bool {
-        self.get_proven_view() > self.current.view
-            || !self.tree.contains_block(&self.chain, &self.safety.get_lock().vote.block)
+        self.is_view_outdated() || !self.tree.contains_block(&self.chain, &self.safety.get_lock().vote.block)
     }
 
     pub(super) fn advance_sync(&mut self) {

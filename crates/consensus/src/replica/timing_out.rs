@@ -33,11 +33,18 @@ impl Replica {
         self.pacemaker.get_deadline(self.startup.phase >= Phase::Repairing)
     }
 
+    pub(super) fn is_view_overdue(&self) -> bool {
+        self.get_view_deadline().0 <= self.now.elapsed
+    }
+
     pub(super) fn get_retransmission_interval(&self) -> Duration {
         RETRANSMISSION_INTERVAL * self.committee.get_validator_count().div_ceil(100) as u32
     }
 
     pub(super) fn advance_timeout(&mut self) {
+        if self.safety.get_state().last_voted.view > self.current.view {
+            self.pacemaker.force_timeout(TimeoutCause::VotedInLaterView);
+        }
         if matches!(self.get_view_deadline(), (deadline, TimeoutCause::NoCommit) if deadline <= self.now.elapsed)
         {
             self.settle_commit();

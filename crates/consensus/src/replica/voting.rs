@@ -1,7 +1,5 @@
 //! Checks proposals and votes for them.
 
-use std::cell::LazyCell;
-
 use wildgate_types::{
     Block, BlockData, BlsSignature, LogRecord, Message, Misconduct, Peer, Proposal, Rank, Shard, SignerSet,
     ValidatorIndex, Vote, VoteData,
@@ -40,9 +38,17 @@ impl Replica {
     fn process_proposal(&mut self, sender: ValidatorIndex, proposal: Proposal) -> Result<(), Violation> {
         let block = &proposal.block;
         let (rank, parent) = (block.rank, block.parent_certificate.vote);
+        let is_past_view = self.is_past_view(rank.view);
         self.check_proposer(sender, block)?;
-        if rank.view >= self.current.view && parent.rank < self.safety.get_lock_bound() {
-            self.settle_lock();
+        if let Some(certificate) = proposal.timeout_certificate.as_ref().filter(|_| !is_past_view) {
+            self.defer_timeout_certificate(sender, certificate);
+            self.accept_timeout_certificate(certificate)?;
+        }
+        self.follow_proposer(sender, rank.view);
+        self.check_proposer(sender, block)?;
+        if rank.view >= self.current.view && !self.settle_lock_for(rank, parent.rank) {
+            self.record_leader_activity(rank);
+            return Ok(());
         }
         let is_below_lock = parent.rank < self.safety.get_lock().vote.rank;
         if rank.view < self.current.view || (rank.view == self.current.view && is_below_lock) {
@@ -53,17 +59,11 @@ impl Replica {
         if rank.view == self.current.view && !self.supersedes_accepted_block(&proposal)? {
             return Ok(());
         }
-        proposal
-            .timeout_certificate
-            .iter()
-            .try_for_each(|certificate| self.accept_timeout_certificate(certificate))?;
-        self.enter_proven_view();
-        self.check_proposer(sender, block)?;
         let is_deferred = rank.view == self.current.view && self.defer_certificate(&block.parent_certificate);
         if !is_below_lock && !is_deferred {
             self.accept_certificate(sender, &block.parent_certificate)?;
-            self.enter_proven_view();
         }
+        self.follow_proposer(sender, rank.view);
         self.check_proposer(sender, block)?;
         if rank.view < self.current.view {
             return Ok(());
@@ -194,12 +194,10 @@ impl Replica {
     pub(super) fn store_proposed_block(&mut self, data: &VoteData, block: &Block, shards: Vec<Shard>) {
         self.store_block(data.block, block);
         self.signer_history.record_block(block);
-        let branch = LazyCell::new(|| {
-            self.chain.create_branch(&self.tree.find_path(&self.chain, data.block).unwrap_or_default())
+        self.pacemaker.record_proposal(self.now.elapsed, block, || {
+            let ancestors = self.tree.find_path(&self.chain, data.block).unwrap_or_default();
+            self.chain.create_branch(&ancestors).list_next_numbers()
         });
-        let get_next_number =
-            |producer| branch.get_cursor(producer).map(|cursor| cursor.next).unwrap_or_default();
-        self.pacemaker.record_proposal(self.now.elapsed, block, get_next_number);
         if !shards.is_empty() {
             let (height, block) = (data.height, data.block);
             self.output.records.push(LogRecord::Data { height, block, data: BlockData::Shards(shards) });

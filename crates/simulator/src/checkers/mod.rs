@@ -14,7 +14,9 @@ use std::collections::BTreeMap;
 pub(crate) use liveness::LivenessGoal;
 use serde::Serialize;
 use wildgate_consensus::{ChainState, Replica};
-use wildgate_types::{CommittedSegment, Committee, Height, QuorumCertificate, ValidatorIndex, VoteData};
+use wildgate_types::{
+    CommittedSegment, Committee, Height, History, QuorumCertificate, ValidatorIndex, VoteData,
+};
 
 use crate::disk::Disk;
 
@@ -119,8 +121,15 @@ impl Checkers {
             let is_lock = saved::is_signature_valid(committee, certificate);
             if !is_lock && *certificate != *QuorumCertificate::create_genesis(committee) {
                 let epoch_length = committee.get_parameters().epoch_length;
-                let verdict =
-                    self.signatures.check_deferral(signer, data.rank, &certificate.vote, epoch_length);
+                let height =
+                    disk.get_latest_proof().map(|proof| proof.get_committed_height()).unwrap_or_default();
+                let verdict = self.signatures.check_deferral(
+                    signer,
+                    data.rank,
+                    &certificate.vote,
+                    epoch_length,
+                    height,
+                );
                 self.record_verdict(Invariant::VotingRules, verdict);
             }
             let verdict = self.signatures.check_vote(signer, data, certificate.vote.rank, is_lock);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_types::{Rank, ValidatorIndex, VoteData};
+use wildgate_types::{Height, Rank, ValidatorIndex, VoteData};
 
 use super::{Verdict, require_condition};
 
@@ -13,9 +13,10 @@ pub(super) struct SignatureMonitor {
 }
 
 impl SignatureMonitor {
-    /// A vote on an invalid certificate must be for a child of a block that the signer itself voted for
-    /// before the end of an epoch: its last vote, or that block's parent. Otherwise the parent could be
-    /// committed with too few shards, or conflict with a lock that the signer has not verified.
+    /// A vote on an invalid certificate must be for a child of a block that the signer itself voted for:
+    /// its last vote, or that block's parent. Otherwise the parent could be committed with too few shards, or
+    /// conflict with a lock that the signer has not verified. If the vote's certificate would start the next
+    /// epoch, the signer must have committed this epoch's last height, or nobody might know the next leaders.
     ///
     /// `parent` is the certificate's claim. All of it must match, since the lock rule trusts its rank.
     pub fn check_deferral(
@@ -24,14 +25,17 @@ impl SignatureMonitor {
         rank: Rank,
         parent: &VoteData,
         epoch_length: u32,
+        committed_height: Height,
     ) -> Verdict {
         let earlier_votes = self.votes.get(&signer).into_iter().flat_map(|votes| votes.range(..rank));
         let mut newest_first = earlier_votes.rev().map(|(_, (vote, _))| vote).peekable();
         let continues_vote =
             newest_first.peek().is_some_and(|last| [last.block, last.parent].contains(&parent.block));
-        let is_before_epoch_end = parent.height.0 / u64::from(epoch_length) <= parent.rank.view.epoch.0;
+        let epoch_end = Height((rank.view.epoch.0 + 1) * u64::from(epoch_length));
+        let keeps_schedule_known =
+            parent.rank.view != rank.view || parent.height < epoch_end || committed_height >= epoch_end;
         require_condition(
-            continues_vote && is_before_epoch_end && newest_first.any(|vote| vote == parent),
+            continues_vote && keeps_schedule_known && newest_first.any(|vote| vote == parent),
             || format!("validator {signer} voted at rank {rank} on an invalid certificate"),
         )
     }
@@ -77,7 +81,7 @@ impl SignatureMonitor {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{ByteArray, Epoch, Height, View};
+    use wildgate_types::ByteArray;
 
     use super::*;
 
@@ -89,12 +93,12 @@ mod tests {
         VoteData { block: ByteArray([height.0 as u8; 32]), height, rank, parent: parent.block, ..*parent }
     }
 
-    /// Whether the signer of `votes` may vote in the next view on an invalid certificate for `parent`.
+    /// Whether the signer of `votes` may vote again in that view on an invalid certificate for `parent`.
     fn may_defer(votes: &[VoteData], parent: VoteData) -> bool {
         let mut monitor = SignatureMonitor::default();
         votes.iter().for_each(|vote| monitor.check_vote(SIGNER, vote, Rank::default(), false).unwrap());
-        let rank = Rank { view: View::new(Epoch(0), 1), step: 1 };
-        monitor.check_deferral(SIGNER, rank, &parent, EPOCH_LENGTH).is_ok()
+        let rank = Rank { step: u32::MAX, ..Rank::default() };
+        monitor.check_deferral(SIGNER, rank, &parent, EPOCH_LENGTH, Height(0)).is_ok()
     }
 
     #[test]

@@ -8,3 +8,4 @@ mod recovery;
 mod safety;
 mod seeds;
 mod support;
+mod view_changes;
