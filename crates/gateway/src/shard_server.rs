@@ -8,12 +8,14 @@ use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
 use wildgate_client::shards::{HeightShards, RequestQueue, ShardRequest};
-use wildgate_node::spawn_background_thread;
 use wildgate_payload::SingleShardEncoder;
 use wildgate_types::{Peer, StoredPayload};
 
 use crate::state::Gateway;
 
+/// A third of a validator's weight. Lower still, the thread would starve on busy cores, and validators would
+/// turn to the far more expensive repair from peers.
+const NICE_INCREMENT: i32 = 10;
 const MAX_UNSENT_RESPONSE_COUNT: usize = 2;
 
 #[derive(Default)]
@@ -39,7 +41,9 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     let requests = Arc::<SharedRequests>::default();
     let (response_sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
     let (thread_gateway, thread_requests) = (gateway.clone(), requests.clone());
-    spawn_background_thread("gateway-shards", move || {
+    std::thread::Builder::new().name("gateway-shards".to_owned()).spawn(move || {
+        // On Linux the nice value is per thread.
+        _ = rustix::process::nice(NICE_INCREMENT);
         while let Some(request) = thread_requests.wait_for_request() {
             let response = request.build_response(encode_requested_shards(&thread_gateway, &request));
             if response_sender.blocking_send((request.peer, response)).is_err() {

@@ -20,21 +20,6 @@ pub fn get_unix_time_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
-/// Starts a thread for bulk work, which yields the cores to the threads that vote and issue receipts.
-pub fn spawn_background_thread<T: Send + 'static>(
-    name: &str,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> std::io::Result<std::thread::JoinHandle<T>> {
-    /// A third of the weight of a validator that has not lowered its priority. At the lowest priority
-    /// the thread would starve on busy cores. See `journal/long-runs.md`.
-    const NICE_INCREMENT: i32 = 10;
-    std::thread::Builder::new().name(name.to_owned()).spawn(|| {
-        // On Linux the nice value is per thread, and raising it needs no privilege.
-        _ = rustix::process::nice(NICE_INCREMENT);
-        work()
-    })
-}
-
 pub struct NodeContext {
     pub config: NodeConfig,
     pub committee: Arc<Committee>,

@@ -32,4 +32,4 @@ pub const MAX_SHARD_REQUEST_HEIGHT_COUNT: usize = 256;
 pub const MAX_EXPANSION_FACTOR: usize = 10;
 /// The block count at which a `CommittedSegment` ends at its next commit proof. Both sides verify that
 /// proof, which costs as much as transferring about 400 blocks.
-pub const SEGMENT_BLOCK_COUNT: u64 = 512;
+pub const SEGMENT_BLOCK_COUNT: u64 = 1_024;

@@ -12,9 +12,11 @@ use wildgate_consensus::{ChainState, Envelope, Event, Input, Now, Output, Phase,
 use wildgate_node::{NodeConfig, NodeFaults, NodeReport, get_unix_time_ms};
 use wildgate_storage::LogReader;
 use wildgate_transport::{Event as TransportEvent, EventReceiver};
-use wildgate_types::{BlockData, BlsSigner, Committee, Message, Peer, ValidatorIndex, View};
+use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
+use wildgate_types::{BlockData, BlsSigner, Committee, Message, Peer, SyncResponse, ValidatorIndex, View};
 
 use crate::Validator;
+use crate::offload::run_at_low_priority;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// A report that is nearly due goes out with any input, which saves an idle validator a wake-up.
@@ -164,11 +166,22 @@ impl Driver {
                 }
                 return Ok(());
             }
+            TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {
+                return run_at_low_priority(|| self.handle_input(Input::Message(peer, message)))?;
+            }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
             TransportEvent::Connected(peer) => Input::Connected(peer),
             TransportEvent::Disconnected(peer) => Input::Disconnected(peer),
         };
         self.handle_input(input)
+    }
+
+    /// Whether `message` is a full segment for a validator that is starting. No vote waits for that work.
+    fn is_bulk_sync(&self, message: &Message) -> bool {
+        let Message::SyncResponse(SyncResponse { committed: Some(segment), .. }) = message else {
+            return false;
+        };
+        self.participant.get_phase() < Phase::Repairing && segment.blocks.len() as u64 >= SEGMENT_BLOCK_COUNT
     }
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {

@@ -20,7 +20,8 @@ use wildgate_types::{BatchHeader, Block, CommitProof, Height, History};
 
 use crate::evidence::EvidenceEntry;
 use crate::forged_responses::{ForgingEditor, answer_write};
-use crate::{Validator, run_computation};
+use crate::Validator;
+use crate::offload::run_computation;
 
 /// Each load holds a whole batch in memory, and sends requests to a quarter of the validators.
 const MAX_CONCURRENT_LOAD_COUNT: usize = 2;

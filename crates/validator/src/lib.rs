@@ -7,6 +7,7 @@ mod driver;
 mod evidence;
 mod forged_responses;
 mod http;
+mod offload;
 mod repair;
 mod restore;
 
@@ -68,7 +69,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
         anyhow::bail!("identity is {}; expected a validator", config.identity);
     };
     ensure!(index.to_usize() < committee.get_validator_count(), "validator {index} is not in genesis");
-    let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee).await?;
+    let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee)?;
     write_genesis_state(&mut log, &mut config, &committee)?;
     let addresses = std::mem::take(&mut config.addresses);
     let (transport, mut events) = Transport::start(
@@ -143,18 +144,4 @@ fn write_genesis_state(log: &mut Log, config: &mut NodeConfig, committee: &Commi
         log.sync()?;
     }
     Ok(())
-}
-
-/// Codes or decodes `payload_bytes` without delaying a vote by more than about a millisecond. Only a
-/// large payload goes to another thread, whose stack and allocator arena would otherwise stay resident.
-async fn run_computation<T: Send + 'static>(
-    payload_bytes: usize,
-    compute: impl FnOnce() -> T + Send + 'static,
-) -> T {
-    const MAX_INLINE_PAYLOAD_BYTES: usize = 128 << 10;
-    if payload_bytes > MAX_INLINE_PAYLOAD_BYTES {
-        return tokio::task::spawn_blocking(compute).await.expect("the computation does not panic");
-    }
-    tokio::task::yield_now().await;
-    compute()
 }

@@ -14,7 +14,8 @@ use wildgate_payload::rebuild_shard;
 use wildgate_storage::StorageError;
 use wildgate_types::{Block, BlockData, Height, History, LogRecord, Shard};
 
-use crate::{Validator, run_computation};
+use crate::Validator;
+use crate::offload::run_computation;
 
 /// Lets the peers commit the block too, and lets one request cover several missed blocks.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(500);

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Block, Message, SyncResponse, ValidatorIndex, Verified};
 
 use super::Replica;
 use crate::Violation;
+
+/// The timeout of the request that follows a full segment, which also has to cover storing that segment.
+const BULK_TIMEOUT_UNITS: u32 = 8;
 
 pub(super) struct SyncState {
     /// The peer that was asked, and when to give up on it.
@@ -14,11 +18,12 @@ pub(super) struct SyncState {
     suggested_source: Option<ValidatorIndex>,
     /// Starts at the validator's own index, to spread requests over the peers.
     last_rotated_source: ValidatorIndex,
+    has_full_segment: bool,
 }
 
 impl SyncState {
     pub fn new(index: ValidatorIndex) -> Self {
-        Self { request: None, suggested_source: None, last_rotated_source: index }
+        Self { request: None, suggested_source: None, last_rotated_source: index, has_full_segment: false }
     }
 
     /// Ignored during a request, so that a peer that does not answer cannot keep nominating itself.
@@ -53,7 +58,8 @@ impl Replica {
             [source],
             Message::SyncRequest { first_height: self.chain.get_height().get_next() },
         );
-        let deadline = self.now.elapsed + self.pacemaker.get_unit();
+        let unit_count = if std::mem::take(&mut self.sync.has_full_segment) { BULK_TIMEOUT_UNITS } else { 1 };
+        let deadline = self.now.elapsed + self.pacemaker.get_unit() * unit_count;
         self.sync.request = Some((source, deadline));
         self.poll_timer(deadline);
     }
@@ -103,7 +109,11 @@ impl Replica {
         // After a useless response the deadline still runs, which paces the rotation.
         if self.chain.get_height() > previous_height {
             self.sync.request = None;
-            self.sync.suggest_source(sender);
+            self.sync.has_full_segment = self.chain.get_height().0 - previous_height.0 >= SEGMENT_BLOCK_COUNT;
+            // A few full segments exhaust a peer's reply budget, so a long sync rotates.
+            if !self.sync.has_full_segment {
+                self.sync.suggest_source(sender);
+            }
         }
         Ok(())
     }

@@ -1,0 +1,32 @@
+//! Moves bulk work to temporary threads, where it does not delay this or other validators' votes.
+
+use std::{io, thread};
+
+/// Codes or decodes `payload_bytes` without delaying a vote by more than about a millisecond. Only a
+/// large payload goes to another thread, whose stack and allocator arena would otherwise stay resident.
+pub(crate) async fn run_computation<T: Send + 'static>(
+    payload_bytes: usize,
+    compute: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    const MAX_INLINE_PAYLOAD_BYTES: usize = 128 << 10;
+    if payload_bytes > MAX_INLINE_PAYLOAD_BYTES {
+        return tokio::task::spawn_blocking(compute).await.expect("the computation does not panic");
+    }
+    tokio::task::yield_now().await;
+    compute()
+}
+
+/// Blocks this validator while `work` runs on spare CPU time, so it is for one that cannot vote yet. At
+/// the normal priority, several that start together time out honest leaders. See `journal/long-runs.md`.
+pub(crate) fn run_at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    const MAX_NICE_VALUE: i32 = 19;
+    // On Linux the nice value is per thread, and lowering it again would need a privilege.
+    let run_work = || {
+        _ = rustix::process::nice(MAX_NICE_VALUE);
+        work()
+    };
+    thread::scope(|scope| {
+        let handle = thread::Builder::new().name("catch-up".to_owned()).spawn_scoped(scope, run_work)?;
+        Ok(handle.join().expect("a panic ends the process"))
+    })
+}
