@@ -35,3 +35,13 @@ fn trim_heap() {
         libc::malloc_trim(0);
     }
 }
+
+/// For a validator, whose other threads are temporary. Each would leave an arena with an untrimmed top.
+#[allow(unsafe_code)]
+pub(crate) fn use_single_arena() {
+    // SAFETY: `mallopt` takes the arena lock, and this parameter affects only threads that start later.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}

@@ -26,7 +26,7 @@ use wildgate_node::{NodeConfig, NodeContext, NodeFaults, NodeReport};
 use wildgate_types::{Committee, Peer};
 
 use crate::data_dir::DataDir;
-use crate::heap::HeapTrimmer;
+use crate::heap::{HeapTrimmer, use_single_arena};
 use crate::launcher::encode_line;
 use crate::process_limits::reserve_descriptor_table;
 
@@ -136,6 +136,7 @@ async fn serve_role(
     let NodeLaunch { network_dir, config, faults } = channel.receive_message().await?;
     if matches!(config.identity, Peer::Validator(_)) {
         rustix::process::nice(VALIDATOR_NICE_INCREMENT)?;
+        use_single_arena();
     }
     if matches!(config.identity, Peer::Producer(_)) {
         reserve_descriptor_table()?;

@@ -18,9 +18,9 @@ use wildgate_node::HttpAccess;
 use wildgate_payload::{DecodedBatch, decode_batch};
 use wildgate_types::{BatchHeader, Block, CommitProof, Height, History};
 
+use crate::Validator;
 use crate::evidence::EvidenceEntry;
 use crate::forged_responses::{ForgingEditor, answer_write};
-use crate::Validator;
 use crate::offload::run_computation;
 
 /// Each load holds a whole batch in memory, and sends requests to a quarter of the validators.

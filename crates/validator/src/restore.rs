@@ -20,7 +20,8 @@ pub(crate) struct RestoredLog {
 }
 
 pub(crate) fn restore_log(directory: &Path, committee: &Arc<Committee>) -> anyhow::Result<RestoredLog> {
-    let is_long = directory.join(LOG_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > MAX_INLINE_LOG_BYTES);
+    let is_long =
+        directory.join(LOG_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > MAX_INLINE_LOG_BYTES);
     let replay = || replay_log(directory, committee);
     Ok(if is_long { run_at_low_priority(replay)? } else { replay() }?)
 }
