@@ -7,6 +7,7 @@ use std::time::Duration;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use wildgate_testnet::{NodeState, ProcessState};
+use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 
 use crate::harness::{TestNetwork, create_http_client, wait_until};
 use crate::load::{Load, WRITER_COUNT, check_network, check_receipts, create_records};
@@ -130,6 +131,23 @@ fn a_wiped_validator_catches_up_before_it_answers_or_votes() {
 fn a_rolled_back_validator_catches_up_before_it_answers_or_votes() {
     let network = check_restart("rollback", |_| {});
     assert!(get_counter(&network, 0, "heights_repaired") > 0);
+}
+
+#[test]
+fn a_long_chain_is_synced_and_replayed_on_a_thread_of_low_priority() {
+    let network = TestNetwork::start_scenario("validators = 4\n[tuning]\nblock_interval = \"2ms\"");
+    let load = Load::start(&network);
+    while get_validator(&network, 0).report.committed_height.0 < SEGMENT_BLOCK_COUNT + 100 {
+        load.wait_for_progress();
+    }
+    network.start_fault(json!({"type": "crash", "validators": [0], "disk": "wipe"}));
+    network.start_fault(json!({"type": "crash", "validators": [1]}));
+    // A log may end with any number of zeros, and its size selects the thread.
+    edit_file(&get_log_path(&network, 1), |log| log.resize(log.len() + (8 << 20), 0));
+    network.run_successfully(&["heal"]);
+    load.wait_for_progress();
+    check_network(&network, &load.stop_writers());
+    assert_eq!(get_counter(&network, 1, "voting_state_losses"), 0);
 }
 
 #[test]

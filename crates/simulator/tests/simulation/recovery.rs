@@ -1,11 +1,12 @@
 //! Restarts, lost writes and lost disks.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use wildgate_consensus::{Input, Phase};
 use wildgate_simulator::{Cluster, CrashPoint, DiskFault, Noise};
+use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Behavior, Message, Peer, ValidatorIndex};
 
 use crate::support::*;
@@ -79,6 +80,27 @@ fn live_restarted_and_synced_validators_compute_the_same_leaders() {
     {
         assert_eq!(get_replica(&cluster, endpoint).get_chain().compute_leader(view), Some(leader));
     }
+}
+
+#[test]
+fn a_long_sync_asks_another_peer_for_each_segment() {
+    let mut cluster = start_cluster(1, 4, 32);
+    (1..=25).for_each(|step| wait_for_height(&mut cluster, step * SEGMENT_BLOCK_COUNT / 10));
+    cluster.crash_validator(0, DiskFault::Wipe);
+    cluster.heal_faults();
+    let requests = Rc::new(RefCell::new(Vec::new()));
+    let recorded = requests.clone();
+    cluster.set_filter(move |_, recipient, message| {
+        if let Message::SyncRequest { first_height } = message {
+            recorded.borrow_mut().push((first_height.0 / SEGMENT_BLOCK_COUNT, recipient));
+        }
+        true
+    });
+    wait_until(&mut cluster, |cluster| is_voting(cluster, 0));
+    let (segments, sources): (Vec<_>, Vec<_>) = requests.take().into_iter().take(3).unzip();
+    assert_eq!(segments, [0, 1, 2]);
+    assert_ne!(sources[1], sources[2]);
+    assert_live_and_safe(&mut cluster);
 }
 
 #[test]
