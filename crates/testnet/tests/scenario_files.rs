@@ -91,6 +91,11 @@ fn scenarios_that_cannot_become_ready_or_are_empty_are_refused() {
             "hostile = 14\nfaults = [{type = 'crash', validators = {count = 33}}]",
             "stop or silence 34 validators",
         ),
+        ("faults = [{type = 'partition', validators = '0-49'}]", "at most 50 validators connected"),
+        (
+            "faults = [{type = 'partition', validators = '0-32'}, {type = 'pause', validators = [99]}]",
+            "at most 66 validators connected",
+        ),
         ("faults = [{type = 'gateway_crash'}]", "crash every gateway"),
         (" \n", "is empty"),
     ] {
@@ -98,6 +103,7 @@ fn scenarios_that_cannot_become_ready_or_are_empty_are_refused() {
         assert!(error.contains(expected), "{error}");
     }
     load_bytes("faults = [{type = 'crash', validators = 'all', duration = '1s'}]").unwrap();
+    load_bytes("faults = [{type = 'partition', validators = '0-66'}]").unwrap();
 }
 
 fn create_init_options(hosts: &str) -> InitOptions {

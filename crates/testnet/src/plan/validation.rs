@@ -1,6 +1,6 @@
 //! The check of a whole scenario, which includes the plan that it gives at launch.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_types::Behavior;
 
@@ -18,20 +18,43 @@ pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), FieldError> {
 /// Refuses faults that last from launch on and would keep the network from ever becoming ready.
 fn validate_launch_faults(scenario: &Scenario) -> Result<(), FieldError> {
     let plan = FaultPlan::new(scenario, LastingState::default());
-    let list_targets = |is_selected: fn(&Fault) -> bool| -> BTreeSet<u16> {
-        let records = plan
-            .list_records()
-            .filter(|record| record.fault.duration.is_none() && is_selected(&record.fault));
-        records.flat_map(|record| record.targets.iter().copied()).collect()
+    let list_lasting = |is_selected: fn(&Fault) -> bool| {
+        plan.list_records()
+            .filter(move |record| record.fault.duration.is_none() && is_selected(&record.fault))
+    };
+    let list_targets = |is_selected| -> BTreeSet<u16> {
+        list_lasting(is_selected).flat_map(|record| record.targets.iter().copied()).collect()
     };
     let remedy = "from launch on, so the network could never become ready; add `at` or `duration`";
-    let stopped_count = list_targets(|fault| {
+    let stopped = list_targets(|fault| {
         matches!(fault.fault_type, FaultType::Crash | FaultType::Pause)
             || fault.behaviors.contains(&Behavior::Silent)
-    })
-    .len();
-    let has_quorum = stopped_count <= scenario.get_fault_limit().into();
-    check_field!(has_quorum, "faults", "stop or silence {stopped_count} validators {remedy}");
+    });
+    let (validator_count, fault_limit) =
+        (scenario.get_node_count(Role::Validator), scenario.get_fault_limit());
+    let stopped_count = stopped.len();
+    check_field!(
+        stopped_count <= fault_limit.into(),
+        "faults",
+        "stop or silence {stopped_count} validators {remedy}"
+    );
+
+    // Two validators reach each other in both directions only if the same partitions select them.
+    let mut group_sizes = BTreeMap::<Vec<bool>, u16>::new();
+    for index in (0..validator_count).filter(|index| !stopped.contains(index)) {
+        let partitions = list_lasting(|fault| fault.fault_type == FaultType::Partition);
+        *group_sizes
+            .entry(partitions.map(|record| record.has_target(Role::Validator, index)).collect())
+            .or_default() += 1;
+    }
+    let (connected_count, quorum) =
+        (group_sizes.into_values().max().unwrap_or(0), validator_count - fault_limit);
+    check_field!(
+        connected_count >= quorum,
+        "faults",
+        "leave at most {connected_count} validators connected, below the quorum of {quorum}, {remedy}"
+    );
+
     let crashed_count = list_targets(|fault| fault.fault_type == FaultType::GatewayCrash).len();
     check_field!(
         crashed_count < scenario.get_node_count(Role::Gateway).into(),
