@@ -45,3 +45,18 @@ A draw names the first round that is due in at least 2 s. If its request is retr
 gateway refuses it with 422. `bench` then sends a fresh request with a later round, as an app would, and keeps the
 original scheduled time. Draws are awaited in round order, so after an outage, when rounds commit newest first,
 their latency is slightly overstated.
+
+## What a second reading found
+
+The latency accounting held. These flattered another figure, or could not fail:
+
+| Gap | Change |
+|---|---|
+| A killed node kept its last CPU sample, up to 2 s old, and one that lived between two samples was never seen | The total includes the supervisor's reaped children |
+| `cores` was averaged up to the last receipt, so one receipt that is 15 s late would take a fifth off a 60 s run | It ends with the schedule |
+| An unreadable `/proc` gave 0 cores and 0 MiB | An error |
+| The audit ran on the generator's cores, of which there may be 28 | It runs on `--cores` |
+| `--cores` did not pin a running network | Refused unless the network is within them |
+| Receipts were compared with the gateway's log and the audit read the validators', with nothing between the two | The audited log must reach the last receipt |
+| A node that exited before or after the load passed | The whole run counts |
+| A run shorter than a fault's `at` did not say that it never met the fault | Reported |

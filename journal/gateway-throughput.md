@@ -55,4 +55,22 @@ The allocator and the release profile are in `allocator.md`.
 - 1,000,000 records/s for 15 s on 16 cores saved 917,000 and 837,000 per second, with a p99 of 1.5 and 6.9 s, and
   used 8 cores. The next step is in the leader: by the source, a shard is copied or zeroed about eight times
   between its two sockets, and it is hashed on the thread that collects votes.
-- Overload is bounded, but at 1.2 to 1.4 GiB, mostly in the gateway.
+- Overload is bounded, but at 1.2 to 1.5 GiB, mostly in the gateway.
+
+## Where the memory of an overload is
+
+700,000 records/s offered for 12 s on 4 cores, with `malloc_stats` and a sampled heap profile. The validators had
+about 330 MiB and the gateway 1,050 to 1,120.
+
+| In the gateway | MB |
+|---|---|
+| The queue, as accounted | 387 |
+| Batches being sealed or in flight, with their shards and frames | 135 |
+| 4,000 to 6,700 connections, and bodies being received | 80 to about 300 |
+| Free pages in the arenas of ten sealing threads | about 170 |
+
+I guessed that refused requests held the rest, and none of three changes confirmed it. The peak was 1,415 and 1,528 MiB
+before; 1,418 when a 429 closed its connection; 1,392 to 1,496 when a refused body was also discarded as it arrived; and
+1,379 with 16 KiB connection buffers as well. None was kept. Reaching 1 GiB takes a queue below the 30 s of full load that an
+outage needs, or one that is stored compressed. Two further runs, one with and one without the changes, saved only 49,000 and
+202,000 records/s; builds shared the cores, and the cause was not isolated.

@@ -42,3 +42,16 @@ No 500 and no undocumented response, but four routes accepted values that the do
 `limit` above 2^63 - 1, although the document says `int64`; the parser now has that range. `wait` accepted more
 spellings than its pattern; the pattern was removed. Most generated writes are refused, presumably because a
 flat schema cannot state which draw fields go together. The schemas stay flat for the sake of code generators.
+
+## Timeouts and the connection limit
+
+A connection had no time limit and their count had none, so leaked sockets could take the descriptors that a node
+needs for its peers and its log. hyper's header timeout also runs between requests, so one value covers both. It is
+120 s and not hyper's 30 s: `reqwest` pools a connection for 90 s, and a close that races with a write leaves its
+outcome unknown. Beyond the limit a connection gets a 503, since waiting in the kernel's backlog would look like a hang.
+
+## Metrics
+
+The text was written by hand for fear of a registry in each of 100 processes. One that is built per request from the
+`prometheus` crate has no measurable cost: 159.0 MiB of PSS for the idle validators before and 158.6 after, and 160.2 and
+159.7 once each had been scraped. `prometheus-client` writes only OpenMetrics, which would have changed the format.

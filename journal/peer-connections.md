@@ -25,6 +25,9 @@ The whole mesh took 2.0 and 2.3 s of one core, a quarter of the launch budget. S
 demand, and fills in the rest over 25 s. A first start then needs only the first leader's 99 connections.
 Above 200 validators there is no background mesh: at 1,000 it would have 999,000 socket ends.
 
+That was reversed later: the mesh is now connected before the timers start (`pacemaker-timers.md`), and
+`launch-time.md` has what made that affordable.
+
 ## Memory
 
 A connection owns no read buffer (one per thread is shared) and no write buffer while it is idle. Even so,
@@ -48,3 +51,8 @@ A dialer drops its unconfirmed connection if the peer's has already arrived. Tha
 most duplicates, and does not when all validators restart together and query each other: one validator
 then had 174 descriptors, so about two thirds of its links were double. They cost memory and handshakes
 only, and were left.
+
+Connecting the mesh first removed nearly all of them, as each pair then has one dialer and nothing is sent
+before. After two full restarts a validator had 123.7 and 124.4 descriptors on average (at most 136), against 122.7
+at the first launch. The 0.7 came from opposite validators in the ring, which both dialed; now only the lower
+index does. A tie-break for the remaining 1 to 2% was not built.
