@@ -56,7 +56,10 @@ impl Replica {
 
     fn is_certificate_new(&self, certificate: &QuorumCertificate) -> bool {
         let pending_height = self.pending_commit.as_ref().map(|pending| pending.vote.height);
-        certificate.vote.rank > self.safety.get_lock_bound()
+        // A certificate from an earlier view would only make a voter refuse the leader's block.
+        let is_obsolete =
+            certificate.vote.rank.view < self.current.view && self.can_vote() && !self.is_leader();
+        (certificate.vote.rank > self.safety.get_lock_bound() && !is_obsolete)
             || (self.ends_epoch(certificate) && Some(certificate.vote.height) > pending_height)
     }
 
