@@ -9,16 +9,17 @@ use wildgate_types::{BlsSigner, ByteArray, ShareSigner, Tuning};
 /// Blocks at the assumed rate would overload a slower machine, and time its honest leaders out.
 fn measure_slowdown() -> f64 {
     const ASSUMED_SIGNING_TIME: Duration = Duration::from_micros(250);
-    const SAMPLE_COUNT: usize = 15;
+    const SAMPLE_COUNT: usize = 40;
     const MAX_SLOWDOWN: f64 = 4.0;
     let signer = BlsSigner::new(&ByteArray([1; 32])).expect("the key is a non-zero scalar");
-    let mut samples: [Duration; SAMPLE_COUNT] = std::array::from_fn(|index| {
+    let measure_signing = |index| {
         let start_time = Instant::now();
         black_box(signer.sign_share(&ByteArray([index as u8; 32])));
         start_time.elapsed()
-    });
-    samples.sort_unstable();
-    samples[SAMPLE_COUNT / 2].div_duration_f64(ASSUMED_SIGNING_TIME).clamp(1.0, MAX_SLOWDOWN)
+    };
+    // The minimum, because a moment of contention must not slow the network for its whole life.
+    let signing_time = (0..SAMPLE_COUNT).map(measure_signing).min().unwrap_or_default();
+    signing_time.div_duration_f64(ASSUMED_SIGNING_TIME).clamp(1.0, MAX_SLOWDOWN)
 }
 
 pub(crate) fn measure_tuning(validator_count: usize, core_count: usize) -> Tuning {
