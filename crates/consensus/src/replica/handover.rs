@@ -13,9 +13,9 @@ use crate::schedule::get_epoch_start;
 /// The new leader's head start, in units.
 pub(super) const HEAD_START_UNITS: f64 = 0.35;
 
-/// The blocks of a turn above its epoch's last height: one commits that height, one carries the batch that
-/// was sealed meanwhile, and one commits that batch.
-const TRAILING_BLOCK_COUNT: u64 = 3;
+/// The blocks of a turn above its epoch's last height. The checks of that height's commit delay the first two,
+/// the third catches up with the producers, and the fourth commits the third.
+const TRAILING_BLOCK_COUNT: u64 = 4;
 
 impl Replica {
     /// The blocks that the leader of `vote` may still add to that block in its turn.

@@ -85,8 +85,8 @@ fn leader_cannot_commit_past_its_epoch() {
     wait_for_height(&mut cluster, 3);
     let leader = get_leader(&cluster);
     cluster.mark_byzantine(leader);
-    // A turn ends with the third block above the epoch's last height, which commits the second.
-    wait_for_height(&mut cluster, 6);
+    // A turn ends with the fourth block above the epoch's last height, which commits the third.
+    wait_for_height(&mut cluster, 7);
     let last_rank = get_replica(&cluster, leader.to_usize()).build_evidence().highest_certificate.vote.rank;
     let rank = Rank { step: last_rank.step + 1, ..last_rank };
     // The others learn of the turn's last certificate only from this proposal.

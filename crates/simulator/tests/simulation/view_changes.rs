@@ -1,8 +1,10 @@
 //! What a change of leader costs, and what a forged one can do.
 
-use wildgate_simulator::{Cluster, DiskFault};
+use wildgate_consensus::{Input, ShareCollector};
+use wildgate_simulator::{CheapSigner, Cluster, DiskFault};
 use wildgate_types::{
-    AggregateSignature, Epoch, Message, Peer, Rank, SignerSet, TimeoutCertificate, ValidatorIndex, View,
+    AggregateSignature, Epoch, Evidence, Height, Message, Peer, QuorumCertificate, Rank, ShareSigner,
+    SignerSet, SyncResponse, TimeoutCertificate, ValidatorIndex, View,
 };
 
 use crate::support::*;
@@ -69,12 +71,12 @@ fn validator_that_followed_a_forged_timeout_certificate_rejoins_a_bare_quorum() 
 }
 
 #[test]
-fn leader_finishes_its_turn_three_blocks_after_its_epoch() {
+fn leader_finishes_its_turn_four_blocks_after_its_epoch() {
     let mut cluster = start_cluster(1, 7, 8);
-    wait_for_height(&mut cluster, 28);
+    wait_for_height(&mut cluster, 29);
     let epochs: Vec<_> =
-        cluster.list_committed_blocks().take(27).map(|block| block.rank.view.epoch.0).collect();
-    assert_eq!(epochs, [&[0; 11][..], &[1; 8], &[2; 8]].concat());
+        cluster.list_committed_blocks().take(28).map(|block| block.rank.view.epoch.0).collect();
+    assert_eq!(epochs, [&[0; 12][..], &[1; 8], &[2; 8]].concat());
     assert_eq!(cluster.build_statistics().view_changes, 0);
 }
 
@@ -87,4 +89,39 @@ fn leader_that_stalls_after_its_epoch_is_left_without_a_timeout_certificate() {
     wait_for_height(&mut cluster, 11);
     assert_eq!(cluster.list_committed_blocks().nth(9).unwrap().rank.view, View::new(Epoch(1), 0));
     assert_live_and_safe(&mut cluster);
+}
+
+#[test]
+fn certificate_that_ends_an_epoch_commits_nothing_on_a_forged_parent_certificate() {
+    let mut cluster = start_cluster(1, 4, 4);
+    wait_for_height(&mut cluster, 3);
+    let leaders = list_leaders(&cluster);
+    let (leader, target) = (leaders[0], leaders[3]);
+    cluster.set_filter(move |_, recipient, message| {
+        recipient != Peer::Validator(target)
+            || matches!(message, Message::Proposal(proposal) if proposal.block.rank.step <= 5)
+    });
+    wait_for_height(&mut cluster, 4);
+    let mut block = build_block(&cluster, leader, Rank { step: 6, ..Rank::default() });
+    block.parent_certificate.aggregate.signature = Default::default();
+    let vote = block.build_vote_data();
+    let message = vote.hash_message(cluster.get_committee());
+    let mut collector = ShareCollector::new(message);
+    leaders[..3]
+        .iter()
+        .for_each(|&signer| collector.insert_share(signer, CheapSigner(signer).sign_share(&message)));
+    let aggregate = collector.build_aggregate(cluster.get_committee(), 3).unwrap();
+    let evidence = Evidence {
+        highest_certificate: QuorumCertificate { vote, aggregate },
+        commit_certificate: None,
+        timeout_certificate: None,
+    };
+    let response = SyncResponse { committed: None, uncommitted: vec![block], evidence: evidence.clone() };
+    for message in [Message::Evidence(evidence), Message::SyncResponse(response)] {
+        cluster.queue_input(target.to_usize(), Input::Message(Peer::Validator(leader), message));
+        cluster.run_for(SECOND / 1_000);
+    }
+    let replica = get_replica(&cluster, target.to_usize());
+    assert_eq!(replica.find_certified_path().unwrap().pop().unwrap().build_vote_data(), vote);
+    assert!(replica.get_chain().get_height() < Height(4));
 }
