@@ -33,10 +33,9 @@ The 1,524 is noisy: the second run gave 1,446 for G1 and 1,602 for G2.
 
 ## Options
 
-- **Signatures in G2.** Every validator signs every block, so the signing cost decides: G1 stays. This and the
-  next option were compared by unit cost only; neither was built into a network.
-- **A list of Ed25519 votes.** It verifies no faster than the aggregate, and 4.3 kB in each block at 100
-  validators and 20 blocks/s is 5 GB in ten minutes. Rejected.
+- **Signatures in G2, or a list of Ed25519 votes.** Both were first rejected on these unit costs, and later built
+  and run in a network (`signature-scheme.md`). G2 takes 47% more CPU per block. The list takes 16% more with a
+  check per block, against what the table suggests; with deferral it takes 15 to 20% less, for twice the disk.
 - **A cheaper check** (commit `15ee14b`): one shared Miller loop (−99 µs), the absent keys subtracted in bulk
   from their total (−60 µs or more), and the hash kept from the validator's own vote (−59 µs). Kept. Precomputed
   lines gave nothing: the aggregate key changes with each block, and 264 + 186 is more than the shared loop's 428.
