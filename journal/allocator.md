@@ -39,6 +39,7 @@ Also tried, one run each:
 
 glibc, trimmed every 4 s in every node. Memory is a hard limit and is multiplied by 100 processes, whereas mimalloc
 helps one process in one workload. With trimming, PSS peaked at 389 MiB in 10 minutes of 20,000 records/s.
+[Long runs](long-runs.md) later added an early trim after growth, and a single arena in validators.
 
 ## Fat LTO with one codegen unit
 

@@ -5,7 +5,7 @@ use std::path::Path;
 use wildgate_fuzz::{NETWORK_ID, start_cluster};
 use wildgate_payload::{Request, parse_request_body, seal_batch};
 use wildgate_storage::{LOG_FILE_NAME, Log};
-use wildgate_types::{Block, BlockData, LogRecord, VotingState, encode_value};
+use wildgate_types::{Block, BlockData, LogRecord, StoredPayload, VotingState, encode_value};
 
 const REQUEST_BODY: &[u8] = br#"{"records": [{"kind": "bet", "key": "\u00e9", "data": {"a": [1.5e3, null]}},
     {"kind": "deal", "data": "x", "draw": {"id": "a", "round": 9, "type": "integers", "min": 1, "max": 6, "count": 2}}]}"#;

@@ -5,26 +5,43 @@
 
 use std::time::{Duration, Instant};
 
+use procfs::FromRead as _;
+use procfs::process::StatM;
+
 /// Pages that are still in use periodically are faulted in again this often.
 const TRIM_INTERVAL: Duration = Duration::from_secs(4);
+/// A heap that has grown by this fraction since it was trimmed, as after serving a sync, is trimmed early.
+const MAX_GROWTH: f64 = 0.25;
 
 pub(crate) struct HeapTrimmer {
     next_trim_time: Instant,
+    trimmed_page_count: Option<u64>,
 }
 
 impl HeapTrimmer {
     pub fn new() -> Self {
         // All validators start together, and should not all trim during one block.
-        Self { next_trim_time: Instant::now() + TRIM_INTERVAL.mul_f64(rand::random()) }
+        Self {
+            next_trim_time: Instant::now() + TRIM_INTERVAL.mul_f64(rand::random()),
+            trimmed_page_count: None,
+        }
     }
 
     pub fn trim_if_due(&mut self) {
         let now = Instant::now();
-        if now >= self.next_trim_time {
+        let has_grown = (self.trimmed_page_count.zip(count_anonymous_pages()))
+            .is_some_and(|(trimmed, current)| current as f64 > trimmed as f64 * (1.0 + MAX_GROWTH));
+        if now >= self.next_trim_time || has_grown {
             self.next_trim_time = now + TRIM_INTERVAL;
             trim_heap();
+            self.trimmed_page_count = count_anonymous_pages();
         }
     }
+}
+
+fn count_anonymous_pages() -> Option<u64> {
+    let memory = StatM::from_file("/proc/self/statm").ok()?;
+    memory.resident.checked_sub(memory.shared)
 }
 
 #[allow(unsafe_code)]
