@@ -69,7 +69,5 @@ the uncommitted blocks.
 
 ## What is left
 
-Two checks per epoch, one per view change and one per beacon round, each 30 to 60 ms for the whole machine. They
-are the largest part of a handover. Checking an epoch's two certificates in one batch would save about a quarter
-of that, and deferring the timeout certificate one check per failed view, at the price of a wider recovery bound.
-Neither was built.
+Two checks per epoch, one per view change and one per beacon round, each 30 to 60 ms for the whole machine.
+`view-change-cost.md` takes the first two kinds out of the change of leader.

@@ -58,10 +58,10 @@ healthy, with p99 204 ms; 9 and 11 under the hostile preset, none for an honest 
 An accident measured the work deadline: a build that sent no announcements had p99 5.2, 5.7 and 1.9 s under the
 hostile preset, as a leader that hid certificates kept its view for 4 to 5 s.
 
-## What sets the hostile p99 now
+## What set the hostile p99 after these steps
 
 A record that arrives just after an epoch's last batch is sealed waits about 70 ms for that epoch to end, 100 to
 250 ms for each hostile leader in a row, and 110 to 140 ms for the honest one's first commit. A minute has 40
 epochs, so about three of them start with two harmful leaders and one with three. Those few set the p99, which is
 why it depends on the seed. The switches for relays, fast skip and the work deadline, the epoch length and the
-block interval are compared in `consensus-trade-offs.md`.
+block interval are compared in `consensus-trade-offs.md`, and `view-change-cost.md` has the later steps.
