@@ -40,7 +40,7 @@ the medians were 4.3 and 3.6 core-seconds, and 1.63 and 1.41 s. It costs 8 MiB o
 
 - **Configuring each node as soon as it is spawned.** The supervisor spawns all nodes before its first write to any, so
   three cores idle for about 0.1 s, which is as long as the key decoding takes. With a lock around each start, the median of
-  ten runs was 1.41 s against 1.41 s, and the best 0.88 s against 0.88 s.
+  ten runs fell from 1.41 to 1.31 s, but twenty more pairs gave 1.40 s on both sides, with 4.0 core-seconds against 3.7.
 - **Decoding the voting keys on first use** would take 0.07 s off the launch and add it to the first change of leader, which
   is under load and under a timer. Not built.
 - **Uncompressed keys in genesis** decode in 0.7 µs, for the same 0.07 s. That would change the network id's encoding and every
@@ -55,12 +55,20 @@ certificate, which needs all 67 others. The first also cost a start-up grace of 
 under the timers. The last three quarters of the validators now start within 50 to 70 ms, which the first deadline covers, so the
 grace was removed, together with a cheaper view change.
 
-| First record (s), two runs each | Before | After all changes |
-|---|---|---|
-| Healthy (four runs) | 1.44, 1.47, 1.65, 1.68 | 1.10, 1.21, 1.31, 1.32 |
-| 33 silent, seed 3 | 1.52, 1.55 | 1.12, 1.23 |
-| Seed 1 | 1.75, 1.91 | 1.32, 1.48 |
-| Seed 8 | 2.31, 2.34 | 1.62, 1.79 |
-| Seed 4, whose first four leaders are silent, as for about 1 seed in 100 | 2.75, 2.92 | 2.21, 2.42 |
+## All changes together
 
-Stopping took 0.08 to 0.12 s in all of these.
+`wildgate bench --cores 0-3 --workload random --rate 10 --duration 200ms --seed N` on an otherwise idle 32-core machine, with
+thin LTO, three alternating runs of each commit. The seeds include the slowest of the 12 silent and 6 hostile ones that I tried.
+
+| First record (s) | `5d0e8da` | `3795cc0` |
+|---|---|---|
+| Healthy, seeds 1 to 3 | 1.31 to 1.48 | 0.98 to 1.14 |
+| 33 silent, seed 3 | 1.24, 1.32, 1.39 | 0.99, 1.12, 1.15 |
+| Seed 1 | 1.84, 1.87, 1.92 | 1.30, 1.30, 1.33 |
+| Seed 8 | 2.03, 2.04, 2.05 | 1.53, 1.53, 1.61 |
+| Seed 4, whose first four leaders are silent | 2.60, 2.66, 2.77 | **2.16, 2.17, 2.35** |
+| `hostile`, seed 1 | 1.42, 1.57, 1.96 | 1.05, 1.25, 1.43 |
+| Seed 3 | 2.01, 2.13, 2.31 | 1.79, 1.86, **2.02** |
+
+Stopping took 0.13 to 0.21 s. Four silent leaders in a row still miss the goal; about 1 seed in 100 starts that way by
+calculation, although 2 of those 12 did.
