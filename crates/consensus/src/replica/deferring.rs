@@ -1,6 +1,6 @@
 //! Postpones the pairing check of a certificate until a lock, a commit or a reader depends on it.
 //!
-//! A vote for a child of the validator's last vote, or of that block's parent, is safe whether or not
+//! A vote for a child of the validator's last vote, or of an ancestor that it voted for, is safe whether or not
 //! the certificate in between is valid, provided that a valid one binds it like a lock. `Safety` enforces that.
 //! The child may be from a later view: the argument in `docs/protocol.md` uses only the order of the votes.
 
@@ -40,7 +40,9 @@ impl Replica {
     /// Returns `false` if the current leader's `certificate` must be verified now.
     pub(super) fn defer_certificate(&mut self, certificate: &QuorumCertificate) -> bool {
         let (now, interval) = (self.now.elapsed, self.tuning.block_interval);
-        let is_allowed = self.is_deferrable(&certificate.vote)
+        // After a return the last vote is from a later view, whose leader would be blamed for a forgery.
+        let is_allowed = certificate.vote.rank.view <= self.current.view
+            && self.is_deferrable(&certificate.vote)
             && certificate.vote.height.0 <= self.chain.get_height().0 + MAX_DEFERRED_HEIGHT_COUNT
             && certificate.aggregate.check_signers(&self.committee, self.committee.get_quorum()).is_ok();
         if !is_allowed || self.safety.is_deferred(certificate) {

@@ -13,10 +13,10 @@ pub(super) struct SignatureMonitor {
 }
 
 impl SignatureMonitor {
-    /// A vote on an invalid certificate must be for a child of a block that the signer itself voted for:
-    /// its last vote, or that block's parent. Otherwise the parent could be committed with too few shards, or
-    /// conflict with a lock that the signer has not verified. If the vote's certificate would start the next
-    /// epoch, the signer must have committed this epoch's last height, or nobody might know the next leaders.
+    /// A vote on an invalid certificate must be for a child of the signer's last vote, or of an ancestor from which
+    /// the signer voted for every block. Otherwise the parent could be committed with too few shards, or conflict
+    /// with a lock that the signer has not verified. If the parent is at or above its epoch's last height, the
+    /// signer must have committed that height, or nobody might know the next leaders.
     ///
     /// `parent` is the certificate's claim. All of it must match, since the lock rule trusts its rank.
     pub fn check_deferral(
@@ -28,16 +28,19 @@ impl SignatureMonitor {
         committed_height: Height,
     ) -> Verdict {
         let earlier_votes = self.votes.get(&signer).into_iter().flat_map(|votes| votes.range(..rank));
-        let mut newest_first = earlier_votes.rev().map(|(_, (vote, _))| vote).peekable();
-        let continues_vote =
-            newest_first.peek().is_some_and(|last| [last.block, last.parent].contains(&parent.block));
-        let epoch_end = Height((rank.view.epoch.0 + 1) * u64::from(epoch_length));
-        let keeps_schedule_known =
-            parent.rank.view != rank.view || parent.height < epoch_end || committed_height >= epoch_end;
-        require_condition(
-            continues_vote && keeps_schedule_known && newest_first.any(|vote| vote == parent),
-            || format!("validator {signer} voted at rank {rank} on an invalid certificate"),
-        )
+        let mut expected_block = None;
+        let continues_votes = earlier_votes.rev().any(|(_, (vote, _))| {
+            let is_ancestor = expected_block.is_none_or(|block| block == vote.block);
+            if is_ancestor {
+                expected_block = Some(vote.parent);
+            }
+            is_ancestor && vote == parent
+        });
+        let epoch_end = Height((parent.rank.view.epoch.0 + 1) * u64::from(epoch_length));
+        let keeps_schedule_known = parent.height < epoch_end || committed_height >= epoch_end;
+        require_condition(continues_votes && keeps_schedule_known, || {
+            format!("validator {signer} voted at rank {rank} on an invalid certificate")
+        })
     }
 
     /// The voting state omits a deferred lock, so a restart must restore it from the stored blocks.
@@ -81,7 +84,7 @@ impl SignatureMonitor {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::ByteArray;
+    use wildgate_types::{ByteArray, Epoch, View};
 
     use super::*;
 
@@ -93,21 +96,26 @@ mod tests {
         VoteData { block: ByteArray([height.0 as u8; 32]), height, rank, parent: parent.block, ..*parent }
     }
 
-    /// Whether the signer of `votes` may vote again in that view on an invalid certificate for `parent`.
+    /// Whether the signer of `votes` may vote in the next view on an invalid certificate for `parent`.
     fn may_defer(votes: &[VoteData], parent: VoteData) -> bool {
         let mut monitor = SignatureMonitor::default();
         votes.iter().for_each(|vote| monitor.check_vote(SIGNER, vote, Rank::default(), false).unwrap());
-        let rank = Rank { step: u32::MAX, ..Rank::default() };
+        let rank = Rank { view: View::new(Epoch(0), 1), step: 1 };
         monitor.check_deferral(SIGNER, rank, &parent, EPOCH_LENGTH, Height(0)).is_ok()
     }
 
     #[test]
-    fn deferral_requires_an_exact_recent_vote_before_the_epoch_end() {
+    fn deferral_requires_an_exact_own_vote_before_the_epoch_end() {
         let chain: Vec<_> = std::iter::successors(Some(VoteData::default()), |vote| Some(create_child(vote)))
             .take(5)
             .collect();
-        assert!(may_defer(&chain[1..=3], chain[3]) && may_defer(&chain[1..=3], chain[2]));
-        assert!(!may_defer(&chain[1..=3], chain[1]), "the parent is older than the last vote's parent");
+        assert!(chain[1..=3].iter().all(|&parent| may_defer(&chain[1..=3], parent)));
+        assert!(
+            !may_defer(&[chain[1], chain[3]], chain[1]),
+            "the signer did not vote for a block in between"
+        );
+        let sibling = VoteData { block: ByteArray([9; 32]), rank: chain[3].rank, ..chain[2] };
+        assert!(!may_defer(&[chain[1], chain[2], sibling], chain[2]), "the last vote is on another branch");
         assert!(!may_defer(&chain[3..=3], chain[2]), "the signer holds no shard of the parent");
         assert!(!may_defer(&chain[1..=4], chain[4]), "the parent ends the epoch");
         assert!(!may_defer(&chain[1..=3], VoteData { rank: chain[3].rank, ..chain[2] }), "the rank is false");

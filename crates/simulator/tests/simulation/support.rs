@@ -3,7 +3,7 @@ use std::time::Duration;
 
 use wildgate_adversary::Participant;
 use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault, Endpoint};
-use wildgate_types::{Block, Height, Message, Proposal, Rank, ShareSigner, ValidatorIndex};
+use wildgate_types::{Block, Height, Message, Proposal, Rank, ShareSigner, ValidatorIndex, View};
 
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const TIMEOUT: Duration = Duration::from_secs(30);
@@ -25,6 +25,18 @@ pub fn get_replica(cluster: &Cluster, endpoint: Endpoint) -> &Participant {
 /// The leader of the latest view.
 pub fn get_leader(cluster: &Cluster) -> ValidatorIndex {
     *cluster.get_leaders().values().next_back().expect("a block is committed")
+}
+
+pub fn get_view(cluster: &Cluster, validator: ValidatorIndex) -> View {
+    get_replica(cluster, validator.to_usize()).get_view()
+}
+
+/// The leaders of the current view and of the following attempts.
+pub fn list_leaders(cluster: &Cluster) -> Vec<ValidatorIndex> {
+    let replica = get_replica(cluster, get_leader(cluster).to_usize());
+    let mut leaders = replica.get_schedule().list_successors(replica.get_view().attempt);
+    leaders.rotate_right(1);
+    leaders
 }
 
 #[track_caller]

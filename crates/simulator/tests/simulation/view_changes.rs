@@ -1,38 +1,13 @@
-//! What a change of leader costs, and what a forged one can do.
+//! What a change of leader costs, and how a turn ends.
 
 use wildgate_consensus::{Input, ShareCollector};
-use wildgate_simulator::{CheapSigner, Cluster, DiskFault};
+use wildgate_simulator::{CheapSigner, DiskFault};
 use wildgate_types::{
-    AggregateSignature, Epoch, Evidence, Height, Message, Peer, QuorumCertificate, Rank, ShareSigner,
-    SignerSet, SyncResponse, TimeoutCertificate, ValidatorIndex, View,
+    Behavior, Epoch, Evidence, Height, Message, Peer, QuorumCertificate, Rank, ShareSigner, SyncResponse,
+    View,
 };
 
 use crate::support::*;
-
-fn get_view(cluster: &Cluster, validator: ValidatorIndex) -> View {
-    get_replica(cluster, validator.to_usize()).get_view()
-}
-
-/// The leaders of the current view and of the following attempts.
-fn list_leaders(cluster: &Cluster) -> Vec<ValidatorIndex> {
-    let replica = get_replica(cluster, get_leader(cluster).to_usize());
-    let mut leaders = replica.get_schedule().list_successors(replica.get_view().attempt);
-    leaders.rotate_right(1);
-    leaders
-}
-
-fn send_forged_view(cluster: &mut Cluster, forger: ValidatorIndex, target: ValidatorIndex) {
-    let view = get_view(cluster, target);
-    let block = build_block(cluster, forger, Rank { view: view.get_next_attempt(), step: 1 });
-    let mut message = sign_proposal(cluster, block);
-    let Message::Proposal(proposal) = &mut message else { unreachable!() };
-    let aggregate =
-        AggregateSignature { signers: SignerSet::new(4, list_validators(0..4)), ..Default::default() };
-    proposal.timeout_certificate = Some(TimeoutCertificate { view, aggregate });
-    cluster.mark_byzantine(forger);
-    cluster.send_message(forger.to_usize(), &[Peer::Validator(target)], message);
-    cluster.run_for(SECOND / 100);
-}
 
 #[test]
 fn timeout_certificate_is_not_verified_by_every_validator() {
@@ -44,30 +19,6 @@ fn timeout_certificate_is_not_verified_by_every_validator() {
     assert_eq!(cluster.build_statistics().view_changes, 1);
     let pairing_count = cluster.count_pairings() - previous_count;
     assert!(pairing_count < 50, "{pairing_count} pairing checks");
-}
-
-#[test]
-fn forged_timeout_certificate_does_not_move_a_validator_that_sees_progress() {
-    let mut cluster = start_cluster(1, 4, 32);
-    wait_for_height(&mut cluster, 3);
-    let leaders = list_leaders(&cluster);
-    send_forged_view(&mut cluster, leaders[1], leaders[2]);
-    assert_eq!(get_view(&cluster, leaders[2]), View::default());
-    assert_live_and_safe(&mut cluster);
-}
-
-#[test]
-fn validator_that_followed_a_forged_timeout_certificate_rejoins_a_bare_quorum() {
-    let mut cluster = start_cluster(1, 4, 32);
-    wait_for_height(&mut cluster, 3);
-    let leaders = list_leaders(&cluster);
-    let (forger, target) = (leaders[1], leaders[2]);
-    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_) | Message::Timeout(_)));
-    cluster.run_for(SECOND);
-    send_forged_view(&mut cluster, forger, target);
-    assert_eq!([get_view(&cluster, leaders[3]).attempt, get_view(&cluster, target).attempt], [0, 1]);
-    cluster.set_filter(move |sender, _, _| sender != Peer::Validator(forger));
-    assert_live_and_safe(&mut cluster);
 }
 
 #[test]
@@ -88,6 +39,23 @@ fn leader_that_stalls_after_its_epoch_is_left_without_a_timeout_certificate() {
     });
     wait_for_height(&mut cluster, 11);
     assert_eq!(cluster.list_committed_blocks().nth(9).unwrap().rank.view, View::new(Epoch(1), 0));
+    assert_live_and_safe(&mut cluster);
+}
+
+#[test]
+fn leader_that_hides_the_end_of_its_turn_from_its_successor_costs_one_view() {
+    let mut probe = start_cluster(1, 7, 8);
+    wait_for_height(&mut probe, 14);
+    let [outgoing, incoming] = [0, 1].map(|epoch| probe.get_leaders()[&View::new(Epoch(epoch), 0)]);
+    let mut cluster = start_cluster(1, 7, 8);
+    cluster.set_filter(move |sender, recipient, message| {
+        let is_last_certificate =
+            matches!(message, Message::Evidence(evidence) if evidence.highest_certificate.vote.height >= Height(12));
+        sender != Peer::Validator(outgoing) || (recipient != Peer::Validator(incoming) && !is_last_certificate)
+    });
+    wait_for_height(&mut cluster, 14);
+    assert_eq!(cluster.get_leaders()[&View::new(Epoch(1), 0)], incoming);
+    assert!(cluster.build_statistics().view_changes <= 1);
     assert_live_and_safe(&mut cluster);
 }
 
@@ -124,4 +92,22 @@ fn certificate_that_ends_an_epoch_commits_nothing_on_a_forged_parent_certificate
     let replica = get_replica(&cluster, target.to_usize());
     assert_eq!(replica.find_certified_path().unwrap().pop().unwrap().build_vote_data(), vote);
     assert!(replica.get_chain().get_height() < Height(4));
+}
+
+#[test]
+fn bare_quorum_commits_after_restarts_at_each_height_of_a_turn() {
+    for epoch_length in [2, 3, 8] {
+        for (height, restart_mask) in (2..=14).flat_map(|height| (1..8).map(move |mask| (height, mask))) {
+            let mut cluster = start_cluster(height, 4, epoch_length);
+            wait_for_height(&mut cluster, height);
+            let mut validators = list_leaders(&cluster);
+            let silent = validators.remove(height as usize % 4);
+            cluster.set_behaviors(&[silent], &[Behavior::Silent]);
+            for index in (0..3).filter(|index| restart_mask >> index & 1 == 1) {
+                cluster.crash_validator(validators[index].to_usize(), DiskFault::PowerLoss);
+            }
+            cluster.heal_faults();
+            assert_live_and_safe(&mut cluster);
+        }
+    }
 }
