@@ -77,12 +77,18 @@ class Committee:
     def hash_message(self, tag: str, value: bytes) -> bytes:
         return hash_tagged(tag, self.network_id + value)
 
-    def is_certificate_valid(self, certificate: Any) -> bool:
+    def list_signers(self, certificate: Any) -> list[int]:
+        """Returns no index unless the bitmap is well-formed and names a quorum."""
         bitmap, validator_count = bytes.fromhex(certificate["aggregate"]["signers"]), len(self.voting_keys)
         bits = int.from_bytes(bitmap, "little")
         if len(bitmap) != (validator_count + 7) // 8 or bits >> validator_count or bits.bit_count() < self.quorum:
+            return []
+        return [index for index in range(validator_count) if bits >> index & 1]
+
+    def is_certificate_valid(self, certificate: Any) -> bool:
+        if not (signers := self.list_signers(certificate)):
             return False
-        key = sum((key for index, key in enumerate(self.voting_keys) if bits >> index & 1), G2Point.identity())
+        key = sum((self.voting_keys[index] for index in signers), G2Point.identity())
         message = self.hash_message("vote", encode_value("VoteData", certificate["vote"]))
         return is_bls_valid(key, message, VOTE_TAG, certificate["aggregate"]["signature"])
 

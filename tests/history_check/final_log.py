@@ -75,8 +75,7 @@ class FinalLog:
     def verify_parent_certificate(self, block: Any) -> None:
         certificate, rank, subject = block["parent_certificate"], block["rank"], f"height {get_height(block)}"
         parent_rank = certificate["vote"]["rank"]
-        continues_view = rank["view"] == parent_rank["view"]
-        if continues_view:
+        if rank["view"] == parent_rank["view"]:
             require_equal(rank["step"], parent_rank["step"] + 1, "agreement", f"the step of {subject}")
         else:
             is_ascending = get_view_order(rank["view"]) > get_view_order(parent_rank["view"])
@@ -86,8 +85,8 @@ class FinalLog:
             expected = self.committee.network_id.ljust(len(encoded), b"\0")
             require_equal(encoded, expected, "agreement", "the certificate of height 0")
         elif not self.committee.is_certificate_valid(certificate):
-            epoch_end = (rank["view"]["epoch"] + 1) * self.committee.genesis["parameters"]["epoch_length"]
-            is_deferred = not (continues_view and certificate["vote"]["height"] == epoch_end)
+            epoch_end = (parent_rank["view"]["epoch"] + 1) * self.committee.genesis["parameters"]["epoch_length"]
+            is_deferred = certificate["vote"]["height"] != epoch_end and bool(self.committee.list_signers(certificate))
             require(is_deferred, "saved", f"the parent certificate of {subject} is invalid")
             self.invalid_deferred_count += 1
 

@@ -50,6 +50,10 @@ EXPORT_EDITS: dict[str, tuple[str, Callable[[list[Any]], object]]] = {
         "parent certificate of height 5",
         lambda lines: get_block(lines, 5)["parent_certificate"]["aggregate"].update(signature=G1_GENERATOR),
     ),
+    "certificate_below_quorum": (
+        "parent certificate of height 3",
+        lambda lines: get_block(lines, 3)["parent_certificate"]["aggregate"].update(signers="03"),
+    ),
     "block": ("exported height 3", lambda lines: get_block(lines, 3).update(proposer_time_ms=1)),
     "removed_height": ("next block's height", lambda lines: lines.pop(HEIGHT_OFFSET + 3)),
     "proposer": ("proposer of height 1", lambda lines: get_block(lines, 1).update(proposer=0)),

@@ -120,8 +120,8 @@ impl VerifiedChain {
         );
         let epoch_length = self.follower.get_chain().get_committee().get_parameters().epoch_length;
         let vote = &child.parent_certificate.vote;
-        let is_epoch_end = child.rank.view == vote.rank.view
-            && vote.height.0 == vote.rank.view.epoch.get_next().0.saturating_mul(epoch_length.into());
+        let is_epoch_end =
+            vote.height.0 == vote.rank.view.epoch.get_next().0.saturating_mul(epoch_length.into());
         // Voters always check the bitmap, and for the last height of an epoch the signature too.
         if error != CertificateError::Signature || is_epoch_end {
             return Err(failure);
