@@ -290,7 +290,12 @@ impl Session {
         if !self.has_uncommitted_batch() {
             self.resend_start = now;
         }
-        let entry = self.waiting_entries.pop_front_if(|_| replies.is_empty() || self.next_entry_time <= now);
+        let entry = self.waiting_entries.pop_front_if(|_| {
+            // The entries of a backlog would all fall into a new leader's first block.
+            let has_entry_in_flight =
+                self.stream.list_in_flight().any(|sent| !sent.get_header().beacon_entries.is_empty());
+            replies.is_empty() || (self.next_entry_time <= now && !has_entry_in_flight)
+        });
         if entry.is_some() {
             self.next_entry_time = now + self.block_interval * ENTRY_INTERVAL_COUNT;
         }

@@ -199,8 +199,11 @@ impl Replica {
         let spacing = BEACON_ENTRY_SPACING.min(self.committee.get_parameters().epoch_length as usize / 2);
         let has_batch_entry =
             batches.iter().any(|batch| !batch.signed_header.header.beacon_entries.is_empty());
-        let may_add_entry =
-            !has_batch_entry && (!is_loaded || self.current.leading.plain_block_count >= spacing);
+        // Producers submit the rounds that this postpones.
+        let is_batch_late = !self.pacemaker.work.is_empty();
+        let may_add_entry = !has_batch_entry
+            && !is_batch_late
+            && (!is_loaded || self.current.leading.plain_block_count >= spacing);
         let is_in_chain = |round| branch.contains_round(round);
         Some(Draft {
             first_position: branch.next_position,
