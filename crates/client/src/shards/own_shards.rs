@@ -23,7 +23,9 @@ const MAX_GROUP_SHARD_BYTES: usize = 256 << 10;
 /// The producer encodes one group while the validator stores another.
 const MAX_PIPELINE_GROUP_COUNT: usize = 2;
 /// Long, because the producer answers at a low priority, and the alternative costs the machine far more.
-const RESPONSE_TIMEOUT: Duration = Duration::from_secs(2);
+const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1_500);
+/// Starts when the timeout is noticed. A validator that was paused has not read its sockets by then.
+const GRACE_PERIOD: Duration = Duration::from_millis(500);
 /// A producer that was late or sent an invalid shard is not asked for this long.
 const EXCLUSION_DURATION: Duration = Duration::from_secs(8);
 
@@ -77,7 +79,8 @@ impl OwnShardFetcher {
             let response = self.request_shards(producer, &group.unavailable).await;
             if !response.is_some_and(|response| self.insert_shards(&mut group, response)) {
                 tracing::warn!(
-                    "producer {producer} sent an invalid shard, or none within {RESPONSE_TIMEOUT:?}"
+                    "producer {producer} sent an invalid shard, or none within {:?}",
+                    RESPONSE_TIMEOUT + GRACE_PERIOD
                 );
                 self.state.lock().excluded_until.insert(producer, Instant::now() + EXCLUSION_DURATION);
             }
@@ -92,7 +95,7 @@ impl OwnShardFetcher {
 
     /// `None` after a timeout.
     async fn request_shards(&self, producer: ProducerId, blocks: &[Block]) -> Option<HeightShards> {
-        let (channel, response) = oneshot::channel();
+        let (channel, mut response) = oneshot::channel();
         let request_id = {
             let mut state = self.state.lock();
             state.next_request_id += 1;
@@ -103,7 +106,10 @@ impl OwnShardFetcher {
         };
         let heights = blocks.iter().map(Block::get_height).collect();
         self.transport.send_request(Peer::Producer(producer), &Message::ShardRequest { request_id, heights });
-        timeout(RESPONSE_TIMEOUT, response).await.ok()?.ok()
+        match timeout(RESPONSE_TIMEOUT, &mut response).await {
+            Ok(result) => result.ok(),
+            Err(_) => timeout(GRACE_PERIOD, response).await.ok()?.ok(),
+        }
     }
 
     /// Returns `false` at the first element of `response` that is not requested or not valid.

@@ -14,6 +14,8 @@ enum Answer {
     Honest,
     Disconnected,
     Silent,
+    /// Honest, but the validator is paused for longer than the timeout before it reads the response.
+    ReadAfterPause,
     Empty,
     OnlyEvenHeights,
     Corrupt,
@@ -53,7 +55,7 @@ fn build_response(sets: &[Vec<ShardSet>], heights: Vec<Height>, answer: Answer) 
         Answer::Corrupt => blocks[0].1[0].data = vec![0xff; blocks[0].1[0].data.len()].into(),
         Answer::MissingBatch => _ = blocks[0].1.pop(),
         Answer::UnrequestedHeight => blocks[0].0 = Height(BLOCK_COUNT + 1),
-        Answer::Honest | Answer::AnotherOwner => {}
+        Answer::Honest | Answer::ReadAfterPause | Answer::AnotherOwner => {}
     }
     Some(blocks)
 }
@@ -72,6 +74,10 @@ async fn fetch_heights(answers: [Answer; 2]) -> (Vec<Height>, Vec<Height>) {
         while let Some((Peer::Producer(producer), Message::ShardRequest { request_id, heights })) =
             receiver.recv().await
         {
+            if answers[producer.to_usize()] == Answer::ReadAfterPause && request_id == 1 {
+                tokio::time::advance(10 * RESPONSE_TIMEOUT).await;
+                tokio::time::sleep(GRACE_PERIOD / 10).await;
+            }
             if let Some(blocks) = build_response(&sets, heights, answers[producer.to_usize()]) {
                 fetcher.handle_response(producer, request_id, blocks);
             }
@@ -102,7 +108,8 @@ async fn a_failing_producer_costs_one_timeout_at_most_and_the_next_one_is_asked(
     for answer in [Disconnected, Silent, Empty, Corrupt, AnotherOwner, MissingBatch, UnrequestedHeight] {
         let start_time = Instant::now();
         assert_eq!(fetch_heights([answer, Disconnected]).await.0, [], "{answer:?}");
-        let expected_duration = if answer == Silent { RESPONSE_TIMEOUT } else { Duration::ZERO };
+        let expected_duration =
+            if answer == Silent { RESPONSE_TIMEOUT + GRACE_PERIOD } else { Duration::ZERO };
         assert_eq!(start_time.elapsed(), expected_duration, "{answer:?}");
         let (fetched_heights, all_heights) = fetch_heights([answer, Honest]).await;
         assert_eq!(fetched_heights, all_heights, "{answer:?}");
@@ -115,4 +122,10 @@ async fn a_producer_with_a_partial_copy_supplies_what_it_has() {
         fetch_heights([Answer::Empty, Answer::OnlyEvenHeights]).await;
     expected_heights.retain(|height| height.0 % 2 == 0);
     assert_eq!(fetched_heights, expected_heights);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_of_the_validator_does_not_exclude_the_producer() {
+    let (fetched_heights, all_heights) = fetch_heights([Answer::ReadAfterPause, Answer::Disconnected]).await;
+    assert_eq!(fetched_heights, all_heights);
 }
