@@ -53,12 +53,24 @@ fn trim_heap() {
     }
 }
 
-/// For a validator, whose other threads are temporary. Each would leave an arena with an untrimmed top.
-#[allow(unsafe_code)]
-pub(crate) fn use_single_arena() {
-    // SAFETY: `mallopt` takes the arena lock, and this parameter affects only threads that start later.
-    #[cfg(target_env = "gnu")]
-    unsafe {
-        libc::mallopt(libc::M_ARENA_MAX, 1);
+/// `malloc_trim` releases the free top of the main arena only, so this bounds that of the threads' arenas.
+#[cfg(target_env = "gnu")]
+pub(crate) fn configure_heap(identity: wildgate_types::Peer) {
+    use wildgate_types::Peer;
+
+    let parameters: &[_] = match identity {
+        // Its other threads are temporary.
+        Peer::Validator(_) => &[(libc::M_ARENA_MAX, 1)],
+        // By default the trim threshold rises for good to twice the largest freed buffer. Fixing it also
+        // fixes the mmap threshold, which gets the maximum that it would otherwise rise to.
+        Peer::Producer(_) => &[(libc::M_TRIM_THRESHOLD, 2 << 20), (libc::M_MMAP_THRESHOLD, 32 << 20)],
+        Peer::Operator(_) => &[],
+    };
+    for &(parameter, value) in parameters {
+        // SAFETY: the node has not started another thread yet, and the values are within glibc's limits.
+        #[allow(unsafe_code)]
+        unsafe {
+            libc::mallopt(parameter, value);
+        }
     }
 }

@@ -26,7 +26,7 @@ use wildgate_node::{NodeConfig, NodeContext, NodeFaults, NodeReport};
 use wildgate_types::{Committee, Peer};
 
 use crate::data_dir::DataDir;
-use crate::heap::{HeapTrimmer, use_single_arena};
+use crate::heap::HeapTrimmer;
 use crate::launcher::encode_line;
 use crate::process_limits::reserve_descriptor_table;
 
@@ -134,9 +134,10 @@ async fn serve_role(
     std::mem::forget(lock);
     let mut channel = Channel::new(socket.try_clone()?)?;
     let NodeLaunch { network_dir, config, faults } = channel.receive_message().await?;
+    #[cfg(target_env = "gnu")]
+    crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
         rustix::process::nice(VALIDATOR_NICE_INCREMENT)?;
-        use_single_arena();
     }
     if matches!(config.identity, Peer::Producer(_)) {
         reserve_descriptor_table()?;
