@@ -1,0 +1,94 @@
+# Long runs under `chaos`
+
+All runs are `bench --scenario chaos --seed 1` at 20,000 records/s on 4 cores, from thin-LTO builds. This seed wipes 10
+validators and restarts 10 others every 30 s, the preset's maximum. The 32-thread machine was shared (load average 50 to
+140, with a second soak at times), and identical work cost up to 40% more CPU from one minute to the next. So CPU times and
+counts are more reliable here than latencies.
+
+## Problem
+
+The starting commit used 2.9 cores in the first 30 s, 3.8 after 4 minutes and all 4 after 6.5. By 460 s the p99 of the run
+was 13 s, and PSS had gone from 260 to 1,140 MiB. SHA-256 and the erasure code were the top non-BLS symbols of a profile.
+Four costs grew with the log, and the gateway's memory followed the backlog that they caused.
+
+## Repair
+
+A repair from peers fetches 25 shards, decodes, and encodes and hashes 100. After 30 minutes, ten wipes would need that for
+20 GB of payload per 30 s.
+
+| Option | Bytes moved per wipe | Outcome |
+|---|---|---|
+| Throttle the repair from peers | 2 GB | Not built: the wiped set rotates, so a repair that takes over 30 s never catches up. |
+| Interpolate only the own shard from 25 peers | 2 GB | Not built: it saves the coding, but not the encrypted transfer, and the path needs further peers. |
+| One decode for all that were wiped together | 0.2 GB | Not built: it needs coordination among validators that do not trust each other. |
+| **The gateway encodes the one shard** | 0.09 GB | Built, with the peers as the fallback. |
+
+The gateway stores each batch's shard tree (6.4 kB beside a payload of about 70 kB), because the path would otherwise take the full
+encoding. [The erasure journal](erasure-engine.md#a-wrong-guess) rejected single shards partly for the codeword check. That is not
+needed: a shard that verifies against the signed root is the one that the writer issued.
+
+By itself this change kept the network at 2.6 to 3.0 cores for the 7 minutes that it ran, with a p99 of 842 ms against 13 s.
+Of 1,763,021 heights repaired in a 15-minute run, 263 came from peers.
+
+The gateway's thread takes 24 µs per height and validator. The copy from the page cache (6 µs) and the multiplication (3 µs)
+are the floor. Further copies, the checksum and decoding the tree are the rest. Serving equal requests from one read would go
+below that floor, but was not built: this thread is also what paces the validators' own work, which has normal priority.
+
+**A fault found on the way.** The next slot pauses validators, some of them in mid-repair. On SIGCONT their timeout fired before
+they had read the response, so they turned to the peers for 8 s: 23 times in one soak, all in the same second of the cycle.
+The timeout now has a grace period that starts when it is noticed.
+
+## Start-up and sync
+
+CPU time of one validator with 20,000 heights in a 100 MB log, on idle cores:
+
+| | Before | After |
+|---|---|---|
+| Restart: one pass instead of three | 0.36 s | 0.13 s |
+| Wipe: segments of 512 blocks instead of 256, and no block read per repaired shard | 0.63 s | 0.74 s: no gain within the noise |
+
+A checkpoint would make a restart constant, but would give up the check of every frame at start, for 0.13 s.
+
+Folding latency over the 30 s cycle showed that the slow writes came in the first seconds of the block sync, at 1% idle time, and
+not in the repair. Each row is three cycles on one log of 17,000 to 20,000 heights:
+
+| Priority of the sync | Writes over 640 ms in its two first 2 s slots | Mean sync time |
+|---|---|---|
+| Normal | 16%, 29% | 3.8 s |
+| `SCHED_IDLE` | 2%, 6% | 7.3 s |
+| **Nice 19** | 6%, 0% | 4.9 s |
+
+`SCHED_IDLE` was no better, needs `unsafe`, and has a fifth of the weight beside a busy app. A later run of two cycles with nice 19
+had 3% and 21%, so the gain is less certain than this table suggests. Segments are now 1,024 blocks, as each side verifies a proof
+per segment; that was not measured by itself. A few of them exhaust a peer's reply budget, so the sync rotates its source.
+
+## Memory
+
+| Cause | Size | Change |
+|---|---|---|
+| 48 bytes per height in each validator, and two ledgers of about 250 bytes per beacon round | Median validator after 6 minutes: 2.38 MiB, and 2.02 with the change | An index file, an entry per 128 heights, and 96 bytes per round |
+| A `silent` validator stops following the chain, and its batch pool filled | 22 MiB each | Batches behind the producer's window are dropped |
+| A peer that served a segment kept the pages until its next trim | 1.1 MiB for up to 4 s, in half of the validators at once | A trim as soon as the heap has grown by a quarter |
+| A temporary thread leaves an arena | About 140 kB | One arena in validators |
+| glibc raises its trim threshold after a large free, and the gateway has a dozen arenas | After a 3 s stall and the end of the load: 58 MiB, and 23 with the change | A fixed threshold of 2 MiB |
+
+The last change has a price at high rates. In two alternating pairs of 8 s at 300,000 records/s on 13 validators, the gateway took
+1.72 and 1.55 cores against 1.52 and 1.50, the p99 was 272 and 144 ms against 180 and 133, and PSS was 20 MiB lower.
+
+Dropping old rounds from the consensus ledger would save another 6 MB per 30 minutes in all. It was not done, because a past
+epoch's schedule would then silently read as the rotation.
+
+## Result
+
+One run of 30 minutes, before the early trim, the grace period and the gateway's threshold. A second soak shared the machine in
+its second half, and a build in the sixth window. All 36,000,000 records were saved and audited, and afterwards each of the 100
+validators had its shard of every batch.
+
+| Window of 150 s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| p99 (ms) | 639 | 1,056 | 1,214 | 852 | 814 | 2,486 | 1,568 | 861 | 940 | 1,155 | 1,084 | 1,053 |
+| PSS without the gateway (MiB) | 213 | 233 | 249 | 249 | 249 | 260 | 272 | 267 | 271 | 278 | 282 | 290 |
+| Gateway (MiB) | 80 | 97 | 136 | 143 | 133 | 149 | 213 | 201 | 191 | 185 | 195 | 192 |
+
+The work of a wipe is still linear in the log. At the end, ten validators took 5 s to sync and 17 s to repair, so on cores this
+busy the preset outruns the repair after about 40 minutes.
