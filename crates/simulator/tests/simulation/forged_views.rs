@@ -18,12 +18,12 @@ fn forge_aggregate(cluster: &Cluster) -> AggregateSignature {
     AggregateSignature { signers, ..Default::default() }
 }
 
-fn forge_certificate(cluster: &Cluster, vote: VoteData) -> QuorumCertificate {
+pub fn forge_certificate(cluster: &Cluster, vote: VoteData) -> QuorumCertificate {
     QuorumCertificate { vote, aggregate: forge_aggregate(cluster) }
 }
 
 /// Bypasses the message filter.
-fn deliver_hostile_message(
+pub fn deliver_hostile_message(
     cluster: &mut Cluster,
     sender: ValidatorIndex,
     target: ValidatorIndex,
@@ -35,7 +35,7 @@ fn deliver_hostile_message(
 }
 
 /// Proposes `block` with a forged timeout certificate for the attempt before its own.
-fn send_forged_proposal(cluster: &mut Cluster, target: ValidatorIndex, block: Block) {
+pub fn send_forged_proposal(cluster: &mut Cluster, target: ValidatorIndex, block: Block) {
     let (forger, view) = (block.proposer, View::new(block.rank.view.epoch, block.rank.view.attempt - 1));
     let mut message = sign_proposal(cluster, block);
     let Message::Proposal(proposal) = &mut message else { unreachable!() };

@@ -5,6 +5,7 @@ mod forged_views;
 mod grinding;
 mod pacemaker;
 mod peer_input;
+mod random_forgeries;
 mod recovery;
 mod safety;
 mod seeds;

@@ -221,3 +221,20 @@ fn commit_certificate_of_an_orphaned_block_does_not_block_a_start() {
     cluster.set_filter(|_, _, _| true);
     assert_live_and_safe(&mut cluster);
 }
+
+#[test]
+fn wiped_validator_abstains_from_every_attempt_of_the_next_epoch() {
+    let mut cluster = start_cluster(1, 7, 32);
+    wait_for_height(&mut cluster, 3);
+    let target = list_leaders(&cluster)[6].to_usize();
+    cluster.crash_validator(target, DiskFault::Wipe);
+    cluster.restart_validator(target);
+    // A forged timeout certificate could have drawn a lost vote into any of these attempts.
+    cluster.set_filter(|_, _, message| {
+        !matches!(message, Message::Vote(vote) if vote.data.rank.view.epoch.0 == 1 && vote.data.rank.view.attempt < 4)
+    });
+    wait_until(&mut cluster, |cluster| is_voting(cluster, target));
+    let lock = get_replica(&cluster, target).build_evidence().highest_certificate;
+    assert_eq!(lock.vote.rank.view.epoch.0, 2);
+    assert_live_and_safe(&mut cluster);
+}

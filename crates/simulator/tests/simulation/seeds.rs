@@ -2,12 +2,11 @@
 
 use wildgate_simulator::{Profile, SimulationOptions, Summary, simulate_seed, simulate_seeds};
 
-/// `WILDGATE_SEED_MULTIPLIER` runs more seeds, such as for `scripts/check-mutants`.
+use crate::support::get_seed_multiplier;
+
 fn check_seeds(validator_count: usize, seed_count: u64, profile: Profile) -> Summary {
-    let multiplier =
-        std::env::var("WILDGATE_SEED_MULTIPLIER").map_or(1, |text| text.parse().expect("an integer"));
     let options = SimulationOptions { validator_count: Some(validator_count), profile, should_trace: false };
-    let summary = simulate_seeds(1..=seed_count * multiplier, options);
+    let summary = simulate_seeds(1..=seed_count * get_seed_multiplier(), options);
     assert!(summary.failures.is_empty(), "\n{summary}");
     summary
 }

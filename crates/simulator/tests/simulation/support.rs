@@ -8,6 +8,11 @@ use wildgate_types::{Block, Height, Message, Proposal, Rank, ShareSigner, Valida
 pub const SECOND: Duration = Duration::from_secs(1);
 pub const TIMEOUT: Duration = Duration::from_secs(30);
 
+/// `WILDGATE_SEED_MULTIPLIER` runs more seeds, such as for `scripts/check-mutants`.
+pub fn get_seed_multiplier() -> u64 {
+    std::env::var("WILDGATE_SEED_MULTIPLIER").map_or(1, |text| text.parse().expect("an integer"))
+}
+
 pub fn start_cluster(seed: u64, validator_count: usize, epoch_length: u32) -> Cluster {
     let mut config = ClusterConfig::new(seed, validator_count);
     config.parameters.epoch_length = epoch_length;
