@@ -8,6 +8,7 @@ mod indexer;
 mod key_index;
 mod local_log;
 mod maintenance;
+mod page_runtime;
 mod payloads;
 mod shard_server;
 mod state;
@@ -30,6 +31,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_api::{ChainIndex, build_read_router, serve_with_fast_path};
@@ -39,6 +41,7 @@ use wildgate_types::{Committee, Peer};
 
 use crate::indexer::Indexer;
 use crate::local_log::LocalLog;
+use crate::page_runtime::{build_page_runtime, offload_page};
 use crate::payloads::PayloadStore;
 use crate::state::Gateway;
 use crate::trusted::{TrustedValidator, intercept_read};
@@ -62,18 +65,21 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
 
     let (result_sender, result) = oneshot::channel();
     std::thread::Builder::new().name("gateway-main".to_owned()).spawn(move || {
-        let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads((core_count / CORES_PER_HTTP_THREAD).clamp(1, MAX_HTTP_THREAD_COUNT))
-            .thread_name("gateway-http")
-            .enable_all()
-            .build();
-        let tasks = run_tasks(gateway, http_listener, access, index_path);
-        let _ = result_sender.send(
-            runtime
-                .as_ref()
-                .map_err(|error| anyhow::anyhow!("{error}"))
-                .and_then(|runtime| runtime.block_on(tasks)),
-        );
+        let run_runtimes = || {
+            let thread_count = (core_count / CORES_PER_HTTP_THREAD).clamp(1, MAX_HTTP_THREAD_COUNT);
+            let page_runtime = build_page_runtime(thread_count)?;
+            let router = build_router(gateway.clone(), page_runtime.handle().clone());
+            let runtime = tokio::runtime::Builder::new_multi_thread()
+                .worker_threads(thread_count)
+                .thread_name("gateway-http")
+                .enable_all()
+                .build()?;
+            let result = runtime.block_on(run_tasks(gateway, router, http_listener, access, index_path));
+            // Dropping a runtime would wait for its blocking tasks.
+            [runtime, page_runtime].into_iter().for_each(Runtime::shutdown_background);
+            result
+        };
+        let _ = result_sender.send(run_runtimes());
     })?;
     result.await?
 }
@@ -137,12 +143,13 @@ fn create_observer(log: Arc<LocalLog>, chain_index: Arc<ChainIndex>) -> ChainObs
 
 async fn run_tasks(
     gateway: Arc<Gateway>,
+    router: Router,
     listener: TcpListener,
     access: HttpAccess,
     index_path: PathBuf,
 ) -> anyhow::Result<()> {
     let mut tasks = JoinSet::new();
-    let router = build_router(gateway.clone());
+
     let write_gateway = gateway.clone();
     let route_write = move |request: Request<_>| {
         if request.method() != Method::POST || request.uri().path() != RECORDS_PATH {
@@ -167,8 +174,9 @@ async fn run_tasks(
     }
 }
 
-fn build_router(gateway: Arc<Gateway>) -> Router {
+fn build_router(gateway: Arc<Gateway>, page_runtime: Handle) -> Router {
     let mut read_router = build_read_router(gateway.chain_index.clone(), gateway.clone())
+        .route_layer(from_fn_with_state(page_runtime, offload_page))
         .route_layer(from_fn_with_state(gateway.clone(), check_write_readiness));
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));

@@ -15,6 +15,10 @@ use wildgate_types::{
     Committee, Height, Hostility, NodeKeys, OperatorIndex, Peer, Tuning, ValidatorIndex, View,
 };
 
+/// Added to the validators' nice value. A gateway is on the path of every request, and at equal
+/// priority it would queue for a core behind 100 validators that wake at once for each block.
+pub const VALIDATOR_NICE_INCREMENT: i32 = 5;
+
 /// The wall clock; 0 if it is set before 1970.
 pub fn get_unix_time_ms() -> u64 {
     std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64

@@ -22,7 +22,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use wildgate_node::{NodeConfig, NodeContext, NodeFaults, NodeReport};
+use wildgate_node::{NodeConfig, NodeContext, NodeFaults, NodeReport, VALIDATOR_NICE_INCREMENT};
 use wildgate_types::{Committee, Peer};
 
 use crate::data_dir::DataDir;
@@ -33,9 +33,6 @@ use crate::process_limits::reserve_descriptor_table;
 /// The hidden subcommand that calls `run_node`.
 pub const NODE_COMMAND: &str = "node";
 
-/// Added to the validators' nice value. A gateway is on the path of every request, and at equal
-/// priority it would queue for a core behind 100 validators that wake at once for each block.
-const VALIDATOR_NICE_INCREMENT: i32 = 5;
 const DESCRIPTOR_COUNT: usize = 3;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT));
 
