@@ -8,6 +8,8 @@ use std::time::{Duration, Instant};
 use wildgate_types::{Height, ValidatorIndex};
 
 const INITIAL_POLL_WIDTH: usize = 4;
+/// A poll costs each validator up to three pairing checks, and most polls fail because nothing has committed.
+const POLLS_PER_WIDTH: u32 = 2;
 /// An idle leader commits about once a second.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The pause between polls of all validators stops growing here.
@@ -98,7 +100,8 @@ impl ProgressPoller {
     ) -> Instant {
         if let Some((last_poll_time, poll_count)) = self.polls {
             let widening_count =
-                self.validators.len().div_ceil(INITIAL_POLL_WIDTH).next_power_of_two().ilog2();
+                self.validators.len().div_ceil(INITIAL_POLL_WIDTH).next_power_of_two().ilog2()
+                    * POLLS_PER_WIDTH;
             let factor = 2_u32.saturating_pow(poll_count.saturating_sub(widening_count));
             return last_poll_time + self.block_interval.saturating_mul(factor).min(MAX_POLL_DELAY);
         }
@@ -113,11 +116,14 @@ impl ProgressPoller {
         })
     }
 
-    /// The next validators in rotation; twice as many for each poll that brought no progress.
+    /// The next validators in rotation; twice as many after `POLLS_PER_WIDTH` polls without progress.
     pub fn select_validators(&mut self, now: Instant) -> Vec<ValidatorIndex> {
         let poll_count = self.polls.map_or(0, |(_, poll_count)| poll_count);
         self.polls = Some((now, poll_count.saturating_add(1)));
-        self.rotate_validators(now, INITIAL_POLL_WIDTH.saturating_mul(2_usize.saturating_pow(poll_count)))
+        self.rotate_validators(
+            now,
+            INITIAL_POLL_WIDTH.saturating_mul(2_usize.saturating_pow(poll_count / POLLS_PER_WIDTH)),
+        )
     }
 
     fn rotate_validators(&mut self, now: Instant, count: usize) -> Vec<ValidatorIndex> {
@@ -153,8 +159,8 @@ mod tests {
             times.push(poller.compute_poll_time(Some(start), None));
             widths.push(poller.select_validators(*times.last().unwrap()).len());
         }
-        assert_eq!(widths[..7], [4, 8, 16, 32, 64, 100, 100]);
-        assert_eq!(times[5] - times[0], INTERVAL * 5);
+        assert_eq!(widths[..12], [4, 4, 8, 8, 16, 16, 32, 32, 64, 64, 100, 100]);
+        assert_eq!(times[10] - times[0], INTERVAL * 10);
         assert_eq!(times[99] - times[98], MAX_POLL_DELAY);
         poller.record_progress(times[99]);
         assert_eq!(poller.compute_poll_time(None, None), times[99] + IDLE_TIMEOUT);

@@ -24,6 +24,10 @@ const SUSPICION_LIFETIME: Duration = Duration::from_secs(60);
 const FIRST_PROPOSAL_UNITS: f64 = 1.0;
 /// Between proposals while work is pending.
 const PROPOSAL_UNITS: f64 = 2.0;
+/// The same after each of a view's first blocks, whose successors the rate limit does not delay.
+const BURST_PROPOSAL_UNITS: f64 = 1.35;
+/// After a pause, this many blocks beyond the first may follow back to back: enough for a commit.
+pub(crate) const BURST_BLOCK_COUNT: u32 = 2;
 /// From the sending of a batch to its commit.
 const WORK_UNITS: f64 = 4.0;
 /// Added to the deadlines for work at the start of a view, if validators have to verify its evidence.
@@ -64,6 +68,8 @@ struct Turn {
     commit_count: u32,
     proposal_time: Option<Duration>,
     empty_blocks: Option<EmptyBlocks>,
+    /// Whether the next proposal should follow the last one without a pause.
+    is_burst: bool,
     is_suspected: bool,
     /// A reason to leave the view that later progress does not cancel.
     forced_cause: Option<TimeoutCause>,
@@ -174,6 +180,7 @@ impl Pacemaker {
     ) {
         self.record_leader_activity(now);
         self.round_time.record_proposal(now, !block.batches.is_empty());
+        self.turn.is_burst = block.rank.step <= BURST_BLOCK_COUNT;
         let previous_time = self.turn.empty_blocks.take().map(|blocks| blocks.last_time);
         self.turn.empty_blocks = (block.batches.is_empty()).then(|| EmptyBlocks {
             last_time: now,
@@ -246,12 +253,15 @@ impl Pacemaker {
 
     fn list_work_deadlines(&self, unit: Duration) -> impl Iterator<Item = (Duration, TimeoutCause)> {
         let (turn, work) = (&self.turn, &self.work);
-        let start_units = if self.last_check_time >= turn.start_time { VIEW_START_UNITS } else { 0.0 };
+        let has_checked = self.last_check_time >= turn.start_time;
+        let start_units = if has_checked { VIEW_START_UNITS } else { 0.0 };
+        let proposal_units =
+            if turn.is_burst && !has_checked { BURST_PROPOSAL_UNITS } else { PROPOSAL_UNITS };
         let start_time = turn.start_time + unit.mul_f64(start_units) + work.get_turn_credit();
         let commit = work.get_deadline(start_time, unit.mul_f64(WORK_UNITS));
         let next_proposal = turn
             .proposal_time
-            .and_then(|time| work.get_deadline(time.max(start_time), unit.mul_f64(PROPOSAL_UNITS)));
+            .and_then(|time| work.get_deadline(time.max(start_time), unit.mul_f64(proposal_units)));
         let omission = turn.empty_blocks.as_ref().and_then(|blocks| {
             let get_next_number = |producer: ProducerId| {
                 blocks.next_numbers.get(producer.to_usize()).copied().unwrap_or_default()

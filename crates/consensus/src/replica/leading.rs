@@ -11,13 +11,11 @@ use wildgate_types::{
 use super::Replica;
 use super::handover::HEAD_START_UNITS;
 use crate::batch_pool::PooledBatch;
-use crate::pacemaker::IDLE_BLOCK_INTERVAL;
+use crate::pacemaker::{BURST_BLOCK_COUNT, IDLE_BLOCK_INTERVAL};
 use crate::rate_limiter::RateLimiter;
 use crate::work::compute_transfer_time;
 use crate::{Event, ShareCollector, TimeoutCause, Violation};
 
-/// After a pause, this many blocks beyond the first may follow back to back: enough for a commit.
-const BURST_BLOCK_COUNT: u32 = 2;
 /// An entry costs every validator a pairing check, which doubles its block's cost. Under load, entries are
 /// therefore this many blocks apart, and as far from the start of a view.
 const BEACON_ENTRY_SPACING: usize = 5;
