@@ -69,7 +69,7 @@ per segment; that was not measured by itself. A few of them exhaust a peer's rep
 | 48 bytes per height in each validator, and two ledgers of about 250 bytes per beacon round | Median validator after 6 minutes: 2.38 MiB, and 2.02 with the change | An index file, an entry per 128 heights, and 96 bytes per round |
 | A `silent` validator stops following the chain, and its batch pool filled | 22 MiB each | Batches behind the producer's window are dropped |
 | A peer that served a segment kept the pages until its next trim | 1.1 MiB for up to 4 s, in half of the validators at once | A trim as soon as the heap has grown by a quarter |
-| A temporary thread leaves an arena | About 140 kB | One arena in validators |
+| A temporary thread leaves an arena | Not measured by itself | One arena in validators |
 | glibc raises its trim threshold after a large free, and the gateway has a dozen arenas | After a 3 s stall and the end of the load: 58 MiB, and 23 with the change | A fixed threshold of 2 MiB |
 
 The last change has a price at high rates. In two alternating pairs of 8 s at 300,000 records/s on 13 validators, the gateway took
@@ -80,15 +80,23 @@ epoch's schedule would then silently read as the rotation.
 
 ## Result
 
-One run of 30 minutes, before the early trim, the grace period and the gateway's threshold. A second soak shared the machine in
-its second half, and a build in the sixth window. All 36,000,000 records were saved and audited, and afterwards each of the 100
-validators had its shard of every batch.
+Two runs of 30 minutes, which overlapped for half of their time and shared the machine with builds and tests. Neither has the grace
+period or the gateway's threshold, and only B has the early trim. Each saved and audited all 36,000,000 records, and afterwards
+each of the 100 validators had its shard of every batch.
 
 | Window of 150 s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
-| p99 (ms) | 639 | 1,056 | 1,214 | 852 | 814 | 2,486 | 1,568 | 861 | 940 | 1,155 | 1,084 | 1,053 |
-| PSS without the gateway (MiB) | 213 | 233 | 249 | 249 | 249 | 260 | 272 | 267 | 271 | 278 | 282 | 290 |
-| Gateway (MiB) | 80 | 97 | 136 | 143 | 133 | 149 | 213 | 201 | 191 | 185 | 195 | 192 |
+| A: p99 (ms) | 639 | 1,056 | 1,214 | 852 | 814 | 2,486 | 1,568 | 861 | 940 | 1,155 | 1,084 | 1,053 |
+| B: p99 (ms) | 1,433 | 1,002 | 824 | 1,086 | 1,115 | 1,305 | 1,017 | 1,687 | 1,584 | 1,438 | 1,544 | 1,317 |
+| A: PSS without the gateway (MiB) | 213 | 233 | 249 | 249 | 249 | 260 | 272 | 267 | 271 | 278 | 282 | 290 |
+| B: PSS without the gateway (MiB) | 212 | 229 | 233 | 238 | 244 | 251 | 254 | 269 | 272 | 270 | 285 | 286 |
+| A: gateway (MiB) | 80 | 97 | 136 | 143 | 133 | 149 | 213 | 201 | 191 | 185 | 195 | 192 |
+| B: gateway (MiB) | 110 | 134 | 125 | 138 | 139 | 146 | 144 | 167 | 181 | 178 | 187 | 189 |
 
-The work of a wipe is still linear in the log. At the end, ten validators took 5 s to sync and 17 s to repair, so on cores this
-busy the preset outruns the repair after about 40 minutes.
+The p99 no longer runs away, but its noise here is larger than the 25% that it may grow. Memory is not flat yet. Of the 57 MiB that
+the validators gain from the second window on, the beacon ledgers account for 10. The rest is probably the buffers of the validators
+that sync, repair or serve, which do so for an ever larger part of the cycle; that was not isolated, and the early trim gained little.
+
+The work of a wipe is still linear in the log. At the end, ten validators took 5 s to sync and a mean of 17 s (A) and 21 s (B) to
+repair, and the slowest repair took 35 s. On cores this busy, 30 minutes is about the limit. The next step would be to serve equal
+requests from one read, or to let a validator vote while it repairs old shards.
