@@ -223,6 +223,10 @@ impl Pacemaker {
         self.turn.forced_cause.get_or_insert(cause);
     }
 
+    pub fn has_leader_resigned(&self) -> bool {
+        self.turn.forced_cause == Some(TimeoutCause::LeaderResigned)
+    }
+
     pub fn is_timeout_forced(&self) -> bool {
         self.turn.forced_cause.is_some()
     }

@@ -168,10 +168,10 @@ impl Replica {
         if self.current.leading.open.is_some() {
             return self.resend_proposal();
         }
-        let Some(rank) = self.get_next_rank().filter(|_| !self.is_recovering()) else {
+        let Some(rank) = self.get_next_rank().filter(|_| !self.is_abstaining()) else {
             return self.pacemaker.force_timeout(TimeoutCause::LeaderResigned);
         };
-        // A starting leader does not resign: after a full restart every leader would, without pause.
+
         let Some(draft) = self.can_vote().then(|| self.create_draft()).flatten() else { return };
         let time = self.get_proposal_time(&draft);
         self.current.leading.is_idle = time > self.now.elapsed + 2 * self.tuning.block_interval;

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wildgate_types::{CertificateError, Evidence, Message, QuorumCertificate, Recovery, ValidatorIndex};
+use wildgate_types::{
+    CertificateError, Evidence, Height, Message, QuorumCertificate, Recovery, ValidatorIndex,
+};
 
 use super::Replica;
 use crate::{Event, Phase};
@@ -20,12 +22,14 @@ pub(super) struct Startup {
     pub phase: Phase,
     pub nonce: u64,
     query: Option<StatusQuery>,
+    /// The committed height at the start of `Phase::Repairing`.
+    repair_height: Height,
 }
 
 impl Startup {
     pub fn new(nonce: u64, is_first_start: bool) -> Self {
         let phase = if is_first_start { Phase::Active } else { Phase::Querying };
-        Self { phase, nonce, query: (!is_first_start).then(StatusQuery::default) }
+        Self { phase, nonce, repair_height: Height(0), query: (!is_first_start).then(StatusQuery::default) }
     }
 
     pub fn finish_repair(&mut self) {
@@ -71,11 +75,19 @@ impl Replica {
         );
     }
 
+    /// Whether the others commit without this validator, so that it should give up its turn as leader at once.
+    /// After a restart of all validators they do not, and every leader would resign without pause.
+    pub(super) fn is_abstaining(&self) -> bool {
+        self.is_recovering()
+            || (self.startup.phase == Phase::Repairing
+                && self.chain.get_height() > self.startup.repair_height)
+    }
+
     pub(super) fn advance_startup(&mut self) {
         self.advance_query();
         if self.startup.phase == Phase::CatchingUp && !self.is_behind_evidence() {
             self.settle_commit();
-            self.startup.phase = Phase::Repairing;
+            (self.startup.phase, self.startup.repair_height) = (Phase::Repairing, self.chain.get_height());
         }
         if self.is_recovering() && !std::mem::replace(&mut self.current.has_announced_recovery, true) {
             self.send_message([self.current.leader], Message::Recovering { view: self.current.view });

@@ -76,6 +76,10 @@ impl Replica {
             self.hold_proposal(sender, proposal);
             return Ok(());
         }
+        // Votes for a leader that resigned before its first block would only slow the next view's start.
+        if self.current.accepted.is_none() && self.pacemaker.has_leader_resigned() {
+            return Ok(());
+        }
         self.validate_contents(&proposal)?;
         self.accept_block(&proposal.block, proposal.shards, proposal.signature);
         Ok(())
