@@ -4,6 +4,8 @@
 //! A vote is safe in any view, so a forged certificate costs only time: the validator returns to the proven
 //! view, and times out in each view below its last vote.
 
+use std::time::Duration;
+
 use wildgate_types::{CertificateError, Peer, QuorumCertificate, TimeoutCertificate, ValidatorIndex, View};
 
 use super::{Replica, ViewState};
@@ -12,6 +14,8 @@ use crate::{Event, Schedule, Violation};
 /// A validator runs at most this many attempts ahead of its evidence, which bounds the views that it
 /// abstains from after a forgery.
 const MAX_UNPROVEN_ATTEMPT_COUNT: u32 = 3;
+/// A return costs more than a pairing check, and a third of the leaders may forge, so one forgery suspends all deferral.
+const DISTRUST_DURATION: Duration = Duration::from_secs(60);
 
 impl Replica {
     /// The highest view that the evidence in the log and in the voting state proves.
@@ -91,7 +95,7 @@ impl Replica {
                 .attempt
                 .checked_sub(self.get_proven_view().attempt)
                 .is_some_and(|count| count < MAX_UNPROVEN_ATTEMPT_COUNT)
-            && !self.peers.get(&Peer::Validator(proposer)).is_some_and(|state| state.has_forged_timeouts);
+            && self.distrust_end_time <= self.now.elapsed;
         if is_allowed && !self.is_view_outdated() {
             self.enter_view(next_view, self.current.schedule.clone());
             self.current.deferred_timeouts = Some(certificate.clone());
@@ -105,9 +109,8 @@ impl Replica {
         match certificate.verify_quorum(&self.committee) {
             Ok(certificate) => self.safety.record_timeout_certificate(certificate),
             Err(error) => {
-                let leader = Peer::Validator(self.current.leader);
-                self.peers.entry(leader).or_default().has_forged_timeouts = true;
-                self.report_violation(leader, Violation::Certificate(error));
+                self.distrust_end_time = self.now.elapsed + DISTRUST_DURATION;
+                self.report_violation(Peer::Validator(self.current.leader), Violation::Certificate(error));
                 self.settle_lock();
                 if self.is_view_unproven() {
                     self.enter_view(self.get_proven_view(), self.current.schedule.clone());

@@ -103,8 +103,6 @@ struct PeerState {
     replies: RateLimiter,
     /// The peer's timeout for a view that this validator has not entered.
     early_timeout: Option<Timeout>,
-    /// The peer sent an invalid timeout certificate, so its later ones are verified at once.
-    has_forged_timeouts: bool,
 }
 
 pub struct Replica {
@@ -124,6 +122,8 @@ pub struct Replica {
     pending_commit: Option<Verified<QuorumCertificate>>,
     /// The last lock whose commit was checked on demand, so that a failed check is not repeated.
     settled_rank: Rank,
+    /// Timeout certificates are verified at once until then, as a peer has forged one.
+    distrust_end_time: Duration,
 
     current: ViewState,
     pacemaker: Pacemaker,
@@ -159,6 +159,7 @@ impl Replica {
             commit_certificate: None,
             pending_commit: None,
             settled_rank: Rank::default(),
+            distrust_end_time: Duration::ZERO,
             current: ViewState::new(
                 now.elapsed,
                 View::default(),

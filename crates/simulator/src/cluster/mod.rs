@@ -7,6 +7,7 @@ mod validators;
 
 use std::collections::BTreeMap;
 use std::fmt;
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -46,6 +47,8 @@ pub struct ClusterConfig {
     pub max_latency: Duration,
     /// Keeps a line of text for each delivery, event and fault.
     pub should_trace: bool,
+    /// How long a validator repairs its shards after each restart.
+    pub repair_durations: Range<Duration>,
 }
 
 impl ClusterConfig {
@@ -60,6 +63,7 @@ impl ClusterConfig {
             twins: Vec::new(),
             max_latency: Duration::from_millis(4),
             should_trace: false,
+            repair_durations: Duration::ZERO..Duration::from_millis(30),
         }
     }
 }

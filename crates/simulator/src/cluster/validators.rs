@@ -17,8 +17,6 @@ use crate::network::Event::Input as InputEvent;
 use crate::scheme::read_prefix;
 use crate::{CheapSigner, DiskFault, Endpoint, Invariant};
 
-const MAX_REPAIR_DURATION: Duration = Duration::from_millis(30);
-
 /// A point in the handling of the next output that has a vote, a proposal or a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CrashPoint {
@@ -109,7 +107,7 @@ impl Cluster {
         if participant.get_phase() == Phase::Repairing
             && !std::mem::replace(&mut process.is_repair_started, true)
         {
-            let time = now.elapsed + self.generator.random_range(Duration::ZERO..MAX_REPAIR_DURATION);
+            let time = now.elapsed + self.generator.random_range(self.config.repair_durations.clone());
             self.network.schedule_event(time, endpoint, InputEvent(Box::new(Input::ShardsRepaired)));
         }
         self.set_timer(endpoint, deadline);

@@ -1,7 +1,7 @@
 //! What a change of leader costs, and how a turn ends.
 
 use wildgate_consensus::{Input, ShareCollector};
-use wildgate_simulator::{CheapSigner, DiskFault};
+use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault};
 use wildgate_types::{
     Behavior, Epoch, Evidence, Height, Message, Peer, QuorumCertificate, Rank, ShareSigner, SyncResponse,
     View,
@@ -110,4 +110,47 @@ fn bare_quorum_commits_after_restarts_at_each_height_of_a_turn() {
             assert_live_and_safe(&mut cluster);
         }
     }
+}
+
+#[test]
+fn repairing_validator_resigns_once_the_others_commit_without_it() {
+    let mut config = ClusterConfig::new(1, 4);
+    (config.parameters.epoch_length, config.should_trace) = (4, true);
+    config.repair_durations = TIMEOUT..2 * TIMEOUT;
+    let mut cluster = Cluster::new(config);
+    wait_for_height(&mut cluster, 3);
+    cluster.crash_validator(0, DiskFault::Keep);
+    cluster.restart_validator(0);
+    wait_for_height(&mut cluster, 20);
+    let line_count = cluster.get_trace().len();
+    wait_for_height(&mut cluster, 150);
+    let timeouts: Vec<_> =
+        cluster.get_trace()[line_count..].iter().filter(|line| line.contains("TimedOut")).collect();
+    assert!(
+        !timeouts.is_empty() && timeouts.iter().all(|line| line.contains("LeaderResigned")),
+        "{timeouts:?}"
+    );
+}
+
+/// The attempt of a voter, 1.75 block intervals after the leader's proposal at `last_step` under load.
+fn find_attempt_after_stall(last_step: u32) -> u32 {
+    let mut cluster = start_cluster(1, 4, 8);
+    wait_for_height(&mut cluster, 9);
+    cluster.set_filter(move |_, _, message| {
+        !matches!(message, Message::Proposal(proposal) if proposal.block.rank.view == View::new(Epoch(1), 0) && proposal.block.rank.step > last_step)
+    });
+    let get_leader = |cluster: &Cluster| cluster.get_leaders().get(&View::new(Epoch(1), 0)).copied();
+    wait_until(&mut cluster, |cluster| {
+        get_leader(cluster).is_some_and(|leader| {
+            let rank = get_replica(cluster, leader.to_usize()).build_evidence().highest_certificate.vote.rank;
+            rank == Rank { view: View::new(Epoch(1), 0), step: last_step }
+        })
+    });
+    cluster.run_for(cluster.get_config().tuning.block_interval * 7 / 4);
+    cluster.get_leaders().keys().next_back().unwrap().attempt
+}
+
+#[test]
+fn leader_has_less_time_after_its_first_blocks() {
+    assert_eq!([1, 4].map(find_attempt_after_stall), [1, 0]);
 }
