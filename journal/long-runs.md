@@ -100,3 +100,15 @@ that sync, repair or serve, which do so for an ever larger part of the cycle; th
 The work of a wipe is still linear in the log. At the end, ten validators took 5 s to sync and a mean of 17 s (A) and 21 s (B) to
 repair, and the slowest repair took 35 s. On cores this busy, 30 minutes is about the limit. The next step would be to serve equal
 requests from one read, or to let a validator vote while it repairs old shards.
+
+## On separate machines
+
+Three 30-minute runs at `b26c51e`, each alone on a shared 8-core machine, ended with 2.3, 1.6 and 1.4 times their first p99. Late in a run a
+tenth or more of the validators are repairing at any time, and each of them was a silent leader. One that sees the others commit now resigns
+at once. Five runs at `d610ce9`, which has other changes too, gave 1.07, 1.13, 1.30, 1.99 and 2.18. In the last two the p99 and the gateway's
+memory jumped in the second window and did not come back; the cause was not isolated.
+
+Letting a validator vote while it repairs old shards was not built: it would no longer have caught up before it votes.
+
+The gateway's trim threshold of 2 MiB cost about 0.2 core at 300,000 records/s on eight machines. With 16 MiB that cost is within the noise,
+and the gateway keeps more memory after a stall.

@@ -2,7 +2,7 @@
 
 All runs: 100 validators on 4 cores at 20,000 records/s, on ten shared 8-core virtual machines at once, one run each.
 Times inside a view come from `WILDGATE_LOG=debug` and are the range of the machines' medians. The p99 varies by a factor
-of two between seeds and machines, so those times decided each step. `docs/performance.md` has the alternating comparison.
+of two between seeds and machines, so those times decided each step. The result is at the end.
 
 ## Problem
 
@@ -77,6 +77,40 @@ The first four landed together: the third proposal after a timeout certificate c
 
   Nearly every view failed, but an occasional stable one reset the backoff. The third row is the default.
 
+## Later steps
+
+- **The end of the beacon outage** held most of the worst stalls, above all on 2 cores. Each batch of a backlog carried a beacon entry,
+  and the generator read 30 s of pending draws, for which the gateway took 0.3 to 0.5 core more at its high priority. A producer now has
+  one entry in flight, a leader adds none while a batch is late, and pages are served at a validator's priority.
+- **1.35 units after a view's first two blocks**, since the rate limit does not delay the next one.
+
+  | Build, one seed per machine | 2 cores: p99 (ms) | 4 cores: p99 (ms) |
+  |---|---|---|
+  | `71ea094` on 2 cores, `b26c51e` on 4 | 5,308, 3,316, 2,828 | 336, 1,119, 330 |
+  | With the first step | 2,206, 2,107, 2,351 | 401, 414, 286 |
+  | With both | 1,312, 587, 1,589 | 405, 397, 292 |
+
+- **Polls** cost the validators 400 ms of CPU time in a stall of 2 to 4 s on 2 cores. They now widen half as fast; not measured by itself.
+- **A leader that resigned before its first block gets no votes**, which were most of a `timeout_flood` leader's cost. Six runs before gave
+  633 to 1,634 ms and six after 164 to 1,799 ms, on other machines. In the simulator it slows a bare quorum with jitter by up to a fifth.
+- **Distrusting only the forger** of a timeout certificate let each of 33 forgers mislead the validators anew: 623, 863, 1,512, 1,613, 1,759
+  and 2,531 ms. A failed check now suspends all deferral for a minute: 442 to 827 ms in eleven runs, 1,111 and 2,859 ms in two, and 1.7 and 1.8 s
+  on two machines that also ran the simulator. Before the
+  behavior forged timeout certificates it had 704 to 970 ms.
+
+## Result
+
+`71ea094` and `ac7f6ff` alternately, three times, on a 32-core machine with no other work. Each run had three hostile networks and a
+healthy one on separate cores. The later build faces the stronger `invalid_signatures`.
+
+| | Hostile p99 (ms) | Healthy p99 (ms) | Hostile launch (s) | CPU per healthy block (ms) |
+|---|---|---|---|---|
+| Before | 295, 328, 351, 361, 362, 389, 421, 443, 499 | 209, 213, 216 | 1.3-2.2 | 70-75 |
+| After | 276, 280, 282, 303, 332, 337, 371, 422, 433 | 181, 182, 186 | 1.0-1.3 | 72-74 |
+
+On such a quiet machine the hostile gain, 30 ms in the median, is inside the spread of the seeds, and the healthy one is not. On the shared
+machines the median went from 484 ms in ten runs to 317 ms in fourteen, but they were not alternated.
+
 ## What is left
 
 A view change is now bound by plain rounds: 100 processes that each sign, sync and send. A stalling leader costs about 100 ms, one that
@@ -86,5 +120,6 @@ host takes a tenth of its time, still exceed 500 ms. On machines that lost 25 to
 ## Networks side by side
 
 Each network chose its block interval for all the cores that it could see: 30 ms on 32 cores, where eight of them had a p99 of 2.7 to
-3.8 s. The budget is now capped at that of 4 cores per 100 validators. A lone network on a large machine pays for that with the
+3.8 s. The budget is now capped at that of 4 cores per 100 validators. Alternately with `71ea094`, three times, eight networks went from 1.3-3.4 s
+to 202-530 ms, with one of 24 at 1,818 ms for an unknown reason; the changes above are included. A lone network on a large machine pays for that with the
 latency of a 62 ms interval, and `[tuning] block_interval` gets the shorter one back.
