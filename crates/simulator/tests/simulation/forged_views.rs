@@ -195,3 +195,24 @@ fn vote_on_an_older_deferred_certificate_follows_the_refutation_of_the_later_one
     cluster.heal_faults();
     assert_live_and_safe(&mut cluster);
 }
+
+#[test]
+fn forgery_suspends_the_deferral_of_timeout_certificates_for_a_minute() {
+    let mut cluster = start_cluster(1, 4, 32);
+    wait_for_height(&mut cluster, 3);
+    let leaders = list_leaders(&cluster);
+    let (forger, target) = (leaders[1], leaders[2]);
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_) | Message::Timeout(_)));
+    let attempts = [1, 5, 60].map(|pause_s| {
+        cluster.run_for(pause_s * SECOND);
+        send_forged_view(&mut cluster, forger, target);
+        let attempt = get_view(&cluster, target).attempt;
+        // A request for evidence makes the target verify the certificate.
+        let request = Message::StatusRequest { nonce: 0 };
+        cluster.send_message(leaders[3].to_usize(), &[Peer::Validator(target)], request);
+        cluster.run_for(SECOND / 100);
+        assert_eq!(get_view(&cluster, target).attempt, 0);
+        attempt
+    });
+    assert_eq!(attempts, [1, 0, 1]);
+}
