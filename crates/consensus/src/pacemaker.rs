@@ -45,7 +45,7 @@ const BACKOFF_FREE_VIEW_COUNT: u32 = 3;
 /// A view with this many commits shows that the timeouts suffice. One commit does not: on an
 /// overloaded machine every view may manage that much before it fails.
 const STABLE_COMMIT_COUNT: u32 = 6;
-/// Timeouts also grow while more than this many of the last 16 views were late. A third of the leaders cannot
+/// Timeouts also grow while more than this many of the last 16 views were late. A third of the leaders seldom
 /// cause that, but an overloaded machine does, with an occasional stable view in between.
 const BACKOFF_FREE_LATE_VIEW_COUNT: u32 = 7;
 const BACKOFF_FACTOR: f64 = 1.25;
