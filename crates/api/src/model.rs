@@ -2,8 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use wildgate_beacon::{BeaconLedger, DrawRequest, DrawState, compute_outcome};
-use wildgate_consensus::get_schedule_seed;
+use wildgate_beacon::{BeaconLedger, DrawRequest, DrawState, compute_outcome, get_schedule_seed};
 use wildgate_types::{
     Block, Digest, Height, OperatorIndex, Parameters, Position, QuorumCertificate, Round, ValidatorIndex,
     View,

@@ -8,7 +8,7 @@ use wildgate_types::{
     SegmentError, SignedBatchHeader,
 };
 
-pub(crate) const PROOF_FORMAT_VERSION: u32 = 1;
+pub const PROOF_FORMAT_VERSION: u32 = 1;
 
 /// Links a record to its writer's signed batch header, and that header to a quorum's commit proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -12,11 +12,11 @@ use crate::Problem;
 
 #[derive(ToResponse)]
 #[response(description = "The `detail` names the cause", content_type = "application/problem+json")]
-pub(crate) struct ProblemResponse(Problem);
+pub struct ProblemResponse(Problem);
 
 #[derive(IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct PageParameters {
+pub struct PageParameters {
     /// Where the page starts; 0 by default.
     #[param(nullable = false)]
     from: Option<u64>,
@@ -27,14 +27,14 @@ pub(crate) struct PageParameters {
 
 /// One leader's turn.
 #[derive(ToSchema)]
-pub(crate) struct View {
+pub struct View {
     epoch: u64,
     attempt: u32,
 }
 
 /// The beacon state at a height. The optional fields are present if `status` is `value`.
 #[derive(ToSchema)]
-pub(crate) struct BeaconState {
+pub struct BeaconState {
     status: BeaconStatus,
     round: Option<u64>,
     value: Option<String>,
@@ -105,18 +105,18 @@ struct SavedRecord {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub(crate) struct WriteRequest {
+pub struct WriteRequest {
     #[schema(min_items = 1)]
     records: Vec<Record>,
 }
 
 #[derive(ToSchema)]
-pub(crate) struct RecordPage {
+pub struct RecordPage {
     records: Vec<SavedRecord>,
 }
 
 #[derive(ToSchema)]
-pub(crate) struct DrandRound {
+pub struct DrandRound {
     round: u64,
     randomness: String,
     signature: String,

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use anyhow::anyhow;
 use rayon::prelude::*;
+use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogReader, StorageError};
-use wildgate_testnet::{DataDir, NetworkDescriptor};
 use wildgate_types::{
     Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Shard, ValidatorIndex,
 };

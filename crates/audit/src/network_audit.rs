@@ -9,8 +9,8 @@ use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use wildgate_api::Draw;
 use wildgate_beacon::BeaconLedger;
+use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_payload::decode_batch;
-use wildgate_testnet::{DataDir, NetworkDescriptor};
 use wildgate_types::merkle::hash_leaf;
 use wildgate_types::{Blob, Committee, ValidatorIndex};
 

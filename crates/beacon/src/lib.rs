@@ -7,6 +7,7 @@ mod entry;
 mod ledger;
 mod pool;
 mod sampling;
+mod schedule_seed;
 mod time;
 
 pub use drand::*;
@@ -15,4 +16,5 @@ pub use entry::*;
 pub use ledger::*;
 pub use pool::*;
 pub use sampling::*;
+pub use schedule_seed::*;
 pub use time::*;

@@ -5,7 +5,7 @@ use std::process::{Command, Output};
 
 use anyhow::{Result, ensure};
 use serde::Deserialize;
-use wildgate_testnet::NetworkState;
+use wildgate_control::NetworkState;
 
 use crate::host::run_on_cores;
 

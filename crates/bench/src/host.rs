@@ -42,7 +42,7 @@ pub(crate) fn leave_cores(network_cores: &[usize]) -> Result<()> {
 pub(crate) fn run_on_cores<T: Send>(cores: &[usize], action: impl FnOnce() -> T + Send) -> Result<T> {
     let run_action = || {
         if !cores.is_empty() {
-            wildgate_testnet::pin_to_cores(cores)?;
+            wildgate_node::pin_to_cores(cores)?;
         }
         Ok(action())
     };

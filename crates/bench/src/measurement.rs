@@ -8,8 +8,8 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
+use wildgate_control::{NetworkState, NodeState, Timeline};
 use wildgate_sdk::Network;
-use wildgate_testnet::{NetworkState, NodeState, Timeline};
 use wildgate_types::Height;
 
 use crate::load::Load;

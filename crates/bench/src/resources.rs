@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use procfs::ProcResult;
 use procfs::process::Process;
 use serde::Serialize;
-use wildgate_testnet::NetworkDescriptor;
+use wildgate_control::NetworkDescriptor;
 
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
 

@@ -25,8 +25,8 @@ const DRAW_TIMEOUT: Duration = Duration::from_secs(30);
 /// `launch.cores`.
 pub fn run_bench(launch: LaunchOptions, options: &LoadOptions) -> Result<BenchReport> {
     options.check_ranges()?;
-    wildgate_testnet::raise_descriptor_limit()?;
-    wildgate_testnet::reserve_descriptor_table()?;
+    wildgate_node::raise_descriptor_limit()?;
+    wildgate_node::reserve_descriptor_table()?;
     // Refuses a load that cannot be offered before a network is started for it.
     host::compute_request_limit(options.get_client_count())?;
     host::leave_cores(&launch.cores)?;

@@ -4,8 +4,9 @@ use std::ffi::OsString;
 
 use anyhow::Result;
 use wildgate_audit::AuditReport;
+use wildgate_control::{NetworkOptions, NetworkState, NodeState, Timeline};
 use wildgate_report::{Check, CheckKind, LateDraw, RunInput, RunReport, Verdict};
-use wildgate_testnet::{NetworkOptions, NetworkState, NodeState, Timeline, create_report_state};
+use wildgate_supervisor::create_report_state;
 
 pub struct FinishedRun<'a> {
     pub options: &'a NetworkOptions,

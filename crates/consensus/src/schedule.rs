@@ -1,17 +1,8 @@
 //! The leader of each view: a function of the epoch and of one committed beacon state.
 
-use wildgate_beacon::BeaconLedger;
-use wildgate_types::{Committee, Digest, Domain, Epoch, Height, Parameters, ValidatorIndex, hash_value};
-
-pub(crate) fn get_epoch_start(parameters: &Parameters, epoch: Epoch) -> Height {
-    Height(epoch.0.saturating_mul(parameters.epoch_length.into()))
-}
-
-/// The beacon value that seeds `epoch`; `None` selects the rotation. `ledger` must have reached the
-/// epoch's first height.
-pub fn get_schedule_seed(parameters: &Parameters, ledger: &BeaconLedger, epoch: Epoch) -> Option<Digest> {
-    ledger.get_state(get_epoch_start(parameters, epoch)).map(|state| state.value)
-}
+pub(crate) use wildgate_beacon::get_epoch_start;
+pub use wildgate_beacon::get_schedule_seed;
+use wildgate_types::{Committee, Digest, Domain, Epoch, ValidatorIndex, hash_value};
 
 /// The leaders of one epoch, by attempt.
 #[derive(Clone, Debug, PartialEq, Eq)]

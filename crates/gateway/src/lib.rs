@@ -34,9 +34,9 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
-use wildgate_api::{ChainIndex, build_read_router, serve_with_fast_path};
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, Follower};
 use wildgate_node::{HttpAccess, NodeConfig, NodeContext, NodeReport};
+use wildgate_server::{ChainIndex, build_read_router, serve_with_fast_path};
 use wildgate_types::{Committee, Peer};
 
 use crate::indexer::Indexer;

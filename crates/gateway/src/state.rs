@@ -6,10 +6,11 @@ use std::sync::atomic::AtomicUsize;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use wildgate_api::{ChainIndex, LatencyHistogram, LogSource, Problem};
+use wildgate_api::Problem;
 use wildgate_client::{Client, ProducerPhase, WriteError};
 use wildgate_node::NodeReport;
 use wildgate_payload::DecodedBatch;
+use wildgate_server::{ChainIndex, LatencyHistogram, LogSource};
 use wildgate_types::{BatchHeader, Block, CommitProof, Height, History, ProducerId};
 
 use crate::local_log::LocalLog;

@@ -3,6 +3,12 @@
 //! Each role exposes `async fn run_<role>(context: NodeContext) -> anyhow::Result<()>`, which returns
 //! only on a fatal error.
 
+pub mod data_dir;
+mod heap;
+pub mod node_process;
+pub mod process_limits;
+pub mod role;
+
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::path::PathBuf;
@@ -14,6 +20,9 @@ use tokio::sync::watch;
 use wildgate_types::{
     Committee, Height, Hostility, NodeKeys, OperatorIndex, Peer, Tuning, ValidatorIndex, View,
 };
+
+pub use node_process::{NODE_COMMAND, run_node};
+pub use process_limits::{pin_to_cores, raise_descriptor_limit, reserve_descriptor_table};
 
 /// Added to the validators' nice value. A gateway is on the path of every request, and at equal
 /// priority it would queue for a core behind 100 validators that wake at once for each block.

@@ -7,8 +7,8 @@ use anyhow::{Context, bail};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
-use wildgate_api::{RoundSource, build_drand_router, serve_http};
 use wildgate_node::{NodeContext, NodeFaults, NodeReport, get_unix_time_ms};
+use wildgate_server::{RoundSource, build_drand_router, serve_http};
 use wildgate_transport::{Event, EventReceiver, Transport};
 use wildgate_types::{BlsSignature, Peer, Round};
 

@@ -4,8 +4,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tokio::time::{Instant, MissedTickBehavior};
+pub use wildgate_control::Sample;
 use wildgate_types::View;
 
 use crate::histogram::LatencyHistogram;
@@ -16,58 +17,19 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_SAMPLE_COUNT: usize = 3_600;
 const HEIGHT_PAGE_LIMIT: usize = 1_000;
 
-/// What was committed in one interval. Times are in milliseconds since the network became ready.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Sample {
-    pub start_ms: u64,
-    pub end_ms: u64,
-    pub record_count: u64,
-    pub height_count: u64,
-    /// From the gateway's acceptance of a request to its receipt; `None` without receipts.
-    pub latency_p50_ms: Option<f64>,
-    pub latency_p99_ms: Option<f64>,
-    /// Regular changes of leader, at the end of an epoch.
-    pub epoch_change_count: u64,
-    /// Views that ended with a timeout certificate.
-    pub view_timeout_count: u64,
-    pub missing_beacon_height_count: u64,
-}
-
-impl Sample {
-    pub(crate) fn compute_records_per_second(&self) -> f64 {
-        self.record_count as f64 * 1000.0 / (self.end_ms - self.start_ms).max(1) as f64
-    }
-
-    /// Keeps the higher latency, so that merging hides no spike.
-    fn merge_next(self, next: Self) -> Self {
-        let get_maximum = |a: Option<f64>, b| a.into_iter().chain(b).reduce(f64::max);
-        Self {
-            start_ms: self.start_ms,
-            end_ms: next.end_ms,
-            record_count: self.record_count + next.record_count,
-            height_count: self.height_count + next.height_count,
-            latency_p50_ms: get_maximum(self.latency_p50_ms, next.latency_p50_ms),
-            latency_p99_ms: get_maximum(self.latency_p99_ms, next.latency_p99_ms),
-            epoch_change_count: self.epoch_change_count + next.epoch_change_count,
-            view_timeout_count: self.view_timeout_count + next.view_timeout_count,
-            missing_beacon_height_count: self.missing_beacon_height_count + next.missing_beacon_height_count,
-        }
-    }
-
-    fn add_height(&mut self, height: &HeightSummary, previous_view: View) {
-        let is_same_epoch = height.view.epoch == previous_view.epoch;
-        let previous_attempt = if is_same_epoch { previous_view.attempt } else { 0 };
-        self.record_count += height.record_count;
-        self.height_count += 1;
-        self.epoch_change_count += u64::from(!is_same_epoch);
-        self.view_timeout_count += u64::from(height.view.attempt.saturating_sub(previous_attempt));
-        self.missing_beacon_height_count += u64::from(height.beacon.status == "missing");
-    }
-}
-
 /// Merges each `group_size` consecutive samples into one.
 pub(crate) fn merge_samples(samples: &[Sample], group_size: usize) -> Vec<Sample> {
     samples.chunks(group_size).filter_map(|group| group.iter().cloned().reduce(Sample::merge_next)).collect()
+}
+
+fn add_height(sample: &mut Sample, height: &HeightSummary, previous_view: View) {
+    let is_same_epoch = height.view.epoch == previous_view.epoch;
+    let previous_attempt = if is_same_epoch { previous_view.attempt } else { 0 };
+    sample.record_count += height.record_count;
+    sample.height_count += 1;
+    sample.epoch_change_count += u64::from(!is_same_epoch);
+    sample.view_timeout_count += u64::from(height.view.attempt.saturating_sub(previous_attempt));
+    sample.missing_beacon_height_count += u64::from(height.beacon.status == "missing");
 }
 
 fn append_sample(samples: &mut Vec<Sample>, sample: Sample) {
@@ -184,7 +146,7 @@ impl Timeline {
             None => self.initialize_cursor(cursor).await?,
         };
         for height in self.read_heights(last_height + 1, HEIGHT_PAGE_LIMIT).await? {
-            sample.add_height(&height, cursor.view);
+            add_height(sample, &height, cursor.view);
             (cursor.last_height, cursor.view) = (Some(height.height), height.view);
         }
         let metrics = self.request_gateway("/metrics").await?.error_for_status()?.text().await?;
@@ -234,7 +196,11 @@ mod tests {
         for (epoch, attempt) in [(0, 0), (0, 2), (0, 2), (1, 0), (2, 3)] {
             let view = View::new(Epoch(epoch), attempt);
             let beacon = BeaconSummary { status: "missing".to_owned() };
-            sample.add_height(&HeightSummary { height: 0, view, record_count: 0, beacon }, previous_view);
+            add_height(
+                &mut sample,
+                &HeightSummary { height: 0, view, record_count: 0, beacon },
+                previous_view,
+            );
             previous_view = view;
         }
         assert_eq!((sample.epoch_change_count, sample.view_timeout_count), (2, 5));

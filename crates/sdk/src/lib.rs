@@ -19,5 +19,5 @@ pub use wildgate_api::{
     Status, verify_record_proof,
 };
 pub use wildgate_beacon::{DrandRound, DrawKind, DrawRequest};
-pub use wildgate_testnet::{Fault, LaunchOptions, NetworkOptions};
+pub use wildgate_control::{Fault, LaunchOptions, NetworkOptions};
 pub use wildgate_types::{Genesis, Height, Position, Round};

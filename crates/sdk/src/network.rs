@@ -4,7 +4,7 @@ use std::env;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use wildgate_testnet::{ControlClient, Fault, FaultId, LaunchOptions, NetworkDescriptor, NetworkOptions};
+use wildgate_control::{ControlClient, Fault, FaultId, LaunchOptions, NetworkDescriptor, NetworkOptions};
 
 use crate::{Client, Error};
 
@@ -14,7 +14,7 @@ pub struct Network {
     control: ControlClient,
     data_dir: PathBuf,
     descriptor: NetworkDescriptor,
-    started: Option<wildgate_testnet::Network>,
+    started: Option<wildgate_control::Network>,
 }
 
 impl Network {
@@ -28,7 +28,7 @@ impl Network {
         options
             .executable
             .get_or_insert_with(|| env::var_os("WILDGATE_BINARY").unwrap_or("wildgate".into()).into());
-        let started = wildgate_testnet::Network::start(options).await?;
+        let started = wildgate_control::Network::start(options).await?;
         let attached = Self::attach(started.get_data_dir())?;
         Ok(Self { started: Some(started), ..attached })
     }
@@ -39,7 +39,7 @@ impl Network {
         // The directory that `init` wrote for clients has no supervisor of its own.
         let may_be_running = descriptor.supervisor_pid.is_some()
             || descriptor.machines.len() > 1
-            || !wildgate_testnet::DataDir::new(data_dir)?.get_settings_path().exists();
+            || !wildgate_control::DataDir::new(data_dir)?.get_settings_path().exists();
         may_be_running.then_some(()).with_context(|| {
             format!("the network in {} is stopped; start it with `wildgate up`", data_dir.display())
         })?;

@@ -7,8 +7,9 @@ use axum::body::{Body, to_bytes};
 use axum::extract::State;
 use axum::http::StatusCode;
 use wildgate_adversary::ResponseForger;
-use wildgate_api::{BeaconState, Draw, HeightSummary, Problem, Receipt, ResponseEditor, Status};
+use wildgate_api::{BeaconState, Draw, HeightSummary, Problem, Receipt, Status};
 use wildgate_payload::parse_request_body;
+use wildgate_server::ResponseEditor;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 use wildgate_types::{BlsSignature, Position, Round};
 

@@ -13,9 +13,10 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::sync::Semaphore;
-use wildgate_api::{LogSource, Problem, ResponseEditor, build_read_router, serve_http};
+use wildgate_api::Problem;
 use wildgate_node::HttpAccess;
 use wildgate_payload::{DecodedBatch, decode_batch};
+use wildgate_server::{LogSource, ResponseEditor, build_read_router, serve_http};
 use wildgate_types::{BatchHeader, Block, CommitProof, Height, History};
 
 use crate::Validator;

@@ -3,8 +3,8 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use wildgate_api::ChainIndex;
 use wildgate_consensus::ChainState;
+use wildgate_server::ChainIndex;
 use wildgate_storage::{LOG_FILE_NAME, Log, StorageError};
 use wildgate_types::Committee;
 

@@ -9,10 +9,10 @@ use tempfile::TempDir;
 use wildgate_audit::{AuditReport, Promise, Verdict, audit_data_dir, export_log};
 use wildgate_beacon::{get_due_time_ms, sign_attestation};
 use wildgate_consensus::Follower;
+use wildgate_control::DataDir;
 use wildgate_operator::combine_partials;
 use wildgate_payload::{Record, Request, SealedPayload, seal_batch};
 use wildgate_storage::Log;
-use wildgate_testnet::DataDir;
 use wildgate_types::*;
 
 pub const SEED: u64 = 1;

@@ -6,9 +6,9 @@ use std::net::TcpListener;
 use serde_json::json;
 use tokio::sync::watch;
 use wildgate_audit::{AuditReport, Promise, Verdict, audit_data_dir};
+use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
 use wildgate_node::NodeFaults;
 use wildgate_storage::LogReader;
-use wildgate_testnet::{DataDir, KeyFile, NetworkDescriptor};
 use wildgate_transport::{Event, Transport};
 use wildgate_types::{Evidence, History, Message, NodeKeys, Peer, ProducerId, Progress};
 

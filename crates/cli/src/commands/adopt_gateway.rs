@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_testnet::{ControlClient, KeyFile};
+use wildgate_control::{ControlClient, KeyFile};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;

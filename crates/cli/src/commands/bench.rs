@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use wildgate_bench::{CoreList, LoadOptions};
-use wildgate_testnet::{LaunchOptions, NetworkOptions};
+use wildgate_control::{LaunchOptions, NetworkOptions};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_testnet::{StopScope, stop_network};
+use wildgate_control::{StopScope, stop_network};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;

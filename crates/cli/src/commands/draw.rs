@@ -6,8 +6,8 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use clap::ArgGroup;
 use serde_json::value::RawValue;
+use wildgate_control::parse_duration;
 use wildgate_sdk::{Client, Draw, DrawKind, Position, Record, generate_idempotency_key};
-use wildgate_testnet::parse_duration;
 
 use crate::gateway_arguments::GatewayArguments;
 use crate::output::OutputArguments;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_testnet::{ControlClient, Fault};
+use wildgate_control::{ControlClient, Fault};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_testnet::{ControlClient, FaultId};
+use wildgate_control::{ControlClient, FaultId};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_testnet::{InitOptions, InitSummary, init_network};
+use wildgate_control::{InitOptions, InitSummary, init_network};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;

@@ -28,7 +28,7 @@ fn initialize_logging(arguments: &LogArguments) {
 
 pub async fn run_supervisor(arguments: LogArguments) -> Result<ExitCode> {
     initialize_logging(&arguments);
-    wildgate_testnet::run_supervisor().await.map(|()| ExitCode::SUCCESS)
+    wildgate_supervisor::run_supervisor().await.map(|()| ExitCode::SUCCESS)
 }
 
 pub async fn run_node(arguments: NodeArguments) -> Result<ExitCode> {
@@ -38,5 +38,5 @@ pub async fn run_node(arguments: NodeArguments) -> Result<ExitCode> {
         Peer::Producer(_) => wildgate_gateway::run_gateway(context).await,
         Peer::Operator(_) => wildgate_operator::run_operator(context).await,
     };
-    wildgate_testnet::run_node(run_role).await.map(|()| ExitCode::SUCCESS)
+    wildgate_node::run_node(run_role).await.map(|()| ExitCode::SUCCESS)
 }

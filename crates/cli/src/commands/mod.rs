@@ -60,16 +60,16 @@ pub enum Command {
     /// Print a shell completion script
     Completions(completions::Arguments),
 
-    #[command(name = wildgate_testnet::SUPERVISOR_COMMAND, hide = true)]
+    #[command(name = wildgate_control::SUPERVISOR_COMMAND, hide = true)]
     Supervise(internal::LogArguments),
-    #[command(name = wildgate_testnet::NODE_COMMAND, hide = true)]
+    #[command(name = wildgate_node::NODE_COMMAND, hide = true)]
     Node(internal::NodeArguments),
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
     // The user's command must inherit the user's limit, so `run` raises it later.
     if !matches!(command, Command::Run(_)) {
-        wildgate_testnet::raise_descriptor_limit()?;
+        wildgate_node::raise_descriptor_limit()?;
     }
     match command {
         Command::Up(arguments) => block_on(up::run_up(arguments)),
@@ -88,7 +88,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 
         Command::Init(arguments) => init::run_init(arguments),
         Command::AdoptGateway(arguments) => block_on(adopt_gateway::run_adopt_gateway(arguments)),
-        Command::Schema => crate::output::print_text(&wildgate_testnet::generate_scenario_schema()),
+        Command::Schema => crate::output::print_text(&wildgate_control::generate_scenario_schema()),
         Command::Completions(arguments) => completions::print_completions(&arguments),
 
         Command::Supervise(arguments) => block_on(internal::run_supervisor(arguments)),

@@ -10,10 +10,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
 use tokio::process::{Child, Command};
+use wildgate_control::{LaunchOptions, Network, NetworkOptions, StopSignals, signal_process_and_group};
+use wildgate_node::raise_descriptor_limit;
 use wildgate_report::{CheckKind, RunReport, Verdict};
-use wildgate_testnet::{
-    LaunchOptions, Network, NetworkOptions, StopSignals, raise_descriptor_limit, signal_process_and_group,
-};
 
 use crate::arguments::DataDirArguments;
 use crate::run_report::{FinishedRun, create_report};

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use wildgate_testnet::{
+use wildgate_control::{
     ControlClient, NetworkDescriptor, NetworkState, NodeState, ProcessState, parse_duration,
 };
 

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_testnet::{LaunchOptions, Network, NetworkDescriptor, NetworkOptions, StopSignals};
+use wildgate_control::{LaunchOptions, Network, NetworkDescriptor, NetworkOptions, StopSignals};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;

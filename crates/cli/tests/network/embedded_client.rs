@@ -6,8 +6,8 @@ use tokio::sync::mpsc;
 use wildgate_client::{
     ChainEvent, ChainObserver, Client, ClientConfig, Follower, Record, Request, WriteError,
 };
+use wildgate_control::{DataDir, KeyFile};
 use wildgate_payload::decode_batch;
-use wildgate_testnet::{DataDir, KeyFile};
 use wildgate_types::{Committee, Peer, Position, ProducerId};
 
 use crate::harness::{TestNetwork, wait_until};

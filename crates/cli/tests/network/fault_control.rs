@@ -2,7 +2,7 @@
 
 use reqwest::Method;
 use serde_json::{Value, json};
-use wildgate_testnet::{ProcessState, Timeline};
+use wildgate_control::{ProcessState, Timeline};
 
 use crate::harness::*;
 

@@ -8,7 +8,7 @@ use parking_lot::{Condvar, Mutex};
 use reqwest::blocking::Client;
 use serde_json::{Value, json};
 use tempfile::TempDir;
-use wildgate_testnet::{NetworkDescriptor, NetworkState};
+use wildgate_control::{NetworkDescriptor, NetworkState};
 
 /// Generous, because tests must pass on a loaded machine. It is not a performance goal.
 pub const TIMEOUT: Duration = Duration::from_secs(60);

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::json;
-use wildgate_testnet::{NetworkDescriptor, ProcessState};
+use wildgate_control::{NetworkDescriptor, ProcessState};
 
 use crate::harness::*;
 

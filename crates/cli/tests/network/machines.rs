@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicU8, Ordering};
 
 use rustix::process::Signal;
 use serde_json::json;
-use wildgate_testnet::{NetworkDescriptor, NetworkState, ProcessState};
+use wildgate_control::{NetworkDescriptor, NetworkState, ProcessState};
 
 use crate::harness::*;
 

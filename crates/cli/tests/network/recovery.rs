@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
-use wildgate_testnet::{NodeState, ProcessState};
+use wildgate_control::{NodeState, ProcessState};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 
 use crate::harness::{TestNetwork, create_http_client, wait_until};

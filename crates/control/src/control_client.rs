@@ -1,0 +1,126 @@
+//! A client of the supervisor's control API.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use futures::future::join_all;
+use reqwest::{Method, Response};
+use serde::de::DeserializeOwned;
+use serde_json::{Value, json};
+use wildgate_node::data_dir::KeyFile;
+
+use crate::descriptor::NetworkDescriptor;
+use crate::fault::{Fault, FaultId};
+use crate::state::{NetworkState, Timeline};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Connections are not reused: a new one detects a lost machine within `CONNECT_TIMEOUT`.
+pub fn create_http_client() -> Result<reqwest::Client> {
+    let builder = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
+    Ok(builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build()?)
+}
+
+#[derive(Clone)]
+pub struct ControlClient {
+    http: reqwest::Client,
+    /// The control URL of this machine, then those of the others.
+    urls: Vec<String>,
+    token: String,
+}
+
+impl ControlClient {
+    pub fn new(descriptor: &NetworkDescriptor) -> Result<Self> {
+        let mut urls: Vec<_> =
+            descriptor.machines.iter().map(|machine| machine.control_url.clone()).collect();
+        urls.sort_by_key(|url| *url != descriptor.control_url);
+        Ok(Self { http: create_http_client()?, urls, token: descriptor.control_token.clone() })
+    }
+
+    pub fn from_data_dir(data_dir: &Path) -> Result<Self> {
+        Self::new(&NetworkDescriptor::read_from(data_dir)?)
+    }
+
+    pub async fn get_state(&self) -> Result<NetworkState> {
+        self.request_json(Method::GET, "/v1/network", None).await
+    }
+
+    pub async fn get_timeline(&self) -> Result<Timeline> {
+        self.request_json(Method::GET, "/v1/timeline", None).await
+    }
+
+    /// Returns once the fault is in force.
+    pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
+        let response: Value = self.request_json(Method::POST, "/v1/faults", Some(json!(fault))).await?;
+        response["id"].as_u64().context("the control API returned no fault id")
+    }
+
+    pub async fn end_fault(&self, id: FaultId) -> Result<()> {
+        self.request_json::<Value>(Method::DELETE, &format!("/v1/faults/{id}"), None).await.map(drop)
+    }
+
+    /// Ends all faults, cancels scheduled ones, and returns once every process runs again.
+    pub async fn heal_network(&self) -> Result<()> {
+        self.request_json::<Value>(Method::DELETE, "/v1/faults", None).await.map(drop)
+    }
+
+    /// Starts the gateway that `key_file` identifies on this machine, and returns its URL.
+    pub async fn adopt_gateway(&self, key_file: &KeyFile) -> Result<String> {
+        let local = Self { urls: self.urls.iter().take(1).cloned().collect(), ..self.clone() };
+        let body = Some(json!(key_file));
+        let response: Value = local.request_json(Method::POST, "/v1/machine/gateways", body).await?;
+        response["url"].as_str().map(String::from).context("the control API returned no gateway url")
+    }
+
+    /// Stops every machine that responds. Returns the URLs of those whose state is unknown.
+    pub async fn stop_machines(&self) -> Vec<String> {
+        let stop_machine = async |url: &String| {
+            let is_stopped = match self.send_request(url, Method::DELETE, "/v1/machine", None).await {
+                Ok(response) => response.status().is_success(),
+                Err(error) => error.is_connect() && !error.is_timeout(),
+            };
+            (!is_stopped).then(|| url.clone())
+        };
+        join_all(self.urls.iter().map(stop_machine)).await.into_iter().flatten().collect()
+    }
+
+    async fn send_request(
+        &self,
+        url: &str,
+        method: Method,
+        path: &str,
+        body: Option<&Value>,
+    ) -> reqwest::Result<Response> {
+        let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
+        body.into_iter().fold(request, |request, body| request.json(body)).send().await
+    }
+
+    async fn request_json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &str,
+        body: Option<Value>,
+    ) -> Result<T> {
+        for url in &self.urls {
+            let response = match self.send_request(url, method.clone(), path, body.as_ref()).await {
+                Err(error) if error.is_connect() => continue,
+                result => result?,
+            };
+            let status = response.status();
+            if status.is_success() {
+                return Ok(response.json().await?);
+            }
+            let problem: Value = response.json().await.unwrap_or_default();
+            match problem["detail"].as_str() {
+                Some(detail) => bail!("{detail}"),
+                None => bail!("{method} {url}{path} returned status {status}"),
+            }
+        }
+        bail!(
+            "the network is not running: no supervisor at {}; start it with `wildgate up`",
+            self.urls.join(", ")
+        )
+    }
+}

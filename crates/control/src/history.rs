@@ -1,0 +1,41 @@
+//! `history.json`: what one machine must remember across launches.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use wildgate_node::data_dir::{DataDir, FORMAT_VERSION, read_versioned_json, write_json_durably};
+use wildgate_types::Peer;
+
+use crate::plan::LastingState;
+
+/// A random number that distinguishes a machine from a replacement with a fresh copy of its directory.
+pub type Incarnation = u64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct MachineHistory {
+    pub format_version: u32,
+    pub was_ready: bool,
+    pub incarnation: Incarnation,
+    /// Whether an earlier incarnation of this machine may have run; `None` until that is known.
+    pub is_replacement: Option<bool>,
+    /// The first incarnation of each other machine that this one has heard of.
+    pub first_incarnations: BTreeMap<usize, Incarnation>,
+    /// Written before a node's process starts.
+    pub started_nodes: BTreeSet<Peer>,
+    pub lasting: LastingState,
+}
+
+impl MachineHistory {
+    pub fn new() -> Self {
+        Self { format_version: FORMAT_VERSION, incarnation: rand::random(), ..Self::default() }
+    }
+
+    pub fn read_from(data_dir: &DataDir) -> Result<Self> {
+        read_versioned_json(&data_dir.get_history_path())
+    }
+
+    pub fn write_to(&self, data_dir: &DataDir) -> Result<()> {
+        write_json_durably(&data_dir.get_history_path(), self)
+    }
+}

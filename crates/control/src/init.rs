@@ -1,0 +1,165 @@
+//! Writes one directory per machine for a network that is spread over several.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use serde::Serialize;
+use wildgate_node::data_dir::{DataDir, write_json};
+use wildgate_types::limits::MAX_VALIDATOR_COUNT;
+use wildgate_types::{Digest, Tuning};
+
+use crate::addresses::NetworkAddresses;
+use crate::network_options::NetworkOptions;
+use crate::placement::Placement;
+use crate::plan::{FaultPlan, LastingState};
+use crate::role::Role;
+use crate::settings::{Settings, count_cores};
+
+const DEFAULT_CORES_PER_MACHINE: u16 = 2;
+/// Covers a batch's transfer to the leader and a voter's fsync (journal/timers-across-machines.md).
+const BASE_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
+/// The leader sends one proposal and receives one vote per validator on one thread, however idle the rest is.
+const LEADER_TIME_PER_VALIDATOR: Duration = Duration::from_micros(200);
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct InitOptions {
+    /// The machines' names or IP addresses, as the machines reach each other
+    #[arg(long, required = true, value_delimiter = ',', value_name = "A,B,...")]
+    pub hosts: Vec<String>,
+    /// The first of the consecutive ports that each machine uses
+    #[arg(long, default_value_t = 7_400, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub base_port: u16,
+    /// The cores of the smallest machine, which set the block interval [default: 2]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    pub cores_per_machine: Option<u16>,
+    #[command(flatten)]
+    pub network: NetworkOptions,
+}
+
+#[derive(Debug, Serialize)]
+pub struct InitSummary {
+    pub network_id: Digest,
+    pub seed: u64,
+    pub gateway_url: String,
+    pub first_port: u16,
+    pub last_port: u16,
+    pub block_interval_ms: u128,
+    /// Each host's directory.
+    pub directories: BTreeMap<String, PathBuf>,
+    pub warnings: Vec<String>,
+}
+
+/// A host also names a directory, so only IP addresses and DNS names are accepted.
+fn normalize_hosts(hosts: &[String]) -> Result<Vec<String>> {
+    let hosts: Vec<_> =
+        hosts.iter().map(|host| host.trim().to_lowercase()).filter(|host| !host.is_empty()).collect();
+    let host_count = hosts.len();
+    ensure!(
+        (1..=MAX_VALIDATOR_COUNT).contains(&host_count),
+        "--hosts has {host_count} entries; expected 1 to {MAX_VALIDATOR_COUNT}"
+    );
+    let is_label = |label: &str| {
+        !label.is_empty()
+            && label.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))
+    };
+    let mut seen = BTreeSet::new();
+    for host in &hosts {
+        let is_valid =
+            host.parse::<IpAddr>().map_or(host.split('.').all(is_label), |address| !address.is_unspecified());
+        ensure!(is_valid, "--hosts has {host:?}; expected a host name or an IP address, without a port");
+        ensure!(seen.insert(host), "--hosts has {host:?} twice");
+    }
+    Ok(hosts)
+}
+
+fn list_warnings(settings: &Settings, hostile_count: usize) -> Vec<String> {
+    let validator_count = settings.scenario.get_node_count(Role::Validator);
+    let (lost_count, host) =
+        (settings.placement.count_validators(0, validator_count), &settings.placement.hosts[0]);
+    let (remaining_count, quorum) = (usize::from(validator_count) - lost_count, settings.get_quorum());
+    let loss = format!("losing machine {host} ({lost_count} of {validator_count} validators)");
+    let fault_limit = usize::from(settings.scenario.get_fault_limit());
+    if remaining_count < quorum {
+        let machine_count = usize::from(validator_count).div_ceil(fault_limit);
+        vec![format!(
+            "{loss} leaves {remaining_count}, below the quorum of {quorum}; use at least {machine_count} machines"
+        )]
+    } else if lost_count + hostile_count > fault_limit {
+        vec![format!(
+            "{loss} with {hostile_count} hostile validators may leave {} honest ones, below the quorum of {quorum}; \
+             commits are certain to continue with at most {} hostile",
+            remaining_count - hostile_count,
+            fault_limit - lost_count
+        )]
+    } else {
+        Vec::new()
+    }
+}
+
+/// Every machine gets the block interval of the most crowded one, or that which one leader can sustain.
+fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning {
+    let validator_count = settings.scenario.get_node_count(Role::Validator);
+    if cores_per_machine.is_none() && settings.placement.is_loopback() {
+        return Tuning::new(validator_count.into(), count_cores());
+    }
+    let core_count = cores_per_machine.unwrap_or(DEFAULT_CORES_PER_MACHINE);
+    let tuning = Tuning::new(settings.placement.count_validators(0, validator_count), core_count.into());
+    let leader_interval = BASE_BLOCK_INTERVAL + LEADER_TIME_PER_VALIDATOR * validator_count.into();
+    Tuning { block_interval: tuning.block_interval.max(leader_interval), ..tuning }
+}
+
+/// Writes `path/HOST` for each host, and in `path` what clients and auditors need.
+pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
+    let root = DataDir::new(path)?;
+    let is_empty = std::fs::read_dir(path).map_or(true, |mut entries| entries.next().is_none());
+    ensure!(is_empty, "{} is not empty; remove it, or use another --data-dir", path.display());
+    let placement = Placement { hosts: normalize_hosts(&options.hosts)?, base_port: Some(options.base_port) };
+    let mut settings = Settings::new(options.network.create_scenario()?, placement, options.network.port);
+    ensure!(settings.port != Some(0), "--port is 0; the machines of one network need fixed ports");
+    let port_count = settings.placement.count_ports(settings.scenario.get_node_count(Role::Validator));
+    let last_port = options.base_port.checked_add(port_count as u16 - 1).ok_or_else(|| {
+        anyhow::anyhow!(
+            "--base-port is {}; the {port_count} ports from there exceed 65535",
+            options.base_port
+        )
+    })?;
+    settings.tuning = Some(compute_tuning(&settings, options.cores_per_machine));
+    if !options.network.has_seed()? {
+        // Every machine stores the scenario's seed, and must not be able to derive the others' keys.
+        settings.key_seed = rand::random();
+    }
+    let genesis = settings.generate_genesis();
+    let lasting = FaultPlan::new(&settings.scenario, LastingState::default()).lasting;
+    let network_id = genesis.compute_network_id();
+    let mut addresses = NetworkAddresses {
+        settings,
+        network_id,
+        control_port: options.base_port,
+        bound_ports: BTreeMap::new(),
+    };
+    let descriptor = addresses.create_descriptor(&lasting);
+    write_json(&root.get_genesis_path(), &genesis)?;
+    write_json(&root.get_descriptor_path(), &descriptor)?;
+    addresses.settings.write_auditor_key(&root)?;
+    let mut directories = BTreeMap::new();
+    for (machine, host) in addresses.settings.placement.hosts.clone().into_iter().enumerate() {
+        let data_dir = DataDir::new(&root.get_path().join(&host))?;
+        addresses.settings.machine = machine;
+        addresses.settings.write_files(&data_dir, &genesis)?;
+        write_json(&data_dir.get_descriptor_path(), &addresses.create_descriptor(&lasting))?;
+        directories.insert(host, data_dir.get_path().to_owned());
+    }
+    Ok(InitSummary {
+        network_id,
+        seed: descriptor.seed,
+        gateway_url: descriptor.gateway_url,
+        first_port: options.base_port,
+        last_port,
+        block_interval_ms: addresses.settings.compute_tuning().block_interval.as_millis(),
+        directories,
+        warnings: list_warnings(&addresses.settings, lasting.past_behaviors.len()),
+    })
+}

@@ -1,0 +1,160 @@
+//! Starts a supervisor as a child process and holds the handle to it.
+//!
+//! The launcher writes JSON lines to the supervisor's standard input: a `LaunchRequest`, then
+//! `LauncherMessage`s. The supervisor answers with one `LaunchResult`. Unless it was detached, it stops
+//! the network at the end of its input, which also covers a launcher that was killed.
+
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use serde::{Deserialize, Serialize};
+use tempfile::TempDir;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::process::{Child, ChildStdin, Command};
+use wildgate_node::data_dir::DataDir;
+use wildgate_node::node_process::encode_line;
+
+use crate::control_client::ControlClient;
+use crate::descriptor::NetworkDescriptor;
+use crate::network_options::NetworkOptions;
+use crate::scenario::Scenario;
+use crate::settings::select_scenario;
+
+/// The hidden subcommand that calls `run_supervisor`.
+pub const SUPERVISOR_COMMAND: &str = "supervise";
+
+#[derive(Clone, Debug, Default)]
+pub struct LaunchOptions {
+    pub network: NetworkOptions,
+    /// `None` is a temporary directory, which is removed when the network stops.
+    pub data_dir: Option<PathBuf>,
+    /// The machine to start, of a network that `init_network` wrote.
+    pub host: Option<String>,
+    /// The CPUs that the network may use; empty for those of this process.
+    pub cores: Vec<usize>,
+    /// The `wildgate` binary; `None` for the current executable.
+    pub executable: Option<PathBuf>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct LaunchRequest {
+    pub data_dir: DataDir,
+    pub is_temporary: bool,
+    pub scenario: Scenario,
+    pub port: Option<u16>,
+    pub cores: Vec<usize>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum LauncherMessage {
+    Detach,
+    /// The pid of a process that, with the group it leads, must not outlive the network.
+    OwnProcess(Option<u32>),
+}
+
+pub type LaunchResult = Result<NetworkDescriptor, String>;
+
+/// A running network. Dropping the handle stops it in the background.
+pub struct Network {
+    supervisor: Child,
+    input: ChildStdin,
+    data_dir: DataDir,
+    descriptor: NetworkDescriptor,
+    control: ControlClient,
+    _temporary_dir: Option<TempDir>,
+}
+
+impl Network {
+    /// Starts or resumes a network, and returns once it is ready. One machine of several is
+    /// returned without waiting for the others.
+    pub async fn start(options: LaunchOptions) -> Result<Self> {
+        let (path, temporary_dir) = match options.data_dir {
+            Some(path) => (path, None),
+            None => {
+                let directory = TempDir::with_prefix("wildgate-")?;
+                (directory.path().to_owned(), Some(directory))
+            }
+        };
+        let (data_dir, scenario) = select_scenario(&path, &options.network, options.host.as_deref())?;
+        let request = LaunchRequest {
+            data_dir: data_dir.clone(),
+            is_temporary: temporary_dir.is_some(),
+            scenario,
+            port: options.network.port,
+            cores: options.cores,
+        };
+        let executable = options.executable.map_or_else(std::env::current_exe, Ok)?;
+        let mut supervisor = Command::new(&executable)
+            .arg(SUPERVISOR_COMMAND)
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .spawn()
+            .with_context(|| format!("cannot start {}", executable.display()))?;
+        let mut input = supervisor.stdin.take().context("the supervisor has no standard input")?;
+        input.write_all(&encode_line(&request)).await?;
+        let descriptor = read_launch_result(&mut supervisor, &data_dir).await?;
+        let control = ControlClient::new(&descriptor)?;
+        Ok(Self { supervisor, input, data_dir, descriptor, control, _temporary_dir: temporary_dir })
+    }
+
+    /// The descriptor at launch. `NetworkDescriptor::read_from` has the present pids.
+    pub fn get_descriptor(&self) -> &NetworkDescriptor {
+        &self.descriptor
+    }
+
+    pub fn get_data_dir(&self) -> &Path {
+        self.data_dir.get_path()
+    }
+
+    pub fn get_control(&self) -> &ControlClient {
+        &self.control
+    }
+
+    /// Has the supervisor kill `pid` and its group when the network stops, even if this process is killed.
+    pub async fn set_owned_process(&mut self, pid: Option<u32>) -> Result<()> {
+        Ok(self.input.write_all(&encode_line(&LauncherMessage::OwnProcess(pid))).await?)
+    }
+
+    /// Leaves the network running until `stop_network`.
+    pub async fn detach_supervisor(mut self) -> Result<()> {
+        Ok(self.input.write_all(&encode_line(&LauncherMessage::Detach)).await?)
+    }
+
+    /// Returns when something else stops the network. Cancel-safe.
+    pub async fn wait_for_exit(&mut self) -> Result<()> {
+        wait_for_supervisor(&mut self.supervisor, &self.data_dir).await
+    }
+
+    /// Returns once every process has exited and a temporary directory is removed.
+    pub async fn stop(mut self) -> Result<()> {
+        drop(self.input);
+        wait_for_supervisor(&mut self.supervisor, &self.data_dir).await
+    }
+}
+
+async fn wait_for_supervisor(supervisor: &mut Child, data_dir: &DataDir) -> Result<()> {
+    let status = supervisor.wait().await?;
+    let log_path = data_dir.get_supervisor_log_path();
+    ensure!(status.success(), "the supervisor exited with {status}; see {}", log_path.display());
+    Ok(())
+}
+
+async fn read_launch_result(supervisor: &mut Child, data_dir: &DataDir) -> Result<NetworkDescriptor> {
+    let output = supervisor.stdout.take().context("the supervisor has no standard output")?;
+    let Some(line) = BufReader::new(output).lines().next_line().await? else {
+        // The supervisor writes here only until it has opened its log.
+        let (mut errors, mut text) =
+            (supervisor.stderr.take().context("the supervisor has no standard error")?, String::new());
+        errors.read_to_string(&mut text).await?;
+        ensure!(text.is_empty(), "the supervisor could not start: {}", text.trim());
+        wait_for_supervisor(supervisor, data_dir).await?;
+        bail!("the network was stopped before it was ready");
+    };
+    let result: LaunchResult = serde_json::from_str(&line)?;
+    if result.is_err() {
+        supervisor.wait().await?;
+    }
+    result.map_err(|message| anyhow!(message))
+}

@@ -1,0 +1,41 @@
+//! Describes and controls a Wildgate network: scenarios, faults, settings and the control API's types.
+//!
+//! [`Network::start`] spawns a supervisor, which binds every port, spawns one process per node and
+//! serves the control API. [`ControlClient`] calls that API.
+
+pub mod addresses;
+mod calibration;
+pub mod control_client;
+pub mod descriptor;
+pub mod fault;
+pub mod history;
+mod init;
+mod input;
+pub mod launcher;
+pub mod lock;
+mod network_options;
+pub mod placement;
+pub mod plan;
+mod sample;
+mod scenario;
+mod seeded;
+pub mod settings;
+pub mod signals;
+pub mod state;
+
+use wildgate_node::role;
+
+pub use control_client::ControlClient;
+pub use descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
+pub use fault::{Disk, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
+pub use init::{InitOptions, InitSummary, init_network};
+pub use input::{FieldError, TimeSpan, parse_duration};
+pub use launcher::{LaunchOptions, Network, SUPERVISOR_COMMAND};
+pub use lock::{StopScope, stop_network};
+pub use network_options::NetworkOptions;
+pub use sample::Sample;
+pub use scenario::{Scenario, TuningOverrides, generate_scenario_schema};
+pub use signals::{StopSignals, signal_process_and_group};
+pub use state::{NetworkState, NodeState, ProcessState, Timeline};
+pub use wildgate_node::data_dir::{DataDir, KeyFile};
+pub use wildgate_node::role::Role;

@@ -1,0 +1,321 @@
+//! The faults in force and the schedule of those to come: a state machine without IO or a clock.
+//!
+//! The machines of one network replicate the plan. Times are milliseconds on the network clock, which
+//! starts at launch; no wall clock decides when a fault starts or ends.
+
+pub mod effects;
+mod validation;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wildgate_types::{Behavior, Peer, ValidatorIndex};
+
+pub(crate) use self::validation::validate_scenario;
+use crate::fault::{Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
+use crate::input::{FieldError, TimeSpan, check_field};
+use crate::role::Role;
+use crate::scenario::Scenario;
+use crate::seeded::shuffle_items;
+
+const MAX_ACTIVE_FAULT_COUNT: usize = 2_000;
+
+/// One moment on the network clock and on the wall clock, with the leader at that moment.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Moment {
+    pub clock_ms: u64,
+    pub unix_ms: u64,
+    pub leader: Option<ValidatorIndex>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Adoption {
+    /// The higher sequence wins.
+    pub sequence: u64,
+    pub machine: usize,
+}
+
+/// The part of a plan that outlasts a launch. It only grows, so any two versions can be merged.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastingState {
+    pub past_behaviors: BTreeMap<u16, BTreeSet<Behavior>>,
+    /// The targets of scheduled `hostile` faults by schedule index. Repeats and resumes reuse them.
+    hostile_targets: BTreeMap<usize, Vec<u16>>,
+    pub gateway_adoptions: BTreeMap<u16, Adoption>,
+}
+
+impl LastingState {
+    pub fn list_behaviors(&self, identity: Peer) -> Vec<Behavior> {
+        let Peer::Validator(index) = identity else { return Vec::new() };
+        self.past_behaviors.get(&index.0).into_iter().flatten().copied().collect()
+    }
+
+    fn merge_from(&mut self, other: &Self) {
+        for (index, behaviors) in &other.past_behaviors {
+            self.past_behaviors.entry(*index).or_default().extend(behaviors);
+        }
+        for (index, targets) in &other.hostile_targets {
+            self.hostile_targets.entry(*index).or_insert_with(|| targets.clone());
+        }
+        for (index, adoption) in &other.gateway_adoptions {
+            let entry = self.gateway_adoptions.entry(*index).or_insert(*adoption);
+            *entry = (*entry).max(*adoption);
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ActiveFault {
+    pub record: FaultRecord,
+    end_clock_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct ScheduledFault {
+    fault: Fault,
+    /// The next start, in milliseconds after ready.
+    next_start_ms: Option<u64>,
+    /// Why the fault has not started yet; `None` once it has.
+    unfired_reason: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FaultPlan {
+    /// The count of changes, and the machine that made the last. The higher version replaces the lower.
+    pub version: (u64, usize),
+    pub ready_clock_ms: Option<u64>,
+    pub active: Vec<ActiveFault>,
+    pub heal_count: u64,
+    pub lasting: LastingState,
+    last_id: FaultId,
+    /// The count of faults from the control API, which seeds their choices.
+    request_count: u64,
+    schedule: Vec<ScheduledFault>,
+}
+
+fn to_milliseconds(span: TimeSpan) -> u64 {
+    span.to_duration().as_millis() as u64
+}
+
+impl FaultPlan {
+    /// Starts the faults that have no `at`. Every machine computes the same plan.
+    pub fn new(scenario: &Scenario, lasting: LastingState) -> Self {
+        let create_entry = |fault: Fault| ScheduledFault {
+            next_start_ms: fault.at.or(fault.every).map(to_milliseconds),
+            unfired_reason: Some("its start time was not reached".into()),
+            fault,
+        };
+        let schedule: Vec<_> = scenario.list_faults().into_iter().map(create_entry).collect();
+        let mut launch_indexes: Vec<_> =
+            (0..schedule.len()).filter(|index| schedule[*index].fault.at.is_none()).collect();
+        // A count chooses among honest validators, so listed hostile ones come first, then chosen ones.
+        launch_indexes.sort_by_key(|index| {
+            let fault = &schedule[*index].fault;
+            (fault.fault_type != FaultType::Hostile, matches!(fault.get_selector(), Selector::Count(_)))
+        });
+        let mut plan = Self { lasting, schedule, ..Self::default() };
+        for index in launch_indexes {
+            plan.fire_entry(scenario, index, None, Moment::default());
+        }
+        plan
+    }
+
+    /// Takes over `other` if it is newer, and returns whether it was.
+    pub fn merge_from(&mut self, mut other: Self) -> bool {
+        let is_newer = other.version > self.version;
+        if is_newer {
+            std::mem::swap(self, &mut other);
+        }
+        self.lasting.merge_from(&other.lasting);
+        is_newer
+    }
+
+    pub fn list_records(&self) -> impl Iterator<Item = &FaultRecord> {
+        self.active.iter().map(|active| &active.record)
+    }
+
+    pub fn list_unfired(&self) -> Vec<UnfiredFault> {
+        let describe_entry = |entry: &ScheduledFault| {
+            entry.unfired_reason.clone().map(|reason| UnfiredFault {
+                fault: entry.fault.clone(),
+                reason,
+                is_cancelled: entry.next_start_ms.is_none(),
+            })
+        };
+        self.schedule.iter().filter_map(describe_entry).collect()
+    }
+
+    pub fn get_next_end_ms(&self) -> Option<u64> {
+        self.active.iter().filter_map(|active| active.end_clock_ms).min()
+    }
+
+    pub fn get_next_start_ms(&self) -> Option<u64> {
+        Some(self.ready_clock_ms? + self.schedule.iter().filter_map(|entry| entry.next_start_ms).min()?)
+    }
+
+    pub fn remove_expired(&mut self, clock_ms: u64) {
+        self.active.retain(|active| active.end_clock_ms.is_none_or(|end_ms| end_ms > clock_ms));
+    }
+
+    /// Starts the scheduled faults that are due. Repeats that were missed are skipped.
+    pub fn fire_due(&mut self, scenario: &Scenario, now: Moment) {
+        let Some(elapsed_ms) = self.ready_clock_ms.and_then(|ready_ms| now.clock_ms.checked_sub(ready_ms))
+        else {
+            return;
+        };
+        for index in 0..self.schedule.len() {
+            let entry = &mut self.schedule[index];
+            let Some(start_ms) = entry.next_start_ms.filter(|start_ms| *start_ms <= elapsed_ms) else {
+                continue;
+            };
+            let compute_next =
+                |period_ms: u64| start_ms + ((elapsed_ms - start_ms) / period_ms + 1) * period_ms;
+            entry.next_start_ms = entry.fault.every.map(to_milliseconds).map(compute_next);
+            self.fire_entry(scenario, index, Some(start_ms), now);
+        }
+    }
+
+    /// Starts a fault from the control API.
+    pub fn start_requested(
+        &mut self,
+        scenario: &Scenario,
+        fault: Fault,
+        now: Moment,
+    ) -> Result<FaultId, FieldError> {
+        for (field, span) in [("at", fault.at), ("every", fault.every)] {
+            check_field!(
+                span.is_none(),
+                field,
+                "applies only in a scenario file; this fault would start at once"
+            );
+        }
+        fault.validate_for(scenario)?;
+        let targets =
+            self.select_targets(scenario, &fault, &format!("request {}", self.request_count), now)?;
+        let id = self.start_fault(scenario, fault, targets, None, now)?;
+        self.request_count += 1;
+        Ok(id)
+    }
+
+    /// Returns `false` if no fault ever had `id`. Ending a fault twice is not an error.
+    pub fn end_fault(&mut self, id: FaultId) -> bool {
+        self.active.retain(|active| active.record.id != id);
+        (1..=self.last_id).contains(&id)
+    }
+
+    pub fn heal_all(&mut self) {
+        self.active.clear();
+        self.heal_count += 1;
+        for entry in &mut self.schedule {
+            if entry.next_start_ms.take().is_some() && entry.unfired_reason.is_some() {
+                entry.unfired_reason = Some("`heal` cancelled it".into());
+            }
+        }
+    }
+
+    fn fire_entry(&mut self, scenario: &Scenario, index: usize, scheduled_ms: Option<u64>, now: Moment) {
+        let fault = self.schedule[index].fault.clone();
+        let is_hostile = fault.fault_type == FaultType::Hostile;
+        let targets = match self.lasting.hostile_targets.get(&index) {
+            Some(targets) => Ok(targets.clone()),
+            None => self.select_targets(scenario, &fault, &format!("entry {index} {scheduled_ms:?}"), now),
+        };
+        let result = targets.and_then(|targets| {
+            self.start_fault(scenario, fault, targets.clone(), scheduled_ms, now).map(|_| targets)
+        });
+        let reason = &mut self.schedule[index].unfired_reason;
+        match result {
+            Ok(targets) => {
+                *reason = None;
+                self.lasting.hostile_targets.extend(is_hostile.then_some((index, targets)));
+            }
+            Err(error) => {
+                tracing::warn!(index, %error, "a scheduled fault was refused");
+                *reason = reason.take().map(|_| format!("it was refused: {error}"));
+            }
+        }
+    }
+
+    fn select_targets(
+        &self,
+        scenario: &Scenario,
+        fault: &Fault,
+        label: &str,
+        now: Moment,
+    ) -> Result<Vec<u16>, FieldError> {
+        let role = fault.fault_type.get_target_role();
+        let all_indexes = 0..scenario.get_node_count(role);
+        let targets: BTreeSet<u16> = match fault.get_selector() {
+            Selector::Indexes(indexes) => indexes.iter().copied().collect(),
+            Selector::All => all_indexes.collect(),
+            Selector::Leader => {
+                check_field!(
+                    now.leader.is_some(),
+                    "validators",
+                    "is \"leader\", but no running validator reports one"
+                );
+                now.leader.iter().map(|leader| leader.0).collect()
+            }
+            Selector::Count(count) => {
+                let mut candidates = shuffle_items(scenario.get_seed(), label, all_indexes);
+                candidates.retain(|index| self.lasting.list_behaviors(role.to_identity(*index)).is_empty());
+                let honest_count = candidates.len();
+                check_field!(
+                    honest_count >= usize::from(*count),
+                    "validators",
+                    "has count {count}, but only {honest_count} validators have never been hostile"
+                );
+                // Overlapping faults add up: nodes that already have a fault are chosen last.
+                candidates.sort_by_cached_key(|index| {
+                    self.list_records().any(|record| record.has_target(role, *index))
+                });
+                candidates.into_iter().take((*count).into()).collect()
+            }
+        };
+        Ok(targets.into_iter().collect())
+    }
+
+    fn start_fault(
+        &mut self,
+        scenario: &Scenario,
+        fault: Fault,
+        targets: Vec<u16>,
+        scheduled_ms: Option<u64>,
+        now: Moment,
+    ) -> Result<FaultId, FieldError> {
+        let has_capacity = self.active.len() < MAX_ACTIVE_FAULT_COUNT;
+        check_field!(has_capacity, "type", "cannot start: {MAX_ACTIVE_FAULT_COUNT} faults are in force");
+        if fault.fault_type == FaultType::Hostile {
+            let past_behaviors = &mut self.lasting.past_behaviors;
+            let total = past_behaviors.len()
+                + targets.iter().filter(|index| !past_behaviors.contains_key(index)).count();
+            let (limit, validator_count) =
+                (scenario.get_fault_limit(), scenario.get_node_count(Role::Validator));
+            check_field!(
+                total <= limit.into(),
+                "validators",
+                "would make {total} distinct validators hostile over the network's life; {validator_count} validators \
+                 tolerate at most {limit}. Hostile so far: {:?}",
+                past_behaviors.keys()
+            );
+            targets
+                .iter()
+                .for_each(|index| past_behaviors.entry(*index).or_default().extend(&fault.behaviors));
+        }
+        self.last_id += 1;
+        let end_clock_ms = fault.duration.map(|duration| now.clock_ms + to_milliseconds(duration));
+        let record = FaultRecord {
+            id: self.last_id,
+            fault,
+            targets,
+            scheduled_ms,
+            start_unix_ms: now.unix_ms,
+            end_unix_ms: None,
+        };
+        self.active.push(ActiveFault { record, end_clock_ms });
+        Ok(self.last_id)
+    }
+}
+
+#[cfg(test)]
+mod tests;

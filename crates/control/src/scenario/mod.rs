@@ -1,0 +1,132 @@
+//! A network's size, parameters and fault schedule.
+
+mod fault_validation;
+pub mod file;
+pub mod presets;
+mod validation;
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use wildgate_types::limits::{MAX_WRITER_COUNT, OPERATOR_COUNT};
+use wildgate_types::{Parameters, Peer, Tuning, compute_fault_limit};
+
+use crate::fault::Fault;
+use crate::input::TimeSpan;
+use crate::role::Role;
+
+const DEFAULT_VALIDATOR_COUNT: u16 = 100;
+/// Writers without a gateway process, for applications that embed the client.
+const SPARE_WRITER_COUNT: u16 = 4;
+pub const MAX_GATEWAY_COUNT: u16 = MAX_WRITER_COUNT as u16 - SPARE_WRITER_COUNT;
+
+/// A Wildgate scenario.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// Fixes keys, beacon values, the hostile set and the fault schedule [default: random]
+    pub seed: Option<u64>,
+    /// The validator count, 4 to 1000 [default: 100]
+    pub validators: Option<u16>,
+    /// The count of validators that are hostile from launch, with an even mix of all behaviors [default: 0]
+    pub hostile: Option<u16>,
+    /// The gateway count [default: 1]
+    pub gateways: Option<u16>,
+    /// The heights for which a leader stays [default: 32]
+    pub epoch_length: Option<u32>,
+    /// The time between beacon rounds, in whole seconds [default: "3s"]
+    pub beacon_period: Option<TimeSpan>,
+    /// The heights between the commit of a beacon value and its use [default: 4]
+    pub beacon_lag: Option<u32>,
+    /// The shards that restore a batch; 1 is full replication [default: validators / 4]
+    pub data_shards: Option<u16>,
+    /// Web origins that may call the network, such as "http://localhost:5173"
+    pub allowed_origins: Vec<String>,
+    /// Makes the last gateway believe this validator without verifying anything
+    pub trusted_validator: Option<u16>,
+    pub tuning: TuningOverrides,
+    pub faults: Vec<Fault>,
+}
+
+/// Settings that affect speed only.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct TuningOverrides {
+    /// The time between blocks under sustained load [default: from the validators per core]
+    pub block_interval: Option<TimeSpan>,
+    /// Sends timeouts to a few relays first, not to all validators [default: true]
+    pub relay_timeouts: Option<bool>,
+    /// Times out at once on a leader that is disconnected or that failed its last turn [default: true]
+    pub fast_skip: Option<bool>,
+    /// Times out on a leader that does not commit an announced batch in time [default: true]
+    pub work_deadline: Option<bool>,
+    /// Verifies a certificate only when a lock, a commit or a reader depends on it [default: true]
+    pub defer_verification: Option<bool>,
+}
+
+impl TuningOverrides {
+    pub fn apply_to(self, mut tuning: Tuning) -> Tuning {
+        tuning.block_interval = self.block_interval.map_or(tuning.block_interval, TimeSpan::to_duration);
+        tuning.relay_timeouts = self.relay_timeouts.unwrap_or(tuning.relay_timeouts);
+        tuning.fast_skip = self.fast_skip.unwrap_or(tuning.fast_skip);
+        tuning.defer_verification = self.defer_verification.unwrap_or(tuning.defer_verification);
+        tuning.work_deadline = self.work_deadline.unwrap_or(tuning.work_deadline);
+        tuning
+    }
+}
+
+/// The JSON Schema of scenario files, with a final newline.
+pub fn generate_scenario_schema() -> String {
+    format!("{:#}\n", schemars::schema_for!(Scenario).as_value())
+}
+
+impl Scenario {
+    /// `NetworkOptions` sets the seed before a network starts.
+    pub fn get_seed(&self) -> u64 {
+        self.seed.unwrap_or_default()
+    }
+
+    pub fn get_node_count(&self, role: Role) -> u16 {
+        match role {
+            Role::Validator => self.validators.unwrap_or(DEFAULT_VALIDATOR_COUNT),
+            Role::Gateway => self.gateways.unwrap_or(1),
+            Role::Operator => OPERATOR_COUNT as u16,
+        }
+    }
+
+    pub fn list_identities(&self, role: Role) -> impl Iterator<Item = Peer> + use<> {
+        (0..self.get_node_count(role)).map(move |index| role.to_identity(index))
+    }
+
+    /// Every process of the network.
+    pub fn list_processes(&self) -> impl Iterator<Item = Peer> {
+        [Role::Operator, Role::Gateway, Role::Validator]
+            .into_iter()
+            .flat_map(|role| self.list_identities(role))
+    }
+
+    pub fn get_writer_count(&self) -> u16 {
+        self.get_node_count(Role::Gateway) + SPARE_WRITER_COUNT
+    }
+
+    pub fn get_fault_limit(&self) -> u16 {
+        compute_fault_limit(self.get_node_count(Role::Validator).into()) as u16
+    }
+
+    pub fn get_parameters(&self, beacon_genesis_time_s: u64) -> Parameters {
+        let defaults = Parameters::new(self.get_node_count(Role::Validator).into(), beacon_genesis_time_s);
+        let period_s = self.beacon_period.map(|period| period.to_duration().as_secs() as u32);
+        Parameters {
+            epoch_length: self.epoch_length.unwrap_or(defaults.epoch_length),
+            data_shards: self.data_shards.unwrap_or(defaults.data_shards),
+            beacon_lag: self.beacon_lag.unwrap_or(defaults.beacon_lag),
+            beacon_period_s: period_s.unwrap_or(defaults.beacon_period_s),
+            ..defaults
+        }
+    }
+
+    /// `faults`, followed by those that `hostile` stands for.
+    pub fn list_faults(&self) -> Vec<Fault> {
+        let mix = presets::generate_hostile_mix(self.get_seed(), self.hostile.unwrap_or(0));
+        self.faults.iter().cloned().chain(mix).collect()
+    }
+}

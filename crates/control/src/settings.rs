@@ -1,0 +1,211 @@
+//! The files that are written once per network: settings, genesis and keys.
+
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use wildgate_node::data_dir::{
+    DataDir, FORMAT_VERSION, KeyFile, read_versioned_json, remove_directory, write_json,
+};
+use wildgate_node::process_limits::count_free_descriptors;
+use wildgate_node::{HttpAccess, get_unix_time_ms};
+use wildgate_types::{ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesis, hash_parts};
+
+use crate::calibration::measure_tuning;
+use crate::history::MachineHistory;
+use crate::network_options::NetworkOptions;
+use crate::placement::{Placement, Ports};
+use crate::role::Role;
+use crate::scenario::Scenario;
+
+/// `settings.json`
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Settings {
+    pub format_version: u32,
+    pub scenario: Scenario,
+    pub placement: Placement,
+    /// This machine's index in `placement.hosts`.
+    pub machine: usize,
+    /// The first gateway's port, if the user chose it.
+    pub port: Option<u16>,
+    /// Fixed by `init` for all machines; `None` derives it from this machine's cores at each launch.
+    pub tuning: Option<Tuning>,
+    pub control_token: String,
+    /// The seed of all keys. Only the process that writes the key files has it.
+    #[serde(skip)]
+    pub key_seed: u64,
+}
+
+pub fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+impl Settings {
+    pub fn new(scenario: Scenario, placement: Placement, port: Option<u16>) -> Self {
+        let control_token = ByteArray::<16>(rand::random()).to_string();
+        Self {
+            format_version: FORMAT_VERSION,
+            key_seed: scenario.get_seed(),
+            scenario,
+            placement,
+            machine: 0,
+            port,
+            tuning: None,
+            control_token,
+        }
+    }
+
+    /// Whether `init` wrote this directory.
+    pub fn is_spread(&self) -> bool {
+        self.placement.base_port.is_some()
+    }
+
+    pub fn get_quorum(&self) -> usize {
+        (self.scenario.get_node_count(Role::Validator) - self.scenario.get_fault_limit()).into()
+    }
+
+    pub fn get_ports(&self, identity: Peer) -> Ports {
+        let ports = self.placement.get_ports(identity);
+        let chosen_port = self.port.filter(|_| identity == Role::Gateway.to_identity(0));
+        Ports { http: chosen_port.unwrap_or(ports.http), ..ports }
+    }
+
+    pub fn compute_tuning(&self) -> Tuning {
+        let validator_count = self.scenario.get_node_count(Role::Validator).into();
+        self.scenario
+            .tuning
+            .apply_to(self.tuning.unwrap_or_else(|| measure_tuning(validator_count, count_cores())))
+    }
+
+    /// One-way, so that an app with the write token cannot inject faults or stop the network.
+    fn derive_write_token(&self) -> String {
+        hash_parts(&[b"wildgate/v1/write_token", self.control_token.as_bytes()]).to_string()
+    }
+
+    /// The file descriptors that any one process of this machine needs, besides those of HTTP clients.
+    pub fn count_required_descriptors(&self) -> usize {
+        /// The supervisor's two listeners, control channel and pidfd.
+        const DESCRIPTORS_PER_NODE: usize = 4;
+        const SPARE_DESCRIPTOR_COUNT: usize = 64;
+        let is_local = |identity: &Peer| self.placement.get_machine(*identity) == self.machine;
+        let supervisor_count = DESCRIPTORS_PER_NODE * self.scenario.list_processes().filter(is_local).count();
+        // A validator may have a connection in each direction to every other.
+        let peer_count = 2 * usize::from(self.scenario.get_node_count(Role::Validator));
+        supervisor_count.max(peer_count) + SPARE_DESCRIPTOR_COUNT
+    }
+
+    pub fn get_http_access(&self) -> HttpAccess {
+        HttpAccess {
+            write_token: (!self.placement.is_loopback()).then(|| self.derive_write_token()),
+            allowed_hosts: vec![self.placement.hosts[self.machine].clone()],
+            allowed_origins: self.scenario.allowed_origins.clone(),
+            max_connection_count: count_free_descriptors(self.count_required_descriptors())
+                .min(HttpAccess::default().max_connection_count),
+        }
+    }
+
+    /// A new genesis whose first beacon round is due now.
+    pub fn generate_genesis(&self) -> Genesis {
+        let scenario = &self.scenario;
+        let parameters = scenario.get_parameters(get_unix_time_ms() / 1_000);
+        let (nonce, validator_count) = (ByteArray(rand::random()), scenario.get_node_count(Role::Validator));
+        generate_genesis(self.key_seed, nonce, parameters, validator_count, scenario.get_writer_count())
+    }
+
+    /// Writes the genesis, this machine's keys, and last the settings, which mark the directory complete.
+    pub fn write_files(&self, data_dir: &DataDir, genesis: &Genesis) -> Result<()> {
+        write_json(&data_dir.get_genesis_path(), genesis)?;
+        let spare_writers = self.scenario.get_node_count(Role::Gateway)..self.scenario.get_writer_count();
+        let identities =
+            self.scenario.list_processes().chain(spare_writers.map(|index| Role::Gateway.to_identity(index)));
+        identities
+            .filter(|identity| self.placement.get_machine(*identity) == self.machine)
+            .try_for_each(|identity| self.write_key(data_dir, identity))?;
+        self.write_auditor_key(data_dir)?;
+        write_json(&data_dir.get_settings_path(), self)
+    }
+
+    /// `audit` and `export` connect to validators as the last writer, so every directory has its key.
+    pub fn write_auditor_key(&self, data_dir: &DataDir) -> Result<()> {
+        self.write_key(data_dir, Role::Gateway.to_identity(self.scenario.get_writer_count() - 1))
+    }
+
+    fn write_key(&self, data_dir: &DataDir, identity: Peer) -> Result<()> {
+        let keys = NodeKeys::derive_from_seed(self.key_seed, identity);
+        write_json(
+            &data_dir.get_key_path(identity),
+            &KeyFile { format_version: FORMAT_VERSION, identity, keys },
+        )
+    }
+
+    /// The stored settings, unless there are none or their network was interrupted before it could commit.
+    ///
+    /// Such a network could never resume: its validators count as started, but have no voting state.
+    pub fn read_resumable(data_dir: &DataDir) -> Result<Option<Self>> {
+        if !data_dir.get_settings_path().exists() {
+            return Ok(None);
+        }
+        let settings: Self = read_versioned_json(&data_dir.get_settings_path())?;
+        let validators = settings.scenario.list_identities(Role::Validator);
+        let is_resumable = settings.is_spread()
+            || validators.filter(|identity| data_dir.has_node_data(*identity)).count()
+                >= settings.get_quorum()
+            || MachineHistory::read_from(data_dir)?.was_ready;
+        Ok(is_resumable.then_some(settings))
+    }
+
+    /// Creates a network on this machine, in place of one that is not resumable.
+    pub fn create_local(data_dir: &DataDir, scenario: Scenario, port: Option<u16>) -> Result<Self> {
+        let settings_path = data_dir.get_settings_path();
+        for role in [Role::Validator, Role::Gateway, Role::Operator] {
+            let path = data_dir.get_role_dir(role);
+            ensure!(
+                settings_path.exists() || !path.exists(),
+                "{} exists, but {} does not; use an empty --data-dir",
+                path.display(),
+                settings_path.display()
+            );
+            remove_directory(&path)?;
+        }
+        let settings = Self::new(scenario, Placement::create_local(), port);
+        MachineHistory::new().write_to(data_dir)?;
+        settings.write_files(data_dir, &settings.generate_genesis())?;
+        Ok(settings)
+    }
+}
+
+/// The directory to launch and its scenario. With `host`, `path` is that machine's directory or its parent.
+pub fn select_scenario(
+    path: &Path,
+    options: &NetworkOptions,
+    host: Option<&str>,
+) -> Result<(DataDir, Scenario)> {
+    let host = host.map(str::to_lowercase);
+    let machine_path = host.as_ref().map(|host| path.join(host)).filter(|path| path.is_dir());
+    let data_dir = DataDir::new(machine_path.as_deref().unwrap_or(path))?;
+    let directory = data_dir.get_path().display();
+    let Some(settings) = Settings::read_resumable(&data_dir)? else {
+        if let Some(host) = host {
+            bail!("{directory} has no machine {host:?}; create the directories with `wildgate init --hosts`");
+        }
+        let is_init_output = data_dir.get_genesis_path().exists() && data_dir.get_descriptor_path().exists();
+        ensure!(
+            !is_init_output || data_dir.get_settings_path().exists(),
+            "{directory} holds a network of several machines; start one of them with --host"
+        );
+        return Ok((data_dir, options.create_scenario()?));
+    };
+    let stored_host =
+        settings.placement.hosts.get(settings.machine).context("settings.json has no such machine")?;
+    if let Some(host) = host {
+        ensure!(
+            host == *stored_host,
+            "--host is {host:?}, but {directory} belongs to machine {stored_host:?}"
+        );
+    }
+    if let Some(port) = options.port.filter(|port| settings.is_spread() && settings.port != Some(*port)) {
+        bail!("--port is {port}, but `wildgate init` fixed the ports of the network in {directory}");
+    }
+    options.check_resume(&settings.scenario, data_dir.get_path())?;
+    Ok((data_dir, settings.scenario))
+}

@@ -1,0 +1,173 @@
+//! Scenario files as users write them, and the machine directories that `init` derives from them.
+
+use std::path::{Path, PathBuf};
+
+use wildgate_control::{
+    InitOptions, NetworkDescriptor, NetworkOptions, Scenario, generate_scenario_schema, init_network,
+};
+
+const CLEAN_FILE: &str = r#"seed = 7
+validators = 10
+
+[[faults]]
+at = "90s"
+type = "hostile"
+validators = { count = 3 }
+behaviors = ["lie_to_clients"]
+"#;
+
+fn get_scenario_directory() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios")
+}
+
+fn load_path(path: &Path) -> anyhow::Result<Scenario> {
+    NetworkOptions { scenario: Some(path.display().to_string()), ..Default::default() }.create_scenario()
+}
+
+fn load_bytes(bytes: impl AsRef<[u8]>) -> anyhow::Result<Scenario> {
+    let file = tempfile::NamedTempFile::new()?;
+    std::fs::write(&file, bytes)?;
+    load_path(file.path())
+}
+
+#[test]
+fn committed_schema_is_current() {
+    let committed = std::fs::read_to_string(get_scenario_directory().join("scenario.schema.json")).unwrap();
+    let parse_schema = |text: &str| serde_json::from_str::<serde_json::Value>(text).unwrap();
+    let is_current = parse_schema(&committed) == parse_schema(&generate_scenario_schema());
+    assert!(is_current, "run `wildgate schema > scenarios/scenario.schema.json`");
+}
+
+#[test]
+fn committed_scenarios_are_valid() {
+    let paths = std::fs::read_dir(get_scenario_directory()).unwrap().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.extension() == Some("toml".as_ref())) {
+        assert!(!load_path(&path).unwrap().faults.is_empty(), "{}", path.display());
+    }
+}
+
+#[test]
+fn encodings_and_spellings_give_the_same_scenario() {
+    let utf16 = format!("\u{feff}{CLEAN_FILE}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let respelled = CLEAN_FILE.replace("90s", "1 min 30 sec").replace("lie_to_clients", "Lie-To-Clients");
+    let texts = [
+        format!("\u{feff}{CLEAN_FILE}"),
+        CLEAN_FILE.replace('\n', " \r\n\r\n"),
+        CLEAN_FILE.to_uppercase(),
+        respelled,
+    ];
+    for bytes in texts.map(String::into_bytes).into_iter().chain([utf16]) {
+        assert_eq!(load_bytes(bytes).unwrap(), load_bytes(CLEAN_FILE).unwrap());
+    }
+}
+
+#[test]
+fn errors_name_the_line_and_the_cause() {
+    for (original, replacement, line, expected) in [
+        ("behaviors =", "behaviours =", 8, "did you mean `behaviors`?"),
+        ("lie_to_clients", "lie_to_client", 8, "did you mean `lie_to_clients`?"),
+        ("\"90s\"", "90", 5, "a duration with a unit"),
+        ("90s", "-1s", 5, "expected at least 0s"),
+        ("validators = 10", "validators = 3", 2, "`validators` is 3; expected 4 to 1000"),
+        ("count = 3", "count = 4", 7, "tolerate at most 3"),
+        ("{ count = 3 }", "[10]", 7, "has index 10; expected 0 to 9"),
+        ("\"hostile\"", "\"crash\"", 8, "does not apply to a `crash` fault"),
+        ("at = \"90s\"", "every = \"5s\"", 5, "requires a `duration`"),
+        ("behaviors = [\"lie_to_clients\"]", "", 4, "`faults.0.behaviors` is required"),
+        ("[[faults]]", "[faults]", 4, "start each fault with `[[faults]]`"),
+        ("[\"lie_to_clients\"]", "\"lie_to_clients\"", 8, "expected a list in square brackets"),
+        ("validators = 10", "validators = \"10\"", 2, "expected an integer"),
+        ("seed = 7", "VALIDATORS = 7", 2, "duplicate key"),
+    ] {
+        let error = load_bytes(CLEAN_FILE.replace(original, replacement)).unwrap_err().to_string();
+        assert!(error.contains(expected) && error.contains(&format!(":{line}:")), "{error}");
+    }
+}
+
+#[test]
+fn scenarios_that_cannot_become_ready_or_are_empty_are_refused() {
+    for (text, expected) in [
+        (
+            "hostile = 14\nfaults = [{type = 'crash', validators = {count = 33}}]",
+            "stop or silence 34 validators",
+        ),
+        ("faults = [{type = 'partition', validators = '0-49'}]", "at most 50 validators connected"),
+        (
+            "faults = [{type = 'partition', validators = '0-32'}, {type = 'pause', validators = [99]}]",
+            "at most 66 validators connected",
+        ),
+        ("faults = [{type = 'gateway_crash'}]", "crash every gateway"),
+        (" \n", "is empty"),
+    ] {
+        let error = load_bytes(text).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    load_bytes("faults = [{type = 'crash', validators = 'all', duration = '1s'}]").unwrap();
+    load_bytes("faults = [{type = 'partition', validators = '0-66'}]").unwrap();
+}
+
+fn create_init_options(hosts: &str) -> InitOptions {
+    let network = NetworkOptions { validators: Some(10), ..Default::default() };
+    InitOptions {
+        hosts: hosts.split(',').map(String::from).collect(),
+        base_port: 7_400,
+        cores_per_machine: None,
+        network,
+    }
+}
+
+#[test]
+fn init_gives_each_machine_its_own_keys_and_requires_a_token_off_loopback() {
+    let directory = tempfile::tempdir().unwrap();
+    let summary =
+        init_network(directory.path(), &create_init_options("a.invalid,B.invalid,c.invalid")).unwrap();
+    assert!(
+        summary.warnings[0].contains("(4 of 10 validators) leaves 6, below the quorum of 7"),
+        "{summary:?}"
+    );
+    let machine_dir = &summary.directories["b.invalid"];
+    let has_key = |index: &u16| machine_dir.join(format!("keys/validator-{index}.json")).exists();
+    assert_eq!((0..10).filter(has_key).collect::<Vec<_>>(), [1, 4, 7]);
+    assert!(!machine_dir.join("keys/gateway-0.json").exists());
+    let descriptor = NetworkDescriptor::read_from(machine_dir).unwrap();
+    assert_eq!(descriptor.control_url, "http://b.invalid:7400");
+    assert!(!descriptor.write_token.unwrap().contains(&descriptor.control_token));
+}
+
+#[test]
+fn init_refuses_hosts_that_are_not_names_or_addresses() {
+    let directory = tempfile::tempdir().unwrap();
+    for (hosts, expected) in
+        [("a,../b", "\"../b\""), ("a,..", "\"..\""), ("a:80", "without a port"), ("a,A", "twice")]
+    {
+        let error = init_network(directory.path(), &create_init_options(hosts)).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn init_derives_keys_from_the_stored_seed_only_if_the_user_set_it() {
+    let initialize = |seed| {
+        let (directory, mut options) =
+            (tempfile::tempdir().unwrap(), create_init_options("a.invalid,b.invalid"));
+        options.network.seed = seed;
+        let summary = init_network(directory.path(), &options).unwrap();
+        let key_path = summary.directories["a.invalid"].join("keys/validator-0.json");
+        (summary.seed, std::fs::read_to_string(key_path).unwrap())
+    };
+    let (stored_seed, secret_keys) = initialize(None);
+    let (_, derived_keys) = initialize(Some(stored_seed));
+    assert_ne!(secret_keys, derived_keys);
+    assert_eq!(initialize(Some(stored_seed)).1, derived_keys);
+}
+
+#[test]
+fn init_leaves_the_leader_time_for_each_validator() {
+    let hosts: Vec<_> = (0..50).map(|index| format!("host-{index}.invalid")).collect();
+    let compute_interval_ms = |validator_count| {
+        let (directory, mut options) = (tempfile::tempdir().unwrap(), create_init_options(&hosts.join(",")));
+        options.network.validators = Some(validator_count);
+        init_network(directory.path(), &options).unwrap().block_interval_ms
+    };
+    assert_eq!([100, 500].map(compute_interval_ms), [70, 150]);
+}

@@ -1,0 +1,190 @@
+//! The layout of a data directory, and how its JSON files are read and written.
+
+use std::fs;
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use wildgate_types::{Genesis, NodeKeys, Peer};
+
+use crate::role::Role;
+
+/// The version of `network.json`, `settings.json`, `history.json` and the key files.
+pub const FORMAT_VERSION: u32 = 1;
+const FLUSH_THREAD_COUNT: usize = 8;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DataDir(PathBuf);
+
+/// The secret keys of one node, as stored in `keys/`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeyFile {
+    pub format_version: u32,
+    pub identity: Peer,
+    pub keys: NodeKeys,
+}
+
+impl KeyFile {
+    pub fn read_from(path: &Path) -> Result<Self> {
+        read_versioned_json(path)
+    }
+}
+
+fn format_file_stem(identity: Peer) -> String {
+    let (role, index) = Role::split_identity(identity);
+    format!("{role}-{index}")
+}
+
+impl DataDir {
+    pub fn new(path: &Path) -> Result<Self> {
+        let path = std::path::absolute(path).with_context(|| format!("invalid data directory {path:?}"))?;
+        Ok(Self(path))
+    }
+
+    pub fn get_path(&self) -> &Path {
+        &self.0
+    }
+
+    pub fn get_descriptor_path(&self) -> PathBuf {
+        self.0.join("network.json")
+    }
+
+    pub fn get_genesis_path(&self) -> PathBuf {
+        self.0.join("genesis.json")
+    }
+
+    pub fn get_settings_path(&self) -> PathBuf {
+        self.0.join("settings.json")
+    }
+
+    pub fn get_history_path(&self) -> PathBuf {
+        self.0.join("history.json")
+    }
+
+    pub fn get_lock_path(&self) -> PathBuf {
+        self.0.join("supervisor.lock")
+    }
+
+    pub fn get_key_dir(&self) -> PathBuf {
+        self.0.join("keys")
+    }
+
+    pub fn get_role_dir(&self, role: Role) -> PathBuf {
+        self.0.join(format!("{role}s"))
+    }
+
+    /// Creates the directory. A new one gets a `.gitignore`, because it will hold tokens and large logs.
+    pub fn create_directory(&self) -> std::io::Result<()> {
+        if self.0.is_dir() {
+            return Ok(());
+        }
+        fs::create_dir_all(&self.0)?;
+        fs::write(self.0.join(".gitignore"), "*\n")
+    }
+
+    pub fn has_node_data(&self, identity: Peer) -> bool {
+        fs::read_dir(self.get_node_dir(identity)).is_ok_and(|mut entries| entries.next().is_some())
+    }
+
+    /// Makes the files that were written once, or copied from another machine, survive a power loss.
+    pub fn flush_static_files(&self) -> Result<()> {
+        let keys = fs::read_dir(self.get_key_dir())?.map(|entry| Ok(entry?.path()));
+        let others = [self.get_genesis_path(), self.get_settings_path(), self.get_key_dir(), self.0.clone()];
+        let paths: Vec<PathBuf> = keys.chain(others.map(Ok)).collect::<Result<_>>()?;
+        // Concurrent calls of fsync share journal commits.
+        let flush_file = |path: &PathBuf| fs::File::open(path)?.sync_all();
+        std::thread::scope(|scope| {
+            let chunks = paths.chunks(paths.len().div_ceil(FLUSH_THREAD_COUNT));
+            let threads: Vec<_> =
+                chunks.map(|chunk| scope.spawn(move || chunk.iter().try_for_each(flush_file))).collect();
+            threads.into_iter().try_for_each(|thread| thread.join().expect("fsync does not panic"))
+        })
+        .with_context(|| format!("cannot flush the files in {}", self.0.display()))
+    }
+
+    /// `keys/gateway-N.json` exists for every writer, including those without a gateway process.
+    pub fn get_key_path(&self, identity: Peer) -> PathBuf {
+        self.get_key_dir().join(format_file_stem(identity) + ".json")
+    }
+
+    pub fn get_log_path(&self, identity: Peer) -> PathBuf {
+        self.0.join("logs").join(format_file_stem(identity) + ".log")
+    }
+
+    pub fn get_supervisor_log_path(&self) -> PathBuf {
+        self.0.join("logs").join("supervisor.log")
+    }
+
+    pub fn get_node_dir(&self, identity: Peer) -> PathBuf {
+        let (role, index) = Role::split_identity(identity);
+        self.get_role_dir(role).join(index.to_string())
+    }
+
+    pub fn read_genesis(&self) -> Result<Genesis> {
+        read_versioned_json(&self.get_genesis_path())
+    }
+}
+
+pub fn remove_directory(path: &Path) -> Result<()> {
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+        result => result.with_context(|| format!("cannot remove {}", path.display())),
+    }
+}
+
+/// Opens a log file for appending.
+pub fn open_log(path: &Path) -> Result<fs::File> {
+    let open_file = || {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
+        fs::File::options().create(true).append(true).open(path)
+    };
+    open_file().with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Checks `format_version` first, so that a newer file is not reported as a malformed one.
+pub fn read_versioned_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    #[derive(Deserialize)]
+    struct Header {
+        format_version: u32,
+    }
+    let read_file = || {
+        let bytes = fs::read(path)?;
+        let Header { format_version } = serde_json::from_slice(&bytes)?;
+        ensure!(
+            format_version == FORMAT_VERSION,
+            "format_version is {format_version}; this release reads version {FORMAT_VERSION}"
+        );
+        Ok(serde_json::from_slice(&bytes)?)
+    };
+    read_file().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Replaces `path` atomically with a file of mode 0600. The file is not flushed to disk.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace_file(path, value, false)
+}
+
+/// As `write_json`, and the new contents survive a power loss.
+pub fn write_json_durably(path: &Path, value: &impl Serialize) -> Result<()> {
+    replace_file(path, value, true)
+}
+
+fn replace_file(path: &Path, value: &impl Serialize, is_durable: bool) -> Result<()> {
+    let write_file = || -> Result<()> {
+        let directory = path.parent().context("the path has no parent directory")?;
+        fs::create_dir_all(directory)?;
+        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+        if is_durable {
+            file.as_file().sync_all()?;
+        }
+        file.persist(path)?;
+        if is_durable {
+            fs::File::open(directory)?.sync_all()?;
+        }
+        Ok(())
+    };
+    write_file().with_context(|| format!("cannot write {}", path.display()))
+}

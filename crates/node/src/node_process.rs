@@ -1,0 +1,180 @@
+//! The child's side of a node process, and the protocol between it and its supervisor.
+//!
+//! Standard input is a Unix socket. The supervisor first passes three descriptors: the peer listener,
+//! the HTTP listener and the directory lock. JSON lines follow: one `NodeLaunch` and then `NodeFaults`
+//! to the child, which acknowledges each, and `NodeEvent`s to the supervisor.
+
+use std::io::{self, IoSlice, IoSliceMut, Write};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow};
+use rustix::net::{
+    RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
+    SendFlags,
+};
+use rustix::process::Signal;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use wildgate_types::{Committee, Peer};
+
+use crate::data_dir::DataDir;
+use crate::heap::HeapTrimmer;
+use crate::process_limits::reserve_descriptor_table;
+use crate::{NodeConfig, NodeContext, NodeFaults, NodeReport, VALIDATOR_NICE_INCREMENT};
+
+/// The hidden subcommand that calls `run_node`.
+pub const NODE_COMMAND: &str = "node";
+
+const DESCRIPTOR_COUNT: usize = 3;
+const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT));
+
+#[derive(Serialize, Deserialize)]
+pub struct NodeLaunch {
+    pub network_dir: DataDir,
+    pub config: NodeConfig,
+    pub faults: NodeFaults,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum NodeEvent {
+    Acknowledgement,
+    Report(NodeReport),
+    /// The process is about to exit. This arrives even if the disk is too full for its log.
+    Failure(String),
+}
+
+pub fn encode_line(value: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(value).expect("control messages have only string keys");
+    line.push(b'\n');
+    line
+}
+
+/// One end of the socket between a supervisor and a node.
+pub struct Channel {
+    lines: Lines<BufReader<OwnedReadHalf>>,
+    writer: OwnedWriteHalf,
+}
+
+impl Channel {
+    pub fn new(socket: UnixStream) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        let (reader, writer) = tokio::net::UnixStream::from_std(socket)?.into_split();
+        Ok(Self { lines: BufReader::new(reader).lines(), writer })
+    }
+
+    pub async fn send_message(&mut self, message: &impl Serialize) -> io::Result<()> {
+        self.writer.write_all(&encode_line(message)).await
+    }
+
+    /// Cancel-safe. Fails once the other process has exited.
+    pub async fn receive_message<T: DeserializeOwned>(&mut self) -> Result<T> {
+        let line = self.lines.next_line().await?.context("the control channel is closed")?;
+        Ok(serde_json::from_str(&line)?)
+    }
+}
+
+pub fn send_descriptors(
+    socket: &UnixStream,
+    descriptors: [BorrowedFd<'_>; DESCRIPTOR_COUNT],
+) -> io::Result<()> {
+    let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+    let mut ancillary = SendAncillaryBuffer::new(&mut space);
+    ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
+    rustix::net::sendmsg(socket, &[IoSlice::new(&[0])], &mut ancillary, SendFlags::NOSIGNAL)?;
+    Ok(())
+}
+
+fn receive_descriptors(socket: &UnixStream) -> Result<[OwnedFd; DESCRIPTOR_COUNT]> {
+    let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
+    let mut ancillary = RecvAncillaryBuffer::new(&mut space);
+    rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut ancillary, RecvFlags::CMSG_CLOEXEC)
+        .context("standard input is not a supervisor's socket")?;
+    let descriptors: Vec<OwnedFd> = match ancillary.drain().next() {
+        Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
+        _ => Vec::new(),
+    };
+    descriptors.try_into().map_err(|_| anyhow!("expected {DESCRIPTOR_COUNT} descriptors from the supervisor"))
+}
+
+fn report_failure(mut socket: &UnixStream, cause: String) {
+    // Without a supervisor there is nobody to tell.
+    let _ = socket.write_all(&encode_line(&NodeEvent::Failure(cause)));
+}
+
+/// Runs `run_role` for the node that the supervisor describes. Returns only on a fatal error.
+pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> Result<()> {
+    // This also kills a paused node. If the supervisor died earlier, the socket is already closed.
+    rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
+    // With a handler, a write beyond RLIMIT_FSIZE fails with an error that names the file.
+    let _file_size_signal = signal(SignalKind::from_raw(Signal::XFSZ.as_raw()))?;
+    // The name would otherwise be `exe`, from /proc/self/exe.
+    rustix::thread::set_name(c"wildgate")?;
+    let socket = Arc::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
+    let (print_panic, hook_socket) = (std::panic::take_hook(), Arc::clone(&socket));
+    std::panic::set_hook(Box::new(move |panic| {
+        report_failure(&hook_socket, panic.to_string());
+        print_panic(panic);
+        // Tokio would otherwise catch the panic and leave the node running without one of its tasks.
+        std::process::exit(101);
+    }));
+    serve_role(&socket, run_role).await.inspect_err(|error| report_failure(&socket, format!("{error:#}")))
+}
+
+async fn serve_role(
+    socket: &UnixStream,
+    run_role: impl AsyncFnOnce(NodeContext) -> Result<()>,
+) -> Result<()> {
+    let [peer_listener, http_listener, lock] = receive_descriptors(socket)?;
+    // The lock must be held until the process exits, because blocking tasks may still write.
+    std::mem::forget(lock);
+    let mut channel = Channel::new(socket.try_clone()?)?;
+    let NodeLaunch { network_dir, config, faults } = channel.receive_message().await?;
+    #[cfg(target_env = "gnu")]
+    crate::heap::configure_heap(config.identity);
+    if matches!(config.identity, Peer::Validator(_)) {
+        rustix::process::nice(VALIDATOR_NICE_INCREMENT)?;
+    }
+    if matches!(config.identity, Peer::Producer(_)) {
+        reserve_descriptor_table()?;
+    }
+    let committee = Arc::new(Committee::new(network_dir.read_genesis()?)?);
+    let (fault_sender, faults) = watch::channel(faults);
+    let (report, reports) = watch::channel(NodeReport::default());
+    let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());
+    let context = NodeContext { config, committee, peer_listener, http_listener, faults, report };
+    channel.send_message(&NodeEvent::Acknowledgement).await?;
+    // A separate task, so that the relay is not polled whenever the role wakes.
+    let relay = tokio::spawn(relay_messages(channel, fault_sender, reports));
+    tokio::select! {
+        result = run_role(context) => result,
+        result = relay => result?,
+    }
+}
+
+async fn relay_messages(
+    mut channel: Channel,
+    faults: watch::Sender<NodeFaults>,
+    mut reports: watch::Receiver<NodeReport>,
+) -> Result<()> {
+    let mut heap = HeapTrimmer::new();
+    loop {
+        let event = tokio::select! {
+            update = channel.receive_message() => {
+                faults.send_replace(update?);
+                // The tasks that watch the faults run before the acknowledgement leaves.
+                tokio::task::yield_now().await;
+                NodeEvent::Acknowledgement
+            }
+            Ok(()) = reports.changed() => NodeEvent::Report(reports.borrow_and_update().clone()),
+        };
+        channel.send_message(&event).await?;
+        heap.trim_if_due();
+    }
+}

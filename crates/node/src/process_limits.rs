@@ -1,0 +1,52 @@
+//! The cores and the file descriptors that a process, and the children that it starts, may use.
+
+use anyhow::{Context, Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::CpuSet;
+
+/// Restricts the calling thread, and the threads and processes that it starts later.
+pub fn pin_to_cores(cores: &[usize]) -> Result<()> {
+    let mut set = CpuSet::new();
+    for &core in cores {
+        ensure!(core < CpuSet::MAX_CPU, "core {core} is out of range; expected 0 to {}", CpuSet::MAX_CPU - 1);
+        set.set(core);
+    }
+    rustix::thread::sched_setaffinity(None, &set).with_context(|| format!("cannot run on cores {cores:?}"))
+}
+
+/// Raises the soft limit on open files to the hard limit. Child processes inherit it.
+pub fn raise_descriptor_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit on open files")
+}
+
+/// Grows the process's descriptor table ahead of a burst of connections. Call it before the process has
+/// other threads: with them, each doubling blocks for an RCU grace period, which takes 20 to 60 ms.
+pub fn reserve_descriptor_table() -> Result<()> {
+    /// Costs 256 KiB of kernel memory.
+    const MAX_RESERVED_COUNT: u64 = 1 << 15;
+    let count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_RESERVED_COUNT);
+    let descriptor = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1);
+    descriptor.map(drop).with_context(|| format!("cannot reserve {count} file descriptors"))
+}
+
+/// Every process of a network raises its soft limit to this.
+fn get_descriptor_limit() -> usize {
+    getrlimit(Resource::Nofile).maximum.map_or(usize::MAX, |limit| limit as usize)
+}
+
+pub fn check_descriptor_limit(required_count: usize, validator_count: u16) -> Result<()> {
+    let limit = get_descriptor_limit();
+    ensure!(
+        limit >= required_count,
+        "the hard limit on open files (ulimit -Hn) is {limit}; {validator_count} validators need at least {required_count}"
+    );
+    Ok(())
+}
+
+/// What is left for clients. `required_count` has enough slack for the minimum.
+pub fn count_free_descriptors(required_count: usize) -> usize {
+    const MIN_FREE_COUNT: usize = 16;
+    get_descriptor_limit().saturating_sub(required_count).max(MIN_FREE_COUNT)
+}

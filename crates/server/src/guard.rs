@@ -1,0 +1,68 @@
+//! Decides who may use an HTTP port.
+//!
+//! The `Host` check stops DNS rebinding, and the `Origin` check stops cross-site requests. Browsers
+//! send `Origin` with every request that can write, so a request without it is not from a foreign page.
+
+use std::net::IpAddr;
+
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
+use wildgate_api::Problem;
+use wildgate_node::HttpAccess;
+use wildgate_types::hash_parts;
+
+pub(crate) fn check_host(access: &HttpAccess, headers: &HeaderMap) -> Result<(), Problem> {
+    let value = headers.get(header::HOST).map_or(&[][..], HeaderValue::as_bytes);
+    let is_allowed = Authority::try_from(value).is_ok_and(|authority| {
+        let name = authority.host();
+        name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+            || name.eq_ignore_ascii_case("localhost")
+            || access.allowed_hosts.iter().any(|allowed| allowed.eq_ignore_ascii_case(name))
+    });
+    if is_allowed {
+        return Ok(());
+    }
+    let value = String::from_utf8_lossy(value);
+    let detail = format!("Host {value:?} is not localhost, an IP address or one of allowed_hosts");
+    Err(Problem::new(StatusCode::FORBIDDEN, detail))
+}
+
+/// Returns the request's `Origin`, if it has one that is allowed.
+pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<Option<HeaderValue>, Problem> {
+    let Some(value) = headers.get(header::ORIGIN) else { return Ok(None) };
+    let origin = String::from_utf8_lossy(value.as_bytes());
+    let is_same_origin = origin
+        .strip_prefix("http://")
+        .zip(headers.get(header::HOST))
+        .is_some_and(|(authority, host)| authority.as_bytes().eq_ignore_ascii_case(host.as_bytes()));
+    let is_listed = access
+        .allowed_origins
+        .iter()
+        .any(|allowed| allowed.trim_end_matches('/').eq_ignore_ascii_case(&origin));
+    if is_same_origin || is_listed {
+        // A clone would pin the connection's read buffer.
+        return Ok(HeaderValue::from_bytes(value.as_bytes()).ok());
+    }
+    Err(Problem::new(StatusCode::FORBIDDEN, format!("Origin {origin:?} is not one of allowed_origins")))
+}
+
+pub(crate) fn check_token(access: &HttpAccess, method: &Method, headers: &HeaderMap) -> Result<(), Problem> {
+    let expected = access.write_token.as_ref().filter(|_| !method.is_safe());
+    expected.map_or(Ok(()), |expected| check_bearer_token(expected, method, headers))
+}
+
+/// Requires `Authorization: Bearer {expected}`, whatever the method.
+pub fn check_bearer_token(expected: &str, method: &Method, headers: &HeaderMap) -> Result<(), Problem> {
+    let credentials =
+        headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    // Comparing hashes keeps the duration of the comparison independent of the token.
+    let is_valid = credentials.is_some_and(|(scheme, token)| {
+        scheme.eq_ignore_ascii_case("bearer")
+            && hash_parts(&[token.trim().as_bytes()]) == hash_parts(&[expected.as_bytes()])
+    });
+    if is_valid {
+        return Ok(());
+    }
+    let detail = format!("{method} requires `Authorization: Bearer TOKEN` with the token from network.json");
+    Err(Problem::new(StatusCode::UNAUTHORIZED, detail))
+}

@@ -1,0 +1,23 @@
+//! Wildgate's HTTP server: the access guard, and the read routes that gateways and validators share.
+//! `docs/http-api.md` is the reference for users.
+
+mod drand;
+mod guard;
+mod index;
+mod listener;
+mod metrics;
+mod openapi;
+mod query;
+mod reader;
+mod routes;
+mod server;
+mod source;
+
+pub use drand::{RoundSource, build_drand_router};
+pub use guard::check_bearer_token;
+pub use index::ChainIndex;
+pub use metrics::LatencyHistogram;
+pub use openapi::build_openapi_document;
+pub use routes::build_read_router;
+pub use server::{serve_http, serve_with_fast_path};
+pub use source::{LogSource, ResponseEditor};

@@ -1,0 +1,81 @@
+//! Accepts HTTP connections, and bounds their count and the time that a silent one stays open.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::http::Request;
+use axum::response::{IntoResponse, Response};
+use axum::serve::Listener;
+use futures::FutureExt;
+use hyper::body::Incoming;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::Semaphore;
+use wildgate_api::Problem;
+
+/// Bounds a request's headers, and the read buffer that a connection keeps while its write waits.
+const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
+/// For the next request's headers, and for a client that reads nothing. It exceeds the 90 s for which
+/// common clients pool a connection, so that a close does not race with a write.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The connections beyond the limit that are being told so. Further ones wait in the kernel's backlog.
+const MAX_REFUSAL_COUNT: usize = 16;
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Runs `serve` for each connection. A failed `accept`, such as EMFILE, is retried.
+pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'static>(
+    listener: std::net::TcpListener,
+    max_connection_count: usize,
+    serve: impl Fn(TcpStream) -> Task,
+) -> io::Result<()> {
+    listener.set_nonblocking(true)?;
+    let mut listener = TcpListener::from_std(listener)?;
+    let [connections, refusals] =
+        [max_connection_count, MAX_REFUSAL_COUNT].map(|count| Arc::new(Semaphore::new(count)));
+    loop {
+        let (stream, _) = Listener::accept(&mut listener).await;
+        if let Ok(permit) = connections.clone().try_acquire_owned() {
+            tokio::spawn(serve(stream).map(|()| drop(permit)));
+        } else {
+            let permit = refusals.clone().acquire_owned().await;
+            tokio::spawn(refuse_connection(stream, max_connection_count).map(|()| drop(permit)));
+        }
+    }
+}
+
+/// Returns when the connection ends, for whatever reason.
+///
+/// `axum::serve` would add protocol detection, upgrades and a shutdown signal to every poll.
+pub(crate) async fn serve_connection(
+    stream: TcpStream,
+    service: impl Service<Request<Incoming>, Response = Response, Error = Infallible>,
+) {
+    if configure_socket(&stream).is_ok() {
+        let connection = http1::Builder::new()
+            .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+            .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
+            .serve_connection(TokioIo::new(stream), service);
+        let _ = connection.await;
+    }
+}
+
+fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+    stream.set_nodelay(true)
+}
+
+async fn refuse_connection(stream: TcpStream, max_connection_count: usize) {
+    let detail = format!("this node already has its limit of {max_connection_count} HTTP connections");
+    let refuse_request =
+        |_| std::future::ready(Ok::<_, Infallible>(Problem::create_unavailable(&detail).into_response()));
+    let connection = http1::Builder::new()
+        .keep_alive(false)
+        .serve_connection(TokioIo::new(stream), service_fn(refuse_request));
+    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, connection).await;
+}

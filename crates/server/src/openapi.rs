@@ -1,0 +1,66 @@
+//! Assembles the OpenAPI document.
+
+use utoipa::OpenApi;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{self, Ref, RefOr};
+use wildgate_api::schema::{ProblemResponse, WriteRequest};
+use wildgate_api::{Problem, Receipt};
+
+use crate::drand::DrandApi;
+use crate::routes::ReadApi;
+
+/// A malformed request, a refusal by the guard, and a node that is not ready.
+const COMMON_ERROR_STATUSES: [&str; 3] = ["400", "403", "503"];
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Wildgate",
+        description = "An append-only log of JSON records with verifiable draws. A gateway serves every \
+                       route; a validator serves the GET routes from its own state, and may lie.",
+    ),
+    paths(submit_records),
+    nest((path = "/drand", api = DrandApi)),
+    components(schemas(Problem), responses(ProblemResponse)),
+)]
+struct RootApi;
+
+/// Saves records.
+///
+/// Waits until the records are saved at consecutive positions, all or none. After 504 or a lost connection
+/// the result is unknown: retry with the same `Idempotency-Key`. After any other error, this attempt is
+/// never saved.
+#[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequest, params(
+    ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
+     description = "The same key and records always give the same receipt. Keys are scoped to a gateway."),
+), security((), ("write_token" = [])), responses(
+    (status = 200, description = "The records are saved", body = Receipt),
+    (status = 401, description = "The gateway is not on loopback, and the token is absent or wrong",
+     content_type = "application/problem+json", body = Problem),
+    (status = 408, description = "The request body did not arrive within 60 s",
+     content_type = "application/problem+json", body = Problem),
+    (status = 413, description = "A record is over 1 MiB, or the request is over 16 MiB",
+     content_type = "application/problem+json", body = Problem),
+    (status = 422, description = "The key was used with other records, or a draw names a round that is due",
+     content_type = "application/problem+json", body = Problem),
+    (status = 429, description = "The queue is full", headers(("Retry-After" = u32, description = "Seconds")),
+     content_type = "application/problem+json", body = Problem),
+    (status = 504, description = "The result is unknown",
+     content_type = "application/problem+json", body = Problem),
+))]
+#[expect(dead_code, reason = "the gateway has the handler; this function only carries its documentation")]
+fn submit_records() {}
+
+pub fn build_openapi_document() -> openapi::OpenApi {
+    let mut document = RootApi::openapi().merge_from(ReadApi::openapi());
+    let token_scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("write_token", token_scheme);
+    let operations =
+        document.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post));
+    for operation in operations {
+        let problem = RefOr::Ref(Ref::from_response_name("ProblemResponse"));
+        let responses = COMMON_ERROR_STATUSES.map(|status| (status.to_owned(), problem.clone()));
+        operation.responses.responses.extend(responses);
+    }
+    document
+}

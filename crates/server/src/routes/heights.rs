@@ -1,0 +1,58 @@
+//! Pages of committed blocks, each with its leader and beacon state.
+
+use axum::Json;
+use axum::extract::State;
+use wildgate_api::schema::PageParameters;
+use wildgate_api::{BeaconState, HeightPage, HeightSummary, LeaderSource, Problem};
+use wildgate_types::{Height, Position, ValidatorIndex, View};
+
+use crate::query::QueryParameters;
+use crate::reader::{LogReader, create_unreadable};
+
+const MAX_PAGE_HEIGHT_COUNT: usize = 1_000;
+
+/// Reads committed blocks.
+///
+/// The page starts at height `from`; height 0 is genesis. It may be shorter than `limit`, and is empty
+/// only above the committed height.
+#[utoipa::path(get, path = "/v1/heights", tag = "chain", params(PageParameters), responses(
+    (status = 200, description = "Consecutive heights", body = HeightPage),
+))]
+pub(super) async fn list_heights(
+    State(reader): State<LogReader>,
+    query: QueryParameters,
+) -> Result<Json<HeightPage>, Problem> {
+    let (from, limit) = query.parse_page(MAX_PAGE_HEIGHT_COUNT)?;
+    reader.check_ready()?;
+    let editor = reader.source.get_editor();
+    let mut heights = Vec::new();
+    for height in (from..=reader.index.get_committed_height().0).take(limit) {
+        tokio::task::coop::consume_budget().await;
+        let mut summary = summarize_height(&reader, Height(height))?;
+        editor.iter().for_each(|editor| editor.edit_height(&mut summary));
+        heights.push(summary);
+    }
+    Ok(Json(HeightPage { heights }))
+}
+
+fn summarize_height(reader: &LogReader, height: Height) -> Result<HeightSummary, Problem> {
+    let committee = reader.index.get_committee();
+    if height == Height(0) {
+        return Ok(HeightSummary {
+            height,
+            hash: committee.get_network_id(),
+            view: View::default(),
+            leader: ValidatorIndex(0),
+            leader_source: LeaderSource::Rotation,
+            signer_count: 0,
+            first_position: Position(0),
+            record_count: 0,
+            beacon: BeaconState::Missing,
+        });
+    }
+    let block = reader.read_block(height)?;
+    let certificate = reader.source.read_certificate(height).ok_or_else(|| create_unreadable(height))?;
+    Ok(reader
+        .index
+        .read_ledger(|ledger| HeightSummary::new(committee.get_parameters(), ledger, &block, &certificate)))
+}

@@ -1,0 +1,137 @@
+//! Builds record proofs.
+
+use axum::Json;
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use wildgate_api::PROOF_FORMAT_VERSION;
+use wildgate_api::schema::ProblemResponse;
+use wildgate_api::{Problem, RecordProof};
+use wildgate_types::{Position, encode_value};
+
+use crate::query::parse_integer;
+use crate::reader::{LoadedBatch, LogReader, create_unreadable};
+
+/// Reads a proof of one record, which verifies offline against `GET /v1/genesis`.
+#[utoipa::path(get, path = "/v1/proofs/{position}", tag = "records", params(("position" = u64, Path)), responses(
+    (status = 200, description = "The proof", body = RecordProof),
+    (status = 404, response = ProblemResponse),
+))]
+pub(super) async fn get_proof(
+    State(reader): State<LogReader>,
+    Path(position): Path<String>,
+) -> Result<Json<RecordProof>, Problem> {
+    let position = Position(parse_integer("position", &position)?);
+    reader.check_ready()?;
+    // The permit moves to the thread, which goes on if the client disconnects.
+    let permit = reader.proof_permits.clone().acquire_owned().await;
+    let batch = reader.load_batch_at(position).await?;
+    let task = tokio::task::spawn_blocking(move || {
+        let _permit = permit;
+        build_proof(&reader, &batch, position)
+    });
+    task.await.map_err(Problem::create_unavailable)?.map(Json)
+}
+
+/// Hashes the whole batch and verifies certificates, so it must not run on a thread that votes or sends receipts.
+fn build_proof(reader: &LogReader, batch: &LoadedBatch, position: Position) -> Result<RecordProof, Problem> {
+    let index = batch.find_index(position);
+    let record =
+        batch.records.get_record(index).filter(|_| !batch.records.is_placeholder()).ok_or_else(|| {
+            let detail =
+                format!("position {position} has no proof: its batch does not decode to its signed header");
+            Problem::new(StatusCode::NOT_FOUND, detail)
+        })?;
+    let edited = reader.source.get_editor().and_then(|editor| editor.edit_record(position, record));
+    let segment = reader
+        .source
+        .read_segment(reader.index.get_committee(), batch.height, 1)
+        .ok_or_else(|| create_unreadable(batch.height))?;
+    Ok(RecordProof {
+        format_version: PROOF_FORMAT_VERSION,
+        network_id: reader.index.get_committee().get_network_id(),
+        position,
+        height: batch.height,
+        record: String::from_utf8_lossy(edited.as_deref().unwrap_or(record)).into_owned(),
+        path: batch.records.build_tree().build_path(index),
+        segment: encode_value(&segment),
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::Arc;
+    use std::thread::{self, ThreadId};
+
+    use futures::FutureExt;
+    use futures::future::BoxFuture;
+    use wildgate_payload::{DecodedBatch, Record, Request, seal_batch};
+    use wildgate_types::{
+        BatchHeader, Blob, Block, CommitProof, Committee, Height, History, Parameters, ProducerId,
+        QuorumCertificate, SignedBatchHeader, generate_genesis,
+    };
+
+    use super::*;
+    use crate::{ChainIndex, LogSource};
+
+    /// One unsigned block with one record.
+    struct TestSource {
+        block: Block,
+        payload: Blob,
+        runtime_thread: ThreadId,
+    }
+
+    impl History for TestSource {
+        fn get_latest_proof(&self) -> Option<CommitProof> {
+            assert_ne!(thread::current().id(), self.runtime_thread);
+            let mut child = self.block.clone();
+            child.parent_certificate.vote = self.block.build_vote_data();
+            Some(CommitProof { certificate: child.parent_certificate.clone(), child })
+        }
+
+        fn read_block(&self, _: Height) -> Option<Block> {
+            Some(self.block.clone())
+        }
+    }
+
+    impl LogSource for TestSource {
+        fn load_batch<'a>(
+            &'a self,
+            _: Height,
+            _: usize,
+            header: &'a BatchHeader,
+        ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>> {
+            std::future::ready(Ok(Arc::new(DecodedBatch::from_verified_payload(header, &self.payload))))
+                .boxed()
+        }
+
+        fn list_counters(&self) -> BTreeMap<String, u64> {
+            BTreeMap::new()
+        }
+    }
+
+    #[tokio::test]
+    async fn proof_is_built_off_the_runtime_thread() {
+        const RECORD: &str = r#"{"kind":"bet","data":1}"#;
+        let committee =
+            Committee::new(generate_genesis(1, Default::default(), Parameters::new(4, 0), 4, 1)).unwrap();
+        let records = vec![Record::parse_json(RECORD.as_bytes()).unwrap()];
+        let sealed = seal_batch(&committee, &[Request { idempotency_key: None, records }]).unwrap();
+        let header = sealed.build_header(ProducerId(0), Default::default(), Default::default());
+        let block = Block {
+            rank: Default::default(),
+            proposer: Default::default(),
+            proposer_time_ms: 0,
+            first_position: Position(0),
+            parent_certificate: QuorumCertificate::create_genesis(&committee).into_inner(),
+            beacon_entries: Vec::new(),
+            batches: vec![SignedBatchHeader { header, signature: Default::default() }],
+        };
+        let index = Arc::new(ChainIndex::new(Arc::new(committee)));
+        index.append_block(&block);
+        index.set_pending(None);
+        let source = TestSource { block, payload: sealed.payload, runtime_thread: thread::current().id() };
+        let reader = LogReader::new(index, Arc::new(source));
+        assert_eq!(get_proof(State(reader), Path("0".to_owned())).await.unwrap().record, RECORD);
+    }
+}

@@ -1,0 +1,80 @@
+//! Routes that describe the node and its network. They also answer while the node is not ready.
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use wildgate_api::{Problem, Status};
+use wildgate_beacon::get_next_draw_round;
+use wildgate_node::get_unix_time_ms;
+
+use crate::build_openapi_document;
+use crate::metrics::render_metrics;
+use crate::reader::LogReader;
+
+fn read_status(reader: &LogReader) -> Status {
+    let (committee, state) = (reader.index.get_committee(), reader.index.read_state());
+    Status {
+        network_id: committee.get_network_id(),
+        ready: state.pending.is_none(),
+        committed_height: state.get_committed_height(),
+        record_count: state.get_record_count(),
+        view: state.view,
+        leader: state.leader,
+        next_draw_round: get_next_draw_round(committee.get_parameters(), get_unix_time_ms()),
+        beacon_period_s: committee.get_parameters().beacon_period_s,
+    }
+}
+
+/// Reads the node's progress.
+#[utoipa::path(get, path = "/v1/status", tag = "node", responses(
+    (status = 200, description = "The current state", body = Status),
+))]
+pub(super) async fn get_status(State(reader): State<LogReader>) -> Json<Status> {
+    let mut status = read_status(&reader);
+    reader.source.get_editor().inspect(|editor| editor.edit_status(&mut status));
+    Json(status)
+}
+
+/// Reads the network's public keys and parameters.
+#[utoipa::path(get, path = "/v1/genesis", tag = "chain", responses(
+    (status = 200, description = "The document whose hash is the network id", body = Object),
+))]
+pub(super) async fn get_genesis(State(reader): State<LogReader>) -> Response {
+    Json(reader.index.get_committee().get_genesis()).into_response()
+}
+
+/// Checks whether the node is ready.
+#[utoipa::path(get, path = "/readyz", tag = "node", responses(
+    (status = 200, description = "The node is ready", body = Status),
+))]
+pub(super) async fn get_readiness(State(reader): State<LogReader>) -> Result<Json<Status>, Problem> {
+    reader.check_ready()?;
+    Ok(get_status(State(reader)).await)
+}
+
+/// Reads the node's metrics.
+#[utoipa::path(get, path = "/metrics", tag = "node", responses(
+    (status = 200, description = "Prometheus text", content_type = "text/plain", body = String),
+))]
+pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Result<Response, Problem> {
+    let status = read_status(&reader);
+    let gauges = &[
+        ("ready", status.ready.into()),
+        ("committed_height", status.committed_height.0),
+        ("committed_records", status.record_count),
+        ("view_epoch", status.view.epoch.0),
+        ("view_attempt", status.view.attempt.into()),
+    ];
+    let text = render_metrics(gauges, &reader.source.list_counters(), reader.source.get_write_latency())
+        .map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
+    Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response())
+}
+
+/// Reads this document.
+#[utoipa::path(get, path = "/openapi.json", tag = "node", responses(
+    (status = 200, description = "The OpenAPI document", body = Object),
+))]
+pub(super) async fn get_openapi() -> Response {
+    Json(build_openapi_document()).into_response()
+}

@@ -1,0 +1,51 @@
+//! What the read routes require of the node that serves them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use wildgate_api::{Draw, HeightSummary, Problem, Status};
+use wildgate_payload::DecodedBatch;
+use wildgate_types::{BatchHeader, BlsSignature, Height, History, Position, Round};
+
+use crate::LatencyHistogram;
+
+/// A node's committed log. A block must be readable here before it is appended to the `ChainIndex`.
+pub trait LogSource: History + Send + Sync + 'static {
+    /// The records of the batch with `header`, which is at `batch_index` in the block at `height`.
+    ///
+    /// A reader asks for the same batch once per page, so implementations cache recent batches.
+    fn load_batch<'a>(
+        &'a self,
+        height: Height,
+        batch_index: usize,
+        header: &'a BatchHeader,
+    ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>>;
+
+    /// Totals for `/metrics`. `behavior.censor` is rendered as `wildgate_behavior_total{name="censor"}`.
+    fn list_counters(&self) -> BTreeMap<String, u64>;
+
+    fn get_write_latency(&self) -> Option<&LatencyHistogram> {
+        None
+    }
+
+    /// The editor for the next response, if the node alters what it serves.
+    fn get_editor(&self) -> Option<Arc<dyn ResponseEditor>> {
+        None
+    }
+}
+
+/// Alters responses after they are read from the log.
+pub trait ResponseEditor: Send + Sync {
+    fn edit_status(&self, status: &mut Status);
+
+    fn edit_height(&self, summary: &mut HeightSummary);
+
+    /// A replacement for the stored `record`. Both are the text of a non-empty JSON object.
+    fn edit_record(&self, position: Position, record: &[u8]) -> Option<Vec<u8>>;
+
+    fn edit_draw(&self, draw: &mut Draw);
+
+    /// Edits a `/drand` round; its `randomness` is derived from `group_signature`.
+    fn edit_round(&self, round: Round, group_signature: &mut BlsSignature);
+}

@@ -1,0 +1,198 @@
+//! The control API and the dashboard. Every route but the dashboard's static files needs the token.
+
+use std::net::TcpListener;
+use std::sync::Arc;
+
+use anyhow::Result;
+use axum::body::{Body, Bytes};
+use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::http::{StatusCode, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{delete, get, post};
+use axum::{Json, Router};
+use futures::FutureExt;
+use serde_json::{Value, json};
+use tower_service::Service;
+use wildgate_api::Problem;
+use wildgate_control::fault::{Fault, FaultId};
+use wildgate_control::state::{ProcessState, Timeline};
+
+use crate::machines::SYNC_PATH;
+use crate::registration::REGISTRATION_PATH;
+use crate::report_state::create_report_state;
+use crate::{Phase, Supervisor};
+
+const MAX_FAULT_BYTES: usize = 64 << 10;
+const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;
+
+type Shared = State<Arc<Supervisor>>;
+
+pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpListener) -> Result<()> {
+    let network_routes = Router::new()
+        .route("/v1/network", get(async |State(supervisor): Shared| Json(supervisor.get_network_state())))
+        .route("/v1/timeline", get(get_timeline))
+        .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
+        .route("/v1/faults/{id}", delete(end_fault))
+        .route("/dashboard/{*resource}", get(get_dashboard_data))
+        .route_layer(from_fn_with_state(Arc::clone(&supervisor), forward_to_coordinator));
+    let router = create_machine_routes()
+        .merge(network_routes)
+        .route_layer(from_fn_with_state(Arc::clone(&supervisor), require_token))
+        .with_state(Arc::clone(&supervisor))
+        .merge(wildgate_report::create_asset_router());
+    // A request has one bearer token, and `require_token` demands the control token.
+    let access =
+        wildgate_node::HttpAccess { write_token: None, ..supervisor.get_settings().get_http_access() };
+    Ok(wildgate_server::serve_http(listener, router, &access).await?)
+}
+
+fn create_machine_routes() -> Router<Arc<Supervisor>> {
+    let convert_error = |error| create_problem(StatusCode::UNPROCESSABLE_ENTITY, &error);
+    let sync_plan = async move |State(supervisor): Shared, Json(envelope)| {
+        supervisor.handle_sync(envelope).await.map(Json).map_err(convert_error)
+    };
+    let register_machine = async move |State(supervisor): Shared, Json(envelope)| {
+        supervisor.handle_registration(&envelope).map(Json).map_err(convert_error)
+    };
+    let adopt_gateway = async move |State(supervisor): Shared, Json(key_file)| {
+        supervisor.adopt_gateway(key_file).await.map(|url| Json(json!({"url": url}))).map_err(convert_error)
+    };
+    Router::new()
+        .route("/v1/machine", delete(stop_machine))
+        .route("/v1/machine/gateways", post(adopt_gateway))
+        .route(SYNC_PATH, post(sync_plan))
+        .route(REGISTRATION_PATH, post(register_machine))
+        .layer(DefaultBodyLimit::max(MAX_MACHINE_MESSAGE_BYTES))
+}
+
+fn create_problem(status: StatusCode, error: &anyhow::Error) -> Problem {
+    Problem::new(status, format!("{error:#}"))
+}
+
+async fn require_token(State(supervisor): Shared, request: Request, next: Next) -> Result<Response, Problem> {
+    wildgate_server::check_bearer_token(
+        &supervisor.get_settings().control_token,
+        request.method(),
+        request.headers(),
+    )?;
+    Ok(next.run(request).await)
+}
+
+/// A request only moves to a lower machine index, so it cannot loop.
+async fn forward_to_coordinator(
+    State(supervisor): Shared,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let (parts, body) = request.into_parts();
+    let body = axum::body::to_bytes(body, MAX_FAULT_BYTES).await.map_err(|_| {
+        Problem::new(
+            StatusCode::PAYLOAD_TOO_LARGE,
+            format!("the body is incomplete or exceeds {MAX_FAULT_BYTES} bytes"),
+        )
+    })?;
+    let coordinator = supervisor.state.lock().links.get_coordinator();
+    if let Some(machine) = coordinator {
+        let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
+        let forwarded = supervisor
+            .http
+            .request(parts.method.clone(), supervisor.addresses.get_control_url(machine) + path);
+        match forwarded.bearer_auth(&supervisor.get_settings().control_token).body(body.clone()).send().await
+        {
+            Ok(response) => {
+                let content_type = response
+                    .headers()
+                    .get(header::CONTENT_TYPE)
+                    .map(|value| [(header::CONTENT_TYPE, value.clone())]);
+                return Ok((response.status(), content_type, Body::from_stream(response.bytes_stream()))
+                    .into_response());
+            }
+            // The coordinator never saw the request, so handling it here cannot repeat it.
+            Err(error) if error.is_connect() => supervisor.state.lock().links.take_over(),
+            Err(error) => {
+                return Err(Problem::new(
+                    StatusCode::BAD_GATEWAY,
+                    format!("the coordinator did not answer: {error}"),
+                ));
+            }
+        }
+        supervisor.sync_machines().await;
+    }
+    Ok(next.run(Request::from_parts(parts, body.into())).await)
+}
+
+impl Supervisor {
+    async fn apply_plan_everywhere(&self) -> Result<(), Problem> {
+        let (result, ()) = tokio::join!(self.apply_plan(), self.sync_machines());
+        result.map_err(|error| create_problem(StatusCode::INTERNAL_SERVER_ERROR, &error))
+    }
+}
+
+async fn get_timeline(State(supervisor): Shared) -> Json<Timeline> {
+    if let Some((sampler, _)) = supervisor.sampler.get() {
+        sampler.take_sample().await;
+    }
+    Json(supervisor.get_timeline())
+}
+
+async fn list_faults(State(supervisor): Shared) -> Json<Value> {
+    Json(json!({"faults": supervisor.state.lock().list_active_faults()}))
+}
+
+async fn start_fault(State(supervisor): Shared, body: Bytes) -> Result<Json<Value>, Problem> {
+    let Json(fault) = Json::<Fault>::from_bytes(&body)
+        .map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
+    supervisor.refresh_statuses().await;
+    let id = supervisor
+        .change_plan(|plan, now| plan.start_requested(&supervisor.get_settings().scenario, fault, now))
+        .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
+    supervisor.apply_plan_everywhere().await?;
+    Ok(Json(json!({"id": id})))
+}
+
+async fn end_fault(State(supervisor): Shared, Path(id): Path<FaultId>) -> Result<Json<Value>, Problem> {
+    if !supervisor.change_plan(|plan, _| plan.end_fault(id)) {
+        return Err(Problem::new(StatusCode::NOT_FOUND, format!("no fault has id {id}")));
+    }
+    supervisor.apply_plan_everywhere().await?;
+    Ok(Json(json!({"id": id})))
+}
+
+async fn heal_network(State(supervisor): Shared) -> Result<Json<Value>, Problem> {
+    supervisor.change_plan(|plan, _| plan.heal_all());
+    supervisor.apply_plan_everywhere().await?;
+    if let Some(node) =
+        supervisor.get_network_state().list_nodes().find(|node| node.process == ProcessState::Failed)
+    {
+        let cause = node.failure.as_deref().unwrap_or_default();
+        let detail =
+            format!("all faults have ended, but {} {} did not restart: {cause}", node.role, node.index);
+        return Err(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail));
+    }
+    Ok(Json(json!({})))
+}
+
+/// Answers once this machine's nodes have exited.
+async fn stop_machine(State(supervisor): Shared) -> Json<Value> {
+    supervisor.stop_requested.notify_one();
+    // The sender lives as long as `supervisor`, so the wait cannot fail.
+    let _ = supervisor.phase.subscribe().wait_for(|phase| *phase == Phase::Stopped).await;
+    Json(json!({}))
+}
+
+/// The dashboard's routes need the sampler, which exists only from ready on.
+async fn get_dashboard_data(State(supervisor): Shared, request: Request) -> Result<Response, Problem> {
+    let (sampler, _) =
+        supervisor.sampler.get().cloned().ok_or(Problem::create_unavailable("the network is not ready"))?;
+    let get_state = move || {
+        let state = create_report_state(&supervisor.get_network_state(), &supervisor.get_timeline());
+        std::future::ready(state).boxed()
+    };
+    // The outer route's path parameter must not reach the inner extractors.
+    let (mut parts, body) = request.into_parts();
+    parts.extensions.clear();
+    let mut router = wildgate_report::create_data_router(sampler, Arc::new(get_state));
+    let Ok(response) = router.call(Request::from_parts(parts, body)).await;
+    Ok(response)
+}

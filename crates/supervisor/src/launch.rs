@@ -1,0 +1,234 @@
+//! The life of the supervisor process: preparation, start-up, and the causes that stop it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::Write;
+use std::net::TcpListener;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use parking_lot::Mutex;
+use rustix::process::Signal;
+use tokio::io::{AsyncBufReadExt, BufReader, Lines};
+use tokio::net::unix::pipe;
+use tokio::sync::{Notify, watch};
+use wildgate_control::addresses::NetworkAddresses;
+use wildgate_control::control_client::create_http_client;
+use wildgate_control::descriptor::NetworkDescriptor;
+use wildgate_control::history::MachineHistory;
+use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage};
+use wildgate_control::lock::acquire_lock;
+use wildgate_control::plan::FaultPlan;
+use wildgate_control::settings::Settings;
+use wildgate_control::signals::{StopSignals, signal_process_and_group};
+use wildgate_node::data_dir::{DataDir, KeyFile, open_log, remove_directory};
+use wildgate_node::node_process::encode_line;
+use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
+use wildgate_node::role::Role;
+use wildgate_types::Peer;
+
+use crate::machines::MachineLinks;
+use crate::node::NodeEnvironment;
+use crate::sockets::{Listeners, bind_listener};
+use crate::{NetworkClock, Phase, State, Supervisor, control};
+
+/// Generous, because a resumed network replays its logs first.
+const READY_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_LISTED_PENDING_COUNT: usize = 5;
+
+/// The supervisor's end of the pipe from its launcher.
+struct Launcher {
+    lines: Lines<BufReader<pipe::Receiver>>,
+    owned_pid: Option<u32>,
+}
+
+impl Launcher {
+    /// Returns at the end of the input, and never after `Detach`.
+    async fn wait_for_close(&mut self) {
+        while let Ok(Some(line)) = self.lines.next_line().await {
+            match serde_json::from_str(&line) {
+                Ok(LauncherMessage::Detach) => std::future::pending().await,
+                Ok(LauncherMessage::OwnProcess(pid)) => self.owned_pid = pid,
+                Err(error) => return tracing::error!(%error, "invalid message from the launcher"),
+            }
+        }
+    }
+}
+
+fn send_launch_result(result: Result<NetworkDescriptor, &anyhow::Error>) {
+    let result: LaunchResult = result.map_err(|error| format!("{error:#}"));
+    // A launcher that has exited needs no result.
+    let _ = std::io::stdout().write_all(&encode_line(&result));
+}
+
+/// The body of the supervisor process. Requires a current-thread runtime on the main thread.
+pub async fn run_supervisor() -> Result<()> {
+    let mut signals = StopSignals::new()?;
+    let input = pipe::Receiver::from_owned_fd(rustix::io::dup(std::io::stdin())?)
+        .context("standard input is not a launcher's pipe")?;
+    let mut launcher = Launcher { lines: BufReader::new(input).lines(), owned_pid: None };
+    let request: LaunchRequest =
+        serde_json::from_str(&launcher.lines.next_line().await?.context("no launch request")?)?;
+    // Terminal signals then reach only the launcher, and a detached network survives its terminal.
+    rustix::process::setsid()?;
+    let (supervisor, listener) =
+        prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
+    let result = tokio::select! {
+        result = supervisor.run_network() => result,
+        result = control::serve_control(Arc::clone(&supervisor), listener) => result,
+        _ = signals.receive_signal() => Ok(()),
+        () = launcher.wait_for_close() => Ok(()),
+        () = supervisor.stop_requested.notified() => Ok(()),
+    };
+    if let Some(pid) = launcher.owned_pid {
+        signal_process_and_group(pid, Signal::KILL);
+    }
+    supervisor.stop_nodes().await;
+    if request.is_temporary {
+        remove_directory(request.data_dir.get_path())?;
+    }
+    result.inspect_err(|error| send_launch_result(Err(error)))
+}
+
+fn load_settings(request: &LaunchRequest) -> Result<(Settings, MachineHistory)> {
+    let LaunchRequest { data_dir, scenario, port, .. } = request;
+    let mut settings = match Settings::read_resumable(data_dir)? {
+        Some(settings) => settings,
+        None => Settings::create_local(data_dir, scenario.clone(), *port)?,
+    };
+    ensure!(
+        settings.scenario == *scenario,
+        "another command created a network in {}",
+        data_dir.get_path().display()
+    );
+    settings.port = port.or(settings.port);
+    let is_fresh_copy = settings.is_spread() && !data_dir.get_history_path().exists();
+    let mut history =
+        if is_fresh_copy { MachineHistory::new() } else { MachineHistory::read_from(data_dir)? };
+    if settings.placement.hosts.len() == 1 {
+        history.is_replacement = Some(false);
+    }
+    Ok((settings, history))
+}
+
+/// Takes the directory, binds every port and creates the node tasks. No process is started yet.
+async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>, TcpListener)> {
+    let data_dir = &request.data_dir;
+    if !request.cores.is_empty() {
+        pin_to_cores(&request.cores)?;
+    }
+    let lock = acquire_lock(data_dir).await?;
+    rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
+    let (settings, history) = load_settings(request)?;
+    let plan = FaultPlan::new(&settings.scenario, history.lasting.clone());
+    let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
+    let mut addresses =
+        NetworkAddresses { settings, network_id, control_port: 0, bound_ports: BTreeMap::new() };
+    let is_local =
+        |identity: &Peer| addresses.get_machine(*identity, &plan.lasting) == addresses.settings.machine;
+    let identities: Vec<Peer> = addresses.settings.scenario.list_processes().filter(is_local).collect();
+    let (control_listener, listeners) = bind_ports(&mut addresses, &identities)?;
+    let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
+    let state = State {
+        plan,
+        clock: NetworkClock::new(0),
+        history,
+        nodes: BTreeMap::new(),
+        links: MachineLinks::new(&addresses.settings),
+        fault_log: VecDeque::new(),
+        is_history_stored: false,
+        stored_descriptor: None,
+    };
+    let supervisor = Arc::new(Supervisor {
+        addresses,
+        tuning,
+        environment: Arc::new(NodeEnvironment {
+            data_dir: data_dir.clone(),
+            address_book,
+            lock,
+            status_changed: Notify::new(),
+        }),
+        http: create_http_client()?,
+        state: Mutex::new(state),
+        sampler: OnceLock::new(),
+        stop_requested: Notify::new(),
+        phase: watch::Sender::new(Phase::Launching),
+    });
+    for (identity, listeners) in identities.into_iter().zip(listeners) {
+        supervisor.add_node(identity, KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, listeners);
+    }
+    Ok((supervisor, control_listener))
+}
+
+fn bind_ports(
+    addresses: &mut NetworkAddresses,
+    identities: &[Peer],
+) -> Result<(TcpListener, Vec<Listeners>)> {
+    let settings = &addresses.settings;
+    check_descriptor_limit(
+        settings.count_required_descriptors(),
+        settings.scenario.get_node_count(Role::Validator),
+    )?;
+    // A port that the user chose is bound first, so that the kernel cannot give it to another node.
+    let mut order: Vec<Peer> = identities.to_vec();
+    order.sort_by_key(|identity| settings.get_ports(*identity).http == 0);
+    let mut listeners = BTreeMap::new();
+    for identity in order {
+        let bound = Listeners::bind_for(settings, identity)?;
+        addresses.bound_ports.insert(identity, bound.get_ports()?);
+        listeners.insert(identity, bound);
+    }
+    let address = settings.placement.get_bind_address(settings.machine);
+    let control_listener = bind_listener(address, settings.placement.base_port.unwrap_or(0))?;
+    addresses.control_port = control_listener.local_addr()?.port();
+    Ok((control_listener, identities.iter().filter_map(|identity| listeners.remove(identity)).collect()))
+}
+
+/// Runs beside the start of the nodes, because it is slow and no receipt depends on it before ready.
+fn check_and_flush_files(data_dir: &DataDir, is_generated: bool) -> Result<()> {
+    if !is_generated {
+        data_dir.read_genesis()?.verify_possession_proofs()?;
+    }
+    data_dir.flush_static_files()
+}
+
+impl Supervisor {
+    /// Returns only an error, or when the data directory is removed.
+    async fn run_network(self: &Arc<Self>) -> Result<()> {
+        let report_launch = async {
+            send_launch_result(Ok(self.launch_nodes().await?));
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = report_launch => result,
+            result = self.follow_plan() => result,
+            result = self.exchange_with_machines() => result,
+        }
+    }
+
+    async fn launch_nodes(&self) -> Result<NetworkDescriptor> {
+        let (data_dir, is_spread) = (self.environment.data_dir.clone(), self.get_settings().is_spread());
+        let is_generated = !is_spread && !self.state.lock().history.was_ready;
+        // Clients take the file's presence as readiness, and its ports are those of the last launch.
+        if !is_spread && data_dir.get_descriptor_path().exists() {
+            std::fs::remove_file(data_dir.get_descriptor_path())?;
+        }
+        let flush = tokio::task::spawn_blocking(move || check_and_flush_files(&data_dir, is_generated));
+        if is_spread {
+            self.register_machine().await?;
+            self.apply_plan().await?;
+        } else if tokio::time::timeout(READY_TIMEOUT, self.wait_until_ready()).await.is_err() {
+            let pending = self.get_network_state().pending;
+            let listed = pending[..pending.len().min(MAX_LISTED_PENDING_COUNT)].join("; ");
+            bail!(
+                "the network was not ready after {READY_TIMEOUT:?}; {} nodes are pending: {listed}",
+                pending.len()
+            );
+        }
+        flush.await??;
+        self.check_startup_failures()?;
+        self.phase.send_replace(Phase::Running);
+        self.store_descriptor(&mut self.state.lock())
+    }
+}

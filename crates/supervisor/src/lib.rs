@@ -1,0 +1,97 @@
+//! The supervisor process: it starts, faults and stops the nodes of one machine.
+//!
+//! `launch` builds the `Supervisor` and ends it, `reconcile` applies the fault plan to the local `node`
+//! tasks, `machines` exchanges the plan with other machines, `registration` detects a replaced machine, and
+//! `control` serves the API. Everything runs on the main thread.
+
+mod control;
+mod launch;
+mod machines;
+mod node;
+mod reconcile;
+mod registration;
+mod report_state;
+mod sockets;
+mod status;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, OnceLock};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+
+pub use self::launch::run_supervisor;
+use self::machines::MachineLinks;
+use self::node::{NodeEnvironment, NodeHandle};
+pub use self::report_state::create_report_state;
+
+use wildgate_control::addresses::NetworkAddresses;
+use wildgate_control::descriptor::NetworkDescriptor;
+use wildgate_control::fault::{FaultId, FaultRecord};
+use wildgate_control::history::MachineHistory;
+use wildgate_control::plan::FaultPlan;
+use wildgate_control::settings::Settings;
+use wildgate_types::{Peer, Tuning};
+
+struct Supervisor {
+    addresses: NetworkAddresses,
+    tuning: Tuning,
+    environment: Arc<NodeEnvironment>,
+    http: reqwest::Client,
+    state: Mutex<State>,
+    /// Starts at ready, on the coordinator; with the wall-clock time of its start.
+    sampler: OnceLock<(wildgate_report::Timeline, u64)>,
+    stop_requested: Notify,
+    phase: watch::Sender<Phase>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    Launching,
+    /// `network.json` is kept current from here on.
+    Running,
+    Stopping,
+    Stopped,
+}
+
+struct State {
+    plan: FaultPlan,
+    clock: NetworkClock,
+    history: MachineHistory,
+    nodes: BTreeMap<Peer, LocalNode>,
+    links: MachineLinks,
+    /// The latest faults, with this machine's wall-clock times.
+    fault_log: VecDeque<FaultRecord>,
+    is_history_stored: bool,
+    /// The contents of `network.json`, to skip writes that change nothing.
+    stored_descriptor: Option<NetworkDescriptor>,
+}
+
+struct LocalNode {
+    handle: NodeHandle,
+    /// The crash faults that the directive accounts for.
+    crash_ids: Vec<FaultId>,
+}
+
+/// Milliseconds since launch. Machines copy it from the coordinator, so their wall clocks may differ.
+struct NetworkClock {
+    reference_ms: u64,
+    reference_time: Instant,
+}
+
+impl NetworkClock {
+    fn new(reference_ms: u64) -> Self {
+        Self { reference_ms, reference_time: Instant::now() }
+    }
+
+    fn get_time_ms(&self) -> u64 {
+        self.reference_ms + self.reference_time.elapsed().as_millis() as u64
+    }
+}
+
+impl Supervisor {
+    fn get_settings(&self) -> &Settings {
+        &self.addresses.settings
+    }
+}

@@ -1,0 +1,248 @@
+//! Keeps the fault plan and the gateways' placement equal on the machines of one network.
+//!
+//! The reachable machine with the lowest index is the coordinator. It alone changes the
+//! fault plan, sends it to the others after each change and once a second, and collects their statuses.
+//! A machine that stops hearing from a lower index takes over. Each machine ends expired faults itself.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use wildgate_control::plan::{Adoption, FaultPlan};
+use wildgate_control::settings::Settings;
+use wildgate_control::state::ProcessState;
+use wildgate_node::data_dir::{KeyFile, write_json_durably};
+use wildgate_node::role::Role;
+use wildgate_types::{Digest, Peer};
+
+use crate::node::NodeStatus;
+use crate::sockets::Listeners;
+use crate::{NetworkClock, Supervisor};
+
+pub(crate) const SYNC_PATH: &str = "/v1/machine/sync";
+const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
+const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
+const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
+/// Added per machine index, so that one machine takes over before the next one tries.
+const TAKEOVER_STAGGER: Duration = Duration::from_millis(200);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Envelope<T> {
+    network_id: Digest,
+    pub machine: usize,
+    pub body: T,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PlanUpdate {
+    clock_ms: u64,
+    plan: FaultPlan,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SyncResponse {
+    /// Present if the machine's plan differs from the one that it was sent.
+    update: Option<PlanUpdate>,
+    statuses: Vec<(Peer, NodeStatus)>,
+}
+
+#[derive(Default)]
+struct RemoteMachine {
+    is_reachable: bool,
+    statuses: BTreeMap<Peer, NodeStatus>,
+}
+
+pub(crate) struct MachineLinks {
+    own_index: usize,
+    /// The last coordinator that was heard from, and when.
+    coordinator: Option<(usize, Instant)>,
+    remotes: BTreeMap<usize, RemoteMachine>,
+}
+
+impl MachineLinks {
+    pub fn new(settings: &Settings) -> Self {
+        let own_index = settings.machine;
+        let others = (0..settings.placement.hosts.len()).filter(|machine| *machine != own_index);
+        Self {
+            own_index,
+            coordinator: (own_index > 0).then(|| (0, Instant::now())),
+            remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
+        }
+    }
+
+    /// `None` if this machine is the coordinator.
+    pub fn get_coordinator(&self) -> Option<usize> {
+        let timeout = TAKEOVER_TIMEOUT + TAKEOVER_STAGGER * self.own_index as u32;
+        self.coordinator.filter(|(_, time)| time.elapsed() < timeout).map(|(machine, _)| machine)
+    }
+
+    pub fn take_over(&mut self) {
+        self.coordinator = None;
+    }
+
+    pub fn list_unreachable(&self) -> impl Iterator<Item = usize> {
+        self.remotes.iter().filter(|(_, remote)| !remote.is_reachable).map(|(machine, _)| *machine)
+    }
+
+    pub fn get_node_status(&self, machine: usize, identity: Peer) -> NodeStatus {
+        let remote = self.remotes.get(&machine);
+        let mut status =
+            remote.and_then(|remote| remote.statuses.get(&identity)).cloned().unwrap_or_default();
+        if remote.is_some_and(|remote| !remote.is_reachable) {
+            (status.process, status.pid, status.report.is_ready) = (ProcessState::Unreachable, None, false);
+        }
+        status
+    }
+}
+
+impl Supervisor {
+    pub(crate) async fn exchange_with_machines(self: &Arc<Self>) -> Result<()> {
+        if self.get_settings().placement.hosts.len() == 1 {
+            return std::future::pending().await;
+        }
+        loop {
+            if self.state.lock().links.get_coordinator().is_none() {
+                self.spawn_sync_round();
+            }
+            tokio::time::sleep(EXCHANGE_INTERVAL).await;
+            self.register_machine().await?;
+        }
+    }
+
+    /// Posts `body` to all other machines at once, and passes each index and response to `handle`.
+    pub(crate) async fn call_machines<R: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: impl Serialize,
+        handle: impl Fn(usize, Option<R>),
+    ) {
+        let settings = self.get_settings();
+        let envelope = Envelope { network_id: self.addresses.network_id, machine: settings.machine, body };
+        let bytes = axum::body::Bytes::from(wildgate_node::node_process::encode_line(&envelope));
+        let call_machine = |machine: usize| {
+            let request =
+                self.http.post(self.addresses.get_control_url(machine) + path).timeout(EXCHANGE_TIMEOUT);
+            let request =
+                request.bearer_auth(&settings.control_token).header("content-type", "application/json");
+            let (response, handle) = (request.body(bytes.clone()).send(), &handle);
+            async move {
+                let result = async { response.await?.error_for_status()?.json().await }.await;
+                handle(
+                    machine,
+                    result.inspect_err(|error| tracing::debug!(machine, %error, "no response")).ok(),
+                );
+            }
+        };
+        join_all(
+            (0..settings.placement.hosts.len())
+                .filter(|machine| *machine != settings.machine)
+                .map(call_machine),
+        )
+        .await;
+    }
+
+    pub(crate) fn check_envelope<T>(&self, envelope: &Envelope<T>) -> Result<()> {
+        let (received, own) = (envelope.network_id, self.addresses.network_id);
+        ensure!(received == own, "network_id is {received}; this machine belongs to network {own}");
+        let machine_count = self.get_settings().placement.hosts.len();
+        ensure!(
+            envelope.machine < machine_count,
+            "machine is {}; expected less than {machine_count}",
+            envelope.machine
+        );
+        Ok(())
+    }
+
+    /// Updates the remote statuses, so that `leader` selects the present one. A slow machine is not awaited.
+    pub(crate) async fn refresh_statuses(&self) {
+        let _ = tokio::time::timeout(REFRESH_TIMEOUT, self.sync_machines()).await;
+    }
+
+    pub(crate) fn spawn_sync_round(self: &Arc<Self>) {
+        let supervisor = Arc::clone(self);
+        tokio::spawn(async move { supervisor.sync_machines().await });
+    }
+
+    /// Returns once the plan is in force on every machine that responds.
+    pub(crate) async fn sync_machines(&self) {
+        if self.get_settings().placement.hosts.len() == 1 {
+            return;
+        }
+        let update = {
+            let state = self.state.lock();
+            PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() }
+        };
+        let handle_response = |machine, response: Option<SyncResponse>| {
+            let state = &mut *self.state.lock();
+            let remote = state.links.remotes.entry(machine).or_default();
+            remote.is_reachable = response.is_some();
+            let Some(SyncResponse { update, statuses }) = response else { return };
+            remote.statuses = statuses.into_iter().collect();
+            if let Some(PlanUpdate { clock_ms, plan }) = update
+                && state.plan.merge_from(plan)
+            {
+                state.clock = NetworkClock::new(clock_ms);
+            }
+        };
+        self.call_machines(SYNC_PATH, update, handle_response).await;
+        self.environment.status_changed.notify_one();
+    }
+
+    pub(crate) async fn handle_sync(&self, envelope: Envelope<PlanUpdate>) -> Result<SyncResponse> {
+        self.check_envelope(&envelope)?;
+        let Envelope { machine, body: PlanUpdate { clock_ms, plan }, .. } = envelope;
+        {
+            let state = &mut *self.state.lock();
+            let links = &mut state.links;
+            let is_coordinator =
+                machine < links.own_index && links.get_coordinator().is_none_or(|known| machine <= known);
+            if is_coordinator {
+                links.coordinator = Some((machine, Instant::now()));
+            }
+            if state.plan.merge_from(plan.clone()) || (is_coordinator && state.plan.version == plan.version) {
+                state.clock = NetworkClock::new(clock_ms);
+            }
+        }
+        self.apply_plan().await?;
+        let state = self.state.lock();
+        let update = (state.plan != plan)
+            .then(|| PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() });
+        Ok(SyncResponse { update, statuses: state.list_local_statuses() })
+    }
+
+    /// Starts a gateway of another machine here. That machine stops it if it ever learns of the move.
+    pub(crate) async fn adopt_gateway(&self, key_file: KeyFile) -> Result<String> {
+        let (identity, settings, data_dir) =
+            (key_file.identity, self.get_settings(), &self.environment.data_dir);
+        let (role, index) = Role::split_identity(identity);
+        let is_gateway = role == Role::Gateway && index < settings.scenario.get_node_count(role);
+        ensure!(is_gateway, "the key belongs to {identity}, which is not a gateway process of this network");
+        ensure!(
+            data_dir.read_genesis()?.get_transport_key(identity)
+                == Some(key_file.keys.derive_transport_key()),
+            "the key is not that of gateway {index} in network {}",
+            self.addresses.network_id
+        );
+        if !self.state.lock().nodes.contains_key(&identity) {
+            let listeners = Listeners::bind_for(settings, identity)?;
+            write_json_durably(&data_dir.get_key_path(identity), &key_file)?;
+            // The gateway has run elsewhere, so this is not its first start.
+            self.state.lock().history.started_nodes.insert(identity);
+            self.add_node(identity, key_file.keys, listeners);
+        }
+        {
+            let adoptions = &mut self.state.lock().plan.lasting.gateway_adoptions;
+            let sequence = adoptions.get(&index).map_or(0, |adoption| adoption.sequence + 1);
+            adoptions.insert(index, Adoption { sequence, machine: settings.machine });
+        }
+        self.apply_plan().await?;
+        self.sync_machines().await;
+        Ok(self.addresses.get_node_url(identity, &self.state.lock().plan.lasting))
+    }
+}

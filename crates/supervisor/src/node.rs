@@ -1,0 +1,299 @@
+//! One task per local node, which makes its process match the supervisor's latest `Directive`.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tokio::process::{Child, Command};
+use tokio::sync::{Notify, watch};
+use wildgate_control::fault::Disk;
+use wildgate_control::signals::signal_process_and_group;
+use wildgate_control::state::ProcessState;
+use wildgate_node::data_dir::{DataDir, open_log, remove_directory};
+use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
+use wildgate_node::role::Role;
+use wildgate_node::{AddressBook, NodeConfig, NodeFaults, NodeReport};
+
+use crate::sockets::{Listeners, close_connections};
+
+/// Counters instead of events, so that a task that sees only the latest directive misses nothing.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Directive {
+    pub revision: u64,
+    pub should_run: bool,
+    pub is_paused: bool,
+    pub faults: NodeFaults,
+    /// When this changes, the process is killed and `disk` is applied.
+    pub crash_count: u64,
+    pub disk: Disk,
+    /// When this changes, a failed process is restarted.
+    pub heal_count: u64,
+    /// Whether this node has certainly never run. It applies to one start only.
+    pub is_first_start: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct NodeStatus {
+    /// The latest directive that is in force.
+    pub revision: u64,
+    pub pid: Option<u32>,
+    pub process: ProcessState,
+    pub failure: Option<String>,
+    pub report: NodeReport,
+}
+
+pub(crate) struct NodeHandle {
+    pub directive: watch::Sender<Directive>,
+    pub status: watch::Receiver<NodeStatus>,
+}
+
+/// What the tasks of all nodes share.
+pub(crate) struct NodeEnvironment {
+    pub data_dir: DataDir,
+    /// Added to a node's configuration at each start, so that the supervisor holds one copy.
+    pub address_book: AddressBook,
+    pub lock: &'static File,
+    /// Notified when a node starts, exits, or changes its readiness.
+    pub status_changed: Notify,
+}
+
+struct Process {
+    child: Child,
+    channel: Channel,
+    sent_faults: NodeFaults,
+    is_acknowledged: bool,
+    is_paused: bool,
+    reported_failure: Option<String>,
+}
+
+struct NodeTask {
+    environment: Arc<NodeEnvironment>,
+    config: NodeConfig,
+    listeners: Listeners,
+    status: watch::Sender<NodeStatus>,
+    directive: Directive,
+    process: Option<Process>,
+    has_started: bool,
+    has_failed: bool,
+    /// The counters of this node's earlier processes.
+    past_counters: BTreeMap<String, u64>,
+}
+
+/// The task must run on the main thread: a child's parent-death signal follows the spawning thread.
+pub(crate) fn spawn_node(
+    environment: Arc<NodeEnvironment>,
+    config: NodeConfig,
+    listeners: Listeners,
+) -> NodeHandle {
+    let (directive, directives) = watch::channel(Directive::default());
+    let (status_sender, status) = watch::channel(NodeStatus::default());
+    let task = NodeTask {
+        environment,
+        config,
+        listeners,
+        status: status_sender,
+        directive: Directive::default(),
+        process: None,
+        has_started: false,
+        has_failed: false,
+        past_counters: BTreeMap::new(),
+    };
+    tokio::spawn(task.follow_directives(directives));
+    NodeHandle { directive, status }
+}
+
+impl NodeTask {
+    async fn follow_directives(mut self, mut directives: watch::Receiver<Directive>) {
+        loop {
+            let result = tokio::select! {
+                changed = directives.changed() => {
+                    let Ok(()) = changed else { return };
+                    let directive = directives.borrow_and_update().clone();
+                    self.accept_directive(directive).await
+                }
+                event = receive_event(&mut self.process, &self.listeners) => self.handle_event(event).await,
+            };
+            if let Err(error) = result {
+                self.record_failure(&error).await;
+            }
+            if let Err(error) = self.converge_process().await {
+                self.record_failure(&error).await;
+            }
+            self.publish_status();
+        }
+    }
+
+    async fn accept_directive(&mut self, directive: Directive) -> Result<()> {
+        let previous = std::mem::replace(&mut self.directive, directive);
+        let is_new_crash = previous.crash_count != self.directive.crash_count;
+        if is_new_crash || previous.heal_count != self.directive.heal_count {
+            self.has_failed = false;
+        }
+        if is_new_crash || !self.directive.should_run {
+            self.kill_process().await;
+        }
+        let (path, disk) = (self.config.data_dir.clone(), self.directive.disk);
+        if !is_new_crash
+            || disk == Disk::Keep
+            || !self.environment.data_dir.has_node_data(self.config.identity)
+        {
+            return Ok(());
+        }
+        let change_disk = move || match disk {
+            Disk::Rollback => {
+                wildgate_storage::roll_back(&path).map(drop).context("cannot roll back the disk")
+            }
+            _ => remove_directory(&path),
+        };
+        tokio::task::spawn_blocking(change_disk).await?
+    }
+
+    async fn handle_event(&mut self, event: Result<NodeEvent>) -> Result<()> {
+        let Some(process) = &mut self.process else { return event.map(drop) };
+        match event {
+            Ok(NodeEvent::Acknowledgement) => process.is_acknowledged = true,
+            Ok(NodeEvent::Report(report)) => self.record_report(report),
+            Ok(NodeEvent::Failure(cause)) => process.reported_failure = Some(cause),
+            Err(_) => {
+                if let Some(cause) = process.reported_failure.take() {
+                    anyhow::bail!(cause);
+                }
+                // This does not change the status of a process that is already exiting.
+                process.child.start_kill()?;
+                let status = process.child.wait().await?;
+                let log_path = self.environment.data_dir.get_log_path(self.config.identity);
+                anyhow::bail!("the process exited with {status}; see {}", log_path.display());
+            }
+        }
+        Ok(())
+    }
+
+    /// One update is outstanding at a time, so an unresponsive process cannot fill its socket.
+    async fn converge_process(&mut self) -> Result<()> {
+        if self.process.is_none() && self.directive.should_run && !self.has_failed {
+            self.process = Some(self.start_process().await?);
+        }
+        let Some(process) = self.process.as_mut().filter(|process| process.is_acknowledged) else {
+            return Ok(());
+        };
+        let stays_paused = process.is_paused && self.directive.is_paused;
+        if process.sent_faults != self.directive.faults && !stays_paused {
+            process.sent_faults = self.directive.faults.clone();
+            process.is_acknowledged = false;
+            // If the process has exited, the next read reports that with its cause.
+            let _ = process.channel.send_message(&process.sent_faults).await;
+        }
+        let should_pause = self.directive.is_paused && process.is_acknowledged;
+        if let Some(pid) = process.child.id().filter(|_| should_pause != process.is_paused) {
+            signal_process_and_group(pid, if should_pause { Signal::STOP } else { Signal::CONT });
+            process.is_paused = should_pause;
+        }
+        Ok(())
+    }
+
+    async fn start_process(&mut self) -> Result<Process> {
+        let NodeEnvironment { data_dir, address_book, lock, .. } = &*self.environment;
+        let identity = self.config.identity;
+        let is_first_start =
+            self.directive.is_first_start && !self.has_started && !data_dir.has_node_data(identity);
+        self.has_started = true;
+        std::fs::create_dir_all(&self.config.data_dir)
+            .with_context(|| format!("cannot create {}", self.config.data_dir.display()))?;
+        let (socket, child_socket) = UnixStream::pair()?;
+        send_descriptors(&socket, [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd()])?;
+        let (role, index) = Role::split_identity(identity);
+        // /proc/self/exe remains valid if the binary is rebuilt while the network runs.
+        let child = Command::new("/proc/self/exe")
+            .arg0("wildgate")
+            .args([NODE_COMMAND, &role.to_string(), &index.to_string()])
+            .stdin(OwnedFd::from(child_socket))
+            .stdout(Stdio::null())
+            .stderr(open_log(&data_dir.get_log_path(identity))?)
+            .spawn()
+            .context("cannot start the process")?;
+        let config = NodeConfig { is_first_start, addresses: address_book.clone(), ..self.config.clone() };
+        let launch =
+            NodeLaunch { network_dir: data_dir.clone(), config, faults: self.directive.faults.clone() };
+        let mut channel = Channel::new(socket)?;
+        // As in `converge_process`, the next read reports an early exit.
+        let _ = channel.send_message(&launch).await;
+        tracing::info!(%role, index, pid = child.id(), is_first_start, "started");
+        Ok(Process {
+            child,
+            channel,
+            sent_faults: launch.faults,
+            is_acknowledged: false,
+            is_paused: false,
+            reported_failure: None,
+        })
+    }
+
+    async fn kill_process(&mut self) {
+        let Some(mut process) = self.process.take() else { return };
+        if let Err(error) = process.child.kill().await {
+            tracing::warn!(node = %self.config.identity, %error, "cannot kill the process");
+        }
+        self.status.send_modify(|status| {
+            (status.report.is_ready, status.report.pending) = (false, None);
+            self.past_counters = status.report.counters.clone();
+        });
+    }
+
+    async fn record_failure(&mut self, error: &anyhow::Error) {
+        tracing::error!(node = %self.config.identity, "{error:#}");
+        self.kill_process().await;
+        self.has_failed = true;
+        self.status.send_modify(|status| status.failure = Some(format!("{error:#}")));
+    }
+
+    fn record_report(&mut self, mut report: NodeReport) {
+        for (name, count) in &self.past_counters {
+            *report.counters.entry(name.clone()).or_default() += count;
+        }
+        self.status.send_if_modified(|status| {
+            if std::mem::replace(&mut status.report, report).is_ready != status.report.is_ready {
+                self.environment.status_changed.notify_one();
+            }
+            false
+        });
+    }
+
+    fn publish_status(&self) {
+        let state = match &self.process {
+            Some(process) if process.is_paused => ProcessState::Paused,
+            Some(_) => ProcessState::Running,
+            None if self.has_failed => ProcessState::Failed,
+            None if self.directive.crash_count > 0 => ProcessState::Crashed,
+            None => ProcessState::Starting,
+        };
+        let pid = self.process.as_ref().and_then(|process| process.child.id());
+        let is_in_force = self.process.as_ref().is_none_or(|process| process.is_acknowledged);
+        let is_changed = self.status.send_if_modified(|status| {
+            let previous = (status.revision, status.pid, status.process);
+            let revision = if is_in_force { self.directive.revision } else { status.revision };
+            (status.revision, status.pid, status.process) = (revision, pid, state);
+            previous != (revision, pid, state)
+        });
+        if is_changed {
+            self.environment.status_changed.notify_one();
+        }
+    }
+}
+
+/// Without a process, this closes the node's incoming connections and returns only an error.
+async fn receive_event(process: &mut Option<Process>, listeners: &Listeners) -> Result<NodeEvent> {
+    match process {
+        Some(process) => process.channel.receive_message().await,
+        None => {
+            let Err(error) =
+                tokio::try_join!(close_connections(&listeners.peer), close_connections(&listeners.http));
+            Err(error).context("cannot watch the listeners")
+        }
+    }
+}

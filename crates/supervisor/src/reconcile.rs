@@ -1,0 +1,298 @@
+//! Advances the fault plan in time, applies it to the local nodes, and keeps the stored files current.
+
+use std::collections::BTreeMap;
+use std::os::unix::fs::MetadataExt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use futures::future::join_all;
+use wildgate_control::descriptor::NetworkDescriptor;
+use wildgate_control::fault::FaultRecord;
+use wildgate_control::history::MachineHistory;
+use wildgate_control::plan::effects::{NodeEffects, compute_effects};
+use wildgate_control::plan::{FaultPlan, Moment};
+use wildgate_control::state::ProcessState;
+use wildgate_node::data_dir::write_json;
+use wildgate_node::role::Role;
+use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
+use wildgate_types::{NodeKeys, Peer, ValidatorIndex};
+
+use crate::node::{Directive, spawn_node};
+use crate::sockets::Listeners;
+use crate::{LocalNode, Phase, State, Supervisor};
+
+/// How long a node may take to acknowledge a directive before the supervisor stops waiting for it.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
+const IDLE_INTERVAL: Duration = Duration::from_secs(1);
+/// Coalesces the status changes of many nodes that start together.
+const COALESCE_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_LOGGED_FAULT_COUNT: usize = 4_000;
+
+impl LocalNode {
+    fn update_directive(&mut self, effects: NodeEffects, is_enabled: bool, mut next: Directive) {
+        let new_crashes = effects.crashes.iter().filter(|(id, _)| !self.crash_ids.contains(id));
+        if let Some(disk) = new_crashes.map(|(_, disk)| *disk).max() {
+            let is_previous_applied = self.handle.status.borrow().revision == next.revision;
+            next.disk = if is_previous_applied { disk } else { disk.max(next.disk) };
+            next.crash_count += 1;
+        }
+        self.crash_ids = effects.crashes.iter().map(|(id, _)| *id).collect();
+        next.should_run = is_enabled && effects.crashes.is_empty();
+        (next.is_paused, next.faults) = (effects.is_paused, effects.faults);
+        self.handle.directive.send_if_modified(|directive| {
+            let is_changed = *directive != next;
+            *directive = Directive { revision: next.revision + u64::from(is_changed), ..next };
+            is_changed
+        });
+    }
+}
+
+impl State {
+    /// Logs the faults that started or ended since the last call.
+    fn update_fault_log(&mut self) {
+        let now_ms = get_unix_time_ms();
+        let mut started: BTreeMap<_, _> =
+            self.plan.list_records().map(|record| (record.id, record)).collect();
+        for record in self.fault_log.iter_mut().filter(|record| record.end_unix_ms.is_none()) {
+            if started.get(&record.id).is_some_and(|active| active.fault == record.fault) {
+                started.remove(&record.id);
+            } else {
+                tracing::info!("fault {} ended: {record}", record.id);
+                record.end_unix_ms = Some(now_ms);
+            }
+        }
+        for record in started.into_values() {
+            tracing::info!("fault {} started: {record}", record.id);
+            self.fault_log.push_back(FaultRecord { start_unix_ms: now_ms, ..record.clone() });
+        }
+        let mut excess_count = self.fault_log.len().saturating_sub(MAX_LOGGED_FAULT_COUNT);
+        self.fault_log.retain(|record| {
+            let is_dropped = excess_count > 0 && record.end_unix_ms.is_some();
+            excess_count -= usize::from(is_dropped);
+            !is_dropped
+        });
+    }
+
+    pub(crate) fn list_active_faults(&self) -> Vec<FaultRecord> {
+        self.fault_log.iter().filter(|record| record.end_unix_ms.is_none()).cloned().collect()
+    }
+}
+
+impl Supervisor {
+    pub(crate) fn add_node(&self, identity: Peer, keys: NodeKeys, listeners: Listeners) {
+        let scenario = &self.get_settings().scenario;
+        let is_last_gateway =
+            identity == Role::Gateway.to_identity(scenario.get_node_count(Role::Gateway) - 1);
+        let config = NodeConfig {
+            identity,
+            keys,
+            data_dir: self.environment.data_dir.get_node_dir(identity),
+            addresses: AddressBook::default(),
+            tuning: self.tuning,
+            is_first_start: false,
+            http_access: self.get_settings().get_http_access(),
+            trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
+        };
+        let handle = spawn_node(Arc::clone(&self.environment), config, listeners);
+        self.state.lock().nodes.insert(identity, LocalNode { handle, crash_ids: Vec::new() });
+    }
+
+    /// Runs until the data directory is removed, after which no command could find this network.
+    pub(crate) async fn follow_plan(self: &Arc<Self>) -> Result<()> {
+        while self.environment.lock.metadata()?.nlink() > 0 {
+            self.advance_plan().await;
+            if let Err(error) = self.send_directives() {
+                if *self.phase.borrow() == Phase::Launching {
+                    return Err(error);
+                }
+                tracing::error!("{error:#}");
+            }
+            self.check_startup_failures()?;
+            tokio::select! {
+                () = self.environment.status_changed.notified() => tokio::time::sleep(COALESCE_INTERVAL).await,
+                () = tokio::time::sleep(self.compute_idle_time()) => {}
+            }
+        }
+        Ok(())
+    }
+
+    fn compute_idle_time(&self) -> Duration {
+        let state = self.state.lock();
+        let next_start_ms =
+            state.plan.get_next_start_ms().filter(|_| state.links.get_coordinator().is_none());
+        let deadlines = next_start_ms.into_iter().chain(state.plan.get_next_end_ms());
+        let now_ms = state.clock.get_time_ms();
+        deadlines
+            .map(|deadline_ms| Duration::from_millis(deadline_ms.saturating_sub(now_ms)))
+            .fold(IDLE_INTERVAL, Duration::min)
+    }
+
+    /// The coordinator's duties: it declares the network ready and starts scheduled faults.
+    async fn advance_plan(self: &Arc<Self>) {
+        let (is_ready, is_due) = {
+            let state = self.state.lock();
+            if state.links.get_coordinator().is_some() {
+                return;
+            }
+            let is_due =
+                state.plan.get_next_start_ms().is_some_and(|start_ms| start_ms <= state.clock.get_time_ms());
+            (state.plan.ready_clock_ms.is_some(), is_due)
+        };
+        if !is_ready && !self.can_declare_ready() {
+            return;
+        }
+        if is_due {
+            self.refresh_statuses().await;
+        }
+        if is_due || !is_ready {
+            self.change_plan(|plan, now| {
+                plan.ready_clock_ms.get_or_insert(now.clock_ms);
+                plan.fire_due(&self.get_settings().scenario, now);
+            });
+            self.spawn_sync_round();
+        }
+        let start_sampler =
+            || (wildgate_report::Timeline::start(self.get_network_state().gateway_url), get_unix_time_ms());
+        self.sampler.get_or_init(start_sampler);
+    }
+
+    pub(crate) fn change_plan<T>(&self, change: impl FnOnce(&mut FaultPlan, Moment) -> T) -> T {
+        let leader = self.get_network_state().leader;
+        let mut state = self.state.lock();
+        let now = Moment { clock_ms: state.clock.get_time_ms(), unix_ms: get_unix_time_ms(), leader };
+        state.plan.remove_expired(now.clock_ms);
+        state.plan.version = (state.plan.version.0 + 1, self.get_settings().machine);
+        self.environment.status_changed.notify_one();
+        change(&mut state.plan, now)
+    }
+
+    /// Gives each local node the directive that follows from the plan.
+    fn send_directives(&self) -> Result<()> {
+        let (settings, state) = (self.get_settings(), &mut *self.state.lock());
+        state.plan.remove_expired(state.clock.get_time_ms());
+        state.update_fault_log();
+        let (records, validator_count) =
+            (state.list_active_faults(), settings.scenario.get_node_count(Role::Validator));
+        let may_start = state.history.is_replacement.is_some() && *self.phase.borrow() < Phase::Stopping;
+        let mut history = state.history.clone();
+        let mut updates = Vec::new();
+        for (&identity, node) in &state.nodes {
+            let effects = compute_effects(&records, identity, validator_count);
+            let is_enabled =
+                may_start && self.addresses.get_machine(identity, &state.plan.lasting) == settings.machine;
+            let mut next =
+                Directive { heal_count: state.plan.heal_count, ..node.handle.directive.borrow().clone() };
+            if is_enabled && effects.crashes.is_empty() && history.started_nodes.insert(identity) {
+                next.is_first_start = history.is_replacement == Some(false);
+            }
+            updates.push((effects, is_enabled, next));
+        }
+        history.lasting = state.plan.lasting.clone();
+        history.was_ready |= state.plan.ready_clock_ms.is_some();
+        // A node's first start, and a validator's hostility, are durable before they take effect.
+        self.store_history(state, history)?;
+        for (node, (effects, is_enabled, next)) in state.nodes.values_mut().zip(updates) {
+            node.update_directive(effects, is_enabled, next);
+        }
+        if *self.phase.borrow() != Phase::Launching {
+            self.store_descriptor(state)?;
+        }
+        Ok(())
+    }
+
+    pub(crate) fn store_history(&self, state: &mut State, history: MachineHistory) -> Result<()> {
+        if !state.is_history_stored || history != state.history {
+            history.write_to(&self.environment.data_dir)?;
+            (state.history, state.is_history_stored) = (history, true);
+        }
+        Ok(())
+    }
+
+    /// Returns once the plan is in force on this machine and `network.json` has the new pids.
+    pub(crate) async fn apply_plan(&self) -> Result<()> {
+        self.send_directives()?;
+        self.environment.status_changed.notify_one();
+        self.wait_for_directives().await?;
+        self.send_directives()
+    }
+
+    async fn wait_for_directives(&self) -> Result<()> {
+        let wait_for_node = |(&identity, node): (&Peer, &LocalNode)| {
+            let (revision, mut status) =
+                (node.handle.directive.borrow().revision, node.handle.status.clone());
+            async move {
+                let is_in_force = status.wait_for(|status| status.revision >= revision);
+                tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, is_in_force).await.is_err().then_some(identity)
+            }
+        };
+        let waits: Vec<_> = self.state.lock().nodes.iter().map(wait_for_node).collect();
+        if let Some(identity) = join_all(waits).await.into_iter().flatten().next() {
+            let (role, index) = Role::split_identity(identity);
+            bail!("{role} {index} did not acknowledge the change within {ACKNOWLEDGEMENT_TIMEOUT:?}");
+        }
+        Ok(())
+    }
+
+    pub(crate) fn check_startup_failures(&self) -> Result<()> {
+        if *self.phase.borrow() != Phase::Launching {
+            return Ok(());
+        }
+        for (identity, node) in &self.state.lock().nodes {
+            let (status, (role, index)) = (node.handle.status.borrow(), Role::split_identity(*identity));
+            if let Some(cause) = status.failure.as_ref().filter(|_| status.process == ProcessState::Failed) {
+                bail!("{role} {index} failed at start-up: {cause}");
+            }
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn wait_until_ready(&self) {
+        while !(self.state.lock().history.was_ready && self.sampler.get().is_some()) {
+            tokio::time::sleep(COALESCE_INTERVAL).await;
+        }
+    }
+
+    /// Kills every node. Nodes are crash-safe, so there is no graceful shutdown to wait for.
+    pub(crate) async fn stop_nodes(&self) {
+        let has_descriptor = self.phase.send_replace(Phase::Stopping) == Phase::Running;
+        for node in self.state.lock().nodes.values() {
+            node.handle.directive.send_modify(|directive| {
+                (directive.should_run, directive.revision) = (false, directive.revision + 1);
+            });
+        }
+        let mut result = self.wait_for_directives().await;
+        self.phase.send_replace(Phase::Stopped);
+        let has_directory = self.environment.data_dir.get_lock_path().exists();
+        if has_directory && (has_descriptor || self.state.lock().history.was_ready) {
+            result = result.and(self.store_descriptor(&mut self.state.lock()).map(drop));
+        }
+        if let Err(error) = result {
+            tracing::error!("{error:#}");
+        }
+        // Lets the control API send its response to the request that caused the stop.
+        tokio::time::sleep(COALESCE_INTERVAL).await;
+    }
+
+    pub(crate) fn store_descriptor(&self, state: &mut State) -> Result<NetworkDescriptor> {
+        let data_dir = &self.environment.data_dir;
+        let mut descriptor = self.addresses.create_descriptor(&state.plan.lasting);
+        descriptor.supervisor_pid = (*self.phase.borrow() != Phase::Stopped).then(std::process::id);
+        for (&identity, node) in &state.nodes {
+            let (role, index) = Role::split_identity(identity);
+            let entries = match role {
+                Role::Validator => &mut descriptor.validators,
+                Role::Gateway => &mut descriptor.gateways,
+                Role::Operator => &mut descriptor.operators,
+            };
+            let entry = &mut entries[usize::from(index)];
+            (entry.pid, entry.data_dir) =
+                (node.handle.status.borrow().pid, Some(data_dir.get_node_dir(identity)));
+        }
+        if state.stored_descriptor.as_ref() != Some(&descriptor) {
+            write_json(&data_dir.get_descriptor_path(), &descriptor)?;
+            state.stored_descriptor = Some(descriptor.clone());
+        }
+        Ok(descriptor)
+    }
+}

@@ -1,0 +1,127 @@
+//! Builds the control API's view of the network from the statuses of local and remote nodes.
+
+use std::collections::BTreeMap;
+
+use wildgate_control::fault::{FaultRecord, FaultType};
+use wildgate_control::state::{NetworkState, NodeState, ProcessState, Timeline};
+use wildgate_node::role::Role;
+use wildgate_types::Peer;
+
+use crate::node::NodeStatus;
+use crate::{State, Supervisor};
+
+/// After this time since launch, the network can become ready without the machines that are missing.
+const MISSING_MACHINE_TIMEOUT_MS: u64 = 60_000;
+
+/// What a node is waiting for. Hostile and isolated nodes are not expected to be ready.
+fn explain_pending(node: &NodeState, faults: &[FaultRecord]) -> Option<String> {
+    let is_isolating = |record: &FaultRecord| {
+        use FaultType::{Crash, GatewayCrash, Partition, Pause};
+        matches!(record.fault.fault_type, Crash | GatewayCrash | Partition | Pause)
+            && record.has_target(node.role, node.index)
+    };
+    let reason = match node.process {
+        ProcessState::Unreachable => return None,
+        ProcessState::Failed => format!("failed: {}", node.failure.as_deref().unwrap_or_default()),
+        _ if faults.iter().any(is_isolating) => return None,
+        ProcessState::Running if !node.behaviors.is_empty() => return None,
+        ProcessState::Running if node.report.is_ready => node.report.pending.clone()?,
+        _ => node.report.pending.clone().unwrap_or("starting".into()),
+    };
+    Some(format!("{} {}: {reason}", node.role, node.index))
+}
+
+impl State {
+    pub(crate) fn list_local_statuses(&self) -> Vec<(Peer, NodeStatus)> {
+        self.nodes.iter().map(|(identity, node)| (*identity, node.handle.status.borrow().clone())).collect()
+    }
+}
+
+impl Supervisor {
+    fn describe_node(&self, state: &State, faults: &[FaultRecord], identity: Peer) -> NodeState {
+        let (role, index) = Role::split_identity(identity);
+        let machine = self.addresses.get_machine(identity, &state.plan.lasting);
+        let status = match state.nodes.get(&identity).filter(|_| machine == self.get_settings().machine) {
+            Some(node) => node.handle.status.borrow().clone(),
+            None => state.links.get_node_status(machine, identity),
+        };
+        let own_faults = faults.iter().filter(|record| record.has_target(role, index));
+        let mut behaviors: Vec<_> =
+            own_faults.flat_map(|record| record.fault.behaviors.iter().copied()).collect();
+        behaviors.sort();
+        behaviors.dedup();
+        NodeState {
+            role,
+            index,
+            url: self.addresses.get_node_url(identity, &state.plan.lasting),
+            pid: status.pid,
+            process: status.process,
+            failure: status.failure,
+            behaviors,
+            past_behaviors: state.plan.lasting.list_behaviors(identity),
+            report: status.report,
+        }
+    }
+
+    pub(crate) fn get_network_state(&self) -> NetworkState {
+        let (settings, state) = (self.get_settings(), self.state.lock());
+        let faults = state.list_active_faults();
+        let [validators, gateways, operators] =
+            [Role::Validator, Role::Gateway, Role::Operator].map(|role| {
+                let identities = settings.scenario.list_identities(role);
+                identities.map(|identity| self.describe_node(&state, &faults, identity)).collect::<Vec<_>>()
+            });
+        let describe_machine =
+            |machine: usize| format!("machine {}: no response", settings.placement.hosts[machine]);
+        let nodes = gateways.iter().chain(&validators).chain(&operators);
+        let pending_nodes = nodes.filter_map(|node| explain_pending(node, &faults));
+        let running = || validators.iter().filter(|node| node.process == ProcessState::Running);
+        // Reports arrive at different times, so the newest view has the present leader.
+        let leader_by_view: BTreeMap<_, _> =
+            running().filter_map(|node| Some((node.report.view, node.report.leader?))).collect();
+        let (view, leader) = leader_by_view.last_key_value().map(|(view, leader)| (*view, *leader)).unzip();
+        NetworkState {
+            network_id: self.addresses.network_id,
+            seed: settings.scenario.get_seed(),
+            scenario: settings.scenario.clone(),
+            tuning: self.tuning,
+            gateway_url: gateways[0].url.clone(),
+            is_ready: state.plan.ready_clock_ms.is_some(),
+            pending: state.links.list_unreachable().map(describe_machine).chain(pending_nodes).collect(),
+            committed_height: validators
+                .iter()
+                .map(|node| node.report.committed_height)
+                .max()
+                .unwrap_or_default(),
+            view: view.unwrap_or_default(),
+            leader,
+            validators,
+            gateways,
+            operators,
+            faults,
+        }
+    }
+
+    pub(crate) fn can_declare_ready(&self) -> bool {
+        let network = self.get_network_state();
+        let state = self.state.lock();
+        let is_overdue = state.clock.get_time_ms() > MISSING_MACHINE_TIMEOUT_MS;
+
+        // A validator that recovers its voting state is pending, but it already answers reads.
+        let is_blocking =
+            |node: &NodeState| !node.report.is_ready && explain_pending(node, &network.faults).is_some();
+        (is_overdue || state.links.list_unreachable().next().is_none())
+            && !network.list_nodes().any(is_blocking)
+            && network.gateways.iter().any(|gateway| gateway.report.is_ready)
+    }
+
+    pub(crate) fn get_timeline(&self) -> Timeline {
+        let (state, sampler) = (self.state.lock(), self.sampler.get());
+        Timeline {
+            ready_unix_ms: sampler.map(|(_, start_unix_ms)| *start_unix_ms),
+            samples: sampler.map(|(sampler, _)| sampler.get_samples()).unwrap_or_default(),
+            faults: state.fault_log.iter().cloned().collect(),
+            unfired_faults: state.plan.list_unfired(),
+        }
+    }
+}
