@@ -17,4 +17,5 @@ mod recovery;
 mod run_report;
 mod rust_sdk;
 mod validator_api;
+mod version_1;
 mod writes;

@@ -1,0 +1,141 @@
+//! What release 0.1.0 stored opens whole, passes its audit, is served unchanged and takes new writes.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use wildgate_sdk::{Genesis, RecordProof, verify_record_proof};
+
+use crate::beacon::{submit_draw, wait_for_draw};
+use crate::harness::{TestNetwork, create_command, expect_success, get_json};
+
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures/version-1").join(name)
+}
+
+fn read_fixture<T: DeserializeOwned>(name: &str) -> T {
+    serde_json::from_slice(&fs::read(get_fixture_path(name)).unwrap()).unwrap()
+}
+
+fn copy_network() -> TestNetwork {
+    let (network, mut command) = (TestNetwork::new(), Command::new("cp"));
+    command.arg("-R").arg(get_fixture_path("data/.")).arg(network.get_data_dir());
+    expect_success(command.output().unwrap());
+    network
+}
+
+/// `actual` may have further fields, and further elements at the end of an array.
+#[track_caller]
+fn expect_superset(actual: &Value, expected: &Value, pointer: &str) {
+    match expected {
+        Value::Object(fields) => {
+            for (name, field) in fields {
+                expect_superset(&actual[name], field, &format!("{pointer}/{name}"));
+            }
+        }
+        Value::Array(elements) => {
+            for (index, element) in elements.iter().enumerate() {
+                expect_superset(&actual[index], element, &format!("{pointer}/{index}"));
+            }
+        }
+        _ => assert_eq!(actual, expected, "{pointer}"),
+    }
+}
+
+#[track_caller]
+fn expect_stored_totals(audit_output: &str) {
+    let (report, responses): (Value, Value) =
+        (serde_json::from_str(audit_output).unwrap(), read_fixture("responses.json"));
+    for name in [
+        "verdict",
+        "network_id",
+        "committed_height",
+        "record_count",
+        "batch_count",
+        "beacon_round_count",
+        "missing_height_count",
+        "draws",
+    ] {
+        expect_superset(&report[name], &responses["audit"][name], name);
+    }
+}
+
+fn check_stored_responses(network: &TestNetwork) {
+    let (responses, descriptor): (Value, _) = (read_fixture("responses.json"), network.read_descriptor());
+    for url in [&descriptor.gateway_url, &descriptor.validators[0].url] {
+        for name in ["records", "heights"] {
+            expect_superset(&get_json(&format!("{url}/v1/{name}"))[name], &responses[name], name);
+        }
+        for (index, expected) in responses["draws"].as_array().unwrap()[..2].iter().enumerate() {
+            expect_superset(&get_json(&format!("{url}/v1/draws"))["draws"][index], expected, "draws");
+        }
+    }
+    for (validator, expected) in descriptor.validators.iter().zip(responses["evidence"].as_array().unwrap()) {
+        expect_superset(&get_json(&format!("{}/v1/evidence", validator.url)), expected, "evidence");
+    }
+    // The first write has an escape sequence, which `Value` does not preserve.
+    for write in &responses["writes"].as_array().unwrap()[1..] {
+        let receipt =
+            network.submit_records(write["idempotency_key"].as_str().unwrap(), write["records"].clone());
+        expect_superset(&receipt, &write["receipt"], "receipt");
+    }
+}
+
+fn check_resumed_network(network: &TestNetwork) {
+    expect_stored_totals(&network.run_successfully(&["audit", "--json"]));
+    network.run_successfully(&["up", "--detach"]);
+    network.wait_until_settled();
+    check_stored_responses(network);
+
+    assert_eq!(network.submit_bet("new")["first_position"], 22);
+    wait_for_draw(network, &submit_draw(network));
+    assert_eq!(wait_for_draw(network, "/v1/draws/17")["late"], false);
+    for position in [3, 22] {
+        let proof = serde_json::from_value(network.get_json(&format!("/v1/proofs/{position}"))).unwrap();
+        verify_record_proof(&read_fixture("data/genesis.json"), &proof).unwrap();
+    }
+
+    network.run_successfully(&["down"]);
+    let export_path = network.get_data_dir().join("export.jsonl");
+    network.run_successfully(&["export", export_path.to_str().unwrap()]);
+    let report = network.run_successfully(&["audit", "--json", export_path.to_str().unwrap()]);
+    assert_eq!(serde_json::from_str::<Value>(&report).unwrap()["record_count"], 24);
+}
+
+#[test]
+fn a_data_directory_resumes() {
+    check_resumed_network(&copy_network());
+}
+
+#[test]
+fn a_data_directory_resumes_without_the_gateway_copy() {
+    let network = copy_network();
+    fs::remove_dir_all(network.get_data_dir().join("gateways")).unwrap();
+    check_resumed_network(&network);
+}
+
+#[test]
+fn a_data_directory_gives_the_same_export() {
+    let network = copy_network();
+    let export_path = network.get_data_dir().join("export.jsonl");
+    network.run_successfully(&["export", export_path.to_str().unwrap()]);
+    let [actual, expected] =
+        [export_path, get_fixture_path("export.jsonl")].map(|path| fs::read_to_string(path).unwrap());
+    actual.lines().zip(expected.lines()).for_each(|(actual, expected)| assert_eq!(actual, expected));
+    assert_eq!(actual.len(), expected.len());
+}
+
+#[test]
+fn an_export_passes_its_audit() {
+    let output = create_command(&["audit", "--json"]).arg(get_fixture_path("export.jsonl")).output();
+    expect_stored_totals(&expect_success(output.unwrap()));
+}
+
+#[test]
+fn a_record_proof_verifies() {
+    let (genesis, proof): (Genesis, RecordProof) =
+        (read_fixture("data/genesis.json"), read_fixture("proof.json"));
+    verify_record_proof(&genesis, &proof).unwrap();
+}
