@@ -6,5 +6,5 @@ mod proof;
 pub mod schema;
 
 pub use model::*;
-pub use problem::{PROBLEM_CONTENT_TYPE, Problem};
+pub use problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode};
 pub use proof::{PROOF_FORMAT_VERSION, ProofError, RecordProof, verify_record_proof};

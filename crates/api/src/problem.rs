@@ -5,6 +5,8 @@ use http::{HeaderValue, StatusCode, header};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::Receipt;
+
 pub const PROBLEM_CONTENT_TYPE: &str = "application/problem+json";
 
 /// The body of every error response.
@@ -16,14 +18,41 @@ pub struct Problem {
     pub status: u16,
     /// Names the field and the value that caused the error.
     pub detail: String,
+    /// The cause of a write's 422.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub code: Option<ProblemCode>,
+    /// With `idempotency_key_reused`, the receipt of the key's first request, once it is saved.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub receipt: Option<Receipt>,
     #[serde(skip)]
     retry_after_s: Option<u32>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemCode {
+    RoundDue,
+    IdempotencyKeyReused,
 }
 
 impl Problem {
     pub fn new(status: StatusCode, detail: impl ToString) -> Self {
         let title = status.canonical_reason().unwrap_or("Error").to_owned();
-        Self { title, status: status.as_u16(), detail: detail.to_string(), retry_after_s: None }
+        Self {
+            title,
+            status: status.as_u16(),
+            detail: detail.to_string(),
+            code: None,
+            receipt: None,
+            retry_after_s: None,
+        }
+    }
+
+    /// The 422 of a write.
+    pub fn create_unprocessable(code: ProblemCode, receipt: Option<Receipt>, detail: impl ToString) -> Self {
+        Self { code: Some(code), receipt, ..Self::new(StatusCode::UNPROCESSABLE_ENTITY, detail) }
     }
 
     /// A 503 for a condition that is expected to end.
@@ -34,6 +63,10 @@ impl Problem {
     #[must_use]
     pub fn with_retry_after(self, seconds: u32) -> Self {
         Self { retry_after_s: Some(seconds), ..self }
+    }
+
+    pub fn get_retry_after_s(&self) -> Option<u32> {
+        self.retry_after_s
     }
 }
 

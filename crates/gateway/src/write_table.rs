@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use futures::FutureExt;
 use futures::future::Shared;
 use tokio::sync::oneshot;
-use wildgate_api::{Problem, Receipt};
+use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_client::WriteError;
 use wildgate_types::Round;
 
@@ -85,13 +85,10 @@ impl WriteTable {
         if let Some(identity) = write.identity
             && let Some((records_hash, admission)) = self.find_write(identity.key_hash)?
         {
-            return (records_hash == identity.records_hash).then_some(admission).ok_or_else(|| {
-                let detail = format!(
-                    "Idempotency-Key {:?} was already used with other records",
-                    key.unwrap_or_default()
-                );
-                Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail)
-            });
+            if records_hash == identity.records_hash {
+                return Ok(admission);
+            }
+            return Err(create_key_conflict(key.unwrap_or_default(), admission));
         }
         self.check_capacity()?;
         let receipt = enqueue().map_err(convert_write_error)?.shared();
@@ -168,6 +165,15 @@ impl WriteTable {
     }
 }
 
+fn create_key_conflict(key: &str, first_write: Admission) -> Problem {
+    let receipt = match first_write {
+        Admission::Saved(receipt) => Some(receipt),
+        Admission::Pending(receipt) => receipt.now_or_never().and_then(Result::ok).map(convert_receipt),
+    };
+    let detail = format!("Idempotency-Key {key:?} was already used with other records");
+    Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, receipt, detail)
+}
+
 pub(crate) fn create_not_ready(cause: &str) -> Problem {
     Problem::create_unavailable(format!("the gateway is not ready: {cause}"))
 }
@@ -179,7 +185,7 @@ pub(crate) fn create_overload(detail: impl ToString) -> Problem {
 pub(crate) fn convert_write_error(error: WriteError) -> Problem {
     match error {
         WriteError::RequestSize { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
-        WriteError::PublicRound { .. } => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
+        WriteError::PublicRound { .. } => Problem::create_unprocessable(ProblemCode::RoundDue, None, error),
         WriteError::QueueFull { .. } => create_overload(error),
         WriteError::Superseded { .. } | WriteError::Stopped { .. } => Problem::create_unavailable(error),
     }
