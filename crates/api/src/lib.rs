@@ -1,5 +1,6 @@
 //! The JSON types of Wildgate's HTTP API, for servers and clients. `docs/http-api.md` is the reference.
 
+pub mod activity;
 mod model;
 mod problem;
 mod proof;

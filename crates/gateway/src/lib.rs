@@ -3,6 +3,7 @@
 //! The client runs on the caller's runtime, where nothing else can delay a commit proof. HTTP and the
 //! background tasks have a runtime of their own. The path of a receipt touches no disk.
 
+mod activity;
 mod identity;
 mod indexer;
 mod key_index;
@@ -39,6 +40,7 @@ use wildgate_node::{HttpAccess, NodeConfig, NodeContext, NodeReport};
 use wildgate_server::{ChainIndex, build_read_router, serve_with_fast_path};
 use wildgate_types::{Committee, Peer};
 
+use crate::activity::ActivityLog;
 use crate::indexer::Indexer;
 use crate::local_log::LocalLog;
 use crate::page_runtime::{build_page_runtime, offload_page};
@@ -108,7 +110,8 @@ fn start_gateway(
         Ok(Arc::new(TrustedValidator::new(index, &address.http)?))
     };
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
-    let observer = create_observer(log.clone(), chain_index.clone());
+    let activity = ActivityLog::new();
+    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone());
     let client = Client::start(ClientConfig { producer, keys, addresses, tuning }, follower, observer)?;
     Ok(Gateway {
         producer,
@@ -122,6 +125,7 @@ fn start_gateway(
         chain_index,
         log,
         writes: Mutex::new(WriteTable::new()),
+        activity,
         write_latency: Default::default(),
         buffered_body_bytes: Default::default(),
         trusted_validator,
@@ -130,14 +134,21 @@ fn start_gateway(
 }
 
 /// Makes each commit readable. The client calls it before it issues the commit's receipts.
-fn create_observer(log: Arc<LocalLog>, chain_index: Arc<ChainIndex>) -> ChainObserver {
+fn create_observer(
+    log: Arc<LocalLog>,
+    chain_index: Arc<ChainIndex>,
+    activity: Arc<ActivityLog>,
+) -> ChainObserver {
     Box::new(move |event| match event {
         ChainEvent::Committed(commit) => {
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             commit.segment.blocks.iter().for_each(|block| chain_index.append_block(block));
         }
-        ChainEvent::ViewEntered { view, leader } => chain_index.set_view(view, leader),
+        ChainEvent::ViewEntered { view, leader } => {
+            chain_index.set_view(view, leader);
+            activity.record_view(view, leader);
+        }
     })
 }
 
@@ -156,7 +167,7 @@ async fn run_tasks(
             return Err(Box::new(request));
         }
         let answer = write_route::post_records(State(write_gateway.clone()), request.map(Body::new));
-        Ok(answer.map(IntoResponse::into_response))
+        Ok(write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response)))
     };
     tasks.spawn(async move {
         serve_with_fast_path(listener, router, &access, route_write).await.context("cannot serve HTTP")
@@ -181,6 +192,7 @@ fn build_router(gateway: Arc<Gateway>, page_runtime: Handle) -> Router {
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
+    read_router = read_router.merge(gateway.activity.clone().build_router());
     // Writes take the fast path; the route puts POST in the `Allow` header of a 405.
     read_router.route(RECORDS_PATH, post(write_route::post_records).with_state(gateway))
 }

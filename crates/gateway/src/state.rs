@@ -13,6 +13,7 @@ use wildgate_payload::DecodedBatch;
 use wildgate_server::{ChainIndex, LatencyHistogram, LogSource};
 use wildgate_types::{BatchHeader, Block, CommitProof, Height, History, ProducerId};
 
+use crate::activity::ActivityLog;
 use crate::local_log::LocalLog;
 use crate::payloads::PayloadStore;
 use crate::trusted::TrustedValidator;
@@ -25,6 +26,7 @@ pub(crate) struct Gateway {
     pub log: Arc<LocalLog>,
     pub payloads: PayloadStore,
     pub writes: Mutex<WriteTable>,
+    pub activity: Arc<ActivityLog>,
     pub write_latency: LatencyHistogram,
     pub buffered_body_bytes: AtomicUsize,
     pub trusted_validator: Option<Arc<TrustedValidator>>,

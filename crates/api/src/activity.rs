@@ -1,0 +1,47 @@
+//! The body of a gateway's `GET /activity`, from which the supervisor builds its timeline.
+//!
+//! It is internal to one release. Times are in milliseconds since the gateway process started.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use wildgate_types::{ValidatorIndex, View};
+
+pub const ACTIVITY_PATH: &str = "/activity";
+
+/// An index into the events of one gateway process. Another process answers from its first event.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct ActivityCursor {
+    pub process_id: u64,
+    pub event_index: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ActivityPage {
+    pub next: ActivityCursor,
+    pub now_ms: u64,
+    pub events: Vec<ActivityEvent>,
+    /// The count of writes that have no answer yet, by send time.
+    pub pending_counts: BTreeMap<u64, u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ActivityEvent {
+    WritesEnded(WriteGroup),
+    ViewEntered { time_ms: u64, view: View, leader: ValidatorIndex },
+}
+
+/// The outcomes of write requests that were sent at nearly the same time.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WriteGroup {
+    /// The send time of the write that waited longest.
+    pub send_ms: u64,
+    /// The longest wait, whatever its outcome.
+    pub max_latency_ms: u64,
+    /// The count of receipts by latency in milliseconds, which is rounded down by at most 3%.
+    pub latency_counts: BTreeMap<u64, u64>,
+    /// The count of the other outcomes, by HTTP status code or `disconnected`.
+    pub failure_counts: BTreeMap<String, u64>,
+}
