@@ -33,6 +33,12 @@ impl TimeSpan {
     }
 }
 
+impl From<Duration> for TimeSpan {
+    fn from(duration: Duration) -> Self {
+        Self::from_milliseconds(duration.as_millis() as i64)
+    }
+}
+
 impl FromStr for TimeSpan {
     type Err = String;
 
@@ -142,6 +148,13 @@ impl<'de, T: VariantArray + Display + Copy> Deserialize<'de> for Name<T> {
 pub struct FieldError {
     pub field: String,
     pub problem: String,
+}
+
+impl FieldError {
+    /// The same error, for the entry `index` of a scenario's `faults`.
+    pub(crate) fn locate_in_faults(self, index: usize) -> Self {
+        Self { field: format!("faults.{index}.{}", self.field), ..self }
+    }
 }
 
 /// Fails with a `FieldError` unless the condition holds.

@@ -35,6 +35,8 @@ pub struct LaunchOptions {
     pub cores: Vec<usize>,
     /// The `wildgate` binary; `None` for the current executable.
     pub executable: Option<PathBuf>,
+    /// Whether the nodes write what they see of the app to `DataDir::get_observation_dir`.
+    pub records_observations: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +46,7 @@ pub struct LaunchRequest {
     pub scenario: Scenario,
     pub port: Option<u16>,
     pub cores: Vec<usize>,
+    pub records_observations: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -83,6 +86,7 @@ impl Network {
             scenario,
             port: options.network.port,
             cores: options.cores,
+            records_observations: options.records_observations,
         };
         let executable = options.executable.map_or_else(std::env::current_exe, Ok)?;
         let mut supervisor = Command::new(&executable)

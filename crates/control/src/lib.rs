@@ -27,7 +27,7 @@ use wildgate_node::role;
 
 pub use control_client::ControlClient;
 pub use descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
-pub use fault::{Disk, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
+pub use fault::{Disk, Effect, Fault, FaultFields, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
 pub use init::{InitOptions, InitSummary, init_network};
 pub use input::{FieldError, TimeSpan, parse_duration};
 pub use launcher::{LaunchOptions, Network, SUPERVISOR_COMMAND};

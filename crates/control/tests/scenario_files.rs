@@ -2,8 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use strum::VariantArray;
 use wildgate_control::{
-    InitOptions, NetworkDescriptor, NetworkOptions, Scenario, generate_scenario_schema, init_network,
+    Fault, FaultType, InitOptions, NetworkDescriptor, NetworkOptions, Scenario, generate_scenario_schema,
+    init_network,
 };
 
 const CLEAN_FILE: &str = r#"seed = 7
@@ -82,6 +84,53 @@ fn errors_name_the_line_and_the_cause() {
         let error = load_bytes(CLEAN_FILE.replace(original, replacement)).unwrap_err().to_string();
         assert!(error.contains(expected) && error.contains(&format!(":{line}:")), "{error}");
     }
+}
+
+#[test]
+fn request_faults_refuse_contradictory_fields() {
+    for (fields, expected) in [
+        ("type = 'break_stream', key = 'a'", "`faults.0.key` does not apply to a `break_stream` fault"),
+        ("type = 'refuse_write', status = 500", "is 500; expected 429 or 503"),
+        ("type = 'lose_response', mode = 'rest'", "did you mean `reset`?"),
+        ("type = 'lose_response', retry_window = '-1s'", "expected at least 0s"),
+        ("type = 'hold_write', count = 0", "expected at least 1"),
+        ("type = 'hold_write', count = 1, probability = 0.5", "excludes `count`"),
+        ("type = 'leak_round', probability = 50", "is 50; expected above 0 and at most 1"),
+        ("type = 'leak_round', probability = nan", "is NaN; expected above 0"),
+        ("type = 'beacon_stall', duration_from = 'beacon_request'", "requires a `duration`"),
+    ] {
+        let error = load_bytes(format!("faults = [{{ {fields} }}]")).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    let load_mode = |mode| {
+        load_bytes(format!("seed = 1\nfaults = [{{ type = 'lose_response', mode = {mode} }}]")).unwrap()
+    };
+    assert_eq!(load_mode("504"), load_mode("'504'"));
+}
+
+#[test]
+fn every_field_survives_parsing() {
+    let faults = serde_json::json!([
+        {"type": "hostile", "validators": [1], "behaviors": ["censor"], "censored_key": "a", "at": "1s"},
+        {"type": "crash", "validators": {"count": 2}, "disk": "wipe", "every": "9s", "duration": "2s"},
+        {"type": "pause", "validators": "leader"},
+        {"type": "partition", "validators": "all", "one_way": true},
+        {"type": "delay", "validators": [0], "delay": "5ms", "jitter": "7ms"},
+        {"type": "gateway_crash", "gateways": [0], "disk": "rollback"},
+        {"type": "beacon_stall", "operators": [0], "release_backlog": false, "duration": "1s", "duration_from": "beacon_request"},
+        {"type": "beacon_delay", "operators": [1], "delay": "2s"},
+        {"type": "beacon_drift", "operators": [2], "offset": "-2s", "drift_ms_per_s": 1.5},
+        {"type": "beacon_equivocation", "operators": "all", "colluding": true},
+        {"type": "lose_response", "gateways": "all", "mode": "504", "retry_window": "3s", "once_per_kind": true},
+        {"type": "refuse_write", "gateways": "all", "status": 503, "kind": "bet", "key": "table/*"},
+        {"type": "hold_write", "gateways": [1], "delay": "1s", "count": 3},
+        {"type": "break_stream", "gateways": "all", "after_events": 0, "probability": 0.5},
+        {"type": "withhold_round", "gateways": "all", "delay": "8s", "optional": true},
+        {"type": "leak_round", "gateways": "all"},
+    ]);
+    let parsed: Vec<Fault> = serde_json::from_value(faults.clone()).unwrap();
+    assert_eq!(serde_json::json!(parsed), faults);
+    assert_eq!(parsed.iter().map(Fault::get_type).collect::<Vec<_>>(), FaultType::VARIANTS);
 }
 
 #[test]

@@ -117,6 +117,15 @@ impl DataDir {
         self.0.join("logs").join("supervisor.log")
     }
 
+    /// Exists only after a launch by `wildgate run`.
+    pub fn get_observation_dir(&self) -> PathBuf {
+        self.0.join("logs").join("observations")
+    }
+
+    pub fn get_observation_path(&self, identity: Peer) -> PathBuf {
+        self.get_observation_dir().join(format_file_stem(identity) + ".jsonl")
+    }
+
     pub fn get_node_dir(&self, identity: Peer) -> PathBuf {
         let (role, index) = Role::split_identity(identity);
         self.get_role_dir(role).join(index.to_string())

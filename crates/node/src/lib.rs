@@ -3,10 +3,13 @@
 //! Each role exposes `async fn run_<role>(context: NodeContext) -> anyhow::Result<()>`, which returns
 //! only on a fatal error.
 
+mod app_recorder;
 pub mod data_dir;
 mod heap;
 pub mod node_process;
+mod observation;
 pub mod process_limits;
+mod request_fault;
 pub mod role;
 
 use std::collections::BTreeMap;
@@ -23,6 +26,15 @@ use wildgate_types::{
 
 pub use node_process::{NODE_COMMAND, run_node};
 pub use process_limits::{pin_to_cores, raise_descriptor_limit, reserve_descriptor_table};
+
+pub use crate::app_recorder::AppRecorder;
+pub use crate::observation::{
+    AppEvent, INTERNAL_USER_AGENT, LossCause, Observation, compute_fingerprint, read_observations,
+};
+pub use crate::request_fault::{
+    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, RequestFault,
+    RequestFilter, RequestLimit, format_request_counter,
+};
 
 /// Added to the validators' nice value. A gateway is on the path of every request, and at equal
 /// priority it would queue for a core behind 100 validators that wake at once for each block.
@@ -43,6 +55,7 @@ pub struct NodeContext {
     pub faults: watch::Receiver<NodeFaults>,
     /// The node updates this when `is_ready` changes, and otherwise about once a second.
     pub report: watch::Sender<NodeReport>,
+    pub recorder: AppRecorder,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -102,6 +115,7 @@ pub struct NodeFaults {
     pub hostility: Hostility,
     pub links: LinkFaults,
     pub beacon: BeaconFaults,
+    pub requests: Vec<RequestFault>,
 }
 
 /// Applies to what the node sends. A two-way partition is set on both sides.
@@ -159,4 +173,11 @@ pub struct NodeReport {
     pub leader: Option<ValidatorIndex>,
     /// Totals since the process started, such as `timeout_certificates` or `behavior.censor`.
     pub counters: BTreeMap<String, u64>,
+}
+
+impl NodeReport {
+    pub fn list_app_counters(&self) -> impl Iterator<Item = (&String, &u64)> {
+        let counters = self.counters.range(APP_COUNTER_PREFIX.to_owned()..);
+        counters.take_while(|(name, _)| name.starts_with(APP_COUNTER_PREFIX))
+    }
 }

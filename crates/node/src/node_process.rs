@@ -4,6 +4,7 @@
 //! the HTTP listener and the directory lock. JSON lines follow: one `NodeLaunch` and then `NodeFaults`
 //! to the child, which acknowledges each, and `NodeEvent`s to the supervisor.
 
+use std::collections::BTreeMap;
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
@@ -27,7 +28,7 @@ use wildgate_types::{Committee, Peer};
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::process_limits::reserve_descriptor_table;
-use crate::{NodeConfig, NodeContext, NodeFaults, NodeReport, VALIDATOR_NICE_INCREMENT};
+use crate::{AppRecorder, NodeConfig, NodeContext, NodeFaults, NodeReport, VALIDATOR_NICE_INCREMENT};
 
 /// The hidden subcommand that calls `run_node`.
 pub const NODE_COMMAND: &str = "node";
@@ -40,6 +41,7 @@ pub struct NodeLaunch {
     pub network_dir: DataDir,
     pub config: NodeConfig,
     pub faults: NodeFaults,
+    pub records_observations: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,7 +137,7 @@ async fn serve_role(
     // The lock must be held until the process exits, because blocking tasks may still write.
     std::mem::forget(lock);
     let mut channel = Channel::new(socket.try_clone()?)?;
-    let NodeLaunch { network_dir, config, faults } = channel.receive_message().await?;
+    let NodeLaunch { network_dir, config, faults, records_observations } = channel.receive_message().await?;
     #[cfg(target_env = "gnu")]
     crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
@@ -148,20 +150,36 @@ async fn serve_role(
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());
     let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());
-    let context = NodeContext { config, committee, peer_listener, http_listener, faults, report };
+    let recorder = if records_observations {
+        AppRecorder::create_with_file(config.identity, &network_dir.get_observation_path(config.identity))?
+    } else {
+        AppRecorder::default()
+    };
+    let app_counters = recorder.watch_counters();
+    let context = NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder };
     channel.send_message(&NodeEvent::Acknowledgement).await?;
     // A separate task, so that the relay is not polled whenever the role wakes.
-    let relay = tokio::spawn(relay_messages(channel, fault_sender, reports));
+    let relay = tokio::spawn(relay_messages(channel, fault_sender, reports, app_counters));
     tokio::select! {
         result = run_role(context) => result,
         result = relay => result?,
     }
 }
 
+fn create_report_event(
+    reports: &watch::Receiver<NodeReport>,
+    app_counters: &watch::Receiver<BTreeMap<String, u64>>,
+) -> NodeEvent {
+    let mut report = reports.borrow().clone();
+    report.counters.extend(app_counters.borrow().clone());
+    NodeEvent::Report(report)
+}
+
 async fn relay_messages(
     mut channel: Channel,
     faults: watch::Sender<NodeFaults>,
     mut reports: watch::Receiver<NodeReport>,
+    mut app_counters: watch::Receiver<BTreeMap<String, u64>>,
 ) -> Result<()> {
     let mut heap = HeapTrimmer::new();
     loop {
@@ -172,7 +190,8 @@ async fn relay_messages(
                 tokio::task::yield_now().await;
                 NodeEvent::Acknowledgement
             }
-            Ok(()) = reports.changed() => NodeEvent::Report(reports.borrow_and_update().clone()),
+            Ok(()) = reports.changed() => create_report_event(&reports, &app_counters),
+            Ok(()) = app_counters.changed() => create_report_event(&reports, &app_counters),
         };
         channel.send_message(&event).await?;
         heap.trim_if_due();

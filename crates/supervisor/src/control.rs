@@ -15,7 +15,7 @@ use futures::FutureExt;
 use serde_json::{Value, json};
 use tower_service::Service;
 use wildgate_api::Problem;
-use wildgate_control::fault::{Fault, FaultId};
+use wildgate_control::fault::{Fault, FaultFields, FaultId};
 use wildgate_control::state::{ProcessState, Timeline};
 
 use crate::machines::SYNC_PATH;
@@ -141,8 +141,10 @@ async fn list_faults(State(supervisor): Shared) -> Json<Value> {
 }
 
 async fn start_fault(State(supervisor): Shared, body: Bytes) -> Result<Json<Value>, Problem> {
-    let Json(fault) = Json::<Fault>::from_bytes(&body)
+    let Json(fields) = Json::<FaultFields>::from_bytes(&body)
         .map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
+    let fault =
+        Fault::try_from(fields).map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
     supervisor.refresh_statuses().await;
     let id = supervisor
         .change_plan(|plan, now| plan.start_requested(&supervisor.get_settings().scenario, fault, now))

@@ -120,6 +120,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let lock = acquire_lock(data_dir).await?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     let (settings, history) = load_settings(request)?;
+    remove_directory(&data_dir.get_observation_dir())?;
     let plan = FaultPlan::new(&settings.scenario, history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses =
@@ -146,6 +147,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
             data_dir: data_dir.clone(),
             address_book,
             lock,
+            records_observations: request.records_observations,
             status_changed: Notify::new(),
         }),
         http: create_http_client()?,

@@ -4,6 +4,7 @@
 //! tasks, `machines` exchanges the plan with other machines, `registration` detects a replaced machine, and
 //! `control` serves the API. Everything runs on the main thread.
 
+mod app_activity;
 mod control;
 mod launch;
 mod machines;

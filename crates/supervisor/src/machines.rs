@@ -90,6 +90,10 @@ impl MachineLinks {
         self.remotes.iter().filter(|(_, remote)| !remote.is_reachable).map(|(machine, _)| *machine)
     }
 
+    pub fn list_remote_statuses(&self) -> impl Iterator<Item = &NodeStatus> {
+        self.remotes.values().flat_map(|remote| remote.statuses.values())
+    }
+
     pub fn get_node_status(&self, machine: usize, identity: Peer) -> NodeStatus {
         let remote = self.remotes.get(&machine);
         let mut status =

@@ -59,7 +59,8 @@ pub(crate) struct NodeEnvironment {
     /// Added to a node's configuration at each start, so that the supervisor holds one copy.
     pub address_book: AddressBook,
     pub lock: &'static File,
-    /// Notified when a node starts, exits, or changes its readiness.
+    pub records_observations: bool,
+    /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
     pub status_changed: Notify,
 }
 
@@ -218,8 +219,12 @@ impl NodeTask {
             .spawn()
             .context("cannot start the process")?;
         let config = NodeConfig { is_first_start, addresses: address_book.clone(), ..self.config.clone() };
-        let launch =
-            NodeLaunch { network_dir: data_dir.clone(), config, faults: self.directive.faults.clone() };
+        let launch = NodeLaunch {
+            network_dir: data_dir.clone(),
+            config,
+            faults: self.directive.faults.clone(),
+            records_observations: self.environment.records_observations,
+        };
         let mut channel = Channel::new(socket)?;
         // As in `converge_process`, the next read reports an early exit.
         let _ = channel.send_message(&launch).await;
@@ -257,7 +262,10 @@ impl NodeTask {
             *report.counters.entry(name.clone()).or_default() += count;
         }
         self.status.send_if_modified(|status| {
-            if std::mem::replace(&mut status.report, report).is_ready != status.report.is_ready {
+            let previous = std::mem::replace(&mut status.report, report);
+            if previous.is_ready != status.report.is_ready
+                || previous.list_app_counters().ne(status.report.list_app_counters())
+            {
                 self.environment.status_changed.notify_one();
             }
             false

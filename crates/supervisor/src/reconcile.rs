@@ -139,6 +139,7 @@ impl Supervisor {
                 state.plan.get_next_start_ms().is_some_and(|start_ms| start_ms <= state.clock.get_time_ms());
             (state.plan.ready_clock_ms.is_some(), is_due)
         };
+        self.apply_app_counters();
         if !is_ready && !self.can_declare_ready() {
             return;
         }
@@ -172,13 +173,13 @@ impl Supervisor {
         let (settings, state) = (self.get_settings(), &mut *self.state.lock());
         state.plan.remove_expired(state.clock.get_time_ms());
         state.update_fault_log();
-        let (records, validator_count) =
-            (state.list_active_faults(), settings.scenario.get_node_count(Role::Validator));
+        state.update_request_counts();
+        let records = state.list_active_faults();
         let may_start = state.history.is_replacement.is_some() && *self.phase.borrow() < Phase::Stopping;
         let mut history = state.history.clone();
         let mut updates = Vec::new();
         for (&identity, node) in &state.nodes {
-            let effects = compute_effects(&records, identity, validator_count);
+            let effects = compute_effects(&records, identity, &settings.scenario);
             let is_enabled =
                 may_start && self.addresses.get_machine(identity, &state.plan.lasting) == settings.machine;
             let mut next =

@@ -10,14 +10,14 @@ pub fn create_report_state(state: &NetworkState, timeline: &Timeline) -> wildgat
             index: node.index.into(),
             pid: node.pid,
             behaviors: node.past_behaviors.clone(),
-            active_faults: faults.map(|record| record.fault.fault_type.to_string()).collect(),
+            active_faults: faults.map(|record| record.fault.get_type().to_string()).collect(),
             report: node.report.clone(),
         }
     };
     let to_elapsed_ms = |unix_ms: u64| unix_ms.saturating_sub(timeline.ready_unix_ms.unwrap_or(u64::MAX));
     let fired = timeline.faults.iter().map(|record| wildgate_report::FaultRecord {
         id: record.id,
-        fault_type: record.fault.fault_type.to_string(),
+        fault_type: record.fault.get_type().to_string(),
         description: record.to_string(),
         scheduled_ms: record.scheduled_ms,
         start_ms: Some(to_elapsed_ms(record.start_unix_ms)),
@@ -27,8 +27,8 @@ pub fn create_report_state(state: &NetworkState, timeline: &Timeline) -> wildgat
     });
     let unfired = timeline.unfired_faults.iter().map(|UnfiredFault { fault, reason, is_cancelled }| {
         wildgate_report::FaultRecord {
-            fault_type: fault.fault_type.to_string(),
-            description: fault.describe_on(fault.get_selector()),
+            fault_type: fault.get_type().to_string(),
+            description: fault.describe_on(&fault.selector),
             scheduled_ms: Some(fault.at.unwrap_or_default().to_duration().as_millis() as u64),
             unfired_reason: Some(reason.clone()),
             is_cancelled: *is_cancelled,

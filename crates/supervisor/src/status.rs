@@ -17,7 +17,7 @@ const MISSING_MACHINE_TIMEOUT_MS: u64 = 60_000;
 fn explain_pending(node: &NodeState, faults: &[FaultRecord]) -> Option<String> {
     let is_isolating = |record: &FaultRecord| {
         use FaultType::{Crash, GatewayCrash, Partition, Pause};
-        matches!(record.fault.fault_type, Crash | GatewayCrash | Partition | Pause)
+        matches!(record.fault.get_type(), Crash | GatewayCrash | Partition | Pause)
             && record.has_target(node.role, node.index)
     };
     let reason = match node.process {
@@ -47,7 +47,7 @@ impl Supervisor {
         };
         let own_faults = faults.iter().filter(|record| record.has_target(role, index));
         let mut behaviors: Vec<_> =
-            own_faults.flat_map(|record| record.fault.behaviors.iter().copied()).collect();
+            own_faults.flat_map(|record| record.fault.list_behaviors().iter().copied()).collect();
         behaviors.sort();
         behaviors.dedup();
         NodeState {

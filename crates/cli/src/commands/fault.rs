@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_control::{ControlClient, Fault};
+use wildgate_control::{ControlClient, Fault, FaultFields};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;
@@ -12,16 +12,17 @@ use crate::output::OutputArguments;
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
-    fault: Fault,
+    fields: FaultFields,
     #[command(flatten)]
     data_dir: DataDirArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-pub async fn run_fault(Arguments { fault, data_dir, output }: Arguments) -> Result<ExitCode> {
+pub async fn run_fault(Arguments { fields, data_dir, output }: Arguments) -> Result<ExitCode> {
+    let fault = Fault::try_from(fields)?;
     let id = ControlClient::from_data_dir(data_dir.get_path())?.start_fault(&fault).await?;
     let end =
         fault.duration.map_or(format!("until `wildgate heal {id}`"), |duration| format!("for {duration}"));
-    output.print_result(&json!({"id": id}), format!("Fault {id} ({}) is in force {end}.", fault.fault_type))
+    output.print_result(&json!({"id": id}), format!("Fault {id} ({}) is in force {end}.", fault.get_type()))
 }

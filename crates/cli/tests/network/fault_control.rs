@@ -69,7 +69,7 @@ fn scheduled_faults_repeat_and_unfired_ones_are_listed() {
         timeline
             .unfired_faults
             .iter()
-            .map(|unfired| unfired.fault.fault_type.to_string())
+            .map(|unfired| unfired.fault.get_type().to_string())
             .collect::<Vec<_>>(),
         ["beacon_drift"]
     );

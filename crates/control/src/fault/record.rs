@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Fault, FaultId, Selector};
+use super::{Effect, Fault, FaultId, Selector};
 use crate::role::Role;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -15,11 +15,26 @@ pub struct FaultRecord {
     pub scheduled_ms: Option<u64>,
     pub start_unix_ms: u64,
     pub end_unix_ms: Option<u64>,
+    /// The requests that the fault has selected; `None` for a fault that selects none.
+    #[serde(default)]
+    pub request_count: Option<u64>,
 }
 
 impl FaultRecord {
+    /// Whether the fault has selected its `count` of requests.
+    pub fn is_exhausted(&self) -> bool {
+        let Effect::Request { filter, .. } = &self.fault.effect else { return false };
+        filter.get_max_count().is_some_and(|max_count| self.request_count >= Some(max_count))
+    }
+
+    /// Whether the fault had to select a request to test anything, and has selected none.
+    pub fn is_unmatched(&self) -> bool {
+        matches!(self.fault.effect, Effect::Request { is_optional: false, .. })
+            && self.request_count == Some(0)
+    }
+
     pub fn has_target(&self, role: Role, index: u16) -> bool {
-        self.fault.fault_type.get_target_role() == role && self.targets.contains(&index)
+        self.fault.get_target_role() == role && self.targets.contains(&index)
     }
 }
 
@@ -39,6 +54,6 @@ pub struct UnfiredFault {
 
 impl std::fmt::Display for UnfiredFault {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "{}: {}", self.fault.describe_on(self.fault.get_selector()), self.reason)
+        write!(formatter, "{}: {}", self.fault.describe_on(&self.fault.selector), self.reason)
     }
 }

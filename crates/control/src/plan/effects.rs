@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_node::{BeaconEquivocation, BeaconStall, ClockDrift, Delay, NodeFaults};
+use wildgate_node::{
+    BeaconEquivocation, BeaconStall, ClockDrift, Delay, NodeFaults, RequestAction, RequestFault,
+};
 use wildgate_types::{Behavior, OperatorIndex, Peer, ValidatorIndex};
 
-use crate::fault::{Disk, Fault, FaultId, FaultRecord, FaultType};
+use crate::fault::{Disk, Effect, FaultId, FaultRecord};
 use crate::role::Role;
+use crate::scenario::Scenario;
+use crate::seeded::derive_number;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NodeEffects {
@@ -17,8 +21,7 @@ pub struct NodeEffects {
 }
 
 /// Overlapping delays add up.
-fn add_delay(total: &mut Option<Delay>, fault: &Fault) {
-    let [delay, jitter] = [fault.delay, fault.jitter].map(|span| span.unwrap_or_default().to_duration());
+fn add_delay(total: &mut Option<Delay>, Delay { delay, jitter }: Delay) {
     *total = Some(total.map_or(Delay { delay, jitter }, |total| Delay {
         delay: total.delay + delay,
         jitter: total.jitter + jitter,
@@ -27,21 +30,23 @@ fn add_delay(total: &mut Option<Delay>, fault: &Fault) {
 
 fn collect_targets(
     records: &[FaultRecord],
-    is_selected: impl Fn(&Fault) -> bool,
+    is_selected: impl Fn(&Effect) -> bool,
 ) -> impl Iterator<Item = u16> {
-    let selected = records.iter().filter(|record| is_selected(&record.fault));
+    let selected = records.iter().filter(|record| is_selected(&record.fault.effect));
     selected.flat_map(|record| record.targets.iter().copied()).collect::<BTreeSet<_>>().into_iter()
 }
 
-pub fn compute_effects(records: &[FaultRecord], identity: Peer, validator_count: u16) -> NodeEffects {
+pub fn compute_effects(records: &[FaultRecord], identity: Peer, scenario: &Scenario) -> NodeEffects {
     let (role, index) = Role::split_identity(identity);
     let mut effects = NodeEffects::default();
     for record in records.iter().filter(|record| record.has_target(role, index)) {
         effects.add_fault(record, records);
     }
     if role == Role::Validator {
-        effects.faults.links.blocked_validators = list_blocked_validators(records, index, validator_count);
+        effects.faults.links.blocked_validators =
+            list_blocked_validators(records, index, scenario.get_node_count(role));
     }
+    effects.faults.requests = list_request_faults(records, role, index, scenario.get_seed());
     effects
 }
 
@@ -52,12 +57,11 @@ fn list_blocked_validators(
     validator_count: u16,
 ) -> Vec<ValidatorIndex> {
     let mut blocked = BTreeSet::new();
-    for FaultRecord { fault, targets, .. } in
-        records.iter().filter(|record| record.fault.fault_type == FaultType::Partition)
-    {
+    for FaultRecord { fault, targets, .. } in records {
+        let Effect::Partition { one_way } = fault.effect else { continue };
         if targets.contains(&sender) {
             blocked.extend((0..validator_count).filter(|index| targets.binary_search(index).is_err()));
-        } else if fault.one_way != Some(true) {
+        } else if !one_way {
             blocked.extend(targets);
         }
     }
@@ -66,46 +70,63 @@ fn list_blocked_validators(
 
 impl NodeEffects {
     fn add_fault(&mut self, record: &FaultRecord, records: &[FaultRecord]) {
-        let (fault, NodeFaults { hostility, links, beacon }) = (&record.fault, &mut self.faults);
-        match fault.fault_type {
-            FaultType::Hostile => {
-                if fault.behaviors.contains(&Behavior::Censor) {
+        let NodeFaults { hostility, links, beacon, .. } = &mut self.faults;
+        match &record.fault.effect {
+            Effect::Hostile { behaviors, censored_key } => {
+                if behaviors.contains(&Behavior::Censor) {
                     // A validator censors one key or everything; two different keys widen to everything.
                     let is_widened = hostility.behaviors.contains(&Behavior::Censor)
-                        && hostility.censored_key != fault.censored_key;
-                    hostility.censored_key = fault.censored_key.clone().filter(|_| !is_widened);
+                        && hostility.censored_key != *censored_key;
+                    hostility.censored_key = if is_widened { None } else { censored_key.clone() };
                 }
-                hostility.behaviors.extend(&fault.behaviors);
+                hostility.behaviors.extend(behaviors);
                 hostility.behaviors.sort();
                 hostility.behaviors.dedup();
-                let colluders = collect_targets(records, |fault| fault.fault_type == FaultType::Hostile);
+                let colluders = collect_targets(records, |effect| matches!(effect, Effect::Hostile { .. }));
                 hostility.colluders = colluders.map(ValidatorIndex).collect();
             }
-            FaultType::Crash | FaultType::GatewayCrash => {
-                self.crashes.push((record.id, fault.disk.unwrap_or_default()))
+            Effect::Crash { disk } | Effect::GatewayCrash { disk } => self.crashes.push((record.id, *disk)),
+            Effect::Pause => self.is_paused = true,
+            // They also affect nodes that are not their targets; see `compute_effects`.
+            Effect::Partition { .. } | Effect::Request { .. } => {}
+            Effect::Delay(delay) => add_delay(&mut links.delay, *delay),
+            Effect::BeaconStall { release_backlog } => {
+                beacon.stall.get_or_insert(BeaconStall { release_backlog: true }).release_backlog &=
+                    release_backlog;
             }
-            FaultType::Pause => self.is_paused = true,
-            // It also affects the validators that are not its targets; see `list_blocked_validators`.
-            FaultType::Partition => {}
-            FaultType::Delay => add_delay(&mut links.delay, fault),
-            FaultType::BeaconStall => {
-                let stall = beacon.stall.get_or_insert(BeaconStall { release_backlog: true });
-                stall.release_backlog &= fault.release_backlog.unwrap_or(true);
-            }
-            FaultType::BeaconDelay => add_delay(&mut beacon.delay, fault),
-            FaultType::BeaconDrift => beacon.drifts.push(ClockDrift {
-                offset_ms: fault.offset.unwrap_or_default().milliseconds,
-                drift_ms_per_s: fault.drift_ms_per_s.unwrap_or_default(),
+            Effect::BeaconDelay(delay) => add_delay(&mut beacon.delay, *delay),
+            Effect::BeaconDrift { offset, drift_ms_per_s } => beacon.drifts.push(ClockDrift {
+                offset_ms: offset.milliseconds,
+                drift_ms_per_s: *drift_ms_per_s,
                 start_unix_ms: record.start_unix_ms,
             }),
-            FaultType::BeaconEquivocation => {
+            effect @ Effect::BeaconEquivocation { colluding } => {
                 let equivocation =
                     beacon.equivocation.get_or_insert(BeaconEquivocation { colluders: Vec::new() });
-                if fault.colluding == Some(true) {
-                    let colluders = collect_targets(records, |fault| fault.colluding == Some(true));
+                if *colluding {
+                    let colluders = collect_targets(records, |other| other == effect);
                     equivocation.colluders = colluders.map(|index| OperatorIndex(index as u8)).collect();
                 }
             }
         }
     }
+}
+
+/// A gateway gets those that target it. An operator gets those about rounds, whose gateway names the round.
+fn list_request_faults(records: &[FaultRecord], role: Role, index: u16, seed: u64) -> Vec<RequestFault> {
+    let convert_record = |record: &FaultRecord| {
+        let Effect::Request { action, filter, .. } = &record.fault.effect else { return None };
+        let is_about_rounds =
+            matches!(action, RequestAction::WithholdRound { .. } | RequestAction::LeakRound);
+        (record.has_target(role, index) || (role == Role::Operator && is_about_rounds)).then(|| {
+            RequestFault {
+                id: record.id,
+                seed: derive_number(seed, &format!("requests of gateway {index}"), record.id),
+                filter: filter.clone(),
+                action: *action,
+                is_exhausted: record.is_exhausted(),
+            }
+        })
+    };
+    records.iter().filter_map(convert_record).collect()
 }

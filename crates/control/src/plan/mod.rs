@@ -3,6 +3,7 @@
 //! The machines of one network replicate the plan. Times are milliseconds on the network clock, which
 //! starts at launch; no wall clock decides when a fault starts or ends.
 
+mod app_activity;
 pub mod effects;
 mod validation;
 
@@ -11,8 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wildgate_types::{Behavior, Peer, ValidatorIndex};
 
+pub use self::app_activity::AppCounters;
 pub(crate) use self::validation::validate_scenario;
-use crate::fault::{Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
+use crate::fault::{DurationOrigin, Effect, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
 use crate::input::{FieldError, TimeSpan, check_field};
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -111,7 +113,7 @@ impl FaultPlan {
         // A count chooses among honest validators, so listed hostile ones come first, then chosen ones.
         launch_indexes.sort_by_key(|index| {
             let fault = &schedule[*index].fault;
-            (fault.fault_type != FaultType::Hostile, matches!(fault.get_selector(), Selector::Count(_)))
+            (fault.get_type() != FaultType::Hostile, matches!(fault.selector, Selector::Count(_)))
         });
         let mut plan = Self { lasting, schedule, ..Self::default() };
         for index in launch_indexes {
@@ -182,12 +184,12 @@ impl FaultPlan {
         fault: Fault,
         now: Moment,
     ) -> Result<FaultId, FieldError> {
-        for (field, span) in [("at", fault.at), ("every", fault.every)] {
-            check_field!(
-                span.is_none(),
-                field,
-                "applies only in a scenario file; this fault would start at once"
-            );
+        for (field, is_set) in [
+            ("at", fault.at.is_some()),
+            ("every", fault.every.is_some()),
+            ("duration_from", fault.duration_from != DurationOrigin::Start),
+        ] {
+            check_field!(!is_set, field, "applies only in a scenario file; this fault would start at once");
         }
         fault.validate_for(scenario)?;
         let targets =
@@ -215,7 +217,7 @@ impl FaultPlan {
 
     fn fire_entry(&mut self, scenario: &Scenario, index: usize, scheduled_ms: Option<u64>, now: Moment) {
         let fault = self.schedule[index].fault.clone();
-        let is_hostile = fault.fault_type == FaultType::Hostile;
+        let is_hostile = fault.get_type() == FaultType::Hostile;
         let targets = match self.lasting.hostile_targets.get(&index) {
             Some(targets) => Ok(targets.clone()),
             None => self.select_targets(scenario, &fault, &format!("entry {index} {scheduled_ms:?}"), now),
@@ -243,9 +245,9 @@ impl FaultPlan {
         label: &str,
         now: Moment,
     ) -> Result<Vec<u16>, FieldError> {
-        let role = fault.fault_type.get_target_role();
+        let role = fault.get_target_role();
         let all_indexes = 0..scenario.get_node_count(role);
-        let targets: BTreeSet<u16> = match fault.get_selector() {
+        let targets: BTreeSet<u16> = match &fault.selector {
             Selector::Indexes(indexes) => indexes.iter().copied().collect(),
             Selector::All => all_indexes.collect(),
             Selector::Leader => {
@@ -285,7 +287,7 @@ impl FaultPlan {
     ) -> Result<FaultId, FieldError> {
         let has_capacity = self.active.len() < MAX_ACTIVE_FAULT_COUNT;
         check_field!(has_capacity, "type", "cannot start: {MAX_ACTIVE_FAULT_COUNT} faults are in force");
-        if fault.fault_type == FaultType::Hostile {
+        if fault.get_type() == FaultType::Hostile {
             let past_behaviors = &mut self.lasting.past_behaviors;
             let total = past_behaviors.len()
                 + targets.iter().filter(|index| !past_behaviors.contains_key(index)).count();
@@ -300,12 +302,16 @@ impl FaultPlan {
             );
             targets
                 .iter()
-                .for_each(|index| past_behaviors.entry(*index).or_default().extend(&fault.behaviors));
+                .for_each(|index| past_behaviors.entry(*index).or_default().extend(fault.list_behaviors()));
         }
         self.last_id += 1;
-        let end_clock_ms = fault.duration.map(|duration| now.clock_ms + to_milliseconds(duration));
+        let end_clock_ms = match fault.duration_from {
+            DurationOrigin::Start => fault.duration.map(|duration| now.clock_ms + to_milliseconds(duration)),
+            DurationOrigin::BeaconRequest => None,
+        };
         let record = FaultRecord {
             id: self.last_id,
+            request_count: matches!(fault.effect, Effect::Request { .. }).then_some(0),
             fault,
             targets,
             scheduled_ms,

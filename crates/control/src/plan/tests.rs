@@ -40,7 +40,7 @@ fn hostile_preset_mixes_all_behaviors_and_stalls_every_minute() {
     }
     for second in 0..180 {
         advance_clock(&mut plan, &scenario, second * 1_000);
-        let is_stalled = plan.list_records().any(|record| record.fault.fault_type == FaultType::BeaconStall);
+        let is_stalled = plan.list_records().any(|record| record.fault.get_type() == FaultType::BeaconStall);
         assert_eq!(is_stalled, (15..45).contains(&(second % 60)), "second {second}");
     }
 }
@@ -126,7 +126,7 @@ fn overlapping_link_faults_combine() {
     let records: Vec<_> = plan.list_records().cloned().collect();
     for (index, blocked, delay_ms) in [(0, vec![2, 3, 4], 10), (2, vec![0, 1], 15), (4, vec![0, 1, 2, 3], 10)]
     {
-        let links = compute_effects(&records, Role::Validator.to_identity(index), 5).faults.links;
+        let links = compute_effects(&records, Role::Validator.to_identity(index), &scenario).faults.links;
         assert_eq!(links.blocked_validators, blocked.into_iter().map(ValidatorIndex).collect::<Vec<_>>());
         assert_eq!(links.delay.unwrap().delay.as_millis(), delay_ms);
     }
@@ -141,7 +141,7 @@ proptest! {
         let mut plan = create_ready_plan(&scenario);
         for clock_ms in (0..70_000).step_by(250) {
             advance_clock(&mut plan, &scenario, clock_ms);
-            let records = plan.list_records().filter(|record| record.fault.validators.is_some());
+            let records = plan.list_records().filter(|record| record.fault.get_target_role() == Role::Validator);
             let affected: BTreeSet<_> = records.flat_map(|record| &record.targets).collect();
             prop_assert!(affected.len() <= scenario.get_fault_limit().into());
         }

@@ -27,8 +27,8 @@ fn validate_launch_faults(scenario: &Scenario) -> Result<(), FieldError> {
     };
     let remedy = "from launch on, so the network could never become ready; add `at` or `duration`";
     let stopped = list_targets(|fault| {
-        matches!(fault.fault_type, FaultType::Crash | FaultType::Pause)
-            || fault.behaviors.contains(&Behavior::Silent)
+        matches!(fault.get_type(), FaultType::Crash | FaultType::Pause)
+            || fault.list_behaviors().contains(&Behavior::Silent)
     });
     let (validator_count, fault_limit) =
         (scenario.get_node_count(Role::Validator), scenario.get_fault_limit());
@@ -42,7 +42,7 @@ fn validate_launch_faults(scenario: &Scenario) -> Result<(), FieldError> {
     // Two validators reach each other in both directions only if the same partitions select them.
     let mut group_sizes = BTreeMap::<Vec<bool>, u16>::new();
     for index in (0..validator_count).filter(|index| !stopped.contains(index)) {
-        let partitions = list_lasting(|fault| fault.fault_type == FaultType::Partition);
+        let partitions = list_lasting(|fault| fault.get_type() == FaultType::Partition);
         *group_sizes
             .entry(partitions.map(|record| record.has_target(Role::Validator, index)).collect())
             .or_default() += 1;
@@ -55,7 +55,7 @@ fn validate_launch_faults(scenario: &Scenario) -> Result<(), FieldError> {
         "leave at most {connected_count} validators connected, below the quorum of {quorum}, {remedy}"
     );
 
-    let crashed_count = list_targets(|fault| fault.fault_type == FaultType::GatewayCrash).len();
+    let crashed_count = list_targets(|fault| fault.get_type() == FaultType::GatewayCrash).len();
     check_field!(
         crashed_count < scenario.get_node_count(Role::Gateway).into(),
         "faults",

@@ -8,10 +8,12 @@ use std::path::Path;
 use anyhow::{Context, Result, anyhow, ensure};
 use miette::{GraphicalReportHandler, GraphicalTheme, LabeledSpan, NamedSource};
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
 use super::Scenario;
+use crate::fault::{Fault, FaultFields};
 use crate::input::{FieldError, normalize_name, suggest_name};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
@@ -39,8 +41,22 @@ impl ScenarioFile {
     }
 
     pub(crate) fn parse_scenario(&self) -> Result<Scenario> {
+        #[derive(Deserialize)]
+        struct FaultList {
+            #[serde(default)]
+            faults: Vec<FaultFields>,
+        }
+        // Inside Serde, a fault's error would have the span of its whole table and not of its field.
+        for (index, fields) in self.deserialize_document::<FaultList>()?.faults.into_iter().enumerate() {
+            Fault::try_from(fields)
+                .map_err(|error| self.render_field_error(&error.locate_in_faults(index)))?;
+        }
+        self.deserialize_document()
+    }
+
+    fn deserialize_document<T: DeserializeOwned>(&self) -> Result<T> {
         let document = toml::de::Deserializer::from(self.parse_document()?);
-        Scenario::deserialize(document).map_err(|error| self.render_toml_error(&error))
+        T::deserialize(document).map_err(|error| self.render_toml_error(&error))
     }
 
     pub(crate) fn render_field_error(&self, error: &FieldError) -> anyhow::Error {

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_types::limits::{MAX_WRITER_COUNT, OPERATOR_COUNT};
 use wildgate_types::{Parameters, Peer, Tuning, compute_fault_limit};
 
-use crate::fault::Fault;
+use crate::fault::{Fault, FaultFields};
 use crate::input::TimeSpan;
 use crate::role::Role;
 
@@ -44,6 +44,7 @@ pub struct Scenario {
     /// Makes the last gateway believe this validator without verifying anything
     pub trusted_validator: Option<u16>,
     pub tuning: TuningOverrides,
+    #[schemars(with = "Vec<FaultFields>")]
     pub faults: Vec<Fault>,
 }
 

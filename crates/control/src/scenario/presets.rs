@@ -1,16 +1,18 @@
 //! The built-in scenarios. Their counts scale with the fault limit.
 
 use strum::VariantArray;
+use wildgate_node::Delay;
 use wildgate_types::Behavior;
 
 use super::Scenario;
-use crate::fault::{Disk, Fault, FaultType, Selector};
+use crate::fault::{Disk, Effect, Fault, Selector};
 use crate::input::TimeSpan;
 use crate::seeded::{derive_number, shuffle_items};
 
 const CHAOS_EPOCH_LENGTH: u32 = 8;
 /// Each chaos fault has its own slot in this cycle, so faults on one role never overlap.
 const CHAOS_CYCLE_MS: u64 = 30_000;
+const BEACON_STALL: Effect = Effect::BeaconStall { release_backlog: true };
 
 #[derive(Clone, Copy, Debug, strum::Display, strum::VariantArray)]
 #[strum(serialize_all = "kebab-case")]
@@ -29,14 +31,17 @@ impl Preset {
             at: Some(TimeSpan::from_seconds(15)),
             duration: Some(TimeSpan::from_seconds(30)),
             every: Some(TimeSpan::from_seconds(60)),
-            ..Fault::new(FaultType::BeaconStall, Selector::All)
+            ..Fault::new(BEACON_STALL, Selector::All)
         };
         match self {
             Self::Healthy => base,
             Self::BeaconOutage => Scenario { faults: vec![outage], ..base },
             Self::Hostile => Scenario {
                 hostile: base.hostile.or(Some(fault_limit)),
-                faults: vec![Fault::new(FaultType::BeaconEquivocation, Selector::Count(1)), outage],
+                faults: vec![
+                    Fault::new(Effect::BeaconEquivocation { colluding: false }, Selector::Count(1)),
+                    outage,
+                ],
                 ..base
             },
             Self::Chaos => {
@@ -59,7 +64,7 @@ pub(super) fn generate_hostile_mix(seed: u64, hostile_count: u16) -> Vec<Fault> 
     let behavior_count = behaviors.len() as u16;
     let create_fault = |(index, behavior): (u16, Behavior)| {
         let count = (hostile_count - index).div_ceil(behavior_count);
-        Fault { behaviors: vec![behavior], ..Fault::new(FaultType::Hostile, Selector::Count(count)) }
+        Fault::new(Effect::Hostile { behaviors: vec![behavior], censored_key: None }, Selector::Count(count))
     };
     (0..hostile_count).zip(behaviors).map(create_fault).collect()
 }
@@ -69,41 +74,40 @@ fn generate_chaos(seed: u64, max_validator_count: u16) -> Vec<Fault> {
         minimum + (derive_number(seed, label, 0) % (maximum - minimum + 1).unsigned_abs()) as i64
     };
     let draw_span = |label, minimum_ms, maximum_ms| {
-        Some(TimeSpan::from_milliseconds(draw_number(label, minimum_ms, maximum_ms)))
+        TimeSpan::from_milliseconds(draw_number(label, minimum_ms, maximum_ms))
     };
-    let create_fault = |fault_type: FaultType, max_count: u16| {
-        let count =
-            draw_number(&format!("{fault_type} count"), max_count.div_ceil(2).into(), max_count.into());
-        Fault::new(fault_type, Selector::Count(count as u16))
+    let create_fault = |effect: Effect, max_count: u16| {
+        let mut fault = Fault::new(effect, Selector::All);
+        let label = format!("{} count", fault.get_type());
+        fault.selector =
+            Selector::Count(draw_number(&label, max_count.div_ceil(2).into(), max_count.into()) as u16);
+        fault
+    };
+    let beacon_delay = Delay {
+        delay: draw_span("beacon delay", 500, 4_000).to_duration(),
+        jitter: draw_span("beacon jitter", 100, 2_000).to_duration(),
     };
     let operator_faults = vec![
-        create_fault(FaultType::BeaconStall, 3),
-        Fault {
-            delay: draw_span("beacon delay", 500, 4_000),
-            jitter: draw_span("beacon jitter", 100, 2_000),
-            ..create_fault(FaultType::BeaconDelay, 3)
-        },
-        Fault { offset: draw_span("offset", -4_000, 4_000), ..create_fault(FaultType::BeaconDrift, 3) },
-        Fault {
-            colluding: Some(draw_number("colluding", 0, 1) == 1),
-            ..create_fault(FaultType::BeaconEquivocation, 2)
-        },
+        create_fault(BEACON_STALL, 3),
+        create_fault(Effect::BeaconDelay(beacon_delay), 3),
+        create_fault(
+            Effect::BeaconDrift { offset: draw_span("offset", -4_000, 4_000), drift_ms_per_s: 0.0 },
+            3,
+        ),
+        create_fault(Effect::BeaconEquivocation { colluding: draw_number("colluding", 0, 1) == 1 }, 2),
     ];
-    let create_validator_fault = |fault_type| create_fault(fault_type, max_validator_count);
-    let mut validator_faults = vec![
-        create_validator_fault(FaultType::Crash),
-        Fault { disk: Some(Disk::Wipe), ..create_validator_fault(FaultType::Crash) },
-        create_validator_fault(FaultType::Pause),
-        Fault {
-            one_way: Some(draw_number("one way", 0, 1) == 1),
-            ..create_validator_fault(FaultType::Partition)
-        },
-        Fault {
-            delay: draw_span("delay", 50, 500),
-            jitter: draw_span("jitter", 10, 200),
-            ..create_validator_fault(FaultType::Delay)
-        },
+    let validator_effects = [
+        Effect::Crash { disk: Disk::Keep },
+        Effect::Crash { disk: Disk::Wipe },
+        Effect::Pause,
+        Effect::Partition { one_way: draw_number("one way", 0, 1) == 1 },
+        Effect::Delay(Delay {
+            delay: draw_span("delay", 50, 500).to_duration(),
+            jitter: draw_span("jitter", 10, 200).to_duration(),
+        }),
     ];
+    let mut validator_faults =
+        Vec::from(validator_effects.map(|effect| create_fault(effect, max_validator_count)));
     validator_faults.retain(|_| max_validator_count > 0);
     [
         assign_slots(seed, "operator slots", operator_faults),

@@ -22,11 +22,9 @@ impl Scenario {
         let (fault_count, limit) = (self.faults.len(), MAX_SCHEDULED_FAULT_COUNT);
         check_field!(fault_count <= limit, "faults", "has {fault_count} entries; expected at most {limit}");
         for (index, fault) in self.faults.iter().enumerate() {
-            let add_prefix =
-                |error: FieldError| FieldError { field: format!("faults.{index}.{}", error.field), ..error };
-            fault.validate_for(self).map_err(add_prefix)?;
+            fault.validate_for(self).map_err(|error| error.locate_in_faults(index))?;
             check_field!(
-                fault.at.is_some() || *fault.get_selector() != Selector::Leader,
+                fault.at.is_some() || fault.selector != Selector::Leader,
                 format!("faults.{index}.validators"),
                 "is \"leader\", which requires `at`: there is no leader before launch"
             );
@@ -73,8 +71,8 @@ impl Scenario {
         check_field!(chosen_count <= limit.into(), "hostile", "is {chosen_count}; {limit_text}");
         let mut listed = BTreeSet::<u16>::new();
         for (index, fault) in self.faults.iter().enumerate() {
-            match fault.get_selector() {
-                _ if fault.fault_type != FaultType::Hostile => continue,
+            match &fault.selector {
+                _ if fault.get_type() != FaultType::Hostile => continue,
                 Selector::Indexes(indexes) => listed.extend(indexes),
                 Selector::Count(count) => chosen_count += usize::from(*count),
                 Selector::Leader => chosen_count += 1,

@@ -1,0 +1,69 @@
+//! Phrases that name a fault in logs, statuses and reports.
+
+use wildgate_node::{RequestAction, RequestFilter, RequestLimit};
+
+use super::{Disk, Effect, Fault, Selector};
+use crate::input::TimeSpan;
+
+impl Fault {
+    /// A phrase such as `crash (wipe) on validators 3, 7`.
+    pub fn describe_on(&self, selector: &Selector) -> String {
+        let details = list_details(&self.effect);
+        let details = if details.is_empty() { String::new() } else { format!(" ({})", details.join(", ")) };
+        let role = self.get_target_role();
+        let targets = match selector {
+            Selector::Indexes(indexes) => {
+                format!("{role}s {}", indexes.iter().map(u16::to_string).collect::<Vec<_>>().join(", "))
+            }
+            Selector::Count(count) => format!("{count} {role}s"),
+            Selector::Leader => "the leader".into(),
+            Selector::All => format!("all {role}s"),
+        };
+        format!("{}{details} on {targets}", self.get_type())
+    }
+}
+
+fn list_details(effect: &Effect) -> Vec<String> {
+    match effect {
+        Effect::Hostile { behaviors, .. } => behaviors.iter().map(ToString::to_string).collect(),
+        Effect::Crash { disk } | Effect::GatewayCrash { disk } if *disk != Disk::Keep => {
+            vec![disk.to_string()]
+        }
+        Effect::Delay(delay) | Effect::BeaconDelay(delay) => vec![TimeSpan::from(delay.delay).to_string()],
+        Effect::BeaconDrift { offset, .. } => vec![offset.to_string()],
+        Effect::Request { action, filter, .. } => {
+            describe_action(*action).into_iter().chain(describe_filter(filter)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn describe_action(action: RequestAction) -> Option<String> {
+    match action {
+        RequestAction::LoseResponse { mode, retry_window } if retry_window.is_zero() => {
+            Some(mode.to_string())
+        }
+        RequestAction::LoseResponse { mode, retry_window } => {
+            Some(format!("{mode} for {}", TimeSpan::from(retry_window)))
+        }
+        RequestAction::RefuseWrite { status } => Some(status.to_string()),
+        RequestAction::HoldWrite { delay } | RequestAction::WithholdRound { delay } => {
+            delay.map(|delay| TimeSpan::from(delay).to_string())
+        }
+        RequestAction::BreakStream { after_events } => Some(format!("after_events {after_events}")),
+        RequestAction::LeakRound => None,
+    }
+}
+
+fn describe_filter(filter: &RequestFilter) -> impl Iterator<Item = String> {
+    let details = [
+        filter.kind.as_ref().map(|kind| format!("kind {kind:?}")),
+        filter.key.as_ref().map(|key| format!("key {key:?}")),
+        filter.once_per_kind.then(|| "once per kind".to_owned()),
+        filter.limit.map(|limit| match limit {
+            RequestLimit::Count(count) => format!("count {count}"),
+            RequestLimit::Probability(probability) => format!("probability {probability}"),
+        }),
+    ];
+    details.into_iter().flatten()
+}

@@ -1,0 +1,175 @@
+//! A fault as it is written in scenario files, on the command line and in the control API.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Deserializer, Serialize, de};
+use serde_json::Value;
+use wildgate_node::LossMode;
+use wildgate_types::Behavior;
+
+use super::{Disk, DurationOrigin, FaultType, Selector};
+use crate::input::{Name, TimeSpan, parse_name};
+
+fn deserialize_behaviors<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Behavior>, D::Error> {
+    Ok(Vec::<Name<Behavior>>::deserialize(deserializer)?.into_iter().map(|name| name.0).collect())
+}
+
+/// `mode = 504` is as natural as `mode = "504"`.
+fn deserialize_mode<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<LossMode>, D::Error> {
+    let parse_value =
+        |value: Value| parse_name(&value.as_str().map_or_else(|| value.to_string(), String::from));
+    Option::<Value>::deserialize(deserializer)?.map(parse_value).transpose().map_err(de::Error::custom)
+}
+
+// One flat struct, not a tagged enum: Serde buffers a tagged enum's fields and loses their source spans.
+/// One fault. Which fields apply depends on `type`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema, clap::Args)]
+#[serde(deny_unknown_fields)]
+#[schemars(rename = "Fault")]
+pub struct FaultFields {
+    #[serde(rename = "type")]
+    #[arg(value_name = "TYPE", ignore_case = true)]
+    pub fault_type: FaultType,
+    /// The start, after the network is ready [default: from launch]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(skip)]
+    pub at: Option<TimeSpan>,
+    /// The period with which the fault starts again
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(skip)]
+    pub every: Option<TimeSpan>,
+    /// The time after which the fault ends [default: until healed]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub duration: Option<TimeSpan>,
+    /// Beacon faults from launch: the event from which `duration` runs [default: start]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(skip)]
+    pub duration_from: Option<DurationOrigin>,
+    /// The target validators: indexes (0,3,10-19), count=N, leader or all
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "SELECTOR")]
+    pub validators: Option<Selector>,
+    /// The target gateways [default: all]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "SELECTOR")]
+    pub gateways: Option<Selector>,
+    /// The target beacon operators [default: all]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "SELECTOR")]
+    pub operators: Option<Selector>,
+    /// hostile: what the validators do
+    #[serde(default, skip_serializing_if = "Vec::is_empty", deserialize_with = "deserialize_behaviors")]
+    #[arg(long, value_delimiter = ',', value_parser = parse_name::<Behavior>)]
+    pub behaviors: Vec<Behavior>,
+    /// hostile: the record key that `censor` drops [default: all records]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "KEY")]
+    pub censored_key: Option<String>,
+    /// crash, gateway_crash: the disk at restart [default: keep]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, ignore_case = true)]
+    pub disk: Option<Disk>,
+    /// partition: drop only what the validators send
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub one_way: Option<bool>,
+    /// delay, beacon_delay: the added latency; hold_write, withhold_round: the time until the release [default: until the fault ends]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub delay: Option<TimeSpan>,
+    /// delay, beacon_delay: the upper bound of a random addition to the delay
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub jitter: Option<TimeSpan>,
+    /// beacon_stall: publish the missed rounds when the stall ends [default: true]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub release_backlog: Option<bool>,
+    /// beacon_drift: the clock error; a negative one publishes early
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, allow_hyphen_values = true)]
+    pub offset: Option<TimeSpan>,
+    /// beacon_drift: the growth of the clock error
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, allow_negative_numbers = true)]
+    pub drift_ms_per_s: Option<f64>,
+    /// beacon_equivocation: the operators sign the same false values
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub colluding: Option<bool>,
+    /// Request faults: the `kind` of a record in the request; a trailing `*` matches a prefix [default: any]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub kind: Option<String>,
+    /// Request faults: the `key` of that record; a trailing `*` matches a prefix [default: any]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub key: Option<String>,
+    /// Request faults: select only the first request of each record kind
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub once_per_kind: Option<bool>,
+    /// Request faults: end after selecting this many requests [default: no limit]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "N")]
+    pub count: Option<u64>,
+    /// Request faults: the seeded chance that a matching request is selected, above 0 and at most 1 [default: 1]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "P")]
+    pub probability: Option<f64>,
+    /// Request faults: a run is conclusive even if the fault selects no request
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub optional: Option<bool>,
+    /// lose_response: what the client gets instead of the receipt: reset, 504 or hang [default: reset]
+    #[serde(default, deserialize_with = "deserialize_mode", skip_serializing_if = "Option::is_none")]
+    #[schemars(with = "Option<String>", extend("enum" = ["reset", "504", "hang"]))]
+    #[arg(long, value_parser = parse_name::<LossMode>)]
+    pub mode: Option<LossMode>,
+    /// lose_response: the time for which retries get no receipt either [default: 0s]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub retry_window: Option<TimeSpan>,
+    /// refuse_write: the HTTP status, 429 or 503 [default: 429]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub status: Option<u16>,
+    /// break_stream: the events that a stream delivers before it is closed [default: 1]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "N")]
+    pub after_events: Option<u64>,
+}
+
+impl FaultFields {
+    /// The first field that has a value, among those that `FaultType::list_fields` does not allow.
+    pub(super) fn find_foreign_field(&self) -> Option<&'static str> {
+        let fields = [
+            ("behaviors", !self.behaviors.is_empty()),
+            ("duration_from", self.duration_from.is_some()),
+            ("validators", self.validators.is_some()),
+            ("gateways", self.gateways.is_some()),
+            ("operators", self.operators.is_some()),
+            ("censored_key", self.censored_key.is_some()),
+            ("disk", self.disk.is_some()),
+            ("one_way", self.one_way.is_some()),
+            ("delay", self.delay.is_some()),
+            ("jitter", self.jitter.is_some()),
+            ("release_backlog", self.release_backlog.is_some()),
+            ("offset", self.offset.is_some()),
+            ("drift_ms_per_s", self.drift_ms_per_s.is_some()),
+            ("colluding", self.colluding.is_some()),
+            ("kind", self.kind.is_some()),
+            ("key", self.key.is_some()),
+            ("once_per_kind", self.once_per_kind.is_some()),
+            ("count", self.count.is_some()),
+            ("probability", self.probability.is_some()),
+            ("optional", self.optional.is_some()),
+            ("mode", self.mode.is_some()),
+            ("retry_window", self.retry_window.is_some()),
+            ("status", self.status.is_some()),
+            ("after_events", self.after_events.is_some()),
+        ];
+        let allowed = self.fault_type.list_fields();
+        fields.into_iter().find(|(name, is_set)| *is_set && !allowed.contains(name)).map(|(name, _)| name)
+    }
+}

@@ -1,0 +1,169 @@
+//! The names that users choose from in a fault's fields.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::input::Name;
+use crate::role::Role;
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    Serialize,
+    JsonSchema,
+    clap::ValueEnum,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+#[value(rename_all = "snake_case")]
+pub enum FaultType {
+    /// The validators apply all the behaviors
+    Hostile,
+    /// SIGKILL; the validators restart when the fault ends
+    #[default]
+    Crash,
+    /// SIGSTOP, then SIGCONT
+    Pause,
+    /// Cuts the validators from the other validators
+    Partition,
+    /// Delays what the validators send
+    Delay,
+    /// SIGKILL; the gateways restart when the fault ends
+    #[value(alias = "gateway-crash")]
+    GatewayCrash,
+    /// The operators publish nothing
+    #[value(alias = "beacon-stall")]
+    BeaconStall,
+    /// The operators' values arrive late, differently for each validator
+    #[value(alias = "beacon-delay")]
+    BeaconDelay,
+    /// The operators' clocks are off
+    #[value(alias = "beacon-drift")]
+    BeaconDrift,
+    /// The operators sign different values for different validators
+    #[value(alias = "beacon-equivocation")]
+    BeaconEquivocation,
+    /// A write is saved, and its receipt is not delivered
+    #[value(alias = "lose-response")]
+    LoseResponse,
+    /// An attempt to write is refused and not saved
+    #[value(alias = "refuse-write")]
+    RefuseWrite,
+    /// A write is admitted later, so later writes overtake it
+    #[value(alias = "hold-write")]
+    HoldWrite,
+    /// An event stream is closed
+    #[value(alias = "break-stream")]
+    BreakStream,
+    /// The operators withhold the round that a draw names
+    #[value(alias = "withhold-round")]
+    WithholdRound,
+    /// The operators publish the round that a draw names as soon as the draw is saved
+    #[value(alias = "leak-round")]
+    LeakRound,
+}
+
+impl FaultType {
+    pub fn get_target_role(self) -> Role {
+        match self {
+            Self::Hostile | Self::Crash | Self::Pause | Self::Partition | Self::Delay => Role::Validator,
+            Self::GatewayCrash
+            | Self::LoseResponse
+            | Self::RefuseWrite
+            | Self::HoldWrite
+            | Self::BreakStream
+            | Self::WithholdRound
+            | Self::LeakRound => Role::Gateway,
+            Self::BeaconStall | Self::BeaconDelay | Self::BeaconDrift | Self::BeaconEquivocation => {
+                Role::Operator
+            }
+        }
+    }
+
+    /// The fields that apply, besides `type`, `at`, `every` and `duration`.
+    pub fn list_fields(self) -> Vec<&'static str> {
+        const FILTER: &[&str] = &["kind", "key", "once_per_kind"];
+        const LIMIT: &[&str] = &["count", "probability", "optional", "gateways"];
+        const BEACON: &[&str] = &["operators", "duration_from"];
+        match self {
+            Self::Hostile => vec!["validators", "behaviors", "censored_key"],
+            Self::Crash => vec!["validators", "disk"],
+            Self::Pause => vec!["validators"],
+            Self::Partition => vec!["validators", "one_way"],
+            Self::Delay => vec!["validators", "delay", "jitter"],
+            Self::GatewayCrash => vec!["gateways", "disk"],
+            Self::BeaconStall => [BEACON, &["release_backlog"]].concat(),
+            Self::BeaconDelay => [BEACON, &["delay", "jitter"]].concat(),
+            Self::BeaconDrift => [BEACON, &["offset", "drift_ms_per_s"]].concat(),
+            Self::BeaconEquivocation => [BEACON, &["colluding"]].concat(),
+            Self::LoseResponse => [&["mode", "retry_window"], FILTER, LIMIT].concat(),
+            Self::RefuseWrite => [&["status"], FILTER, LIMIT].concat(),
+            Self::HoldWrite | Self::WithholdRound => [&["delay"], FILTER, LIMIT].concat(),
+            Self::BreakStream => [&["after_events"], LIMIT].concat(),
+            Self::LeakRound => [FILTER, LIMIT].concat(),
+        }
+    }
+}
+
+/// What a crashed node finds on its disk when it restarts, in order of increasing loss.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Serialize,
+    JsonSchema,
+    clap::ValueEnum,
+    strum::Display,
+    strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Disk {
+    #[default]
+    Keep,
+    Rollback,
+    Wipe,
+}
+
+/// The event from which a fault's `duration` runs.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, JsonSchema, strum::Display, strum::VariantArray,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum DurationOrigin {
+    /// The start of the fault
+    #[default]
+    Start,
+    /// The app's first draw, or its first read of heights or beacon rounds
+    BeaconRequest,
+}
+
+impl<'de> Deserialize<'de> for DurationOrigin {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Name::deserialize(deserializer).map(|name| name.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for FaultType {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Name::deserialize(deserializer).map(|name| name.0)
+    }
+}
+
+impl<'de> Deserialize<'de> for Disk {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Name::deserialize(deserializer).map(|name| name.0)
+    }
+}

@@ -1,0 +1,96 @@
+//! Turns a `Fault` back into its fields. A field that has its default value is left out.
+
+use std::time::Duration;
+
+use wildgate_node::{LossMode, RequestAction, RequestFilter, RequestLimit};
+
+use super::parsing::{DEFAULT_EVENT_COUNT, DEFAULT_REFUSAL_STATUS};
+use super::{Disk, DurationOrigin, Effect, Fault, FaultFields};
+use crate::role::Role;
+
+fn omit_default<T: PartialEq>(value: T, default: T) -> Option<T> {
+    (value != default).then_some(value)
+}
+
+impl From<Fault> for FaultFields {
+    fn from(fault: Fault) -> Self {
+        let mut fields = Self {
+            fault_type: fault.get_type(),
+            at: fault.at,
+            every: fault.every,
+            duration: fault.duration,
+            duration_from: omit_default(fault.duration_from, DurationOrigin::Start),
+            ..Self::default()
+        };
+        match fault.get_target_role() {
+            Role::Validator => fields.validators = Some(fault.selector),
+            Role::Gateway => fields.gateways = Some(fault.selector),
+            Role::Operator => fields.operators = Some(fault.selector),
+        }
+        fields.set_effect(fault.effect);
+        fields
+    }
+}
+
+impl FaultFields {
+    fn set_effect(&mut self, effect: Effect) {
+        match effect {
+            Effect::Hostile { behaviors, censored_key } => {
+                self.behaviors = behaviors;
+                self.censored_key = censored_key;
+            }
+            Effect::Crash { disk } | Effect::GatewayCrash { disk } => {
+                self.disk = omit_default(disk, Disk::Keep)
+            }
+            Effect::Pause => {}
+            Effect::Partition { one_way } => self.one_way = omit_default(one_way, false),
+            Effect::Delay(delay) | Effect::BeaconDelay(delay) => {
+                self.delay = Some(delay.delay.into());
+                self.jitter = omit_default(delay.jitter, Duration::ZERO).map(Into::into);
+            }
+            Effect::BeaconStall { release_backlog } => {
+                self.release_backlog = omit_default(release_backlog, true)
+            }
+            Effect::BeaconDrift { offset, drift_ms_per_s } => {
+                self.offset = Some(offset);
+                self.drift_ms_per_s = omit_default(drift_ms_per_s, 0.0);
+            }
+            Effect::BeaconEquivocation { colluding } => self.colluding = omit_default(colluding, false),
+            Effect::Request { action, filter, is_optional } => {
+                self.set_action(action);
+                self.set_filter(filter);
+                self.optional = omit_default(is_optional, false);
+            }
+        }
+    }
+
+    fn set_action(&mut self, action: RequestAction) {
+        match action {
+            RequestAction::LoseResponse { mode, retry_window } => {
+                self.mode = omit_default(mode, LossMode::default());
+                self.retry_window = omit_default(retry_window, Duration::ZERO).map(Into::into);
+            }
+            RequestAction::RefuseWrite { status } => {
+                self.status = omit_default(status, DEFAULT_REFUSAL_STATUS)
+            }
+            RequestAction::HoldWrite { delay } | RequestAction::WithholdRound { delay } => {
+                self.delay = delay.map(Into::into);
+            }
+            RequestAction::BreakStream { after_events } => {
+                self.after_events = omit_default(after_events, DEFAULT_EVENT_COUNT);
+            }
+            RequestAction::LeakRound => {}
+        }
+    }
+
+    fn set_filter(&mut self, filter: RequestFilter) {
+        self.kind = filter.kind;
+        self.key = filter.key;
+        self.once_per_kind = omit_default(filter.once_per_kind, false);
+        match filter.limit {
+            Some(RequestLimit::Count(count)) => self.count = Some(count),
+            Some(RequestLimit::Probability(probability)) => self.probability = Some(probability),
+            None => {}
+        }
+    }
+}

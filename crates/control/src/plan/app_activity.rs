@@ -1,0 +1,48 @@
+//! Ends the faults whose end depends on the app's requests.
+
+use std::collections::BTreeMap;
+
+use wildgate_node::{BEACON_USE_COUNTER, format_request_counter};
+
+use super::{ActiveFault, FaultPlan};
+use crate::fault::{DurationOrigin, Effect};
+use crate::input::TimeSpan;
+
+/// The `app.` counters of all nodes, summed.
+pub type AppCounters = BTreeMap<String, u64>;
+
+impl ActiveFault {
+    /// The end that `counters` give the fault at `clock_ms`, if it is before the present one.
+    fn find_earlier_end_ms(&self, counters: &AppCounters, clock_ms: u64) -> Option<u64> {
+        let fault = &self.record.fault;
+        let remaining = match &fault.effect {
+            Effect::Request { action, filter, .. }
+                if *counters.get(&format_request_counter(self.record.id))? >= filter.get_max_count()? =>
+            {
+                action.get_effect_duration()
+            }
+            _ if fault.duration_from == DurationOrigin::BeaconRequest
+                && counters.contains_key(BEACON_USE_COUNTER) =>
+            {
+                fault.duration.map(TimeSpan::to_duration)
+            }
+            _ => None,
+        };
+        let end_ms = clock_ms + remaining?.as_millis() as u64;
+        self.end_clock_ms.is_none_or(|present_ms| end_ms < present_ms).then_some(end_ms)
+    }
+}
+
+impl FaultPlan {
+    /// Whether `apply_app_counters` would change the plan.
+    pub fn is_affected_by(&self, counters: &AppCounters, clock_ms: u64) -> bool {
+        self.active.iter().any(|active| active.find_earlier_end_ms(counters, clock_ms).is_some())
+    }
+
+    /// A fault that has reached its `count` ends once its last request is no longer affected.
+    pub fn apply_app_counters(&mut self, counters: &AppCounters, clock_ms: u64) {
+        for active in &mut self.active {
+            active.end_clock_ms = active.find_earlier_end_ms(counters, clock_ms).or(active.end_clock_ms);
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Faults that a gateway applies to the requests that they select.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// After this time without a commit, a gateway answers a write with 504.
+pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
+
+pub type FaultId = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RequestFault {
+    pub id: FaultId,
+    /// Seeds the choices of `RequestLimit::Probability`.
+    pub seed: u64,
+    pub filter: RequestFilter,
+    pub action: RequestAction,
+    /// All gateways together have reached the count. Requests that are already selected stay affected.
+    pub is_exhausted: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RequestFilter {
+    /// A record's `kind`, or a prefix of it followed by `*`.
+    pub kind: Option<String>,
+    /// A record's `key`, or a prefix of it followed by `*`.
+    pub key: Option<String>,
+    /// Selects a request only if it has a matching record of a kind that no selected request had.
+    pub once_per_kind: bool,
+    pub limit: Option<RequestLimit>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RequestLimit {
+    Count(u64),
+    Probability(f64),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RequestAction {
+    LoseResponse {
+        mode: LossMode,
+        retry_window: Duration,
+    },
+    RefuseWrite {
+        status: u16,
+    },
+    /// Without a `delay`, until the fault ends.
+    HoldWrite {
+        delay: Option<Duration>,
+    },
+    BreakStream {
+        after_events: u64,
+    },
+    /// Without a `delay`, until the fault ends.
+    WithholdRound {
+        delay: Option<Duration>,
+    },
+    LeakRound,
+}
+
+/// What a client gets instead of its receipt.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::VariantArray,
+)]
+pub enum LossMode {
+    #[default]
+    #[serde(rename = "reset")]
+    #[strum(serialize = "reset")]
+    Reset,
+    #[serde(rename = "504")]
+    #[strum(serialize = "504")]
+    GatewayTimeout,
+    /// No response for `RECEIPT_TIMEOUT`, and then 504.
+    #[serde(rename = "hang")]
+    #[strum(serialize = "hang")]
+    Hang,
+}
+
+impl RequestFilter {
+    pub fn matches_record(&self, kind: &str, key: Option<&str>) -> bool {
+        let matches_pattern = |pattern: &str, text: &str| match pattern.strip_suffix('*') {
+            Some(prefix) => text.starts_with(prefix),
+            None => text == pattern,
+        };
+        self.kind.as_ref().is_none_or(|pattern| matches_pattern(pattern, kind))
+            && self.key.as_ref().is_none_or(|pattern| key.is_some_and(|key| matches_pattern(pattern, key)))
+    }
+
+    pub fn get_max_count(&self) -> Option<u64> {
+        match self.limit {
+            Some(RequestLimit::Count(count)) => Some(count),
+            _ => None,
+        }
+    }
+}
+
+impl RequestAction {
+    /// How long a selected request stays affected; `None` if that lasts until the fault ends.
+    pub fn get_effect_duration(self) -> Option<Duration> {
+        match self {
+            Self::LoseResponse { mode: LossMode::Hang, retry_window } => Some(retry_window + RECEIPT_TIMEOUT),
+            Self::LoseResponse { retry_window, .. } => Some(retry_window),
+            Self::HoldWrite { delay } | Self::WithholdRound { delay } => delay,
+            Self::RefuseWrite { .. } | Self::BreakStream { .. } | Self::LeakRound => Some(Duration::ZERO),
+        }
+    }
+}
+
+/// The counters of a `NodeReport` that describe the app. The supervisor reacts to their changes at once.
+pub const APP_COUNTER_PREFIX: &str = "app.";
+/// Positive once the app has saved a draw, or has read heights or beacon rounds.
+pub const BEACON_USE_COUNTER: &str = "app.beacon_use";
+
+/// The name of the counter of the requests that a fault has selected.
+pub fn format_request_counter(id: FaultId) -> String {
+    format!("{APP_COUNTER_PREFIX}requests_of_fault_{id}")
+}

@@ -1,0 +1,45 @@
+//! Carries the nodes' counts of the app's requests into the fault plan and the fault log.
+
+use std::sync::Arc;
+
+use wildgate_control::plan::AppCounters;
+use wildgate_node::format_request_counter;
+
+use crate::{State, Supervisor};
+
+impl State {
+    fn sum_app_counters(&self) -> AppCounters {
+        let mut totals = AppCounters::new();
+        let mut add_counters = |report: &wildgate_node::NodeReport| {
+            for (name, count) in report.list_app_counters() {
+                *totals.entry(name.clone()).or_default() += count;
+            }
+        };
+        self.nodes.values().for_each(|node| add_counters(&node.handle.status.borrow().report));
+        self.links.list_remote_statuses().for_each(|status| add_counters(&status.report));
+        totals
+    }
+
+    /// Also covers ended faults, whose last requests may be reported after their end.
+    pub(crate) fn update_request_counts(&mut self) {
+        let counters = self.sum_app_counters();
+        for record in self.fault_log.iter_mut().filter(|record| record.request_count.is_some()) {
+            record.request_count =
+                record.request_count.max(counters.get(&format_request_counter(record.id)).copied());
+        }
+    }
+}
+
+impl Supervisor {
+    /// A duty of the coordinator.
+    pub(crate) fn apply_app_counters(self: &Arc<Self>) {
+        let state = self.state.lock();
+        let counters = state.sum_app_counters();
+        let is_affected = state.plan.is_affected_by(&counters, state.clock.get_time_ms());
+        drop(state);
+        if is_affected {
+            self.change_plan(|plan, now| plan.apply_app_counters(&counters, now.clock_ms));
+            self.spawn_sync_round();
+        }
+    }
+}
