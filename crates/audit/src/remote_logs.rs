@@ -8,10 +8,10 @@ use anyhow::{Context, anyhow};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout_at};
-use wildgate_client::shards::ShardFetcher;
 use wildgate_consensus::Follower;
 use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
 use wildgate_node::NodeFaults;
+use wildgate_shards::ShardFetcher;
 use wildgate_transport::{Event, EventReceiver, Transport};
 use wildgate_types::{
     Blob, Block, CommitProof, Committee, Evidence, Height, Message, Peer, ProducerId, Progress,

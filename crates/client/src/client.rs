@@ -2,7 +2,6 @@
 
 use std::io;
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
 
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
@@ -10,12 +9,11 @@ use tokio::sync::{Notify, mpsc, oneshot, watch};
 use wildgate_consensus::Follower;
 use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::Request;
+use wildgate_producer::{Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
 use wildgate_types::{ByteArray, Ed25519Signer, NodeKeys, Peer, ProducerId, Round, Tuning};
 
-use crate::driver::{Driver, ShardServer};
-use crate::queue::{SharedQueue, WriteQueue};
-use crate::session::{Session, SessionConfig};
+use crate::driver::{Clock, Driver, ShardServer, SharedQueue};
 use crate::shards::{ShardFetcher, ShardRequest};
 use crate::{ChainObserver, ClientStatus, ProducerPhase, Receipt, WriteError};
 
@@ -52,21 +50,23 @@ impl Client {
         let (transport, events) =
             Transport::start(committee.clone(), identity, &keys, addresses, None, faults)?;
         let fetcher = ShardFetcher::new(committee.clone(), transport.clone(), None);
-        let queue =
-            Arc::new(SharedQueue { writes: Mutex::new(create_queue(&follower)), wakeup: Notify::new() });
-        let config = SessionConfig {
+        let (clock, signer) = (Clock::start_now(), Ed25519Signer::new(&keys.ed25519));
+        let writes = Mutex::new(WriteQueue::new(follower.get_chain(), get_unix_time_ms()));
+        let queue = Arc::new(SharedQueue { writes, wakeup: Notify::new() });
+        let config = ProducerConfig {
             producer,
-            signer: Ed25519Signer::new(&keys.ed25519),
+            signer: Box::new(move |hash| signer.sign_digest(hash)),
             nonce: ByteArray(rand::random()),
             block_interval: tuning.block_interval,
         };
-        let session = Session::new(config, follower, Instant::now());
-        let (status_sender, status) = watch::channel(session.get_status());
+        let producer = Producer::new(config, follower, clock.read_time());
+        let (status_sender, status) = watch::channel(producer.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
         let shard_server = Arc::new(OnceLock::new());
         let driver = Driver {
             committee,
-            session,
+            clock,
+            producer,
             transport: transport.clone(),
             fetcher: fetcher.clone(),
             shard_server: shard_server.clone(),
@@ -99,11 +99,8 @@ impl Client {
     /// The channel closes without one if the client is superseded or stops.
     pub fn enqueue_request(&self, request: Request) -> Result<oneshot::Receiver<Receipt>, WriteError> {
         let unix_ms = get_unix_time_ms();
-        let mut writes = self.queue.writes.lock();
-        let (was_empty, was_full) = (writes.is_empty(), writes.has_full_batch());
-        let receipt = writes.push_request(request, unix_ms)?;
-        let is_wakeup_due = was_empty || was_full != writes.has_full_batch();
-        drop(writes);
+        let (reply, receipt) = oneshot::channel();
+        let is_wakeup_due = self.queue.writes.lock().push_request(request, reply, unix_ms)?;
         if is_wakeup_due {
             self.queue.wakeup.notify_one();
         }
@@ -145,19 +142,4 @@ impl Client {
     pub fn get_transport(&self) -> &Transport {
         &self.transport
     }
-}
-
-fn create_queue(follower: &Follower) -> WriteQueue {
-    let (chain, unix_ms) = (follower.get_chain(), get_unix_time_ms());
-    let parameters = *chain.get_committee().get_parameters();
-    let (mut queue, current_round) =
-        (WriteQueue::new(parameters), wildgate_beacon::get_current_round(&parameters, unix_ms));
-    let mut last_round = Round(u64::MAX);
-    while let Some(committed) = chain.get_ledger().get_latest_round(last_round)
-        && committed.round > current_round
-    {
-        queue.record_committed_round(committed.round, unix_ms);
-        last_round = Round(committed.round.0 - 1);
-    }
-    queue
 }

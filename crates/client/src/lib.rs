@@ -2,6 +2,7 @@
 //!
 //! [`Client`] packs requests into signed batches, sends them to each leader until they commit, and issues
 //! a [`Receipt`] only for a commit proof that it has verified. The gateway is this client behind HTTP.
+//! The protocol is in `wildgate-producer`; this crate gives it sockets, a clock and threads.
 //!
 //! ```no_run
 //! # use std::sync::Arc;
@@ -17,18 +18,13 @@
 
 mod client;
 mod driver;
-mod model;
-mod pacer;
-mod poller;
-mod queue;
-mod rounds;
-mod session;
-pub mod shards;
-mod stream;
 
 pub use client::{Client, ClientConfig};
-pub use model::{ChainEvent, ChainObserver, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
-pub use queue::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES};
-pub use stream::ProducerPhase;
+pub use driver::ChainObserver;
 pub use wildgate_consensus::Follower;
 pub use wildgate_payload::{Record, Request};
+pub use wildgate_producer::{
+    ChainEvent, ClientCounters, ClientStatus, Commit, MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES,
+    ProducerPhase, Receipt, WriteError,
+};
+pub use wildgate_shards as shards;

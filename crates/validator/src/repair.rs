@@ -9,8 +9,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use tokio::sync::Notify;
 use tokio::time::sleep;
-use wildgate_client::shards::{FetchedBlock, OwnShards};
 use wildgate_payload::rebuild_shard;
+use wildgate_shards::{FetchedBlock, OwnShards};
 use wildgate_storage::StorageError;
 use wildgate_types::{Block, BlockData, Height, History, LogRecord, Shard};
 

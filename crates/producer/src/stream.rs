@@ -5,18 +5,21 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::Duration;
 
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::{MAX_IN_FLIGHT_BATCH_COUNT, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 use wildgate_types::{
-    Announcement, Batch, BatchHeader, BatchNumber, BeaconEntry, Committee, Digest, Ed25519Signer, ProducerId,
-    SignedBatchHeader,
+    Announcement, Batch, BatchHeader, BatchNumber, BeaconEntry, Committee, Digest, Ed25519Signature,
+    ProducerId, SignedBatchHeader,
 };
+
+/// Signs the hash of a batch header with the writer's key.
+pub type HeaderSigner = Box<dyn Fn(&Digest) -> Ed25519Signature + Send>;
 
 pub(crate) struct InFlightBatch<Attachment> {
     pub batch: Batch,
-    pub send_time: Instant,
+    pub send_time: Duration,
     hash: Digest,
     attachment: Attachment,
 }
@@ -26,7 +29,7 @@ impl<Attachment> InFlightBatch<Attachment> {
         &self.batch.signed_header.header
     }
 
-    pub fn build_announcement(&self, now: Instant) -> Announcement {
+    pub fn build_announcement(&self, now: Duration) -> Announcement {
         let BatchHeader { number, payload_size, .. } = *self.get_header();
         let age_us = u32::try_from((now - self.send_time).as_micros()).unwrap_or(u32::MAX);
         Announcement { number, payload_size, age_us }
@@ -47,7 +50,7 @@ pub enum ProducerPhase {
 pub(crate) struct BatchStream<Attachment> {
     committee: Arc<Committee>,
     producer: ProducerId,
-    signer: Ed25519Signer,
+    signer: HeaderSigner,
     nonce: Digest,
     phase: ProducerPhase,
     next_number: BatchNumber,
@@ -60,7 +63,7 @@ impl<Attachment> BatchStream<Attachment> {
     pub fn new(
         committee: Arc<Committee>,
         producer: ProducerId,
-        signer: Ed25519Signer,
+        signer: HeaderSigner,
         nonce: Digest,
         committed_generation: u64,
     ) -> Self {
@@ -96,7 +99,7 @@ impl<Attachment> BatchStream<Attachment> {
     /// Appends a batch to the stream. `attachment` is returned when the batch commits.
     pub fn sign_batch(
         &mut self,
-        now: Instant,
+        now: Duration,
         sealed: SealedPayload,
         beacon_entry: Option<BeaconEntry>,
         attachment: Attachment,
@@ -106,7 +109,7 @@ impl<Attachment> BatchStream<Attachment> {
         let hash = header.compute_hash(&self.committee);
         self.previous = hash;
         self.next_number.sequence += 1;
-        let signed_header = SignedBatchHeader { header, signature: self.signer.sign_digest(&hash) };
+        let signed_header = SignedBatchHeader { header, signature: (self.signer)(&hash) };
         let batch = Batch { signed_header, shards: sealed.shards.into_shards() };
         self.in_flight.push_back(InFlightBatch { batch, send_time: now, hash, attachment });
         &self.in_flight[self.in_flight.len() - 1]
@@ -138,7 +141,7 @@ impl<Attachment> BatchStream<Attachment> {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{ByteArray, NodeKeys, Parameters, Peer, generate_genesis};
+    use wildgate_types::{ByteArray, Ed25519Signer, NodeKeys, Parameters, Peer, generate_genesis};
 
     use super::*;
 
@@ -147,13 +150,19 @@ mod tests {
         let signer =
             Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Producer(ProducerId(0))).ed25519);
         let committee = Arc::new(Committee::new(genesis).unwrap());
-        BatchStream::new(committee, ProducerId(0), signer, ByteArray([nonce; 32]), committed_generation)
+        BatchStream::new(
+            committee,
+            ProducerId(0),
+            Box::new(move |hash| signer.sign_digest(hash)),
+            ByteArray([nonce; 32]),
+            committed_generation,
+        )
     }
 
     fn sign_header(stream: &mut BatchStream<u32>, payload_size: u32) -> BatchHeader {
         let mut sealed = wildgate_payload::seal_batch(&stream.committee, &[]).unwrap();
         sealed.payload = vec![0; payload_size as usize].into();
-        stream.sign_batch(Instant::now(), sealed, None, payload_size).get_header().clone()
+        stream.sign_batch(Duration::ZERO, sealed, None, payload_size).get_header().clone()
     }
 
     fn create_active_stream() -> (BatchStream<u32>, BatchHeader) {

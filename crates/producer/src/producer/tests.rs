@@ -1,46 +1,56 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, BlsSigner, CommitProof, Epoch, Evidence, NodeKeys, Parameters, QuorumCertificate,
-    Rank, ShareSigner, SignedBatchHeader, SignerSet, TimeoutCertificate, generate_genesis,
+    AggregateSignature, BlsSigner, CommitProof, Ed25519Signer, Epoch, Evidence, NodeKeys, Parameters,
+    QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, TimeoutCertificate, generate_genesis,
 };
 
 use super::*;
 
 const SEED: u64 = 1;
+/// After the Unix time of the tests, so that no round is due.
+const BEACON_GENESIS_TIME_S: u64 = 1_000;
 const INTERVAL: Duration = Duration::from_millis(80);
 
-/// A session, and a chain in view 0.0 that the test extends as the validators would.
+/// A producer, and a chain in view 0.0 that the test extends as the validators would.
 struct Fixture {
-    session: Session,
+    producer: Producer<()>,
+    queue: WriteQueue<()>,
     committee: Arc<Committee>,
     blocks: Vec<Block>,
     certificate: QuorumCertificate,
-    now: Instant,
+    now: Now,
 }
 
 impl Fixture {
-    /// The session's fence is committed at height 1, and its output so far is discarded.
+    /// The producer's fence is committed at height 1, and its output so far is discarded.
     fn start_active() -> Self {
-        let genesis = generate_genesis(SEED, Digest::default(), Parameters::new(4, 0), 4, 1);
-        let (committee, now) = (Arc::new(Committee::new(genesis).unwrap()), Instant::now());
+        let genesis =
+            generate_genesis(SEED, Digest::default(), Parameters::new(4, BEACON_GENESIS_TIME_S), 4, 1);
+        let (committee, now) = (Arc::new(Committee::new(genesis).unwrap()), create_time(Duration::ZERO));
         let signer =
             Ed25519Signer::new(&NodeKeys::derive_from_seed(SEED, Peer::Producer(ProducerId(0))).ed25519);
-        let config = SessionConfig {
+        let config = ProducerConfig {
             producer: ProducerId(0),
-            signer,
+            signer: Box::new(move |hash| signer.sign_digest(hash)),
             nonce: Digest::default(),
             block_interval: INTERVAL,
         };
-        let mut session = Session::new(config, Follower::new(committee.clone()), now);
-        let fence = list_sent_batches(session.take_output()).remove(0).1;
-        committee.list_validators().for_each(|validator| session.handle_connected(now, validator));
+        let mut producer = Producer::new(config, Follower::new(committee.clone()), now);
+        let mut queue = WriteQueue::new(producer.follower.get_chain(), now.unix_ms);
+        let fence = list_sent_batches(producer.poll_output(now, &mut queue)).remove(0).1;
+        committee.list_validators().for_each(|validator| producer.handle_connected(now, validator));
         let certificate = QuorumCertificate::create_genesis(&committee).into_inner();
-        let mut fixture = Self { session, committee, blocks: Vec::new(), certificate, now };
+        let mut fixture = Self { producer, queue, committee, blocks: Vec::new(), certificate, now };
         fixture.append_block(vec![fence]);
         fixture.append_block(Vec::new());
         fixture.deliver_progress(0, fixture.build_progress(1));
-        assert_eq!(fixture.session.get_status().phase, ProducerPhase::Active);
+        fixture.producer.handle_timer(now);
+        assert_eq!(fixture.producer.get_status().phase, ProducerPhase::Active);
         fixture
+    }
+
+    fn poll_output(&mut self) -> Output<()> {
+        self.producer.poll_output(self.now, &mut self.queue)
     }
 
     fn sign_with_quorum(&self, message: &Digest) -> AggregateSignature {
@@ -85,13 +95,13 @@ impl Fixture {
         }
     }
 
-    fn deliver_progress(&mut self, sender: u16, progress: Progress) -> Output {
-        self.session.handle_message(
+    fn deliver_progress(&mut self, sender: u16, progress: Progress) -> Output<()> {
+        self.producer.handle_message(
             self.now,
             Peer::Validator(ValidatorIndex(sender)),
             Message::Progress(progress),
         );
-        self.session.take_output()
+        self.poll_output()
     }
 
     /// Sends one batch of requests with `record_counts`, and returns its header.
@@ -102,20 +112,24 @@ impl Fixture {
         let sealed =
             seal_batch(&self.committee, &record_counts.iter().map(create_request).collect::<Vec<_>>())
                 .unwrap();
-        let replies = record_counts.iter().map(|&count| (count, oneshot::channel().0)).collect();
-        self.session.send_batch(self.now, SealedWrites { sealed, replies, draw_rounds: Vec::new() });
-        let output = self.session.take_output();
+        let replies = record_counts.iter().map(|&count| (count, ())).collect();
+        self.producer.send_batch(self.now, sealed, replies);
+        let output = self.poll_output();
         assert_eq!(list_message_kinds(&output), ["batch"]);
         list_sent_batches(output).remove(0).1
     }
 }
 
-fn list_message_kinds(output: &Output) -> Vec<&'static str> {
-    output.messages.iter().map(|(_, message)| message.into()).collect()
+fn create_time(elapsed: Duration) -> Now {
+    Now { elapsed, unix_ms: 0 }
 }
 
-fn list_sent_batches(output: Output) -> Vec<(Vec<Peer>, SignedBatchHeader)> {
-    let get_batch = |(recipients, message)| match message {
+fn list_message_kinds(output: &Output<()>) -> Vec<&'static str> {
+    output.messages.iter().map(|envelope| (&envelope.message).into()).collect()
+}
+
+fn list_sent_batches(output: Output<()>) -> Vec<(Vec<Peer>, SignedBatchHeader)> {
+    let get_batch = |Envelope { recipients, message }| match message {
         Message::Batch(batch) => Some((recipients, batch.signed_header)),
         _ => None,
     };
@@ -151,7 +165,7 @@ fn ignores_a_validator_for_a_while_after_a_forged_proof() {
     for _ in 0..100 {
         assert!(fixture.deliver_progress(3, forged.clone()).receipts.is_empty());
     }
-    assert_eq!(fixture.session.get_status().counters.invalid_reports, 1);
+    assert_eq!(fixture.producer.get_status().counters.invalid_reports, 1);
     assert_eq!(fixture.deliver_progress(2, fixture.build_progress(2)).receipts.len(), 1);
 }
 
@@ -159,7 +173,8 @@ fn ignores_a_validator_for_a_while_after_a_forged_proof() {
 fn requests_the_blocks_of_a_gap() {
     let mut fixture = Fixture::start_active();
     (0..3).for_each(|_| fixture.append_block(Vec::new()));
-    let (recipients, message) = fixture.deliver_progress(2, fixture.build_progress(4)).messages.remove(0);
+    let Envelope { recipients, message } =
+        fixture.deliver_progress(2, fixture.build_progress(4)).messages.remove(0);
     assert_eq!(message, Message::ProgressRequest { first_height: Height(2) });
     assert!(recipients.contains(&Peer::Validator(ValidatorIndex(2))));
 }
@@ -170,19 +185,19 @@ fn polls_for_an_overdue_batch_and_sends_it_to_the_leader_that_a_reply_proves() {
     let headers = [fixture.send_requests(&[1]), fixture.send_requests(&[2])];
     fixture.append_block(headers[..1].to_vec());
     fixture.deliver_progress(0, fixture.build_progress(2));
-    fixture.session.handle_timer(fixture.session.get_next_deadline());
-    assert_eq!(list_message_kinds(&fixture.session.take_output()), ["announcement", "announcement"]);
-    let deadline = fixture.session.get_next_deadline();
-    assert!(deadline <= fixture.now + 3 * INTERVAL);
-    fixture.session.handle_timer(deadline);
-    assert_eq!(list_message_kinds(&fixture.session.take_output()), ["progress_request"]);
+    fixture.producer.handle_timer(create_time(fixture.producer.get_next_deadline()));
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement", "announcement"]);
+    let deadline = fixture.producer.get_next_deadline();
+    assert!(deadline <= fixture.now.elapsed + 3 * INTERVAL);
+    fixture.producer.handle_timer(create_time(deadline));
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["progress_request"]);
 
     let mut progress = fixture.build_progress(1);
     let aggregate =
         fixture.sign_with_quorum(&TimeoutCertificate::hash_message(&fixture.committee, View::default()));
     progress.evidence.timeout_certificate = Some(TimeoutCertificate { view: View::default(), aggregate });
     let sent = list_sent_batches(fixture.deliver_progress(1, progress));
-    let leader = fixture.session.follower.get_chain().compute_leader(View::new(Epoch(0), 1)).unwrap();
+    let leader = fixture.producer.follower.get_chain().compute_leader(View::new(Epoch(0), 1)).unwrap();
     // The first batch is already in a certified block.
     assert_eq!(
         sent,
@@ -194,18 +209,15 @@ fn polls_for_an_overdue_batch_and_sends_it_to_the_leader_that_a_reply_proves() {
 fn repeats_what_a_reconnected_validator_or_a_lossy_link_missed() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
-    fixture.session.handle_timer(fixture.session.get_next_deadline());
-    assert_eq!(list_message_kinds(&fixture.session.take_output()), ["announcement"]);
-    let leader = fixture.session.get_status().leader.unwrap();
-    fixture.session.handle_connected(fixture.now, ValidatorIndex((leader.0 + 1) % 4));
-    assert_eq!(list_message_kinds(&fixture.session.take_output()), ["announcement"]);
-    fixture.session.handle_connected(fixture.now, leader);
-    assert_eq!(list_message_kinds(&fixture.session.take_output()), ["batch", "announcement"]);
-    fixture.session.handle_timer(fixture.now + MIN_RESEND_DELAY);
-    assert_eq!(
-        list_message_kinds(&fixture.session.take_output()),
-        ["progress_request", "batch", "announcement"]
-    );
+    fixture.producer.handle_timer(create_time(fixture.producer.get_next_deadline()));
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement"]);
+    let leader = fixture.producer.get_status().leader.unwrap();
+    fixture.producer.handle_connected(fixture.now, ValidatorIndex((leader.0 + 1) % 4));
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement"]);
+    fixture.producer.handle_connected(fixture.now, leader);
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["batch", "announcement"]);
+    fixture.producer.handle_timer(create_time(fixture.now.elapsed + MIN_RESEND_DELAY));
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["progress_request", "batch", "announcement"]);
 }
 
 #[test]
@@ -213,8 +225,10 @@ fn acknowledges_only_announced_batches() {
     for (is_late, expected_kinds) in [(false, vec![]), (true, vec!["acknowledgement"])] {
         let mut fixture = Fixture::start_active();
         let header = fixture.send_requests(&[1]);
-        fixture.session.handle_timer(fixture.now + if is_late { 2 * INTERVAL } else { INTERVAL });
-        assert_eq!(fixture.session.take_output().messages.len(), usize::from(is_late));
+        fixture
+            .producer
+            .handle_timer(create_time(fixture.now.elapsed + if is_late { 2 * INTERVAL } else { INTERVAL }));
+        assert_eq!(fixture.poll_output().messages.len(), usize::from(is_late));
         fixture.append_block(vec![header]);
         fixture.append_block(Vec::new());
         let output = fixture.deliver_progress(0, fixture.build_progress(2));

@@ -3,7 +3,7 @@
 //! Every batch costs each validator a signature check, so the producer seals about one per block. A
 //! record waits least if that batch reaches the leader just before its proposal.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 /// Covers timer granularity and the transfer. A leader waits briefly for a late batch, whereas an early
 /// one leaves out records that could have made the block.
@@ -13,9 +13,9 @@ pub(crate) struct SealPacer {
     block_interval: Duration,
     /// A moving average of the time from the decision to seal until the batch is sent.
     seal_duration: Duration,
-    last_seal_time: Option<Instant>,
+    last_seal_time: Option<Duration>,
     /// When the leader said that it will propose next, until a batch is sealed for that proposal.
-    proposal_time: Option<Instant>,
+    proposal_time: Option<Duration>,
 }
 
 impl SealPacer {
@@ -23,11 +23,11 @@ impl SealPacer {
         Self { block_interval, seal_duration: Duration::ZERO, last_seal_time: None, proposal_time: None }
     }
 
-    pub fn handle_hint(&mut self, now: Instant, next_proposal_delay: Duration) {
+    pub fn handle_hint(&mut self, now: Duration, next_proposal_delay: Duration) {
         self.proposal_time = Some(now + next_proposal_delay.min(self.block_interval));
     }
 
-    pub fn record_seal(&mut self, now: Instant) {
+    pub fn record_seal(&mut self, now: Duration) {
         self.last_seal_time = Some(now);
         // A full batch is sealed ahead of time; the rest of the queue still needs that proposal.
         let arrival_time = now + self.seal_duration + DELIVERY_MARGIN;
@@ -39,14 +39,14 @@ impl SealPacer {
     }
 
     /// The time from which queued requests are to be sealed; `now` if that is at once.
-    pub fn compute_seal_time(&self, now: Instant, has_uncommitted_batch: bool) -> Instant {
+    pub fn compute_seal_time(&self, now: Duration, has_uncommitted_batch: bool) -> Duration {
         let Some(last_seal_time) = self.last_seal_time else { return now };
         let Some(proposal_time) = self.proposal_time else {
             return if has_uncommitted_batch { last_seal_time + self.block_interval } else { now };
         };
         // The bounds keep a lying leader from forcing tiny batches, or from postponing its work deadline.
         let min_spacing = if has_uncommitted_batch { self.block_interval / 3 } else { Duration::ZERO };
-        let hinted_time = proposal_time.checked_sub(self.seal_duration + DELIVERY_MARGIN).unwrap_or(now);
+        let hinted_time = proposal_time.saturating_sub(self.seal_duration + DELIVERY_MARGIN);
         hinted_time.clamp(last_seal_time + min_spacing, last_seal_time + self.block_interval * 3 / 2)
     }
 }
@@ -57,8 +57,8 @@ mod tests {
 
     const INTERVAL: Duration = Duration::from_millis(90);
 
-    fn create_pacer_after_seal() -> (SealPacer, Instant) {
-        let (mut pacer, start) = (SealPacer::new(INTERVAL), Instant::now());
+    fn create_pacer_after_seal() -> (SealPacer, Duration) {
+        let (mut pacer, start) = (SealPacer::new(INTERVAL), Duration::from_secs(1));
         pacer.record_seal(start);
         (pacer, start)
     }

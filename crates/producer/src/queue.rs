@@ -2,14 +2,13 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
 use wildgate_beacon::get_current_round;
+use wildgate_consensus::ChainState;
 use wildgate_payload::{Record, Request};
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
 use wildgate_types::{Parameters, Round};
 
-use crate::{Receipt, WriteError};
+use crate::WriteError;
 
 const MIB: usize = 1 << 20;
 /// Holds 30 s of 20,000 single-record requests per second, at 400 bytes a record.
@@ -22,21 +21,16 @@ const TARGET_PAYLOAD_BYTES: usize = MIB;
 /// The uncompressed size of a full batch, however well it compresses.
 const MAX_BATCH_BYTES: usize = 4 * MIB;
 
-pub(crate) struct QueuedWrite {
+pub(crate) struct QueuedWrite<Reply> {
     pub request: Request,
-    pub reply: oneshot::Sender<Receipt>,
+    pub reply: Reply,
     pub byte_count: usize,
 }
 
-/// Writers append here directly, so that the client's task wakes per batch and not per request.
-pub(crate) struct SharedQueue {
-    pub writes: Mutex<WriteQueue>,
-    pub wakeup: Notify,
-}
-
-pub(crate) struct WriteQueue {
+/// Separate from the producer, so that writers append under a lock of its own, and the driver wakes per batch.
+pub struct WriteQueue<Reply> {
     parameters: Parameters,
-    writes: VecDeque<QueuedWrite>,
+    writes: VecDeque<QueuedWrite<Reply>>,
     byte_count: usize,
     /// The uncompressed size that is expected to give `TARGET_PAYLOAD_BYTES`.
     batch_bytes: usize,
@@ -45,8 +39,21 @@ pub(crate) struct WriteQueue {
     closing_error: Option<WriteError>,
 }
 
-impl WriteQueue {
-    pub fn new(parameters: Parameters) -> Self {
+impl<Reply> WriteQueue<Reply> {
+    pub fn new(chain: &ChainState, unix_ms: u64) -> Self {
+        let mut queue = Self::create_empty(*chain.get_committee().get_parameters());
+        let current_round = get_current_round(&queue.parameters, unix_ms);
+        let mut last_round = Round(u64::MAX);
+        while let Some(committed) = chain.get_ledger().get_latest_round(last_round)
+            && committed.round > current_round
+        {
+            queue.record_committed_round(committed.round, unix_ms);
+            last_round = Round(committed.round.0 - 1);
+        }
+        queue
+    }
+
+    fn create_empty(parameters: Parameters) -> Self {
         Self {
             parameters,
             writes: VecDeque::new(),
@@ -57,11 +64,11 @@ impl WriteQueue {
         }
     }
 
-    pub fn is_empty(&self) -> bool {
+    pub(crate) fn is_empty(&self) -> bool {
         self.writes.is_empty()
     }
 
-    pub fn has_full_batch(&self) -> bool {
+    pub(crate) fn has_full_batch(&self) -> bool {
         self.byte_count >= self.batch_bytes
     }
 
@@ -69,11 +76,8 @@ impl WriteQueue {
         self.closing_error.clone()
     }
 
-    pub fn push_request(
-        &mut self,
-        request: Request,
-        unix_ms: u64,
-    ) -> Result<oneshot::Receiver<Receipt>, WriteError> {
+    /// Returns whether the request can change the output of `Producer::poll_output`.
+    pub fn push_request(&mut self, request: Request, reply: Reply, unix_ms: u64) -> Result<bool, WriteError> {
         self.get_closing_error().map_or(Ok(()), Err)?;
         let record_count = request.records.len();
         let text_bytes: usize = request.records.iter().map(|record| record.as_bytes().len()).sum();
@@ -87,10 +91,10 @@ impl WriteQueue {
         self.check_draws(&request.records, unix_ms)?;
         let byte_count = request.count_bytes() + size_of_val(&request.records[..]) + REQUEST_OVERHEAD_BYTES;
         self.check_capacity(byte_count)?;
-        let (reply, receipt) = oneshot::channel();
+        let (was_empty, was_full) = (self.is_empty(), self.has_full_batch());
         self.byte_count += byte_count;
         self.writes.push_back(QueuedWrite { request, reply, byte_count });
-        Ok(receipt)
+        Ok(was_empty || was_full != self.has_full_batch())
     }
 
     pub fn check_capacity(&self, byte_count: usize) -> Result<(), WriteError> {
@@ -113,13 +117,13 @@ impl WriteQueue {
         Ok(())
     }
 
-    pub fn record_committed_round(&mut self, round: Round, unix_ms: u64) {
+    pub(crate) fn record_committed_round(&mut self, round: Round, unix_ms: u64) {
         self.early_rounds.insert(round);
         self.early_rounds = self.early_rounds.split_off(&get_current_round(&self.parameters, unix_ms));
     }
 
     /// Removes the oldest requests, up to one batch. A request is never split.
-    pub fn take_batch(&mut self) -> Vec<QueuedWrite> {
+    pub(crate) fn take_batch(&mut self) -> Vec<QueuedWrite<Reply>> {
         let (mut writes, mut byte_count) = (Vec::new(), 0);
         while let Some(write) = self
             .writes
@@ -136,7 +140,7 @@ impl WriteQueue {
     }
 
     /// Sizes later batches by the compression ratio of a sealed one.
-    pub fn record_compression(&mut self, writes_bytes: usize, payload_bytes: usize) {
+    pub(crate) fn record_compression(&mut self, writes_bytes: usize, payload_bytes: usize) {
         let batch_bytes = TARGET_PAYLOAD_BYTES.saturating_mul(writes_bytes) / payload_bytes.max(1);
         // A little under the target, so that a block's byte limit holds a whole number of batches.
         self.batch_bytes = (batch_bytes / 16 * 15).clamp(TARGET_PAYLOAD_BYTES, MAX_BATCH_BYTES);
@@ -149,10 +153,6 @@ impl WriteQueue {
     }
 }
 
-pub(crate) fn sum_write_bytes(writes: &[QueuedWrite]) -> usize {
-    writes.iter().map(|write| write.byte_count).sum()
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -160,8 +160,8 @@ mod tests {
     /// Round 2 is due, and round 3 is not.
     const UNIX_MS: u64 = 4_000;
 
-    fn create_queue() -> WriteQueue {
-        WriteQueue::new(Parameters::new(4, 0))
+    fn create_queue() -> WriteQueue<()> {
+        WriteQueue::create_empty(Parameters::new(4, 0))
     }
 
     fn create_request(record_bytes: usize) -> Request {
@@ -183,11 +183,14 @@ mod tests {
     fn holds_thirty_seconds_of_full_load_and_then_refuses() {
         let (mut queue, request) = (create_queue(), create_request(400));
         let accepted_count =
-            (0..).take_while(|_| queue.push_request(request.clone(), UNIX_MS).is_ok()).count();
+            (0..).take_while(|_| queue.push_request(request.clone(), (), UNIX_MS).is_ok()).count();
         assert!((600_000..700_000).contains(&accepted_count), "accepted_count is {accepted_count}");
-        assert!(matches!(queue.push_request(request.clone(), UNIX_MS), Err(WriteError::QueueFull { .. })));
+        assert!(matches!(
+            queue.push_request(request.clone(), (), UNIX_MS),
+            Err(WriteError::QueueFull { .. })
+        ));
         queue.take_batch();
-        assert!(queue.push_request(request, UNIX_MS).is_ok());
+        assert!(queue.push_request(request, (), UNIX_MS).is_ok());
     }
 
     #[test]
@@ -196,7 +199,7 @@ mod tests {
         let large_request =
             Request { idempotency_key: None, records: vec![create_request(MIB).records[0].clone(); 3] };
         for request in [create_request(100), create_request(200), large_request, create_request(300)] {
-            queue.push_request(request, UNIX_MS).unwrap();
+            queue.push_request(request, (), UNIX_MS).unwrap();
         }
         let mut take_sizes = || -> Vec<_> {
             queue.take_batch().iter().map(|write| write.request.records[0].as_bytes().len()).collect()
@@ -209,7 +212,7 @@ mod tests {
     fn refuses_a_draw_whose_round_is_due_or_committed() {
         let mut queue = create_queue();
         queue.record_committed_round(Round(9), UNIX_MS);
-        let results = [2, 3, 9].map(|round| queue.push_request(create_draw(round), UNIX_MS).is_ok());
+        let results = [2, 3, 9].map(|round| queue.push_request(create_draw(round), (), UNIX_MS).is_ok());
         assert_eq!(results, [false, true, false]);
     }
 
@@ -217,7 +220,7 @@ mod tests {
     fn refuses_a_request_that_no_batch_can_hold() {
         for record_count in [0, 20] {
             let records = vec![create_request(MIB).records[0].clone(); record_count];
-            let result = create_queue().push_request(Request { idempotency_key: None, records }, UNIX_MS);
+            let result = create_queue().push_request(Request { idempotency_key: None, records }, (), UNIX_MS);
             assert!(matches!(result, Err(WriteError::RequestSize { .. })));
         }
     }

@@ -4,7 +4,7 @@ use tokio::sync::mpsc;
 use wildgate_types::{Height, ShardSet};
 
 use super::*;
-use crate::shards::tests::{create_block, create_committee};
+use crate::tests::{create_block, create_committee};
 
 const OWNER: ValidatorIndex = ValidatorIndex(20);
 const BLOCK_COUNT: u64 = 200;

@@ -87,6 +87,3 @@ impl ClientCounters {
         ]
     }
 }
-
-/// Called on the client's task before the receipts of a commit are issued, so it must not block.
-pub type ChainObserver = Box<dyn FnMut(ChainEvent) + Send>;

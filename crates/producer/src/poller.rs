@@ -3,7 +3,7 @@
 //! The leader pushes every commit. Polling is the backstop that keeps it from
 //! withholding a commit or hiding a view change.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use wildgate_types::{Height, ValidatorIndex};
 
@@ -22,7 +22,7 @@ const PENALTY_DURATION: Duration = Duration::from_secs(2);
 #[derive(Clone, Default)]
 struct ValidatorState {
     is_connected: bool,
-    penalty_end: Option<Instant>,
+    penalty_end: Option<Duration>,
 }
 
 pub(crate) struct ProgressPoller {
@@ -30,15 +30,15 @@ pub(crate) struct ProgressPoller {
     validators: Vec<ValidatorState>,
     /// The index at which the next poll starts.
     cursor: usize,
-    last_progress_time: Instant,
+    last_progress_time: Duration,
     /// The time of the last poll and the number of polls, since the last progress.
-    polls: Option<(Instant, u32)>,
+    polls: Option<(Duration, u32)>,
     gap_height: Height,
     gap_validators: Vec<ValidatorIndex>,
 }
 
 impl ProgressPoller {
-    pub fn new(validator_count: usize, block_interval: Duration, now: Instant) -> Self {
+    pub fn new(validator_count: usize, block_interval: Duration, now: Duration) -> Self {
         Self {
             block_interval,
             validators: vec![ValidatorState::default(); validator_count],
@@ -54,16 +54,16 @@ impl ProgressPoller {
         self.validators[validator.to_usize()].is_connected = is_connected;
     }
 
-    pub fn penalize_validator(&mut self, now: Instant, validator: ValidatorIndex) {
+    pub fn penalize_validator(&mut self, now: Duration, validator: ValidatorIndex) {
         self.validators[validator.to_usize()].penalty_end = Some(now + PENALTY_DURATION);
     }
 
-    pub fn is_penalized(&self, now: Instant, validator: ValidatorIndex) -> bool {
+    pub fn is_penalized(&self, now: Duration, validator: ValidatorIndex) -> bool {
         self.validators[validator.to_usize()].penalty_end.is_some_and(|end| now < end)
     }
 
     /// Call on each verified commit or view change.
-    pub fn record_progress(&mut self, now: Instant) {
+    pub fn record_progress(&mut self, now: Duration) {
         self.last_progress_time = now;
         self.polls = None;
     }
@@ -73,7 +73,7 @@ impl ProgressPoller {
     /// One more validator is asked, in case `claimant` lies or has used up its budget for replies.
     pub fn select_gap_validators(
         &mut self,
-        now: Instant,
+        now: Duration,
         claimant: ValidatorIndex,
         first_height: Height,
     ) -> Vec<ValidatorIndex> {
@@ -95,9 +95,9 @@ impl ProgressPoller {
     /// `oldest_send_time` is that of the oldest uncommitted batch.
     pub fn compute_poll_time(
         &self,
-        oldest_send_time: Option<Instant>,
+        oldest_send_time: Option<Duration>,
         leader: Option<ValidatorIndex>,
-    ) -> Instant {
+    ) -> Duration {
         if let Some((last_poll_time, poll_count)) = self.polls {
             let widening_count =
                 self.validators.len().div_ceil(INITIAL_POLL_WIDTH).next_power_of_two().ilog2()
@@ -117,7 +117,7 @@ impl ProgressPoller {
     }
 
     /// The next validators in rotation; twice as many after `POLLS_PER_WIDTH` polls without progress.
-    pub fn select_validators(&mut self, now: Instant) -> Vec<ValidatorIndex> {
+    pub fn select_validators(&mut self, now: Duration) -> Vec<ValidatorIndex> {
         let poll_count = self.polls.map_or(0, |(_, poll_count)| poll_count);
         self.polls = Some((now, poll_count.saturating_add(1)));
         self.rotate_validators(
@@ -126,7 +126,7 @@ impl ProgressPoller {
         )
     }
 
-    fn rotate_validators(&mut self, now: Instant, count: usize) -> Vec<ValidatorIndex> {
+    fn rotate_validators(&mut self, now: Duration, count: usize) -> Vec<ValidatorIndex> {
         let validator_count = self.validators.len();
         let selected: Vec<_> = (self.cursor..self.cursor + validator_count)
             .map(|index| ValidatorIndex((index % validator_count) as u16))
@@ -144,8 +144,8 @@ mod tests {
 
     const INTERVAL: Duration = Duration::from_millis(80);
 
-    fn create_connected_poller() -> (ProgressPoller, Instant) {
-        let start = Instant::now();
+    fn create_connected_poller() -> (ProgressPoller, Duration) {
+        let start = Duration::from_secs(1);
         let mut poller = ProgressPoller::new(100, INTERVAL, start);
         (0..100).for_each(|index| poller.set_connected(ValidatorIndex(index), true));
         (poller, start)

@@ -1,24 +1,26 @@
-//! The client's protocol, with no IO and no clock: follows the chain and gets batches committed.
+//! Follows the chain and gets batches committed.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use tokio::sync::oneshot;
-use wildgate_consensus::{FollowError, Follower};
+use wildgate_consensus::{Envelope, FollowError, Follower, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BatchHeader, BeaconEntry, Block, CommittedSegment, Committee, Digest, Ed25519Signer, Height, Message,
-    OperatorIndex, Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
+    BatchHeader, BeaconEntry, Block, CommittedSegment, Committee, Digest, Height, Message, OperatorIndex,
+    Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
 };
 
 use crate::pacer::SealPacer;
 use crate::poller::ProgressPoller;
-use crate::rounds::RoundTracker;
+use crate::rounds::{ROUND_POLL_INTERVAL, RoundTracker};
 use crate::stream::BatchStream;
-use crate::{ChainEvent, ClientCounters, ClientStatus, Commit, ProducerPhase, Receipt};
+use crate::{
+    ChainEvent, ClientCounters, ClientStatus, Commit, HeaderSigner, ProducerPhase, Receipt, SealJob,
+    SealedWrites, WriteError, WriteQueue,
+};
 
 /// The transport drops messages silently, so batches that stay uncommitted are sent again.
 const MIN_RESEND_DELAY: Duration = Duration::from_secs(1);
@@ -34,72 +36,91 @@ const MAX_UNANSWERED_BATCH_COUNT: u32 = 4;
 /// A batch normally commits within 1.5 block intervals. Only a later one is announced, because each
 /// announcement wakes every validator.
 const ANNOUNCEMENT_INTERVAL_COUNT: f64 = 1.75;
+/// The batches that are being sealed, or that wait for the window to open.
+const MAX_SEALING_BATCH_COUNT: usize = 6;
 
-/// A sealed batch with the record count and the receipt channel of each request.
-pub(crate) struct SealedWrites {
-    pub sealed: SealedPayload,
-    pub replies: Vec<(u32, oneshot::Sender<Receipt>)>,
-    pub draw_rounds: Vec<Round>,
-}
-
-struct Attachment {
+struct Attachment<Reply> {
     payload: StoredPayload,
-    replies: Vec<(u32, oneshot::Sender<Receipt>)>,
+    replies: Vec<(u32, Reply)>,
 }
 
 /// `events` must be delivered before `receipts`, so that a read after a receipt sees the record.
-#[derive(Default)]
-pub(crate) struct Output {
+pub struct Output<Reply> {
     pub events: Vec<ChainEvent>,
-    pub receipts: Vec<(oneshot::Sender<Receipt>, Receipt)>,
-    pub messages: Vec<(Vec<Peer>, Message)>,
+    pub receipts: Vec<(Reply, Receipt)>,
+    pub messages: Vec<Envelope>,
+    /// Each result goes to `Producer::handle_sealed_writes`.
+    pub seal_jobs: Vec<SealJob<Reply>>,
     /// The batches that are still queued for these would take bandwidth from the new leader's.
     pub former_leaders: Vec<ValidatorIndex>,
 }
 
-pub(crate) struct SessionConfig {
+impl<Reply> Default for Output<Reply> {
+    fn default() -> Self {
+        Self {
+            events: Vec::new(),
+            receipts: Vec::new(),
+            messages: Vec::new(),
+            seal_jobs: Vec::new(),
+            former_leaders: Vec::new(),
+        }
+    }
+}
+
+pub struct ProducerConfig {
     pub producer: ProducerId,
-    pub signer: Ed25519Signer,
+    pub signer: HeaderSigner,
     /// Random, so that no other process has the same fence.
     pub nonce: Digest,
     pub block_interval: Duration,
 }
 
-pub(crate) struct Session {
+pub struct Producer<Reply> {
     committee: Arc<Committee>,
     producer: ProducerId,
     block_interval: Duration,
     follower: Follower,
-    stream: BatchStream<Attachment>,
+    stream: BatchStream<Attachment<Reply>>,
     poller: ProgressPoller,
-    pub pacer: SealPacer,
+    pacer: SealPacer,
+    /// The seal jobs whose results have not arrived.
+    running_job_count: usize,
+    /// The sealed batches that wait for the window to open.
+    sealed_batches: VecDeque<SealedWrites<Reply>>,
+    /// When the next seal job is due, unless that takes an input.
+    seal_time: Option<Duration>,
+    next_beacon_poll_time: Duration,
     rounds: RoundTracker,
     waiting_entries: VecDeque<BeaconEntry>,
-    next_entry_time: Instant,
+    next_entry_time: Duration,
     /// The view and the leader that the in-flight batches were sent for.
     turn: Option<(View, ValidatorIndex)>,
     /// The batches of the latest commit proof's uncommitted block.
     certified_headers: Vec<BatchHeader>,
     /// When the timeout for sending the in-flight batches again started.
-    resend_start: Instant,
+    resend_start: Duration,
     resend_delay: Duration,
     /// How many of the oldest in-flight batches have been announced.
     announced_count: usize,
     /// The batches sent since the last commit of one, or since the last view change.
     unanswered_batch_count: u32,
     counters: ClientCounters,
-    output: Output,
+    output: Output<Reply>,
 }
 
-impl Session {
-    pub fn new(config: SessionConfig, follower: Follower, now: Instant) -> Self {
-        let SessionConfig { producer, signer, nonce, block_interval } = config;
+impl<Reply> Producer<Reply> {
+    pub fn new(config: ProducerConfig, follower: Follower, now: Now) -> Self {
+        let ProducerConfig { producer, signer, nonce, block_interval } = config;
         let committee = follower.get_chain().get_committee().clone();
         let generation = follower.get_chain().get_cursor(producer).next.generation;
-        let mut session = Self {
+        let mut state = Self {
             stream: BatchStream::new(committee.clone(), producer, signer, nonce, generation),
-            poller: ProgressPoller::new(committee.get_validator_count(), block_interval, now),
+            poller: ProgressPoller::new(committee.get_validator_count(), block_interval, now.elapsed),
             pacer: SealPacer::new(block_interval),
+            running_job_count: 0,
+            sealed_batches: VecDeque::new(),
+            seal_time: None,
+            next_beacon_poll_time: now.elapsed,
             rounds: RoundTracker::new(committee.clone()),
             committee,
             producer,
@@ -108,20 +129,69 @@ impl Session {
             unanswered_batch_count: 0,
             follower,
             waiting_entries: VecDeque::new(),
-            next_entry_time: now,
+            next_entry_time: now.elapsed,
             turn: None,
             certified_headers: Vec::new(),
-            resend_start: now,
+            resend_start: now.elapsed,
             resend_delay: MIN_RESEND_DELAY,
             counters: ClientCounters::default(),
             output: Output::default(),
         };
-        session.follow_leader(now);
-        session
+        state.follow_leader(now);
+        state
     }
 
-    pub fn take_output(&mut self) -> Output {
+    /// Takes the batches that are due from `queue`, and returns all effects since the last call.
+    pub fn poll_output(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> Output<Reply> {
+        for event in &self.output.events {
+            if let ChainEvent::Committed(commit) = event {
+                for entry in commit.segment.blocks.iter().flat_map(Block::list_beacon_entries) {
+                    queue.record_committed_round(entry.round, now.unix_ms);
+                }
+            }
+        }
+        if let ProducerPhase::Superseded { generation } = self.stream.get_phase() {
+            queue.close_queue(WriteError::Superseded { generation });
+        }
+        while self.stream.is_window_open()
+            && let Some(writes) = self.sealed_batches.pop_front()
+        {
+            queue.record_compression(writes.queued_bytes, writes.sealed.payload.len());
+            writes.draw_rounds.into_iter().for_each(|round| self.request_round(round));
+            self.send_batch(now, writes.sealed, writes.replies);
+        }
+        self.seal_time = self.start_seal_jobs(now, queue);
         std::mem::take(&mut self.output)
+    }
+
+    /// Starts to seal every batch that is due. Returns when the next one is, unless that takes an input.
+    fn start_seal_jobs(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> Option<Duration> {
+        while self.stream.is_window_open() && self.running_job_count < MAX_SEALING_BATCH_COUNT {
+            let is_sealing = self.running_job_count > 0;
+            let needs_empty_batch = !self.waiting_entries.is_empty() && !is_sealing;
+            if queue.is_empty() && !needs_empty_batch {
+                break;
+            }
+            if self.is_leader_stalled() && !queue.has_full_batch() {
+                break;
+            }
+            let seal_time =
+                self.pacer.compute_seal_time(now.elapsed, is_sealing || self.has_uncommitted_batch());
+            if seal_time > now.elapsed && !queue.has_full_batch() {
+                return Some(seal_time);
+            }
+            self.pacer.record_seal(now.elapsed);
+            self.running_job_count += 1;
+            self.output.seal_jobs.push(SealJob { writes: queue.take_batch(), start_time: now.elapsed });
+        }
+        None
+    }
+
+    /// `writes` must be the result of the oldest seal job that has none yet.
+    pub fn handle_sealed_writes(&mut self, now: Now, writes: SealedWrites<Reply>) {
+        self.running_job_count -= 1;
+        self.pacer.record_seal_duration(now.elapsed - writes.start_time);
+        self.sealed_batches.push_back(writes);
     }
 
     pub fn get_status(&self) -> ClientStatus {
@@ -134,30 +204,21 @@ impl Session {
         }
     }
 
-    pub fn is_window_open(&self) -> bool {
-        self.stream.is_window_open()
-    }
-
-    pub fn has_uncommitted_batch(&self) -> bool {
+    fn has_uncommitted_batch(&self) -> bool {
         self.stream.list_in_flight().next().is_some()
     }
 
     /// Whether further batches would only wait for the next leader, where each would cost every validator
     /// a signature check. The pending ones already run the work deadline.
-    pub fn is_leader_stalled(&self) -> bool {
+    fn is_leader_stalled(&self) -> bool {
         self.unanswered_batch_count >= MAX_UNANSWERED_BATCH_COUNT
-    }
-
-    /// Whether a beacon entry needs a batch, even an empty one.
-    pub fn has_waiting_entry(&self) -> bool {
-        !self.waiting_entries.is_empty()
     }
 
     fn get_height(&self) -> Height {
         self.follower.get_chain().get_height()
     }
 
-    pub fn handle_connected(&mut self, now: Instant, validator: ValidatorIndex) {
+    pub fn handle_connected(&mut self, now: Now, validator: ValidatorIndex) {
         self.poller.set_connected(validator, true);
         if self.follower.get_leader() == Some(validator) {
             self.resend_batches(validator);
@@ -172,10 +233,10 @@ impl Session {
         self.poller.set_connected(validator, false);
     }
 
-    pub fn handle_message(&mut self, now: Instant, sender: Peer, message: Message) {
+    pub fn handle_message(&mut self, now: Now, sender: Peer, message: Message) {
         match (sender, message) {
             (Peer::Validator(sender), Message::Progress(progress))
-                if !self.poller.is_penalized(now, sender) =>
+                if !self.poller.is_penalized(now.elapsed, sender) =>
             {
                 self.handle_progress(now, sender, progress);
             }
@@ -188,7 +249,7 @@ impl Session {
         }
     }
 
-    fn handle_progress(&mut self, now: Instant, sender: ValidatorIndex, progress: Progress) {
+    fn handle_progress(&mut self, now: Now, sender: ValidatorIndex, progress: Progress) {
         let Progress { committed, evidence, next_proposal_delay_us } = progress;
         let is_valid = committed.is_none_or(|segment| self.apply_segment(now, segment))
             && self.follower.apply_evidence(&evidence).is_ok();
@@ -196,7 +257,7 @@ impl Session {
         self.follow_leader(now);
         if !is_valid {
             self.counters.invalid_reports += 1;
-            return self.poller.penalize_validator(now, sender);
+            return self.poller.penalize_validator(now.elapsed, sender);
         }
         // The claim is not verified: all that it causes is a bounded number of requests.
         let claimed_heights =
@@ -206,12 +267,12 @@ impl Session {
         }
         if let Some(delay_us) = next_proposal_delay_us.filter(|_| self.follower.get_leader() == Some(sender))
         {
-            self.pacer.handle_hint(now, Duration::from_micros(delay_us.into()));
+            self.pacer.handle_hint(now.elapsed, Duration::from_micros(delay_us.into()));
         }
     }
 
     /// Returns `false` if no honest validator would have sent `segment`.
-    fn apply_segment(&mut self, now: Instant, mut segment: CommittedSegment) -> bool {
+    fn apply_segment(&mut self, now: Now, mut segment: CommittedSegment) -> bool {
         let new_count = match self.follower.apply_segment(&segment) {
             Ok([]) | Err(FollowError::Gap { .. }) => return true,
             Ok(new_blocks) => new_blocks.len(),
@@ -223,7 +284,7 @@ impl Session {
         let payloads = segment.blocks.iter().map(|block| self.apply_block(now, block)).collect();
         self.acknowledge_batches(previous_count - self.stream.list_in_flight().count());
         self.output.events.push(ChainEvent::Committed(Box::new(Commit { segment, payloads })));
-        self.poller.record_progress(now);
+        self.poller.record_progress(now.elapsed);
         true
     }
 
@@ -234,14 +295,17 @@ impl Session {
         }
         if self.announced_count > 0 {
             let next = self.follower.get_chain().get_cursor(self.producer).next;
-            self.output.messages.push((self.list_validators(), Message::Acknowledgement(next)));
+            self.output.messages.push(Envelope {
+                recipients: self.list_validators(),
+                message: Message::Acknowledgement(next),
+            });
         }
         self.announced_count = self.announced_count.saturating_sub(batch_count);
         self.unanswered_batch_count = 0;
     }
 
-    /// Issues the receipts of `block`, and returns the payloads of the batches that this session sent.
-    fn apply_block(&mut self, now: Instant, block: &Block) -> Vec<Option<StoredPayload>> {
+    /// Issues the receipts of `block`, and returns the payloads of the batches that this producer sent.
+    fn apply_block(&mut self, now: Now, block: &Block) -> Vec<Option<StoredPayload>> {
         for entry in block.list_beacon_entries() {
             self.rounds.record_committed_entry(entry);
             self.waiting_entries.retain(|waiting| waiting.round != entry.round);
@@ -259,53 +323,54 @@ impl Session {
                     .push((reply, Receipt { first_position: Position(position), record_count, height }));
                 position += u64::from(record_count);
             }
-            (self.resend_start, self.resend_delay) = (now, MIN_RESEND_DELAY);
+            self.resend_start = now.elapsed;
+            self.resend_delay = MIN_RESEND_DELAY;
             Some(payload)
         };
         block.list_headers().map(apply_header).collect()
     }
 
     /// Gives a new leader the in-flight batches, and starts a generation if one is due.
-    fn follow_leader(&mut self, now: Instant) {
+    fn follow_leader(&mut self, now: Now) {
         let turn = self.follower.get_leader().map(|leader| (self.follower.get_view(), leader));
         if let Some((view, leader)) = turn.filter(|_| turn != self.turn) {
             self.output.former_leaders.extend(self.turn.map(|(_, former_leader)| former_leader));
             (self.turn, self.unanswered_batch_count) = (turn, 0);
-            self.poller.record_progress(now);
+            self.poller.record_progress(now.elapsed);
             self.resend_batches(leader);
-            self.resend_start = now;
+            self.resend_start = now.elapsed;
             self.output.events.push(ChainEvent::ViewEntered { view, leader });
         }
         if self.stream.is_fence_due() {
             let sealed = wildgate_payload::seal_batch(&self.committee, &[])
                 .expect("an empty batch is within every limit");
-            self.send_batch(now, SealedWrites { sealed, replies: Vec::new(), draw_rounds: Vec::new() });
+            self.send_batch(now, sealed, Vec::new());
         }
     }
 
     /// Requires an open window.
-    pub fn send_batch(&mut self, now: Instant, writes: SealedWrites) {
-        let SealedWrites { sealed, replies, draw_rounds } = writes;
-        draw_rounds.into_iter().for_each(|round| self.request_round(round));
+    fn send_batch(&mut self, now: Now, sealed: SealedPayload, replies: Vec<(u32, Reply)>) {
         if !self.has_uncommitted_batch() {
-            self.resend_start = now;
+            self.resend_start = now.elapsed;
         }
         let entry = self.waiting_entries.pop_front_if(|_| {
             // The entries of a backlog would all fall into a new leader's first block.
             let has_entry_in_flight =
                 self.stream.list_in_flight().any(|sent| !sent.get_header().beacon_entries.is_empty());
-            replies.is_empty() || (self.next_entry_time <= now && !has_entry_in_flight)
+            replies.is_empty() || (self.next_entry_time <= now.elapsed && !has_entry_in_flight)
         });
         if entry.is_some() {
-            self.next_entry_time = now + self.block_interval * ENTRY_INTERVAL_COUNT;
+            self.next_entry_time = now.elapsed + self.block_interval * ENTRY_INTERVAL_COUNT;
         }
         self.counters.batches_sent += 1;
         self.counters.beacon_entries_submitted += u64::from(entry.is_some());
         let attachment = Attachment { payload: sealed.build_stored_payload(), replies };
-        let batch = self.stream.sign_batch(now, sealed, entry, attachment).batch.clone();
+        let batch = self.stream.sign_batch(now.elapsed, sealed, entry, attachment).batch.clone();
         self.unanswered_batch_count += 1;
         let leader = self.follower.get_leader().map(Peer::Validator);
-        self.output.messages.push((leader.into_iter().collect(), Message::Batch(batch)));
+        self.output
+            .messages
+            .push(Envelope { recipients: leader.into_iter().collect(), message: Message::Batch(batch) });
     }
 
     fn resend_batches(&mut self, leader: ValidatorIndex) {
@@ -314,25 +379,29 @@ impl Session {
             self.stream.list_in_flight().partition(|sent| self.certified_headers.contains(sent.get_header()));
         for sent in uncertified.into_iter().chain(certified) {
             self.counters.batches_resent += 1;
-            self.output.messages.push((vec![Peer::Validator(leader)], Message::Batch(sent.batch.clone())));
+            self.output.messages.push(Envelope {
+                recipients: vec![Peer::Validator(leader)],
+                message: Message::Batch(sent.batch.clone()),
+            });
         }
     }
 
     /// `indexes` are into the in-flight batches.
-    fn announce_batches(&mut self, now: Instant, indexes: Range<usize>, recipients: Vec<Peer>) {
+    fn announce_batches(&mut self, now: Now, indexes: Range<usize>, recipients: Vec<Peer>) {
         for sent in self.stream.list_in_flight().take(indexes.end).skip(indexes.start) {
-            self.output
-                .messages
-                .push((recipients.clone(), Message::Announcement(sent.build_announcement(now))));
+            self.output.messages.push(Envelope {
+                recipients: recipients.clone(),
+                message: Message::Announcement(sent.build_announcement(now.elapsed)),
+            });
         }
     }
 
-    fn get_announcement_time(&self) -> Option<Instant> {
+    fn get_announcement_time(&self) -> Option<Duration> {
         let sent = self.stream.list_in_flight().nth(self.announced_count)?;
         Some(sent.send_time + self.block_interval.mul_f64(ANNOUNCEMENT_INTERVAL_COUNT))
     }
 
-    fn get_oldest_send_time(&self) -> Option<Instant> {
+    fn get_oldest_send_time(&self) -> Option<Duration> {
         self.stream.list_in_flight().next().map(|oldest| oldest.send_time)
     }
 
@@ -340,8 +409,9 @@ impl Session {
         self.committee.list_validators().map(Peer::Validator).collect()
     }
 
-    fn request_gap(&mut self, now: Instant, claimant: ValidatorIndex) {
-        let validators = self.poller.select_gap_validators(now, claimant, self.get_height().get_next());
+    fn request_gap(&mut self, now: Now, claimant: ValidatorIndex) {
+        let validators =
+            self.poller.select_gap_validators(now.elapsed, claimant, self.get_height().get_next());
         self.request_progress(validators);
     }
 
@@ -349,41 +419,50 @@ impl Session {
         if !validators.is_empty() {
             self.counters.progress_requests += validators.len() as u64;
             let message = Message::ProgressRequest { first_height: self.get_height().get_next() };
-            self.output.messages.push((validators.into_iter().map(Peer::Validator).collect(), message));
+            self.output.messages.push(Envelope {
+                recipients: validators.into_iter().map(Peer::Validator).collect(),
+                message,
+            });
         }
     }
 
-    fn compute_poll_time(&self) -> Instant {
+    fn compute_poll_time(&self) -> Duration {
         self.poller.compute_poll_time(self.get_oldest_send_time(), self.follower.get_leader())
     }
 
-    fn compute_resend_time(&self) -> Instant {
+    fn compute_resend_time(&self) -> Duration {
         let transfer_ms = self.stream.sum_in_flight_bytes() / MIN_PAYLOAD_BYTES_PER_MS;
         self.resend_start + self.resend_delay + Duration::from_millis(transfer_ms as u64)
     }
 
-    /// When `handle_timer` has work to do.
-    pub fn get_next_deadline(&self) -> Instant {
+    /// When `handle_timer` or `poll_output` has work to do.
+    pub fn get_next_deadline(&self) -> Duration {
         let resend_time = self.has_uncommitted_batch().then(|| self.compute_resend_time());
         resend_time
             .into_iter()
             .chain(self.get_announcement_time())
-            .fold(self.compute_poll_time(), Instant::min)
+            .chain(self.seal_time)
+            .chain([self.next_beacon_poll_time])
+            .fold(self.compute_poll_time(), Duration::min)
     }
 
-    pub fn handle_timer(&mut self, now: Instant) {
-        if self.compute_poll_time() <= now {
-            let validators = self.poller.select_validators(now);
+    pub fn handle_timer(&mut self, now: Now) {
+        if self.next_beacon_poll_time <= now.elapsed {
+            self.next_beacon_poll_time = now.elapsed + ROUND_POLL_INTERVAL;
+            self.poll_beacon(now.unix_ms);
+        }
+        if self.compute_poll_time() <= now.elapsed {
+            let validators = self.poller.select_validators(now.elapsed);
             self.request_progress(validators);
         }
-        if self.has_uncommitted_batch() && self.compute_resend_time() <= now {
+        if self.has_uncommitted_batch() && self.compute_resend_time() <= now.elapsed {
             self.follower.get_leader().into_iter().for_each(|leader| self.resend_batches(leader));
             self.announce_batches(now, 0..self.announced_count, self.list_validators());
             self.resend_delay = (self.resend_delay * 2).min(MAX_RESEND_DELAY);
-            self.resend_start = now;
+            self.resend_start = now.elapsed;
         }
         let first_index = self.announced_count;
-        while self.get_announcement_time().is_some_and(|time| time <= now) {
+        while self.get_announcement_time().is_some_and(|time| time <= now.elapsed) {
             self.announced_count += 1;
         }
         self.announce_batches(now, first_index..self.announced_count, self.list_validators());
@@ -396,8 +475,7 @@ impl Session {
         }
     }
 
-    /// Call every `ROUND_POLL_INTERVAL`.
-    pub fn poll_beacon(&mut self, unix_ms: u64) {
+    fn poll_beacon(&mut self, unix_ms: u64) {
         if !self.stream.is_window_open() || self.waiting_entries.len() >= MAX_WAITING_ENTRY_COUNT {
             return;
         }
@@ -406,7 +484,10 @@ impl Session {
         self.waiting_entries.extend(actions.entries);
         for round in actions.requests {
             let operators = (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator);
-            self.output.messages.push((operators.collect(), Message::AttestationRequest { round }));
+            self.output.messages.push(Envelope {
+                recipients: operators.collect(),
+                message: Message::AttestationRequest { round },
+            });
         }
     }
 }

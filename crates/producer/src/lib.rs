@@ -1,0 +1,24 @@
+//! A writer's protocol, with no IO, clock, threads or channels, so that the simulator runs the same code as
+//! the gateway.
+//!
+//! A driver appends requests to a [`WriteQueue`] and passes inputs to the `handle_*` methods of a [`Producer`].
+//! After each input, after a request that [`WriteQueue::push_request`] reports as relevant, and at
+//! [`Producer::get_next_deadline`], it calls [`Producer::handle_timer`] and [`Producer::poll_output`], and
+//! applies the [`Output`].
+//!
+//! `Reply` is the driver's handle for one request. It is returned with the request's [`Receipt`].
+
+mod model;
+mod pacer;
+mod poller;
+mod producer;
+mod queue;
+mod rounds;
+mod sealing;
+mod stream;
+
+pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
+pub use producer::{Output, Producer, ProducerConfig};
+pub use queue::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, WriteQueue};
+pub use sealing::{SealJob, SealedWrites};
+pub use stream::{HeaderSigner, ProducerPhase};
