@@ -1,11 +1,16 @@
 //! The `wildgate` binary: arguments and output. Every role of a network runs from it.
 
+// These macros panic on a closed stream; `output` has replacements.
+#![deny(clippy::print_stderr, clippy::print_stdout)]
+
 mod arguments;
 mod commands;
 mod gateway_arguments;
+mod init_process;
 mod json_lines;
 mod output;
 mod run_report;
+mod user_command;
 
 use std::process::ExitCode;
 
@@ -24,7 +29,7 @@ fn main() -> ExitCode {
         if output::is_broken_pipe(&error) {
             return ExitCode::SUCCESS;
         }
-        eprintln!("error: {error:#}");
+        output::print_diagnostic(format_args!("error: {error:#}"));
         ExitCode::FAILURE
     })
 }

@@ -1,4 +1,4 @@
-//! Standard output: text for people, or one line of JSON with `--json`.
+//! Standard output: text for people, or one line of JSON with `--json`. Diagnostics go to standard error.
 
 use std::io::{self, Write};
 use std::process::ExitCode;
@@ -37,6 +37,11 @@ impl OutputArguments {
 pub fn print_text(text: &str) -> Result<ExitCode> {
     io::stdout().write_all(text.as_bytes())?;
     Ok(ExitCode::SUCCESS)
+}
+
+/// Writes a line to standard error. Unlike `eprintln!`, this does not panic if that is closed or full.
+pub fn print_diagnostic(line: impl std::fmt::Display) {
+    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
 }
 
 /// Whether the reader of standard output has exited, as `head` does.

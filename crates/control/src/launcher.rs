@@ -2,27 +2,33 @@
 //!
 //! The launcher writes JSON lines to the supervisor's standard input: a `LaunchRequest`, then
 //! `LauncherMessage`s. The supervisor answers with one `LaunchResult`. Unless it was detached, it stops
-//! the network at the end of its input, which also covers a launcher that was killed.
+//! the network at the end of its input, which also covers a launcher that was killed. A launcher that has
+//! sent `OwnProcess` gets a `NetworkSnapshot` as the rest of the output.
 
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
-use tempfile::TempDir;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::process::{Child, ChildStdin, Command};
+use tokio::process::{Child, ChildStdin, ChildStdout, Command};
 use wildgate_node::data_dir::DataDir;
 use wildgate_node::node_process::encode_line;
 
+use crate::Timeline;
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
 use crate::network_options::NetworkOptions;
 use crate::scenario::Scenario;
 use crate::settings::select_scenario;
+use crate::state::NetworkState;
+use crate::temporary_dir::{TemporaryDataDir, remove_orphaned_directories};
 
 /// The hidden subcommand that calls `run_supervisor`.
 pub const SUPERVISOR_COMMAND: &str = "supervise";
+/// How long a supervisor that no longer answers may take to exit.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, Default)]
 pub struct LaunchOptions {
@@ -58,25 +64,36 @@ pub enum LauncherMessage {
 
 pub type LaunchResult = Result<NetworkDescriptor, String>;
 
+/// What a run's report needs from the supervisor.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NetworkSnapshot {
+    pub state: NetworkState,
+    pub timeline: Timeline,
+}
+
 /// A running network. Dropping the handle stops it in the background.
 pub struct Network {
     supervisor: Child,
     input: ChildStdin,
+    output: BufReader<ChildStdout>,
+    /// What the supervisor has written after the launch result.
+    final_output: Vec<u8>,
     data_dir: DataDir,
     descriptor: NetworkDescriptor,
     control: ControlClient,
-    _temporary_dir: Option<TempDir>,
+    _temporary_dir: Option<TemporaryDataDir>,
 }
 
 impl Network {
     /// Starts or resumes a network, and returns once it is ready. One machine of several is
     /// returned without waiting for the others.
     pub async fn start(options: LaunchOptions) -> Result<Self> {
+        let cleanup = tokio::task::spawn_blocking(remove_orphaned_directories);
         let (path, temporary_dir) = match options.data_dir {
             Some(path) => (path, None),
             None => {
-                let directory = TempDir::with_prefix("wildgate-")?;
-                (directory.path().to_owned(), Some(directory))
+                let directory = TemporaryDataDir::create_directory()?;
+                (directory.get_path().to_owned(), Some(directory))
             }
         };
         let (data_dir, scenario) = select_scenario(&path, &options.network, options.host.as_deref())?;
@@ -98,9 +115,21 @@ impl Network {
             .with_context(|| format!("cannot start {}", executable.display()))?;
         let mut input = supervisor.stdin.take().context("the supervisor has no standard input")?;
         input.write_all(&encode_line(&request)).await?;
-        let descriptor = read_launch_result(&mut supervisor, &data_dir).await?;
+        let output = supervisor.stdout.take().context("the supervisor has no standard output")?;
+        let (mut output, final_output) = (BufReader::new(output), Vec::new());
+        let descriptor = read_launch_result(&mut supervisor, &mut output, &data_dir).await?;
+        cleanup.await?;
         let control = ControlClient::new(&descriptor)?;
-        Ok(Self { supervisor, input, data_dir, descriptor, control, _temporary_dir: temporary_dir })
+        Ok(Self {
+            supervisor,
+            input,
+            output,
+            final_output,
+            data_dir,
+            descriptor,
+            control,
+            _temporary_dir: temporary_dir,
+        })
     }
 
     /// The descriptor at launch. `NetworkDescriptor::read_from` has the present pids.
@@ -128,12 +157,24 @@ impl Network {
 
     /// Returns when something else stops the network. Cancel-safe.
     pub async fn wait_for_exit(&mut self) -> Result<()> {
+        self.output.read_to_end(&mut self.final_output).await?;
         wait_for_supervisor(&mut self.supervisor, &self.data_dir).await
+    }
+
+    /// The present state or, after `set_owned_process`, the last one of a network that was stopped.
+    pub async fn take_snapshot(&mut self) -> Result<NetworkSnapshot> {
+        let (state, timeline) = tokio::join!(self.control.get_state(), self.control.get_timeline());
+        let error = match (state, timeline) {
+            (Ok(state), Ok(timeline)) => return Ok(NetworkSnapshot { state, timeline }),
+            (Err(error), _) | (_, Err(error)) => error,
+        };
+        let _ = tokio::time::timeout(EXIT_TIMEOUT, self.wait_for_exit()).await;
+        serde_json::from_slice(&self.final_output).map_err(|_| error)
     }
 
     /// Returns once every process has exited and a temporary directory is removed.
     pub async fn stop(mut self) -> Result<()> {
-        drop(self.input);
+        drop((self.input, self.output));
         wait_for_supervisor(&mut self.supervisor, &self.data_dir).await
     }
 }
@@ -145,9 +186,12 @@ async fn wait_for_supervisor(supervisor: &mut Child, data_dir: &DataDir) -> Resu
     Ok(())
 }
 
-async fn read_launch_result(supervisor: &mut Child, data_dir: &DataDir) -> Result<NetworkDescriptor> {
-    let output = supervisor.stdout.take().context("the supervisor has no standard output")?;
-    let Some(line) = BufReader::new(output).lines().next_line().await? else {
+async fn read_launch_result(
+    supervisor: &mut Child,
+    output: &mut BufReader<ChildStdout>,
+    data_dir: &DataDir,
+) -> Result<NetworkDescriptor> {
+    let Some(line) = output.lines().next_line().await? else {
         // The supervisor writes here only until it has opened its log.
         let (mut errors, mut text) =
             (supervisor.stderr.take().context("the supervisor has no standard error")?, String::new());

@@ -22,6 +22,7 @@ mod seeded;
 pub mod settings;
 pub mod signals;
 pub mod state;
+mod temporary_dir;
 
 use wildgate_node::role;
 
@@ -30,12 +31,12 @@ pub use descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
 pub use fault::{Disk, Effect, Fault, FaultFields, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
 pub use init::{InitOptions, InitSummary, init_network};
 pub use input::{FieldError, TimeSpan, parse_duration};
-pub use launcher::{LaunchOptions, Network, SUPERVISOR_COMMAND};
+pub use launcher::{LaunchOptions, Network, NetworkSnapshot, SUPERVISOR_COMMAND};
 pub use lock::{StopScope, stop_network};
 pub use network_options::NetworkOptions;
 pub use sample::Sample;
 pub use scenario::{Scenario, TuningOverrides, generate_scenario_schema};
-pub use signals::{StopSignals, signal_process_and_group};
+pub use signals::{StopSignal, StopSignals, signal_process_and_group};
 pub use state::{NetworkState, NodeState, ProcessState, Timeline};
 pub use wildgate_node::data_dir::{DataDir, KeyFile};
 pub use wildgate_node::role::Role;

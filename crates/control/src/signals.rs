@@ -2,26 +2,31 @@
 
 use std::io;
 
+use futures::StreamExt;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
-use tokio::signal::unix::{self, SignalKind};
+use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+use signal_hook_tokio::SignalsInfo;
+
+#[derive(Clone, Copy, Debug)]
+pub struct StopSignal {
+    pub signal: Signal,
+    /// Ctrl-C, which the terminal has sent to every process of this process group.
+    pub is_from_terminal: bool,
+}
 
 /// While this exists, SIGINT, SIGTERM and SIGHUP are queued instead of ending the process.
-pub struct StopSignals([unix::Signal; 3]);
+pub struct StopSignals(SignalsInfo<WithRawSiginfo>);
 
 impl StopSignals {
     pub fn new() -> io::Result<Self> {
-        let [interrupt, terminate, hangup] =
-            [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()].map(unix::signal);
-        Ok(Self([interrupt?, terminate?, hangup?]))
+        SignalsInfo::new([Signal::INT, Signal::TERM, Signal::HUP].map(Signal::as_raw)).map(Self)
     }
 
-    pub async fn receive_signal(&mut self) -> Signal {
-        let [interrupt, terminate, hangup] = &mut self.0;
-        tokio::select! {
-            _ = interrupt.recv() => Signal::INT,
-            _ = terminate.recv() => Signal::TERM,
-            _ = hangup.recv() => Signal::HUP,
-        }
+    /// Cancel-safe.
+    pub async fn receive_signal(&mut self) -> StopSignal {
+        let info = self.0.next().await.expect("the stream is never closed");
+        let signal = Signal::from_named_raw(info.si_signo).expect("only named signals are registered");
+        StopSignal { signal, is_from_terminal: signal == Signal::INT && info.si_code == libc::SI_KERNEL }
     }
 }
 

@@ -16,7 +16,7 @@ use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::control_client::create_http_client;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
-use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage};
+use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage, NetworkSnapshot};
 use wildgate_control::lock::acquire_lock;
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::settings::Settings;
@@ -40,6 +40,7 @@ const MAX_LISTED_PENDING_COUNT: usize = 5;
 struct Launcher {
     lines: Lines<BufReader<pipe::Receiver>>,
     owned_pid: Option<u32>,
+    expects_snapshot: bool,
 }
 
 impl Launcher {
@@ -48,7 +49,10 @@ impl Launcher {
         while let Ok(Some(line)) = self.lines.next_line().await {
             match serde_json::from_str(&line) {
                 Ok(LauncherMessage::Detach) => std::future::pending().await,
-                Ok(LauncherMessage::OwnProcess(pid)) => self.owned_pid = pid,
+                Ok(LauncherMessage::OwnProcess(pid)) => {
+                    self.owned_pid = pid;
+                    self.expects_snapshot = true;
+                }
                 Err(error) => return tracing::error!(%error, "invalid message from the launcher"),
             }
         }
@@ -57,8 +61,12 @@ impl Launcher {
 
 fn send_launch_result(result: Result<NetworkDescriptor, &anyhow::Error>) {
     let result: LaunchResult = result.map_err(|error| format!("{error:#}"));
-    // A launcher that has exited needs no result.
-    let _ = std::io::stdout().write_all(&encode_line(&result));
+    send_to_launcher(&result);
+}
+
+fn send_to_launcher(message: &impl serde::Serialize) {
+    // A launcher that has exited needs no message.
+    let _ = std::io::stdout().write_all(&encode_line(message));
 }
 
 /// The body of the supervisor process. Requires a current-thread runtime on the main thread.
@@ -66,7 +74,8 @@ pub async fn run_supervisor() -> Result<()> {
     let mut signals = StopSignals::new()?;
     let input = pipe::Receiver::from_owned_fd(rustix::io::dup(std::io::stdin())?)
         .context("standard input is not a launcher's pipe")?;
-    let mut launcher = Launcher { lines: BufReader::new(input).lines(), owned_pid: None };
+    let mut launcher =
+        Launcher { lines: BufReader::new(input).lines(), owned_pid: None, expects_snapshot: false };
     let request: LaunchRequest =
         serde_json::from_str(&launcher.lines.next_line().await?.context("no launch request")?)?;
     // Terminal signals then reach only the launcher, and a detached network survives its terminal.
@@ -83,9 +92,17 @@ pub async fn run_supervisor() -> Result<()> {
     if let Some(pid) = launcher.owned_pid {
         signal_process_and_group(pid, Signal::KILL);
     }
+    let snapshot = launcher.expects_snapshot.then(|| NetworkSnapshot {
+        state: supervisor.get_network_state(),
+        timeline: supervisor.get_timeline(),
+    });
     supervisor.stop_nodes().await;
     if request.is_temporary {
         remove_directory(request.data_dir.get_path())?;
+    }
+    if let Some(snapshot) = snapshot {
+        send_to_launcher(&snapshot);
+        return result;
     }
     result.inspect_err(|error| send_launch_result(Err(error)))
 }

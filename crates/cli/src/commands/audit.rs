@@ -10,7 +10,7 @@ use wildgate_audit::{AuditReport, audit_data_dir, audit_export};
 use wildgate_types::Digest;
 
 use crate::arguments::DataDirArguments;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, print_diagnostic};
 
 const UNCHECKED_EXIT_CODE: u8 = 2;
 const READ_BUFFER_BYTES: usize = 1 << 20;
@@ -45,7 +45,7 @@ pub fn run_audit(arguments: &Arguments) -> ExitCode {
 
 pub fn print_report(output: OutputArguments, result: Result<AuditReport>) -> ExitCode {
     result.and_then(|report| output.print_verdict(&report, report.get_exit_code())).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        print_diagnostic(format_args!("error: {error:#}"));
         UNCHECKED_EXIT_CODE.into()
     })
 }

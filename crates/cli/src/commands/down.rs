@@ -7,7 +7,7 @@ use serde_json::json;
 use wildgate_control::{StopScope, stop_network};
 
 use crate::arguments::DataDirArguments;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, print_diagnostic};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -24,9 +24,9 @@ pub async fn run_down(Arguments { local, data_dir, output }: Arguments) -> Resul
     let scope = if local { StopScope::ThisMachine } else { StopScope::AllMachines };
     let unreachable_urls = stop_network(data_dir.get_path(), scope).await?;
     for url in &unreachable_urls {
-        eprintln!(
+        print_diagnostic(format_args!(
             "warning: the machine at {url} did not confirm its stop; run `wildgate down --local` there"
-        );
+        ));
     }
     let text = format!("The network in {} is stopped.", data_dir.get_path().display());
     output.print_result(&json!({"stopped": true, "unreachable_machines": unreachable_urls}), text)

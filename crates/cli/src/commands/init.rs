@@ -6,7 +6,7 @@ use anyhow::Result;
 use wildgate_control::{InitOptions, InitSummary, init_network};
 
 use crate::arguments::DataDirArguments;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, print_diagnostic};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -20,7 +20,7 @@ pub struct Arguments {
 
 pub fn run_init(Arguments { data_dir, output, options }: Arguments) -> Result<ExitCode> {
     let summary = init_network(data_dir.get_path(), &options)?;
-    summary.warnings.iter().for_each(|warning| eprintln!("warning: {warning}"));
+    summary.warnings.iter().for_each(|warning| print_diagnostic(format_args!("warning: {warning}")));
     let InitSummary { seed, first_port, last_port, block_interval_ms, directories, gateway_url, .. } =
         &summary;
     let directory = data_dir.get_path().display();

@@ -67,6 +67,11 @@ pub enum Command {
 }
 
 pub fn run_command(command: Command) -> Result<ExitCode> {
+    if rustix::process::getpid().is_init() {
+        let is_detached = matches!(&command, Command::Up(arguments) if arguments.detach);
+        anyhow::ensure!(!is_detached, "this is PID 1, whose exit would end the network; omit --detach");
+        return block_on(crate::init_process::run_as_init());
+    }
     // The user's command must inherit the user's limit, so `run` raises it later.
     if !matches!(command, Command::Run(_)) {
         wildgate_node::raise_descriptor_limit()?;

@@ -2,23 +2,24 @@
 
 use std::ffi::OsString;
 use std::io::IsTerminal;
-use std::os::unix::process::ExitStatusExt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
-use tokio::process::{Child, Command};
-use wildgate_control::{LaunchOptions, Network, NetworkOptions, StopSignals, signal_process_and_group};
+use wildgate_audit::{AuditReport, audit_data_dir};
+use wildgate_control::{LaunchOptions, Network, NetworkOptions, NetworkSnapshot, StopSignals};
 use wildgate_node::raise_descriptor_limit;
 use wildgate_report::{CheckKind, RunReport, Verdict};
 
 use crate::arguments::DataDirArguments;
+use crate::output::print_diagnostic;
 use crate::run_report::{FinishedRun, create_report};
+use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
 
-/// How long the command may clean up after a forwarded signal before it is killed.
-const SIGNAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
+/// After a stop signal, a CI runner waits only a few seconds before it sends SIGKILL.
+const INTERRUPTED_AUDIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// With `--fail-on-inconclusive`. The audit uses 1 and 2.
 const INCONCLUSIVE_EXIT_CODE: u8 = 3;
 
@@ -42,11 +43,6 @@ pub struct Arguments {
     network: NetworkOptions,
 }
 
-/// The shell's exit code for a process that `signal` ended.
-fn to_exit_code(signal: i32) -> u8 {
-    128 + signal as u8
-}
-
 pub async fn run_with_network(arguments: Arguments) -> Result<ExitCode> {
     if let Some(report_dir) = &arguments.report_dir {
         RunReport::prepare_directory(report_dir)
@@ -56,13 +52,13 @@ pub async fn run_with_network(arguments: Arguments) -> Result<ExitCode> {
     let (network, data_dir) = (arguments.network.clone(), arguments.data_dir.data_dir.clone());
     let mut network = tokio::select! {
         result = Network::start(LaunchOptions { network, data_dir, ..Default::default() }) => result?,
-        signal = signals.receive_signal() => return Ok(to_exit_code(signal.as_raw()).into()),
+        stop = signals.receive_signal() => return Ok(convert_signal(stop.signal.as_raw()).into()),
     };
     let descriptor = network.get_descriptor();
-    eprintln!("wildgate: ready with seed {}", descriptor.seed);
+    print_diagnostic(format_args!("wildgate: ready with seed {}", descriptor.seed));
     // The URL contains the control token, which must not appear in a CI log.
     if std::io::stderr().is_terminal() {
-        eprintln!("wildgate: dashboard at {}", descriptor.dashboard_url);
+        print_diagnostic(format_args!("wildgate: dashboard at {}", descriptor.dashboard_url));
     }
     let result = run_and_audit(&arguments, &mut network, &mut signals).await;
     let stop_result = network.stop().await;
@@ -74,92 +70,63 @@ async fn run_and_audit(
     network: &mut Network,
     signals: &mut StopSignals,
 ) -> Result<u8> {
-    let mut child = spawn_command(&arguments.command, network)?;
-    let pid = child.id().context("the command has no pid")?;
-    let outcome = wait_for_command(&mut child, pid, network, signals).await;
-    // Ends the command after a signal, and what it left in the background otherwise.
-    signal_process_and_group(pid, Signal::KILL);
-    let signal = match outcome? {
-        Outcome::Exited(exit_code) => {
-            network.set_owned_process(None).await?;
-            tokio::select! {
-                result = check_run(arguments, network, exit_code) => return result,
-                signal = signals.receive_signal() => signal,
+    let (command_exit_code, mut stop_signal) =
+        match run_user_command(&arguments.command, network, signals).await? {
+            CommandOutcome::Exited(exit_code) => (exit_code, None),
+            CommandOutcome::Interrupted(signal) => {
+                print_diagnostic(format_args!("wildgate: interrupted by signal {}", signal.as_raw()));
+                (convert_signal(signal.as_raw()), Some(signal))
             }
-        }
-        Outcome::Interrupted(signal) => signal,
-    };
-    Ok(to_exit_code(signal.as_raw()))
+            CommandOutcome::NetworkStopped => {
+                print_diagnostic("wildgate: the network was stopped while the command ran");
+                (convert_signal(Signal::KILL.as_raw()), None)
+            }
+        };
+    let snapshot = network.take_snapshot().await?;
+    let audit = audit_network(network, signals, &mut stop_signal).await;
+    let exit_code = report_run(arguments, command_exit_code, &snapshot, &audit)?;
+    Ok(stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw())))
 }
 
-fn spawn_command(words: &[OsString], network: &Network) -> Result<Child> {
-    let (program, arguments) = words.split_first().context("COMMAND is empty")?;
-    let descriptor = network.get_descriptor();
-    let mut command = Command::new(program);
-    command
-        .args(arguments)
-        .env("WILDGATE_URL", &descriptor.gateway_url)
-        .env("WILDGATE_DATA_DIR", network.get_data_dir());
-    // Its own group lets its descendants be killed with it, but a background group cannot read the terminal.
-    if !std::io::stdin().is_terminal() {
-        command.process_group(0);
-    }
-    command.spawn().with_context(|| format!("cannot run {}", program.display()))
-}
-
-enum Outcome {
-    Exited(u8),
-    Interrupted(Signal),
-}
-
-async fn wait_for_command(
-    child: &mut Child,
-    pid: u32,
-    network: &mut Network,
+/// Has a timeout from the first stop signal on, which it records in `stop_signal`.
+async fn audit_network(
+    network: &Network,
     signals: &mut StopSignals,
-) -> Result<Outcome> {
-    network.set_owned_process(Some(pid)).await?;
-    tokio::select! {
-        status = child.wait() => {
-            let status = status?;
-            let exit_code = status.signal().map_or(status.code().unwrap_or(1) as u8, to_exit_code);
-            Ok(Outcome::Exited(exit_code))
-        }
-        signal = signals.receive_signal() => {
-            signal_process_and_group(pid, signal);
-            let _ = tokio::time::timeout(SIGNAL_GRACE_PERIOD, child.wait()).await;
-            Ok(Outcome::Interrupted(signal))
-        }
-        result = network.wait_for_exit() => result.and(Err(anyhow!("the network was stopped while the command ran"))),
-    }
-}
-
-/// Audits the network, and returns the exit code of the run.
-async fn check_run(arguments: &Arguments, network: &Network, command_exit_code: u8) -> Result<u8> {
-    let (state, timeline) =
-        (network.get_control().get_state().await?, network.get_control().get_timeline().await?);
+    stop_signal: &mut Option<Signal>,
+) -> Result<AuditReport> {
     raise_descriptor_limit()?;
     let data_dir = network.get_data_dir().to_owned();
-    let audit = tokio::task::spawn_blocking(move || wildgate_audit::audit_data_dir(&data_dir)).await?;
-    let audit_exit_code = match &audit {
+    let wait_for_timeout = async {
+        if stop_signal.is_none() {
+            *stop_signal = Some(signals.receive_signal().await.signal);
+        }
+        tokio::time::sleep(INTERRUPTED_AUDIT_TIMEOUT).await;
+    };
+    tokio::select! {
+        audit = tokio::task::spawn_blocking(move || audit_data_dir(&data_dir)) => audit?,
+        () = wait_for_timeout => Err(anyhow!("a signal interrupted the run before the audit was complete")),
+    }
+}
+
+/// Prints and writes the reports, and returns the exit code of the run.
+fn report_run(
+    arguments: &Arguments,
+    command_exit_code: u8,
+    NetworkSnapshot { state, timeline }: &NetworkSnapshot,
+    audit: &Result<AuditReport>,
+) -> Result<u8> {
+    let audit_exit_code = match audit {
         Ok(audit) => {
-            eprintln!("{audit}");
+            print_diagnostic(audit);
             audit.get_exit_code()
         }
         Err(error) => {
-            eprintln!("wildgate: the audit could not check the network: {error:#}");
+            print_diagnostic(format_args!("wildgate: the audit could not check the network: {error:#}"));
             2
         }
     };
     let Arguments { network: options, command, .. } = arguments;
-    let run = FinishedRun {
-        options,
-        command,
-        command_exit_code,
-        state: &state,
-        timeline: &timeline,
-        audit: &audit,
-    };
+    let run = FinishedRun { options, command, command_exit_code, state, timeline, audit };
     let report = create_report(&run)?;
     let exit_code = match (command_exit_code, audit_exit_code) {
         (0, 0) if arguments.fail_on_inconclusive && report.verdict != Verdict::Passed => {
@@ -170,7 +137,7 @@ async fn check_run(arguments: &Arguments, network: &Network, command_exit_code: 
     };
     if let Some(report_dir) = &arguments.report_dir {
         report.write_files(report_dir)?;
-        eprintln!("wildgate: report at {}", report_dir.join("report.html").display());
+        print_diagnostic(format_args!("wildgate: report at {}", report_dir.join("report.html").display()));
     }
     print_verdict(&report, exit_code);
     // A closed standard output must not hide the exit code.
@@ -184,14 +151,17 @@ async fn check_run(arguments: &Arguments, network: &Network, command_exit_code: 
 fn print_verdict(report: &RunReport, exit_code: u8) {
     for check in &report.checks {
         if check.verdict != Verdict::Passed && check.kind != CheckKind::Promise {
-            eprintln!("wildgate: {}: {}", check.name, check.detail);
+            print_diagnostic(format_args!("wildgate: {}: {}", check.name, check.detail));
         }
     }
     match (report.verdict, exit_code) {
-        (Verdict::Passed, _) => eprintln!("wildgate: run passed"),
-        (verdict, 0) => {
-            eprintln!("wildgate: run {verdict}; the exit code is 0 without --fail-on-inconclusive")
-        }
-        (verdict, _) => eprintln!("wildgate: run {verdict}; repeat it with: {}", report.repeat_command),
+        (Verdict::Passed, _) => print_diagnostic("wildgate: run passed"),
+        (verdict, 0) => print_diagnostic(format_args!(
+            "wildgate: run {verdict}; the exit code is 0 without --fail-on-inconclusive"
+        )),
+        (verdict, _) => print_diagnostic(format_args!(
+            "wildgate: run {verdict}; repeat it with: {}",
+            report.repeat_command
+        )),
     }
 }

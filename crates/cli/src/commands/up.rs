@@ -12,13 +12,16 @@ use crate::output::OutputArguments;
 pub struct Arguments {
     /// Exit once the network is ready, and leave it running until `wildgate down`
     #[arg(short, long)]
-    detach: bool,
+    pub detach: bool,
     /// Start this machine's share of a network from `wildgate init`, without waiting for the others
     #[arg(long)]
     host: Option<String>,
     /// Stop the network when standard input ends, such as when the calling program dies
     #[arg(long, conflicts_with = "detach")]
     exit_on_stdin_close: bool,
+    /// Use a temporary data directory, which is removed when the network stops
+    #[arg(long, conflicts_with_all = ["host", "detach"])]
+    temporary: bool,
     #[command(flatten)]
     data_dir: DataDirArguments,
     #[command(flatten)]
@@ -28,7 +31,7 @@ pub struct Arguments {
 }
 
 pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { detach, host, exit_on_stdin_close, data_dir, output, network } = arguments;
+    let Arguments { detach, host, exit_on_stdin_close, temporary, data_dir, output, network } = arguments;
     let mut signals = StopSignals::new()?;
     let wait_for_stop = async {
         let (mut input, mut sink) = (tokio::io::stdin(), tokio::io::sink());
@@ -38,8 +41,8 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
         }
     };
     tokio::pin!(wait_for_stop);
-    let options =
-        LaunchOptions { network, data_dir: Some(data_dir.get_path().into()), host, ..Default::default() };
+    let data_dir = (!temporary).then(|| data_dir.get_path().into());
+    let options = LaunchOptions { network, data_dir, host, ..Default::default() };
     let mut network = tokio::select! {
         result = Network::start(options) => result?,
         () = &mut wait_for_stop => anyhow::bail!("interrupted before the network was ready"),

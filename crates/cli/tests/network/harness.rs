@@ -42,6 +42,21 @@ pub fn create_command(arguments: &[&str]) -> Command {
     command
 }
 
+/// A command whose arguments run as PID 1 of a new PID namespace; `None` where that is not permitted.
+pub fn create_pid_namespace_command() -> Option<Command> {
+    let create_unshare = || {
+        let mut command = Command::new("unshare");
+        command.args(["--map-root-user", "--pid", "--fork", "--mount-proc", "--kill-child"]);
+        command.env_remove("WILDGATE_DATA_DIR");
+        command
+    };
+    let is_permitted = create_unshare().arg("true").output().is_ok_and(|output| output.status.success());
+    if !is_permitted {
+        eprintln!("skipped: this user cannot create a PID namespace");
+    }
+    is_permitted.then(create_unshare)
+}
+
 /// Asserts exit code 0, and returns standard output.
 #[track_caller]
 pub fn expect_success(output: Output) -> String {

@@ -15,6 +15,7 @@ mod machines;
 mod read_api;
 mod recovery;
 mod run_report;
+mod run_signals;
 mod rust_sdk;
 mod validator_api;
 mod version_1;
