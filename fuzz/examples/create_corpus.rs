@@ -25,7 +25,8 @@ fn write_log_file() {
     for block in cluster.list_committed_blocks().take(5) {
         let block = Block { parent_certificate: state.lock.clone(), ..block.clone() };
         let vote = block.build_vote_data();
-        let data = BlockData::Payloads(vec![StoredPayload { bytes: vec![1, 2, 3].into(), ..Default::default() }]);
+        let data =
+            BlockData::Payloads(vec![StoredPayload { bytes: vec![1, 2, 3].into(), ..Default::default() }]);
         let records = [
             LogRecord::Block(block),
             LogRecord::Data { height: vote.height, block: vote.block, data },
