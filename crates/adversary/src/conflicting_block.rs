@@ -1,12 +1,29 @@
 //! A block that a hostile leader proposes without its replica's knowledge, and the votes for it.
 
 use wildgate_consensus::{Input, ShareCollector};
-use wildgate_types::{Block, Evidence, Message, Peer, Proposal, QuorumCertificate, SyncResponse, VoteData};
+use wildgate_types::{
+    Block, Evidence, Message, Peer, Proposal, QuorumCertificate, Rank, SyncResponse, VoteData,
+};
 
 use crate::attack::Context;
 
 pub(crate) fn build_evidence(highest_certificate: QuorumCertificate) -> Evidence {
     Evidence { highest_certificate, commit_certificate: None, timeout_certificate: None }
+}
+
+/// An empty block of `rank` on the replica's highest certificate; `None` while an ancestor is missing.
+pub(crate) fn build_empty_child(context: &Context<'_>, rank: Rank) -> Option<Block> {
+    let replica = context.replica;
+    let parent = replica.find_certified_path()?.pop();
+    Some(Block {
+        rank,
+        proposer: replica.get_index(),
+        proposer_time_ms: 0,
+        first_position: parent.map_or(replica.get_chain().get_next_position(), Block::get_end_position),
+        parent_certificate: replica.build_evidence().highest_certificate,
+        beacon_entries: Vec::new(),
+        batches: Vec::new(),
+    })
 }
 
 pub(crate) struct ConflictingBlock {
@@ -40,6 +57,10 @@ impl ConflictingBlock {
             self.collector.insert_share(*sender, vote.signature);
         }
         vote.data == self.data
+    }
+
+    pub fn count_missing_votes(&self, context: &Context<'_>) -> usize {
+        context.get_committee().get_quorum().saturating_sub(self.collector.count_shares())
     }
 
     /// Replaces the replica's block in `proposal`, and keeps the shards.

@@ -5,6 +5,7 @@ mod attack;
 mod behaviors;
 mod conflicting_block;
 mod counters;
+mod late_batches;
 mod participant;
 
 pub use behaviors::ResponseForger;

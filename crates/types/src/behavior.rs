@@ -39,6 +39,14 @@ pub enum Behavior {
     ForgeBeacon,
     ForgeRecords,
     LieToClients,
+    GrindSchedule,
+    FloodCertificates,
+    HideBlock,
+}
+
+impl Behavior {
+    /// The behaviors of the even mix and of the simulator's random runs: all but `hide_block`.
+    pub const MIXED: &[Self] = <Self as strum::VariantArray>::VARIANTS.split_at(Self::HideBlock as usize).0;
 }
 
 /// What one validator does wrong at present. The default is an honest validator.

@@ -14,7 +14,10 @@ export type Behavior =
   | "omit_beacon"
   | "forge_beacon"
   | "forge_records"
-  | "lie_to_clients";
+  | "lie_to_clients"
+  | "grind_schedule"
+  | "flood_certificates"
+  | "hide_block";
 
 /** `{ count }` is a seeded choice of honest validators. */
 export type ValidatorSelector = number[] | { count: number } | "leader" | "all";

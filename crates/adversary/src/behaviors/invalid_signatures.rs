@@ -12,7 +12,7 @@ use wildgate_types::{
 };
 
 use crate::attack::{Attack, Context};
-use crate::conflicting_block::{ConflictingBlock, build_evidence};
+use crate::conflicting_block::{ConflictingBlock, build_empty_child, build_evidence};
 
 /// One in this many replacements is not a curve point.
 const MALFORMED_DIVISOR: usize = 4;
@@ -59,19 +59,8 @@ impl InvalidSignatures {
 
     /// Proposes to `target` in the attempt after `view`, as if `view` had timed out.
     fn offer_false_view(&mut self, context: &mut Context<'_>, target: ValidatorIndex, view: View) {
-        let (replica, committee) = (context.replica, context.get_committee());
-        let Some(path) = replica.find_certified_path() else { return };
-        let block = Block {
-            rank: Rank { view: view.get_next_attempt(), step: 1 },
-            proposer: replica.get_index(),
-            proposer_time_ms: 0,
-            first_position: path
-                .last()
-                .map_or(replica.get_chain().get_next_position(), |parent| parent.get_end_position()),
-            parent_certificate: replica.build_evidence().highest_certificate,
-            beacon_entries: Vec::new(),
-            batches: Vec::new(),
-        };
+        let (committee, rank) = (context.get_committee(), Rank { view: view.get_next_attempt(), step: 1 });
+        let Some(block) = build_empty_child(context, rank) else { return };
         let signers = SignerSet::new(committee.get_validator_count(), committee.list_validators());
         let aggregate = AggregateSignature { signers, signature: self.forge_signature(context) };
         let timeout_certificate = Some(TimeoutCertificate { view, aggregate });

@@ -3,8 +3,11 @@
 mod censor;
 mod discard_parent;
 mod equivocate;
+mod flood_certificates;
 mod forge_beacon;
 mod forge_records;
+mod grind_schedule;
+mod hide_block;
 mod invalid_signatures;
 mod lie_to_clients;
 mod omit_beacon;
@@ -37,5 +40,8 @@ pub(crate) fn create_attack(behavior: Behavior) -> Box<dyn Attack> {
         Behavior::ForgeBeacon => Box::<forge_beacon::ForgeBeacon>::default(),
         Behavior::ForgeRecords => Box::<forge_records::ForgeRecords>::default(),
         Behavior::LieToClients => Box::new(lie_to_clients::LieToClients),
+        Behavior::HideBlock => Box::<hide_block::HideBlock>::default(),
+        Behavior::GrindSchedule => Box::<grind_schedule::GrindSchedule>::default(),
+        Behavior::FloodCertificates => Box::<flood_certificates::FloodCertificates>::default(),
     }
 }

@@ -31,6 +31,9 @@ Behavior = Literal[
     "forge_beacon",
     "forge_records",
     "lie_to_clients",
+    "grind_schedule",
+    "flood_certificates",
+    "hide_block",
 ]
 
 

@@ -1,0 +1,13 @@
+//! Bounds on stalls, latency and work while colluding validators are active, and a fuzzer of arbitrary messages.
+
+mod arbitrary_messages;
+mod bounded_work;
+mod forger;
+mod hidden_block;
+mod measurement;
+mod schedule_capture;
+mod stall_bounds;
+#[path = "../simulation/support.rs"]
+mod support;
+mod traffic;
+mod view_evidence;

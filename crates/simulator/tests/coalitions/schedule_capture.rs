@@ -1,0 +1,97 @@
+//! Rounds that fell due before the run are never committed, and operators sign them for any peer. Leaders that
+//! choose among them, and that stretch their turns, must neither keep the lead nor raise the latency.
+
+use wildgate_simulator::Cluster;
+use wildgate_types::{Behavior, Height};
+
+use crate::measurement::*;
+use crate::support::*;
+
+/// The genesis is `downtime_s` in the past.
+fn start_grinding(seed: u64, validator_count: usize, hostile_count: u16, downtime_s: u64) -> Cluster {
+    let mut config = build_default_config(seed, validator_count);
+    config.parameters.beacon_genesis_time_s -= downtime_s;
+    start_coalition(config, hostile_count, &[Behavior::GrindSchedule])
+}
+
+/// Checks each window after the first hostile turn, so that the mean hides no late growth of the timers.
+fn check_latency(validator_count: usize, hostile_count: u16, downtime_s: u64) {
+    check_seeds(1, |seed| {
+        let mut cluster = start_grinding(seed, validator_count, hostile_count, downtime_s);
+        let has_hostile_leader = |cluster: &Cluster| {
+            cluster.get_leaders().values().next_back().is_some_and(|leader| leader.0 < hostile_count)
+        };
+        assert!(
+            cluster.run_until(600 * SECOND, has_hostile_leader),
+            "seed {seed}: no hostile validator has led"
+        );
+        (0..3).for_each(|_| assert_bounded_delays(&mut cluster, 30 * SECOND));
+    });
+}
+
+#[test]
+fn latency_is_bounded_with_33_of_100_grinding_without_downtime() {
+    check_latency(100, 33, 0);
+}
+
+#[test]
+fn latency_is_bounded_with_33_of_100_grinding_after_5_minutes_of_downtime() {
+    check_latency(100, 33, 300);
+}
+
+#[test]
+fn latency_is_bounded_with_3_of_100_grinding_after_an_hour_of_downtime() {
+    check_latency(100, 3, 3_600);
+}
+
+#[test]
+fn latency_is_bounded_with_10_of_31_grinding_after_an_hour_of_downtime() {
+    check_latency(31, 10, 3_600);
+}
+
+/// The share of epochs whose first leader is one of the 10 hostile validators of 31.
+fn measure_hostile_share(cluster: &mut Cluster) -> f64 {
+    cluster.run_for(240 * SECOND);
+    assert_live_and_safe(cluster);
+    let first_leaders: Vec<_> = cluster.get_leaders().iter().filter(|(view, _)| view.attempt == 0).collect();
+    first_leaders.iter().filter(|(_, leader)| leader.0 < 10).count() as f64 / first_leaders.len() as f64
+}
+
+#[test]
+fn old_rounds_give_grinding_leaders_no_more_turns() {
+    let share = measure_hostile_share(&mut start_grinding(1, 31, 10, 3_600));
+    println!("hostile share {share:.2}");
+    // Choosing among four values gives 0.6, and among all old rounds 1.
+    assert!(share < 0.75, "hostile validators led {share:.2} of the epochs; expected less than 0.75");
+}
+
+#[test]
+#[ignore = "fails until the beacon state takes its time from the writers"]
+fn grinding_leaders_cannot_show_an_older_round_after_a_newer_one() {
+    let mut cluster = start_grinding(1, 31, 10, 3_600);
+    cluster.run_for(60 * SECOND);
+    let chain = get_replica(&cluster, 30).get_chain();
+    let states = (1..=chain.get_height().0).filter_map(|height| chain.get_ledger().get_state(Height(height)));
+    let mut rounds: Vec<_> = states.map(|state| state.round).collect();
+    rounds.dedup();
+    assert!(rounds.len() > 5 && rounds.is_sorted(), "{rounds:?}");
+}
+
+#[test]
+fn grind_schedule_gains_turns_with_valid_blocks() {
+    let mut cluster = start_grinding(1, 31, 10, 0);
+    let share = measure_hostile_share(&mut cluster);
+    println!("hostile share {share:.2}");
+    assert!(share > 0.4, "hostile validators led {share:.2} of the epochs; expected more than 0.4");
+    assert_eq!(cluster.build_statistics().rejected_messages, 0);
+}
+
+#[test]
+fn honest_network_with_a_past_genesis_shows_current_rounds() {
+    let mut cluster = start_grinding(1, 31, 0, 86_400);
+    assert_bounded_delays(&mut cluster, 10 * SECOND);
+    let (chain, period_s) =
+        (get_replica(&cluster, 0).get_chain(), cluster.get_config().parameters.beacon_period_s);
+    let state = chain.get_ledger().get_state(chain.get_height()).expect("the beacon is healthy");
+    assert!(state.round.0 > 86_400 / u64::from(period_s), "{state:?}");
+}
