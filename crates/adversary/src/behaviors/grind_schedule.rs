@@ -167,7 +167,10 @@ impl Attack for GrindSchedule {
     }
 
     fn advance_state(&mut self, context: &mut Context<'_>) {
-        if context.poll_view_change(&mut self.last_view) && context.is_leader() {
+        if self.latest_round > Round(0)
+            && context.poll_view_change(&mut self.last_view)
+            && context.is_leader()
+        {
             self.request_old_rounds(context);
         }
         // The choice is made when a proposal is released, so it includes the rounds that arrived meanwhile.
