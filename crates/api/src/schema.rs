@@ -25,6 +25,17 @@ pub struct PageParameters {
     limit: Option<u64>,
 }
 
+#[derive(IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct FilterParameters {
+    /// Only records with exactly this `key`.
+    #[param(nullable = false)]
+    key: Option<String>,
+    /// Only records with exactly this `kind`.
+    #[param(nullable = false)]
+    kind: Option<String>,
+}
+
 /// One leader's turn.
 #[derive(ToSchema)]
 pub struct View {
@@ -113,6 +124,9 @@ pub struct WriteRequest {
 #[derive(ToSchema)]
 pub struct RecordPage {
     records: Vec<SavedRecord>,
+    /// With `key` or `kind`: the `from` of the next page.
+    #[schema(nullable = false)]
+    next_position: Option<u64>,
 }
 
 #[derive(ToSchema)]

@@ -220,3 +220,18 @@ fn init_leaves_the_leader_time_for_each_validator() {
     };
     assert_eq!([100, 500].map(compute_interval_ms), [70, 150]);
 }
+
+#[test]
+fn allowed_origins_have_any_scheme_and_nothing_after_the_port() {
+    let load_origin = |origin| load_bytes(format!("allowed_origins = [{origin:?}]"));
+    for origin in
+        ["capacitor://localhost", "tauri://localhost:1420", "http://[::1]:5173", "https://game.example"]
+    {
+        load_origin(origin).unwrap();
+    }
+    for origin in
+        ["localhost:5173", "capacitor://", "https://game.example/play", "https://user@game.example", "*"]
+    {
+        assert!(load_origin(origin).is_err(), "{origin}");
+    }
+}

@@ -9,10 +9,11 @@ use futures::{StreamExt, stream};
 use tokio::task::spawn_blocking;
 use wildgate_client::ProducerPhase;
 use wildgate_payload::DecodedBatch;
-use wildgate_types::{BatchHeader, Block, Height, Position};
+use wildgate_server::Store;
+use wildgate_types::{Height, Position};
 
 use crate::identity::IndexUpdate;
-use crate::key_index::{IndexError, KeyIndex};
+use crate::key_index::{Checkpoint, IndexError, KeyIndex};
 use crate::state::Gateway;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,12 +28,11 @@ pub(crate) struct Indexer {
     path: PathBuf,
     /// Saved writes that the `WriteTable` still holds. They outlive a failed update.
     update: IndexUpdate,
-    has_been_ready: bool,
 }
 
 impl Indexer {
     pub fn new(gateway: Arc<Gateway>, path: PathBuf) -> Self {
-        Self { gateway, path, update: IndexUpdate::default(), has_been_ready: false }
+        Self { gateway, path, update: IndexUpdate::default() }
     }
 
     /// Returns only if the index has an unknown format.
@@ -48,14 +48,10 @@ impl Indexer {
         }
     }
 
-    /// Reads stay available once the gateway has caught up: they do not depend on this index.
     fn set_pending(&self, cause: String) {
         tracing::info!("{cause}");
-        if !self.has_been_ready {
-            self.gateway.chain_index.set_pending(Some(cause.clone()));
-        }
-        self.gateway.writes.lock().set_index(Err(cause));
-        self.gateway.publish_report();
+        self.gateway.set_store_error(Store::KeyIndex, Some(cause));
+        self.gateway.writes.lock().set_index(None);
     }
 
     async fn serve_index(&mut self) -> anyhow::Result<std::convert::Infallible> {
@@ -68,30 +64,40 @@ impl Indexer {
         // Earlier processes saved nothing above the fence.
         let mut height =
             status.wait_for(|status| status.phase != ProducerPhase::Fencing).await?.committed_height;
+        let index = self.discard_foreign_index(index).await?;
         self.index_log(&index, height).await?;
-        self.gateway.writes.lock().set_index(Ok(index.clone()));
-        self.gateway.chain_index.set_pending(self.gateway.describe_supersession());
-        self.has_been_ready = true;
+        self.gateway.writes.lock().set_index(Some(index.clone()));
+        self.gateway.set_store_error(Store::KeyIndex, None);
         tracing::info!(%height, "accepting writes");
-        self.gateway.publish_report();
         loop {
             tokio::time::sleep(UPDATE_INTERVAL).await;
-            if let Some(cause) = self.gateway.writes.lock().get_index_error() {
-                anyhow::bail!(cause);
+            if let Some(error) = self.gateway.writes.lock().take_lookup_error() {
+                return Err(error.into());
             }
             height = self.index_receipts(&index, height).await?;
         }
     }
 
+    /// A file from another network, writer or copy of this network would give receipts for unsaved records.
+    async fn discard_foreign_index(&self, index: KeyIndex) -> anyhow::Result<KeyIndex> {
+        let is_own = |stored: Checkpoint| {
+            build_checkpoint(&self.gateway, stored.height, stored.anchor_height)
+                .is_ok_and(|own| own == stored)
+        };
+        if index.get_checkpoint().is_none_or(is_own) {
+            return Ok(index);
+        }
+        tracing::warn!("{} does not match the committed chain; it is rebuilt", self.path.display());
+        Ok(spawn_blocking(move || index.clear_entries()).await??)
+    }
+
     /// Completes `index` up to `last_height`, with whatever the gateway's writer has saved.
     async fn index_log(&self, index: &KeyIndex, last_height: Height) -> anyhow::Result<()> {
         let (gateway, first_height) = (&self.gateway, index.get_height().get_next());
-        if !self.has_been_ready {
-            self.set_pending(format!("indexing heights {first_height} to {last_height}"));
-        }
+        self.set_pending(format!("indexing heights {first_height} to {last_height}"));
         let log = gateway.log.clone();
         spawn_blocking(move || log.write_records(&[])).await??;
-        gateway.payloads.fetch_missing(first_height, |block| has_own_records(gateway, block)).await?;
+        gateway.payloads.fetch_missing(first_height, |block| gateway.has_own_records(block)).await?;
 
         let read_update = |start: u64| {
             let (gateway, end) = (gateway.clone(), last_height.0.min(start + HEIGHTS_PER_UPDATE - 1));
@@ -103,7 +109,8 @@ impl Indexer {
         let mut updates = stream::iter(starts).map(read_update).buffered(gateway.payloads.thread_count);
         while let Some(result) = updates.next().await {
             let ((update, height), index) = (result??, index.clone());
-            spawn_blocking(move || index.write_update(&update, height)).await??;
+            let checkpoint = build_checkpoint(gateway, height, height.max(index.get_anchor_height()))?;
+            spawn_blocking(move || index.write_update(&update, checkpoint)).await??;
         }
         for round in index.list_draw_rounds() {
             gateway.client.request_round(round).await;
@@ -123,8 +130,12 @@ impl Indexer {
         if height == indexed_height && self.update.requests.is_empty() && self.update.draw_rounds.is_empty() {
             return Ok(height);
         }
+        let receipt_heights = self.update.requests.iter().map(|(_, receipt)| receipt.height);
+        let anchor_height = receipt_heights.fold(height.max(index.get_anchor_height()), Height::max);
+        let checkpoint = build_checkpoint(&self.gateway, height, anchor_height)?;
         let (index, update) = (index.clone(), std::mem::take(&mut self.update));
-        let (result, update) = spawn_blocking(move || (index.write_update(&update, height), update)).await?;
+        let (result, update) =
+            spawn_blocking(move || (index.write_update(&update, checkpoint), update)).await?;
         if let Err(error) = result {
             self.update = update;
             return Err(error.into());
@@ -137,26 +148,23 @@ impl Indexer {
     }
 }
 
-fn is_own_batch(gateway: &Gateway, header: &BatchHeader) -> bool {
-    header.producer == gateway.producer && header.record_count > 0
-}
-
-fn has_own_records(gateway: &Gateway, block: &Block) -> bool {
-    block.list_headers().any(|header| is_own_batch(gateway, header))
+fn build_checkpoint(gateway: &Gateway, height: Height, anchor_height: Height) -> anyhow::Result<Checkpoint> {
+    let anchor_hash = gateway.log.read_committed_block(anchor_height)?.compute_hash();
+    Ok(Checkpoint { producer: gateway.producer, height, anchor_height, anchor_hash })
 }
 
 fn read_own_requests(gateway: &Gateway, heights: impl Iterator<Item = u64>) -> anyhow::Result<IndexUpdate> {
     let mut update = IndexUpdate::default();
     for height in heights.map(Height) {
         let block = gateway.log.read_committed_block(height)?;
-        if !has_own_records(gateway, &block) {
+        if !gateway.has_own_records(&block) {
             continue;
         }
         let payloads = gateway.log.read_written_payloads(height);
         let payloads = payloads.with_context(|| format!("the payloads of height {height} are damaged"))?;
         let mut position = block.first_position;
         for (header, payload) in block.list_headers().zip(payloads) {
-            if is_own_batch(gateway, header) {
+            if gateway.is_own_batch(header) {
                 update.add_batch(
                     &DecodedBatch::from_verified_payload(header, &payload.bytes),
                     position,

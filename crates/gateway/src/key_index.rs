@@ -1,9 +1,9 @@
 //! The stored index from idempotency keys to receipts, with the rounds that this gateway's draws name.
 //!
 //! The file is a sequence of checksummed entries of one size. Each states a fact about committed blocks,
-//! and a checkpoint states the height up to which the entries before it are complete. So every prefix of
-//! the file is a valid index and it needs no fsync: after a crash, damage, a rollback or a deletion, the
-//! gateway indexes the log from the last checkpoint.
+//! and a checkpoint states the height up to which the entries before it are complete, and which chain they
+//! describe. So the file is a valid index up to any checkpoint and it needs no fsync: after a crash, damage, a
+//! rollback or a deletion, the gateway indexes the log from the last one.
 //!
 //! Each segment of the file is a hash table whose chains are on disk. Memory holds only each bucket's
 //! newest entry and a Bloom filter, 2.5 bytes per key, so a new key rarely costs a read.
@@ -18,11 +18,12 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use wildgate_api::Receipt;
-use wildgate_types::{Height, Position, Round};
+use wildgate_types::{Digest, Height, Position, ProducerId, Round};
 
 use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
 
-const INDEX_FORMAT_VERSION: u32 = 1;
+/// Version 1 did not identify its chain, so such a file is rebuilt from the log.
+const INDEX_FORMAT_VERSION: u32 = 2;
 const ENTRY_BYTES: usize = 64;
 const BODY_BYTES: usize = ENTRY_BYTES - size_of::<u32>();
 /// Small in tests, so that they span several segments.
@@ -35,13 +36,23 @@ const READ_BUFFER_BYTES: usize = 1 << 16;
 /// One more than an entry's index in its segment; 0 ends a chain.
 type Link = u32;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Checkpoint {
+    pub producer: ProducerId,
+    /// Every request of `producer` up to this height is in the index.
+    pub height: Height,
+    /// A committed block that no indexed request is above. Its hash identifies the chain up to it.
+    pub anchor_height: Height,
+    pub anchor_hash: Digest,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Entry {
     /// The first entry. Its encoding is the same in every version.
     Header {
         format_version: u32,
     },
-    Checkpoint(Height),
+    Checkpoint(Checkpoint),
     DrawRound(Round),
     Request {
         identity: RequestIdentity,
@@ -77,7 +88,7 @@ impl Entry {
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum IndexError {
     #[error(
-        "the idempotency index has format version {0}; this release reads version {INDEX_FORMAT_VERSION}"
+        "the idempotency index has format version {0}; this release reads versions up to {INDEX_FORMAT_VERSION}"
     )]
     FormatVersion(u32),
     #[error("entry {0} of the idempotency index is damaged")]
@@ -107,12 +118,39 @@ fn locate_entry(entry_index: u64) -> (usize, Link) {
 #[derive(Default)]
 struct Summary {
     entry_count: u64,
-    height: Height,
+    checkpoint: Option<Checkpoint>,
     draw_rounds: BTreeSet<Round>,
     segments: Vec<Segment>,
 }
 
 impl Summary {
+    /// Covers the entries up to the last checkpoint before any damage.
+    fn read_file(file: &File) -> Result<Self, IndexError> {
+        let (mut summary, mut uncovered) = (Self::default(), Vec::new());
+        let (mut reader, mut bytes) = (BufReader::with_capacity(READ_BUFFER_BYTES, file), [0; ENTRY_BYTES]);
+        for entry_index in 0..file.metadata()?.len() / ENTRY_BYTES as u64 {
+            reader.read_exact(&mut bytes)?;
+            match Entry::decode_entry(entry_index, &bytes) {
+                Some(Entry::Header { format_version }) if format_version > INDEX_FORMAT_VERSION => {
+                    return Err(IndexError::FormatVersion(format_version));
+                }
+                Some(Entry::Header { format_version }) if format_version < INDEX_FORMAT_VERSION => break,
+                Some(entry @ Entry::Checkpoint(_)) => {
+                    uncovered.drain(..).chain([entry]).for_each(|entry| summary.apply_entry(&entry));
+                }
+                Some(entry) => uncovered.push(entry),
+                None => {
+                    tracing::warn!(
+                        "{}; the log is indexed again from there",
+                        IndexError::Damage(entry_index)
+                    );
+                    break;
+                }
+            }
+        }
+        Ok(summary)
+    }
+
     fn apply_entry(&mut self, entry: &Entry) {
         let (segment_index, link) = locate_entry(self.entry_count);
         self.entry_count += 1;
@@ -124,7 +162,7 @@ impl Summary {
         }
         match entry {
             Entry::Header { .. } => {}
-            Entry::Checkpoint(height) => self.height = *height,
+            Entry::Checkpoint(checkpoint) => self.checkpoint = Some(*checkpoint),
             Entry::DrawRound(round) => _ = self.draw_rounds.insert(*round),
             Entry::Request { identity, .. } => {
                 let (segment, (bucket_index, mask)) =
@@ -148,35 +186,28 @@ struct SharedIndex {
 pub(crate) struct KeyIndex(Arc<SharedIndex>);
 
 impl KeyIndex {
-    /// Creates the file if needed, and drops the entries from the first damaged one on. Blocks on the disk.
+    /// Creates the file if needed, and drops what follows its last intact checkpoint. Blocks on the disk.
     pub fn open(path: &Path) -> Result<Self, IndexError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let (mut summary, entry_count) = (Summary::default(), file.metadata()?.len() / ENTRY_BYTES as u64);
-        let (mut reader, mut bytes) = (BufReader::with_capacity(READ_BUFFER_BYTES, &file), [0; ENTRY_BYTES]);
-        while summary.entry_count < entry_count {
-            reader.read_exact(&mut bytes)?;
-            match Entry::decode_entry(summary.entry_count, &bytes) {
-                Some(Entry::Header { format_version }) if format_version != INDEX_FORMAT_VERSION => {
-                    return Err(IndexError::FormatVersion(format_version));
-                }
-                Some(entry) => summary.apply_entry(&entry),
-                None => {
-                    tracing::warn!(
-                        "{}; the log is indexed again from there",
-                        IndexError::Damage(summary.entry_count)
-                    );
-                    break;
-                }
-            }
-        }
-        if summary.entry_count < entry_count {
+        let summary = Summary::read_file(&file)?;
+        Self::resume_file(file, summary)
+    }
+
+    /// An empty index in the same file. Blocks on the disk.
+    pub fn clear_entries(self) -> Result<Self, IndexError> {
+        Self::resume_file(self.0.file.try_clone()?, Summary::default())
+    }
+
+    fn resume_file(file: File, summary: Summary) -> Result<Self, IndexError> {
+        let byte_count = summary.entry_count * ENTRY_BYTES as u64;
+        if byte_count < file.metadata()?.len() {
             // After a power loss, the dropped entries must not reappear behind new ones.
-            file.set_len(summary.entry_count * ENTRY_BYTES as u64)?;
+            file.set_len(byte_count)?;
             file.sync_data()?;
         }
         let index =
             Self(Arc::new(SharedIndex { file, summary: RwLock::new(summary), writer: Mutex::new(()) }));
-        if index.0.summary.read().entry_count == 0 {
+        if byte_count == 0 {
             index.append_entries(&[Entry::Header { format_version: INDEX_FORMAT_VERSION }])?;
         }
         Ok(index)
@@ -184,7 +215,15 @@ impl KeyIndex {
 
     /// Every request of this gateway's writer up to this height is in the index.
     pub fn get_height(&self) -> Height {
-        self.0.summary.read().height
+        self.get_checkpoint().map_or(Height(0), |checkpoint| checkpoint.height)
+    }
+
+    pub fn get_anchor_height(&self) -> Height {
+        self.get_checkpoint().map_or(Height(0), |checkpoint| checkpoint.anchor_height)
+    }
+
+    pub fn get_checkpoint(&self) -> Option<Checkpoint> {
+        self.0.summary.read().checkpoint
     }
 
     pub fn list_draw_rounds(&self) -> BTreeSet<Round> {
@@ -220,8 +259,8 @@ impl KeyIndex {
         Ok(None)
     }
 
-    /// `update` must complete the index up to `height`. Blocks on the disk.
-    pub fn write_update(&self, update: &IndexUpdate, height: Height) -> Result<(), IndexError> {
+    /// `update` must complete the index up to `checkpoint`. Blocks on the disk.
+    pub fn write_update(&self, update: &IndexUpdate, checkpoint: Checkpoint) -> Result<(), IndexError> {
         let _writer = self.0.writer.lock();
         let summary = self.0.summary.read();
         let mut new_heads = HashMap::with_capacity(update.requests.len());
@@ -236,7 +275,7 @@ impl KeyIndex {
         };
         let mut entries: Vec<_> = (summary.entry_count..).zip(&update.requests).map(link_request).collect();
         entries.extend(update.draw_rounds.difference(&summary.draw_rounds).copied().map(Entry::DrawRound));
-        entries.push(Entry::Checkpoint(height));
+        entries.push(Entry::Checkpoint(checkpoint));
         drop(summary);
         self.append_entries(&entries)
     }
@@ -256,8 +295,12 @@ impl KeyIndex {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use super::*;
+
+    pub fn create_checkpoint(height: Height) -> Checkpoint {
+        Checkpoint { producer: ProducerId(0), height, anchor_height: height, anchor_hash: Digest::default() }
+    }
 
     const KEYS_PER_HEIGHT: u64 = 70;
     const LAST_HEIGHT: u64 = 10;
@@ -285,7 +328,7 @@ mod tests {
             let requests =
                 ((height - 1) * KEYS_PER_HEIGHT..height * KEYS_PER_HEIGHT).map(create_request).collect();
             let update = IndexUpdate { requests, draw_rounds: [Round(height / 2)].into() };
-            index.write_update(&update, Height(height)).unwrap();
+            index.write_update(&update, create_checkpoint(Height(height))).unwrap();
         }
         index
     }
@@ -322,6 +365,22 @@ mod tests {
         let index = complete_index(file.path());
         file.as_file().write_all_at(&[0xff; 4], ENTRY_BYTES as u64 + 40).unwrap();
         assert!(matches!(index.find_request(create_request(0).0.key_hash), Err(IndexError::Damage(1))));
+    }
+
+    #[test]
+    fn keeps_no_entry_that_no_checkpoint_covers() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        complete_index(file.path());
+        let intact = std::fs::read(&file).unwrap();
+        let version_1 =
+            [&Entry::Header { format_version: 1 }.encode_entry(0), &intact[ENTRY_BYTES..]].concat();
+        for bytes in [&intact[..9 * ENTRY_BYTES], &version_1] {
+            std::fs::write(&file, bytes).unwrap();
+            let index = KeyIndex::open(file.path()).unwrap();
+            assert_eq!(index.get_checkpoint(), None);
+            assert_eq!(index.find_request(create_request(0).0.key_hash).unwrap(), None);
+            check_index(&complete_index(file.path()));
+        }
     }
 
     #[test]

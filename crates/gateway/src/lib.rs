@@ -1,17 +1,19 @@
 //! The gateway process: an app's own verifying client, reachable over HTTP.
 //!
 //! The client runs on the caller's runtime, where nothing else can delay a commit proof. HTTP and the
-//! background tasks have a runtime of their own. The path of a receipt touches no disk.
+//! background tasks have a second runtime, and reads of the log a third. The path of a receipt touches no disk.
 
 mod activity;
 mod identity;
 mod indexer;
 mod key_index;
+mod label_index;
 mod local_log;
 mod maintenance;
-mod page_runtime;
 mod payloads;
+mod read_runtime;
 mod shard_server;
+mod skipped_rounds;
 mod state;
 mod trusted;
 mod write_route;
@@ -27,27 +29,28 @@ use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
 use axum::http::Method;
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::{IntoResponse, Response};
+use axum::middleware::from_fn_with_state;
+use axum::response::IntoResponse;
 use axum::routing::post;
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tokio::runtime::{Handle, Runtime};
+use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, Follower};
 use wildgate_node::{HttpAccess, NodeConfig, NodeContext, NodeReport};
-use wildgate_server::{ChainIndex, build_read_router, serve_with_fast_path};
+use wildgate_payload::seal_batch;
+use wildgate_server::{ChainIndex, ReadLimits, build_read_router, serve_with_fast_path};
 use wildgate_types::{Committee, Peer};
 
 use crate::activity::ActivityLog;
 use crate::indexer::Indexer;
 use crate::local_log::LocalLog;
-use crate::page_runtime::{build_page_runtime, offload_page};
-use crate::payloads::PayloadStore;
+use crate::payloads::{PayloadStore, add_empty_payloads};
+use crate::read_runtime::start_read_runtime;
+use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
 use crate::trusted::{TrustedValidator, intercept_read};
-use crate::write_table::{WriteTable, create_not_ready};
 
 const RECORDS_PATH: &str = "/v1/records";
 const INDEX_FILE_NAME: &str = "idempotency.index";
@@ -63,14 +66,15 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
-    let gateway = Arc::new(start_gateway(config, committee, report, core_count)?);
+    let thread_count = (core_count / CORES_PER_HTTP_THREAD).clamp(1, MAX_HTTP_THREAD_COUNT);
+    let read_limits = start_read_runtime(thread_count)?;
+    let gateway = Arc::new(start_gateway(config, committee, report, core_count, &read_limits.runtime)?);
+    read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
+    let router = build_router(gateway.clone(), read_limits);
 
     let (result_sender, result) = oneshot::channel();
     std::thread::Builder::new().name("gateway-main".to_owned()).spawn(move || {
-        let run_runtimes = || {
-            let thread_count = (core_count / CORES_PER_HTTP_THREAD).clamp(1, MAX_HTTP_THREAD_COUNT);
-            let page_runtime = build_page_runtime(thread_count)?;
-            let router = build_router(gateway.clone(), page_runtime.handle().clone());
+        let run_runtime = || {
             let runtime = tokio::runtime::Builder::new_multi_thread()
                 .worker_threads(thread_count)
                 .thread_name("gateway-http")
@@ -78,10 +82,10 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
                 .build()?;
             let result = runtime.block_on(run_tasks(gateway, router, http_listener, access, index_path));
             // Dropping a runtime would wait for its blocking tasks.
-            [runtime, page_runtime].into_iter().for_each(Runtime::shutdown_background);
+            runtime.shutdown_background();
             result
         };
-        let _ = result_sender.send(run_runtimes());
+        let _ = result_sender.send(run_runtime());
     })?;
     result.await?
 }
@@ -92,6 +96,7 @@ fn start_gateway(
     committee: Arc<Committee>,
     report: watch::Sender<NodeReport>,
     core_count: usize,
+    read_runtime: &Handle,
 ) -> anyhow::Result<Gateway> {
     let NodeConfig { identity, keys, data_dir, addresses, tuning, trusted_validator, .. } = config;
     let Peer::Producer(producer) = identity else {
@@ -111,7 +116,8 @@ fn start_gateway(
     };
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
     let activity = ActivityLog::new();
-    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone());
+    let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
+    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone())?;
     let client = Client::start(ClientConfig { producer, keys, addresses, tuning }, follower, observer)?;
     Ok(Gateway {
         producer,
@@ -124,7 +130,9 @@ fn start_gateway(
         client,
         chain_index,
         log,
-        writes: Mutex::new(WriteTable::new()),
+        labels: Arc::default(),
+        skipped_rounds: Arc::new(skipped_rounds),
+        writes: Mutex::default(),
         activity,
         write_latency: Default::default(),
         buffered_body_bytes: Default::default(),
@@ -138,9 +146,11 @@ fn create_observer(
     log: Arc<LocalLog>,
     chain_index: Arc<ChainIndex>,
     activity: Arc<ActivityLog>,
-) -> ChainObserver {
-    Box::new(move |event| match event {
-        ChainEvent::Committed(commit) => {
+) -> anyhow::Result<ChainObserver> {
+    let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
+    Ok(Box::new(move |event| match event {
+        ChainEvent::Committed(mut commit) => {
+            add_empty_payloads(&mut commit, &empty_payload);
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             commit.segment.blocks.iter().for_each(|block| chain_index.append_block(block));
@@ -149,7 +159,7 @@ fn create_observer(
             chain_index.set_view(view, leader);
             activity.record_view(view, leader);
         }
-    })
+    }))
 }
 
 async fn run_tasks(
@@ -185,10 +195,8 @@ async fn run_tasks(
     }
 }
 
-fn build_router(gateway: Arc<Gateway>, page_runtime: Handle) -> Router {
-    let mut read_router = build_read_router(gateway.chain_index.clone(), gateway.clone())
-        .route_layer(from_fn_with_state(page_runtime, offload_page))
-        .route_layer(from_fn_with_state(gateway.clone(), check_write_readiness));
+fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits) -> Router {
+    let mut read_router = build_read_router(gateway.chain_index.clone(), gateway.clone(), read_limits);
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
@@ -197,14 +205,7 @@ fn build_router(gateway: Arc<Gateway>, page_runtime: Handle) -> Router {
     read_router.route(RECORDS_PATH, post(write_route::post_records).with_state(gateway))
 }
 
-/// A gateway that serves reads is still not ready if it refuses writes.
-async fn check_write_readiness(
-    State(gateway): State<Arc<Gateway>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    match (request.uri().path() == "/readyz").then(|| gateway.get_pending()).flatten() {
-        Some(pending) => create_not_ready(&pending).into_response(),
-        None => next.run(request).await,
-    }
+/// For requests to the network's other nodes.
+fn build_http_client() -> reqwest::ClientBuilder {
+    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
 }

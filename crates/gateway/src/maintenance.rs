@@ -6,8 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
-use wildgate_client::{ClientStatus, ProducerPhase};
-use wildgate_types::Height;
+use wildgate_client::{ProducerPhase, WriteError};
+use wildgate_server::{Readiness, Store};
+use wildgate_types::{Block, Height};
 
 use crate::state::Gateway;
 
@@ -22,6 +23,9 @@ const MAX_UNWRITTEN_PAYLOAD_BYTES: usize = 256 << 20;
 /// The gateway exits if this many blocks wait for a failed disk: more than a day of an idle network.
 const MAX_UNWRITTEN_BLOCK_COUNT: usize = 1 << 17;
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
+/// The gateways after these copy other writers' payloads only for their readers. Each copy costs a request
+/// to a quarter of the validators and a full verification, so 60 of them would take the cores from ordering.
+const FULL_COPY_COUNT: u16 = 2;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Writes verified commits to the disk, and refuses new writes while that fails.
@@ -41,7 +45,7 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
         let Err(error) = result else {
             let is_behind = unwritten.payload_bytes > MAX_UNWRITTEN_PAYLOAD_BYTES;
             let describe_lag = || format!("{} committed bytes wait for its disk", unwritten.payload_bytes);
-            gateway.writes.lock().set_refusal(is_behind.then(describe_lag));
+            gateway.set_store_error(Store::Log, is_behind.then(describe_lag));
             sleep(WRITE_INTERVAL).await;
             continue;
         };
@@ -50,21 +54,28 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
             return Err(error);
         }
         tracing::error!("writes are refused: {error:#}");
-        gateway.writes.lock().set_refusal(Some(format!("{error:#}")));
-        gateway.publish_report();
+        gateway.set_store_error(Store::Log, Some(format!("{error:#}")));
         sleep(REOPEN_INTERVAL).await;
     }
 }
 
 /// Fetches the batches of other writers, and any that the log has lost.
 pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>) -> anyhow::Result<()> {
+    // Every block with records of this gateway's writer is complete below this height.
+    let mut first_own_height = Height(1);
     loop {
         sleep(FETCH_INTERVAL).await;
         // Until the gateway is ready, the indexer fetches what it needs first.
-        if gateway.get_pending().is_none()
-            && let Err(error) = gateway.payloads.fetch_missing(Height(1), |_| true).await
-        {
-            tracing::warn!("the local log is incomplete: {error:#}");
+        if *gateway.chain_index.read_readiness() != Readiness::Ready {
+            continue;
+        }
+        let is_full_copy = gateway.producer.0 < FULL_COPY_COUNT || gateway.payloads.has_recent_reader();
+        let first_height = if is_full_copy { Height(1) } else { first_own_height };
+        let next_height = gateway.log.get_reader().get_committed_height().get_next();
+        let is_needed = |block: &Block| is_full_copy || gateway.has_own_records(block);
+        match gateway.payloads.fetch_missing(first_height, is_needed).await {
+            Ok(()) => first_own_height = next_height,
+            Err(error) => tracing::warn!("the local log is incomplete: {error:#}"),
         }
     }
 }
@@ -79,10 +90,14 @@ pub(crate) async fn publish_reports(gateway: Arc<Gateway>) -> anyhow::Result<()>
 /// A superseded gateway no longer follows the chain, so it must not answer reads from its copy.
 pub(crate) async fn stop_reads_when_superseded(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     let mut status = gateway.client.watch_status();
-    let is_superseded = |status: &ClientStatus| matches!(status.phase, ProducerPhase::Superseded { .. });
-    status.wait_for(is_superseded).await.context("the client has stopped")?;
-    let cause = gateway.describe_supersession().unwrap_or_default();
-    tracing::error!("{cause}");
-    gateway.chain_index.set_pending(Some(cause));
+    loop {
+        if let ProducerPhase::Superseded { generation } = status.borrow_and_update().phase {
+            let cause = WriteError::Superseded { generation }.to_string();
+            tracing::error!("{cause}");
+            gateway.chain_index.set_readiness(Readiness::Superseded(cause));
+            break;
+        }
+        status.changed().await.context("the client has stopped")?;
+    }
     std::future::pending().await
 }

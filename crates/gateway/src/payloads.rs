@@ -5,14 +5,15 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::task::spawn_blocking;
-use wildgate_client::Client;
 use wildgate_client::shards::FetchedBlock;
-use wildgate_payload::{DecodedBatch, verify_payload};
+use wildgate_client::{Client, Commit};
+use wildgate_payload::{DecodedBatch, SealedPayload, verify_payload};
 use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, History, LogRecord, Round};
 
 use crate::identity::list_draw_rounds;
@@ -21,6 +22,8 @@ use crate::local_log::{LocalLog, build_data_record};
 /// A reader asks for a batch once per page, and all followers of the log ask for the newest ones.
 const MAX_CACHED_BYTES: usize = 8 << 20;
 const MAX_CACHED_BATCH_COUNT: usize = 64;
+/// A reader that has met a missing payload is expected to read on for this long.
+const READER_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A height, and a batch's index in its block.
 type BatchKey = (Height, usize);
@@ -36,18 +39,25 @@ pub(crate) struct PayloadStore {
     /// Makes the readers of one missing block share a fetch.
     fetch_lock: tokio::sync::Mutex<()>,
     fetched_block_count: AtomicU64,
+    /// When a reader last met a missing payload.
+    last_miss_time: Mutex<Option<Instant>>,
 }
 
 impl PayloadStore {
     pub fn new(committee: Arc<Committee>, client: Client, log: Arc<LocalLog>, thread_count: usize) -> Self {
-        let (cache, fetch_lock, fetched_block_count) = Default::default();
-        Self { committee, client, log, thread_count, cache, fetch_lock, fetched_block_count }
+        let (cache, fetch_lock, fetched_block_count, last_miss_time) = Default::default();
+        Self { committee, client, log, thread_count, cache, fetch_lock, fetched_block_count, last_miss_time }
     }
 
     pub fn count_fetched_blocks(&self) -> u64 {
         self.fetched_block_count.load(Ordering::Relaxed)
     }
 
+    pub fn has_recent_reader(&self) -> bool {
+        self.last_miss_time.lock().is_some_and(|time| time.elapsed() < READER_LIFETIME)
+    }
+
+    /// Decompresses on the calling thread.
     pub async fn load_batch(
         &self,
         height: Height,
@@ -62,9 +72,7 @@ impl PayloadStore {
             Some(payload) => payload,
             None => self.fetch_payload(height, batch_index).await?,
         };
-        let header = header.clone();
-        let batch =
-            Arc::new(spawn_blocking(move || DecodedBatch::from_verified_payload(&header, &payload)).await?);
+        let batch = Arc::new(DecodedBatch::from_verified_payload(header, &payload));
         let mut cache = self.cache.lock();
         while cache.len() >= MAX_CACHED_BATCH_COUNT
             || cache.iter().map(|(_, cached)| cached.count_bytes()).sum::<usize>() > MAX_CACHED_BYTES
@@ -76,6 +84,7 @@ impl PayloadStore {
     }
 
     async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {
+        *self.last_miss_time.lock() = Some(Instant::now());
         let _guard = self.fetch_lock.lock().await;
         if let Some(payload) = self.log.read_payload(height, batch_index) {
             return Ok(payload);
@@ -130,6 +139,16 @@ impl PayloadStore {
             self.client.request_round(round).await;
         }
         Ok((group, write_result.map_err(Into::into)))
+    }
+}
+
+/// Adds the payloads of other writers' empty batches, such as fences, which then need no fetch.
+pub(crate) fn add_empty_payloads(commit: &mut Commit, empty: &SealedPayload) {
+    let headers = commit.segment.blocks.iter().flat_map(Block::list_headers);
+    for (header, payload) in headers.zip(commit.payloads.iter_mut().flatten()) {
+        if header.record_count == 0 && header.shards_root == empty.shards.get_root() {
+            payload.get_or_insert_with(|| empty.build_stored_payload());
+        }
     }
 }
 

@@ -7,15 +7,19 @@ use std::sync::atomic::AtomicUsize;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use wildgate_api::Problem;
-use wildgate_client::{Client, ProducerPhase, WriteError};
+use wildgate_client::Client;
 use wildgate_node::NodeReport;
-use wildgate_payload::DecodedBatch;
-use wildgate_server::{ChainIndex, LatencyHistogram, LogSource};
-use wildgate_types::{BatchHeader, Block, CommitProof, Height, History, ProducerId};
+use wildgate_payload::{DecodedBatch, RecordFilter};
+use wildgate_server::{ChainIndex, LatencyHistogram, LogSource, Store};
+use wildgate_types::{
+    BatchHeader, Block, BlsSignature, CommitProof, Height, History, Position, ProducerId, Round,
+};
 
 use crate::activity::ActivityLog;
+use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
 use crate::payloads::PayloadStore;
+use crate::skipped_rounds::SkippedRounds;
 use crate::trusted::TrustedValidator;
 use crate::write_table::WriteTable;
 
@@ -25,6 +29,8 @@ pub(crate) struct Gateway {
     pub chain_index: Arc<ChainIndex>,
     pub log: Arc<LocalLog>,
     pub payloads: PayloadStore,
+    pub labels: Arc<LabelIndex>,
+    pub skipped_rounds: Arc<SkippedRounds>,
     pub writes: Mutex<WriteTable>,
     pub activity: Arc<ActivityLog>,
     pub write_latency: LatencyHistogram,
@@ -35,18 +41,26 @@ pub(crate) struct Gateway {
 }
 
 impl Gateway {
-    /// Why a new write would get 503.
-    pub fn get_pending(&self) -> Option<String> {
-        self.describe_supersession().or_else(|| self.writes.lock().get_refusal().map(str::to_owned))
+    /// See [`Readiness::set_store_error`](wildgate_server::Readiness::set_store_error).
+    pub fn set_store_error(&self, store: Store, error: Option<String>) {
+        let previous = self.chain_index.read_readiness().clone();
+        self.chain_index.set_store_error(store, error);
+        if previous != *self.chain_index.read_readiness() {
+            self.publish_report();
+        }
     }
 
-    pub fn describe_supersession(&self) -> Option<String> {
-        let ProducerPhase::Superseded { generation } = self.client.get_status().phase else { return None };
-        Some(WriteError::Superseded { generation }.to_string())
+    pub fn is_own_batch(&self, header: &BatchHeader) -> bool {
+        header.producer == self.producer && header.record_count > 0
+    }
+
+    pub fn has_own_records(&self, block: &Block) -> bool {
+        block.list_headers().any(|header| self.is_own_batch(header))
     }
 
     pub fn publish_report(&self) {
-        let (status, pending) = (self.client.get_status(), self.get_pending());
+        let status = self.client.get_status();
+        let pending = self.chain_index.read_readiness().get_cause().map(str::to_owned);
         self.report.send_replace(NodeReport {
             is_ready: pending.is_none(),
             pending,
@@ -79,6 +93,14 @@ impl LogSource for Gateway {
             let batch = self.payloads.load_batch(height, batch_index, header).await;
             batch.map_err(|error| Problem::create_unavailable(format!("{error:#}")))
         })
+    }
+
+    fn find_candidate(&self, position: Position, filter: &RecordFilter) -> Position {
+        self.labels.find_candidate(position, filter)
+    }
+
+    fn fetch_skipped_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
+        Box::pin(self.skipped_rounds.fetch_signature(round))
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

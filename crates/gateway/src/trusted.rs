@@ -32,11 +32,10 @@ pub(crate) struct TrustedValidator {
 
 impl TrustedValidator {
     pub fn new(index: ValidatorIndex, http_address: &str) -> reqwest::Result<Self> {
-        let builder = reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none());
         Ok(Self {
             index,
             url: format!("http://{http_address}"),
-            http: builder.read_timeout(READ_TIMEOUT).build()?,
+            http: crate::build_http_client().read_timeout(READ_TIMEOUT).build()?,
         })
     }
 

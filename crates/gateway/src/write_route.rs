@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use bytes::Bytes;
 use futures::StreamExt;
 use wildgate_api::{Problem, Receipt};
@@ -36,6 +36,7 @@ pub(crate) async fn post_records(
     let (parts, body) = request.into_parts();
     let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
     let start_time = Instant::now();
+    check_content_encoding(&parts.headers)?;
     let key = parse_idempotency_key(&parts.headers)?;
     if let Some(trusted) = &gateway.trusted_validator
         && let Some(receipt) = trusted.offer_write(&parts.headers, body.clone()).await
@@ -122,6 +123,17 @@ async fn collect_body(
     }
 }
 
+fn check_content_encoding(headers: &HeaderMap) -> Result<(), Problem> {
+    let mut encodings = headers.get_all(header::CONTENT_ENCODING).iter().map(HeaderValue::as_bytes);
+    let Some(encoding) = encodings.find(|encoding| !encoding.eq_ignore_ascii_case(b"identity")) else {
+        return Ok(());
+    };
+    let encoding = String::from_utf8_lossy(encoding);
+    let detail =
+        format!("the header Content-Encoding is {encoding:?}; expected an uncompressed body without it");
+    Err(Problem::new(StatusCode::BAD_REQUEST, detail))
+}
+
 fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<&str>, Problem> {
     let mut values = headers.get_all("idempotency-key").iter();
     let Some(value) = values.next() else { return Ok(None) };
@@ -164,7 +176,11 @@ fn admit_body(gateway: &Gateway, key: Option<&str>, body: &[u8]) -> Result<Admis
     draw_rounds.dedup();
     let write = NewWrite { identity: key_hash.map(identify_request), draw_rounds };
     let request = Request { idempotency_key: key.map(str::to_owned), records };
-    gateway.writes.lock().admit_write(write, key, || gateway.client.enqueue_request(request))
+    gateway.writes.lock().admit_write(write, key, || {
+        // Under the table's lock, which the indexer takes between making the gateway unready and ready.
+        gateway.chain_index.read_readiness().check_ready()?;
+        gateway.client.enqueue_request(request).map_err(convert_write_error)
+    })
 }
 
 async fn wait_for_receipt(admission: Admission) -> Result<Receipt, Problem> {

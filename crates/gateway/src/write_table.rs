@@ -14,7 +14,7 @@ use wildgate_client::WriteError;
 use wildgate_types::Round;
 
 use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
-use crate::key_index::KeyIndex;
+use crate::key_index::{IndexError, KeyIndex};
 
 /// More than the client's queue holds at 400 bytes a record.
 const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
@@ -31,11 +31,12 @@ pub(crate) struct NewWrite {
     pub draw_rounds: Vec<Round>,
 }
 
+#[derive(Default)]
 pub(crate) struct WriteTable {
-    /// The complete index, or why there is none. Without it, no key is known to be new.
-    index: Result<KeyIndex, String>,
-    /// Why new writes are refused although known keys are answered.
-    refusal: Option<String>,
+    /// Complete, if present. Without it, no key is known to be new, and the gateway is not ready.
+    index: Option<KeyIndex>,
+    /// For the indexer, which then opens the index again.
+    lookup_error: Option<IndexError>,
     /// The records' hash and the receipt of each keyed write in `unindexed`.
     by_key: HashMap<ShortHash, (ShortHash, Shared<ReceiptReceiver>)>,
     /// In the order of the client's queue, which is the order of the receipts.
@@ -48,31 +49,12 @@ pub(crate) fn convert_receipt(receipt: wildgate_client::Receipt) -> Receipt {
 }
 
 impl WriteTable {
-    pub fn new() -> Self {
-        Self {
-            index: Err("starting".to_owned()),
-            refusal: None,
-            by_key: HashMap::new(),
-            unindexed: VecDeque::new(),
-        }
+    pub fn set_index(&mut self, index: Option<KeyIndex>) {
+        (self.index, self.lookup_error) = (index, None);
     }
 
-    pub fn set_index(&mut self, index: Result<KeyIndex, String>) {
-        self.index = index;
-    }
-
-    /// Why there is no index, such as a failed lookup.
-    pub fn get_index_error(&self) -> Option<String> {
-        self.index.as_ref().err().cloned()
-    }
-
-    pub fn set_refusal(&mut self, refusal: Option<String>) {
-        self.refusal = refusal;
-    }
-
-    /// Why new writes get 503.
-    pub fn get_refusal(&self) -> Option<&str> {
-        self.refusal.as_ref().or(self.index.as_ref().err()).map(String::as_str)
+    pub fn take_lookup_error(&mut self) -> Option<IndexError> {
+        self.lookup_error.take()
     }
 
     /// Calls `enqueue` unless the key is known or the write is refused.
@@ -80,7 +62,7 @@ impl WriteTable {
         &mut self,
         write: NewWrite,
         key: Option<&str>,
-        enqueue: impl FnOnce() -> Result<ReceiptReceiver, WriteError>,
+        enqueue: impl FnOnce() -> Result<ReceiptReceiver, Problem>,
     ) -> Result<Admission, Problem> {
         if let Some(identity) = write.identity
             && let Some((records_hash, admission)) = self.find_write(identity.key_hash)?
@@ -91,7 +73,7 @@ impl WriteTable {
             return Err(create_key_conflict(key.unwrap_or_default(), admission));
         }
         self.check_capacity()?;
-        let receipt = enqueue().map_err(convert_write_error)?.shared();
+        let receipt = enqueue()?.shared();
         self.by_key.extend(
             write.identity.map(|identity| (identity.key_hash, (identity.records_hash, receipt.clone()))),
         );
@@ -112,17 +94,14 @@ impl WriteTable {
         match self.index.as_ref().map_or(Ok(None), |index| index.find_request(key_hash)) {
             Ok(saved) => Ok(saved.map(|(records_hash, receipt)| (records_hash, Admission::Saved(receipt)))),
             Err(error) => {
-                let cause = format!("{:#}", anyhow::Error::from(error));
-                self.index = Err(cause.clone());
-                Err(create_not_ready(&cause))
+                let problem = Problem::create_unavailable(&error);
+                self.lookup_error = Some(error);
+                Err(problem)
             }
         }
     }
 
     fn check_capacity(&self) -> Result<(), Problem> {
-        if let Some(refusal) = self.get_refusal() {
-            return Err(create_not_ready(refusal));
-        }
         if self.unindexed.len() >= MAX_UNINDEXED_WRITE_COUNT {
             return Err(create_overload(format!(
                 "the write queue holds its limit of {MAX_UNINDEXED_WRITE_COUNT} requests"
@@ -174,10 +153,6 @@ fn create_key_conflict(key: &str, first_write: Admission) -> Problem {
     Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, receipt, detail)
 }
 
-pub(crate) fn create_not_ready(cause: &str) -> Problem {
-    Problem::create_unavailable(format!("the gateway is not ready: {cause}"))
-}
-
 pub(crate) fn create_overload(detail: impl ToString) -> Problem {
     Problem::new(StatusCode::TOO_MANY_REQUESTS, detail).with_retry_after(1)
 }
@@ -207,8 +182,7 @@ mod tests {
             records_hash: ShortHash::hash_records([wildgate_types::merkle::hash_leaf(record.as_bytes())]),
         };
         let write = NewWrite { identity: Some(identity), draw_rounds: Vec::new() };
-        match table.admit_write(write, Some(key), || queued.ok_or(WriteError::QueueFull { queued_bytes: 0 }))
-        {
+        match table.admit_write(write, Some(key), || queued.ok_or(create_overload("full"))) {
             Ok(Admission::Saved(receipt)) => {
                 assert_eq!(receipt, convert_receipt(RECEIPT));
                 200
@@ -222,9 +196,8 @@ mod tests {
     fn knows_a_key_at_every_stage_from_admission_to_the_index() {
         let directory = tempfile::tempdir().unwrap();
         let (mut table, index) =
-            (WriteTable::new(), KeyIndex::open(&directory.path().join("index")).unwrap());
-        assert_eq!(admit_write(&mut table, "a", "1", None), 503);
-        table.set_index(Ok(index.clone()));
+            (WriteTable::default(), KeyIndex::open(&directory.path().join("index")).unwrap());
+        table.set_index(Some(index.clone()));
         assert_eq!(admit_write(&mut table, "a", "1", None), 429);
         let (reply, receiver) = oneshot::channel();
         assert_eq!(admit_write(&mut table, "a", "1", Some(receiver)), 202);
@@ -237,13 +210,9 @@ mod tests {
         reply.send(RECEIPT).unwrap();
         assert!(table.take_saved_writes(&mut update, 10));
         assert_eq!(retry_write(&mut table), [202, 422]);
-        index.write_update(&update, Height(2)).unwrap();
+        index.write_update(&update, crate::key_index::tests::create_checkpoint(Height(2))).unwrap();
         table.evict_keys(&update.requests);
         assert!(table.by_key.is_empty());
         assert_eq!(retry_write(&mut table), [200, 422]);
-
-        table.set_refusal(Some("the disk is full".to_owned()));
-        assert_eq!(retry_write(&mut table), [200, 422]);
-        assert_eq!(admit_write(&mut table, "b", "1", Some(oneshot::channel().1)), 503);
     }
 }

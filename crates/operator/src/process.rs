@@ -34,10 +34,6 @@ impl RoundSource for SharedState {
         self.operator.lock().get_latest_round(get_unix_time_ms())
     }
 
-    fn can_compute_old_rounds(&self) -> bool {
-        true
-    }
-
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let mut progress = self.progress.notified();

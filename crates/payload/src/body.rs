@@ -58,6 +58,7 @@ impl<'de> Visitor<'de> for &mut RecordSink {
     fn visit_seq<A: SeqAccess<'de>>(self, mut elements: A) -> Result<(), A::Error> {
         self.is_in_array = true;
         while let Some(fields) = elements.next_element::<RecordFields<'de>>()? {
+            fields.check_kind().map_err(de::Error::custom)?;
             fields.write_text(&mut self.text);
             self.ends.push((self.text.len(), fields.draw.map(|draw| draw.round)));
         }

@@ -20,6 +20,8 @@ pub const MAX_KIND_BYTES: usize = 64;
 pub const MAX_KEY_BYTES: usize = 1_024;
 /// Common JSON parsers stop at 128 levels, and a page of records adds three.
 pub const MAX_DATA_DEPTH: usize = 100;
+/// The kind of `PLACEHOLDER_RECORD`.
+const RESERVED_KIND: &str = "wildgate.undecodable";
 const MAX_EXCERPT_BYTES: usize = 80;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,6 +50,7 @@ impl Record {
     /// Validates one `RECORD` object of the HTTP API.
     pub fn parse_json(json: &[u8]) -> Result<Self, RecordError> {
         let fields = RecordFields::parse_json(json)?;
+        fields.check_kind().map_err(RecordError::Malformed)?;
         let mut text = Vec::with_capacity(json.len());
         fields.write_text(&mut text);
         check_record_size(text.len(), || "the record".to_owned())?;
@@ -100,6 +103,16 @@ pub struct RecordFields<'a> {
 impl<'a> RecordFields<'a> {
     pub fn parse_json(json: &'a [u8]) -> Result<Self, RecordError> {
         serde_json::from_str(decode_text(json)?).map_err(|error| RecordError::Malformed(error.to_string()))
+    }
+
+    /// For new records only: a log may hold older ones with the reserved kind.
+    pub(crate) fn check_kind(&self) -> Result<(), String> {
+        if self.kind == RESERVED_KIND {
+            return Err(format!(
+                "field `kind` is {RESERVED_KIND:?}, which is reserved for batches that do not decode"
+            ));
+        }
+        Ok(())
     }
 
     pub(crate) fn write_text(&self, output: &mut Vec<u8>) {

@@ -8,11 +8,12 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use axum::{Json, Router};
 use futures::future::BoxFuture;
+use tokio::time::timeout;
 use utoipa::OpenApi;
 use wildgate_api::{Problem, schema};
 use wildgate_beacon::{ChainInfo, DrandHealth, DrandRound, get_current_round, get_period_ms};
 use wildgate_node::get_unix_time_ms;
-use wildgate_types::{BlsSignature, Committee, Round};
+use wildgate_types::{BlsSignature, Committee, Digest, Round};
 
 use crate::query::parse_integer;
 
@@ -26,13 +27,23 @@ pub trait RoundSource: Send + Sync + 'static {
     /// The highest published round.
     fn get_latest_round(&self) -> Option<Round>;
 
-    /// Whether `wait_for_round` obtains a round that fell due long ago, so that its request is held too.
-    fn can_compute_old_rounds(&self) -> bool {
-        false
+    /// Fails while the source's rounds may be stale.
+    fn check_readable(&self) -> Result<(), Problem> {
+        Ok(())
+    }
+
+    /// Obtains an unpublished round below the latest one. The caller applies a timeout.
+    fn fetch_past_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
+        Box::pin(wait_for_signature(self, round))
     }
 
     /// Completes once `round` is published. The caller applies a timeout.
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()>;
+}
+
+async fn wait_for_signature(source: &(impl RoundSource + ?Sized), round: Round) -> Option<BlsSignature> {
+    source.wait_for_round(round).await;
+    source.get_signature(round)
 }
 
 #[derive(Clone)]
@@ -46,17 +57,28 @@ impl DrandState {
         get_current_round(self.committee.get_parameters(), get_unix_time_ms())
     }
 
+    async fn obtain_signature(&self, round: Round, latest_round: Option<Round>) -> Option<BlsSignature> {
+        let hold_ms = MAX_HOLD_PERIOD_COUNT * get_period_ms(self.committee.get_parameters());
+        let hold = Duration::from_millis(hold_ms);
+        if Some(round) < latest_round {
+            timeout(hold, self.source.fetch_past_round(round)).await.ok()?
+        } else if round <= self.get_due_round().get_next() {
+            timeout(hold, wait_for_signature(&*self.source, round)).await.ok()?
+        } else {
+            None
+        }
+    }
+
     /// Round 0 names the latest round, as in drand.
     async fn read_round(&self, round: Round) -> Result<Json<DrandRound>, Problem> {
-        let round =
-            if round == Round(0) { self.source.get_latest_round().unwrap_or(Round(1)) } else { round };
-        let due_round = self.get_due_round();
-        if round.0.abs_diff(due_round.0) <= 1 || (round < due_round && self.source.can_compute_old_rounds()) {
-            let hold_ms = MAX_HOLD_PERIOD_COUNT * get_period_ms(self.committee.get_parameters());
-            let _ =
-                tokio::time::timeout(Duration::from_millis(hold_ms), self.source.wait_for_round(round)).await;
-        }
-        let signature = self.source.get_signature(round).ok_or_else(|| {
+        self.source.check_readable()?;
+        let latest_round = self.source.get_latest_round();
+        let round = if round == Round(0) { latest_round.unwrap_or(Round(1)) } else { round };
+        let signature = match self.source.get_signature(round) {
+            Some(signature) => Some(signature),
+            None => self.obtain_signature(round, latest_round).await,
+        };
+        let signature = signature.ok_or_else(|| {
             let detail = format!("round {round} is not published; round {} is due", self.get_due_round());
             Problem::new(StatusCode::NOT_FOUND, detail)
         })?;
@@ -65,16 +87,36 @@ impl DrandState {
 }
 
 #[derive(OpenApi)]
-#[openapi(paths(get_drand_info, get_latest_drand_round, get_drand_round, get_drand_health))]
+#[openapi(paths(
+    list_drand_chains,
+    get_drand_info,
+    get_latest_drand_round,
+    get_drand_round,
+    get_drand_health
+))]
 pub(crate) struct DrandApi;
 
+/// Every route but `/chains` is also served under the chain hash.
 pub fn build_drand_router(committee: Arc<Committee>, source: Arc<dyn RoundSource>) -> Router {
-    Router::new()
+    let chain_hash = ChainInfo::new(&committee).hash;
+    let chain_routes = Router::new()
         .route("/info", get(get_drand_info))
         .route("/public/latest", get(get_latest_drand_round))
         .route("/public/{round}", get(get_drand_round))
-        .route("/health", get(get_drand_health))
+        .route("/health", get(get_drand_health));
+    Router::new()
+        .route("/chains", get(list_drand_chains))
+        .nest(&format!("/{chain_hash}"), chain_routes.clone())
+        .merge(chain_routes)
         .with_state(DrandState { committee, source })
+}
+
+/// Lists the one chain hash. The other drand routes are also served with it as a prefix: `{chain_hash}/info`.
+#[utoipa::path(get, path = "/chains", tag = "drand", responses(
+    (status = 200, description = "The chain hashes", body = Vec<String>),
+))]
+async fn list_drand_chains(State(state): State<DrandState>) -> Json<[Digest; 1]> {
+    Json([ChainInfo::new(&state.committee).hash])
 }
 
 /// Reads the beacon's public key and period.
@@ -96,7 +138,7 @@ async fn get_latest_drand_round(State(state): State<DrandState>) -> Result<Json<
 
 /// Reads a round.
 ///
-/// A request for the current or the next round waits up to two periods for it.
+/// A request for a round up to the next one waits up to two periods for it.
 #[utoipa::path(get, path = "/public/{round}", tag = "drand", params(("round" = u64, Path)), responses(
     (status = 200, description = "The round", body = schema::DrandRound),
     (status = 404, response = schema::ProblemResponse),
@@ -113,6 +155,7 @@ async fn get_drand_round(
     (status = 200, description = "The latest round is at most one period late", body = Object),
 ))]
 async fn get_drand_health(State(state): State<DrandState>) -> Result<Json<DrandHealth>, Problem> {
+    state.source.check_readable()?;
     let current = state.source.get_latest_round().unwrap_or_default();
     let health @ DrandHealth { expected, .. } = DrandHealth { current, expected: state.get_due_round() };
     if !health.is_healthy() {

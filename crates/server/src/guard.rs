@@ -27,9 +27,8 @@ pub(crate) fn check_host(access: &HttpAccess, headers: &HeaderMap) -> Result<(),
     Err(Problem::new(StatusCode::FORBIDDEN, detail))
 }
 
-/// Returns the request's `Origin`, if it has one that is allowed.
-pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<Option<HeaderValue>, Problem> {
-    let Some(value) = headers.get(header::ORIGIN) else { return Ok(None) };
+pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<(), Problem> {
+    let Some(value) = headers.get(header::ORIGIN) else { return Ok(()) };
     let origin = String::from_utf8_lossy(value.as_bytes());
     let is_same_origin = origin
         .strip_prefix("http://")
@@ -40,8 +39,7 @@ pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<O
         .iter()
         .any(|allowed| allowed.trim_end_matches('/').eq_ignore_ascii_case(&origin));
     if is_same_origin || is_listed {
-        // A clone would pin the connection's read buffer.
-        return Ok(HeaderValue::from_bytes(value.as_bytes()).ok());
+        return Ok(());
     }
     Err(Problem::new(StatusCode::FORBIDDEN, format!("Origin {origin:?} is not one of allowed_origins")))
 }

@@ -9,6 +9,8 @@ use tokio::sync::watch;
 use wildgate_beacon::BeaconLedger;
 use wildgate_types::{Block, Committee, Height, Position, ValidatorIndex, View};
 
+use crate::{Readiness, Store};
+
 /// The index has one entry per this many heights, and readers search the blocks in between.
 const SPAN_HEIGHT_COUNT: u64 = 128;
 
@@ -23,6 +25,7 @@ struct Totals {
 pub struct ChainIndex {
     committee: Arc<Committee>,
     state: RwLock<IndexState>,
+    readiness: RwLock<Readiness>,
     committed_height: watch::Sender<Height>,
 }
 
@@ -33,7 +36,6 @@ pub(crate) struct IndexState {
     pub ledger: BeaconLedger,
     pub view: View,
     pub leader: Option<ValidatorIndex>,
-    pub pending: Option<String>,
 }
 
 impl ChainIndex {
@@ -45,9 +47,13 @@ impl ChainIndex {
             ledger: BeaconLedger::new(committee.get_parameters()),
             view: View::default(),
             leader: None,
-            pending: Some("starting".to_owned()),
         };
-        Self { committee, state: RwLock::new(state), committed_height: watch::Sender::new(Height(0)) }
+        Self {
+            committee,
+            state: RwLock::new(state),
+            readiness: RwLock::new(Readiness::CatchingUp("starting".to_owned())),
+            committed_height: watch::Sender::new(Height(0)),
+        }
     }
 
     pub fn get_committee(&self) -> &Arc<Committee> {
@@ -77,9 +83,22 @@ impl ChainIndex {
         (state.view, state.leader) = (view, Some(leader));
     }
 
-    /// What the node is waiting for; `None` makes it ready. Until then, reads of the log get 503.
+    /// What a validator is waiting for; `None` makes it ready. Until then, reads of the log get 503.
     pub fn set_pending(&self, pending: Option<String>) {
-        self.state.write().pending = pending;
+        self.set_readiness(pending.map_or(Readiness::Ready, Readiness::CatchingUp));
+    }
+
+    pub fn set_readiness(&self, readiness: Readiness) {
+        *self.readiness.write() = readiness;
+    }
+
+    /// See [`Readiness::set_store_error`].
+    pub fn set_store_error(&self, store: Store, error: Option<String>) {
+        self.readiness.write().set_store_error(store, error);
+    }
+
+    pub fn read_readiness(&self) -> RwLockReadGuard<'_, Readiness> {
+        self.readiness.read()
     }
 
     pub fn get_committed_height(&self) -> Height {

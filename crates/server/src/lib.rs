@@ -1,7 +1,9 @@
 //! Wildgate's HTTP server: the access guard, and the read routes that gateways and validators share.
 //! `docs/http-api.md` is the reference for users.
 
+mod budget;
 mod drand;
+mod event_source;
 mod guard;
 mod index;
 mod listener;
@@ -9,7 +11,10 @@ mod metrics;
 mod openapi;
 mod query;
 mod reader;
+mod readiness;
 mod routes;
+mod scan;
+mod scheduler;
 mod server;
 mod source;
 
@@ -18,6 +23,8 @@ pub use guard::check_bearer_token;
 pub use index::ChainIndex;
 pub use metrics::LatencyHistogram;
 pub use openapi::build_openapi_document;
+pub use readiness::{Readiness, Store};
 pub use routes::build_read_router;
+pub use scheduler::ReadLimits;
 pub use server::{serve_http, serve_with_fast_path};
 pub use source::{LogSource, ResponseEditor};

@@ -6,16 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::http::Request;
-use axum::response::{IntoResponse, Response};
+use axum::response::Response;
 use axum::serve::Listener;
 use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
-use hyper::service::{Service, service_fn};
+use hyper::service::Service;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
-use wildgate_api::Problem;
 
 /// Bounds a request's headers, and the read buffer that a connection keeps while its write waits.
 const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
@@ -25,12 +24,22 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The connections beyond the limit that are being told so. Further ones wait in the kernel's backlog.
 const MAX_REFUSAL_COUNT: usize = 16;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the kernel's memory for a client that reads nothing. It would otherwise take 4 MiB.
+const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
+
+/// Whether a connection is within the limit on their count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Admission {
+    Accepted,
+    /// Its first request is to be answered with an error.
+    Refused,
+}
 
 /// Runs `serve` for each connection. A failed `accept`, such as EMFILE, is retried.
 pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'static>(
     listener: std::net::TcpListener,
     max_connection_count: usize,
-    serve: impl Fn(TcpStream) -> Task,
+    serve: impl Fn(TcpStream, Admission) -> Task,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let mut listener = TcpListener::from_std(listener)?;
@@ -39,10 +48,11 @@ pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'stati
     loop {
         let (stream, _) = Listener::accept(&mut listener).await;
         if let Ok(permit) = connections.clone().try_acquire_owned() {
-            tokio::spawn(serve(stream).map(|()| drop(permit)));
+            tokio::spawn(serve(stream, Admission::Accepted).map(|()| drop(permit)));
         } else {
             let permit = refusals.clone().acquire_owned().await;
-            tokio::spawn(refuse_connection(stream, max_connection_count).map(|()| drop(permit)));
+            let refusal = tokio::time::timeout(REFUSAL_TIMEOUT, serve(stream, Admission::Refused));
+            tokio::spawn(refusal.map(|_| drop(permit)));
         }
     }
 }
@@ -52,10 +62,12 @@ pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'stati
 /// `axum::serve` would add protocol detection, upgrades and a shutdown signal to every poll.
 pub(crate) async fn serve_connection(
     stream: TcpStream,
+    admission: Admission,
     service: impl Service<Request<Incoming>, Response = Response, Error = Infallible>,
 ) {
     if configure_socket(&stream).is_ok() {
         let connection = http1::Builder::new()
+            .keep_alive(admission == Admission::Accepted)
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
@@ -66,16 +78,10 @@ pub(crate) async fn serve_connection(
 
 fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    socket2::SockRef::from(stream).set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+    {
+        let socket = socket2::SockRef::from(stream);
+        socket.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
+        socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
+    }
     stream.set_nodelay(true)
-}
-
-async fn refuse_connection(stream: TcpStream, max_connection_count: usize) {
-    let detail = format!("this node already has its limit of {max_connection_count} HTTP connections");
-    let refuse_request =
-        |_| std::future::ready(Ok::<_, Infallible>(Problem::create_unavailable(&detail).into_response()));
-    let connection = http1::Builder::new()
-        .keep_alive(false)
-        .serve_connection(TokioIo::new(stream), service_fn(refuse_request));
-    let _ = tokio::time::timeout(REFUSAL_TIMEOUT, connection).await;
 }

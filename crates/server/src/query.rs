@@ -7,6 +7,7 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use wildgate_api::Problem;
+use wildgate_payload::RecordFilter;
 
 const DEFAULT_LIMIT: u64 = 1_000;
 /// Longer waits are shortened, so that a request does not outlive the proxies on its path.
@@ -49,13 +50,16 @@ impl QueryParameters {
 
     /// Returns `from`, and `limit` reduced to `max_limit`.
     pub fn parse_page(&self, max_limit: usize) -> Result<(u64, usize), Problem> {
-        self.check_names(&["from", "limit"])?;
         let limit =
             self.get_value("limit").map_or(Ok(DEFAULT_LIMIT), |value| parse_integer("limit", value))?;
         if limit == 0 {
             return Err(create_bad_request("limit is 0; expected at least 1"));
         }
         Ok((self.parse_from()?, limit.min(max_limit as u64) as usize))
+    }
+
+    pub fn parse_filter(&self) -> RecordFilter {
+        RecordFilter::new(self.get_value("kind"), self.get_value("key"))
     }
 
     /// A duration with a unit, or a number of seconds.

@@ -1,17 +1,22 @@
 //! Locates and loads the committed batches that the routes read.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use axum::http::StatusCode;
+use axum::body::Bytes;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use either::Either;
+use serde::Serialize;
 use tokio::sync::Semaphore;
 use wildgate_api::Problem;
-use wildgate_payload::DecodedBatch;
-use wildgate_types::{Block, Height, Position};
+use wildgate_payload::{DecodedBatch, RecordFilter};
+use wildgate_types::{BatchHeader, Block, Height, Position};
 
-use crate::{ChainIndex, LogSource};
+use crate::budget::ResponseBudget;
+use crate::scheduler::{ReadScheduler, ReadSize};
+use crate::{ChainIndex, LogSource, ReadLimits};
 
-/// Bounds a page's latency on a validator, which fetches the shards of each batch from its peers.
-pub(crate) const MAX_PAGE_BATCH_COUNT: usize = 256;
 /// Each proof that is being built holds a batch and a thread.
 const MAX_CONCURRENT_PROOF_COUNT: usize = 2;
 
@@ -20,7 +25,23 @@ const MAX_CONCURRENT_PROOF_COUNT: usize = 2;
 pub(crate) struct LogReader {
     pub index: Arc<ChainIndex>,
     pub source: Arc<dyn LogSource>,
+    pub scheduler: Arc<ReadScheduler>,
+    pub budget: Arc<ResponseBudget>,
     pub proof_permits: Arc<Semaphore>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum EntryKind {
+    Record,
+    Draw,
+}
+
+struct BatchLocation {
+    height: Height,
+    /// In its block.
+    batch_index: usize,
+    header: BatchHeader,
+    positions: Range<Position>,
 }
 
 pub(crate) struct LoadedBatch {
@@ -42,25 +63,54 @@ impl LoadedBatch {
     pub fn get_end_position(&self) -> Position {
         self.get_position(self.records.count_records())
     }
-}
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum BatchFilter {
-    HasRecords,
-    HasDraws,
+    /// The indexes of the entries at or after `position` that pass `filter`.
+    pub fn list_matches(
+        &self,
+        position: Position,
+        kind: EntryKind,
+        filter: &RecordFilter,
+    ) -> impl Iterator<Item = usize> {
+        let first_index = self.find_index(position);
+        let indexes = match kind {
+            EntryKind::Record => Either::Left(first_index..self.records.count_records()),
+            EntryKind::Draw => {
+                Either::Right(self.records.list_draw_indexes().skip_while(move |index| *index < first_index))
+            }
+        };
+        indexes.filter(|&index| self.records.get_record(index).is_some_and(|record| filter.is_match(record)))
+    }
 }
 
 impl LogReader {
-    pub fn new(index: Arc<ChainIndex>, source: Arc<dyn LogSource>) -> Self {
-        Self { index, source, proof_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PROOF_COUNT)) }
+    pub fn new(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, limits: ReadLimits) -> Self {
+        Self {
+            index,
+            source,
+            scheduler: Arc::new(ReadScheduler::new(limits.runtime, limits.concurrency)),
+            budget: Arc::new(ResponseBudget::new(limits.max_response_bytes)),
+            proof_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PROOF_COUNT)),
+        }
     }
 
     /// A node that has not caught up would answer from a stale log.
-    pub fn check_ready(&self) -> Result<(), Problem> {
-        match &self.index.read_state().pending {
-            Some(pending) => Err(Problem::create_unavailable(format!("the node is not ready: {pending}"))),
-            None => Ok(()),
-        }
+    pub fn check_readable(&self) -> Result<(), Problem> {
+        self.index.read_readiness().check_readable()
+    }
+
+    /// Runs `read` when the scheduler allows it.
+    pub async fn schedule_read<T: Send + 'static, Read: Future<Output = T> + Send + 'static>(
+        &self,
+        size: ReadSize,
+        read: impl FnOnce(Self) -> Read,
+    ) -> T {
+        self.scheduler.run_read(size, read(self.clone())).await
+    }
+
+    /// A response that counts against the budget.
+    pub fn encode_response(&self, value: &impl Serialize) -> Result<Response, Problem> {
+        let body = serde_json::to_vec(value).expect("every response type has string keys");
+        self.budget.charge_body(body).map(build_json_response)
     }
 
     pub fn read_block(&self, height: Height) -> Result<Block, Problem> {
@@ -84,31 +134,54 @@ impl LogReader {
 
     /// The batch that contains `position`.
     pub async fn load_batch_at(&self, position: Position) -> Result<LoadedBatch, Problem> {
-        self.load_next_batch(position, BatchFilter::HasRecords).await?.ok_or_else(|| {
+        self.load_next_batch(position, EntryKind::Record, &RecordFilter::default()).await?.ok_or_else(|| {
             let record_count = self.index.get_record_count();
             let detail = format!("position {position} is not in the log, which has {record_count} records");
             Problem::new(StatusCode::NOT_FOUND, detail)
         })
     }
 
-    /// The first batch that passes `filter` and has a record at or after `position`.
+    /// The first batch that ends after `position`, has an entry of `kind`, and may have a match of `filter`.
     pub async fn load_next_batch(
         &self,
         position: Position,
-        filter: BatchFilter,
+        kind: EntryKind,
+        filter: &RecordFilter,
     ) -> Result<Option<LoadedBatch>, Problem> {
+        let mut candidate = self.source.find_candidate(position, filter);
+        while let Some(location) = self.locate_next_batch(candidate, kind).await? {
+            let BatchLocation { height, batch_index, header, positions } = location;
+            candidate = self.source.find_candidate(candidate.max(positions.start), filter);
+            if candidate < positions.end {
+                let records = self.source.load_batch(height, batch_index, &header).await?;
+                return Ok(Some(LoadedBatch { height, first_position: positions.start, records }));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn locate_next_batch(
+        &self,
+        position: Position,
+        kind: EntryKind,
+    ) -> Result<Option<BatchLocation>, Problem> {
         let mut next_height = self.find_height(position)?;
         while let Some(height) = next_height {
-            // Blocks and cached batches are read without suspending, and the node's other work shares this thread.
+            // Blocks are read without suspending, and other work shares this thread.
             tokio::task::coop::consume_budget().await;
             let block = self.read_block(height)?;
             let mut first_position = block.first_position;
             for (batch_index, header) in block.list_headers().enumerate() {
                 let end_position = Position(first_position.0 + u64::from(header.record_count));
-                let is_match = filter == BatchFilter::HasRecords || header.draw_count > 0;
-                if is_match && end_position > position.max(first_position) {
-                    let records = self.source.load_batch(height, batch_index, header).await?;
-                    return Ok(Some(LoadedBatch { height, first_position, records }));
+                let has_kind = kind == EntryKind::Record || header.draw_count > 0;
+                if has_kind && end_position > position.max(first_position) {
+                    let positions = first_position..end_position;
+                    return Ok(Some(BatchLocation {
+                        height,
+                        batch_index,
+                        header: header.clone(),
+                        positions,
+                    }));
                 }
                 first_position = end_position;
             }
@@ -116,6 +189,10 @@ impl LogReader {
         }
         Ok(None)
     }
+}
+
+pub(crate) fn build_json_response(body: Bytes) -> Response {
+    ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 pub(crate) fn create_unreadable(height: Height) -> Problem {

@@ -4,27 +4,24 @@ use std::convert::Infallible;
 use std::future::Ready;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
-use axum::http::{HeaderName, HeaderValue, Method, Request, StatusCode, header};
+use axum::http::{Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
-use tower_service::Service;
+use tower::{Layer, ServiceExt};
+use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
 use wildgate_node::HttpAccess;
 
-use crate::guard;
-use crate::listener::{accept_connections, serve_connection};
+use crate::listener::{Admission, accept_connections, serve_connection};
+use crate::{event_source, guard};
 
 const MAX_REJECTION_BYTES: usize = 16 << 10;
-
-const PREFLIGHT_HEADERS: [(HeaderName, &str); 3] = [
-    (header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE"),
-    (header::ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, idempotency-key, last-event-id"),
-    (header::ACCESS_CONTROL_MAX_AGE, "600"),
-];
+const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(600);
 
 /// Serves `router` until the future is dropped.
 ///
@@ -45,58 +42,91 @@ pub async fn serve_with_fast_path<Answer: Future<Output = Response> + Send + 'st
     access: &HttpAccess,
     fast_path: impl Fn(Request<Incoming>) -> Result<Answer, Box<Request<Incoming>>> + Send + Sync + 'static,
 ) -> io::Result<()> {
-    let server = Arc::new(Server { router: router.with_state(()), access: access.clone(), fast_path });
-    let serve_stream = |stream| {
+    let server = Arc::new(Server {
+        router: router.with_state(()),
+        access: access.clone(),
+        cors: build_cors_layer(),
+        fast_path,
+    });
+    let serve_stream = |stream, admission| {
         let server = server.clone();
         async move {
             let service = service_fn(|request| {
-                guard_request(&server, request).map(|result| Ok::<_, Infallible>(result.into_response()))
+                server
+                    .guard_request(request, admission)
+                    .map(|result| Ok::<_, Infallible>(result.into_response()))
             });
-            serve_connection(stream, service).await;
+            serve_connection(stream, admission, service).await;
         }
     };
     accept_connections(listener, access.max_connection_count, serve_stream).await
+}
+
+/// For requests whose `Origin` has passed the guard.
+fn build_cors_layer() -> CorsLayer {
+    CorsLayer::new()
+        .allow_origin(AllowOrigin::mirror_request())
+        .allow_methods([Method::GET, Method::POST, Method::DELETE])
+        .allow_headers(AllowHeaders::mirror_request())
+        .allow_credentials(true)
+        .allow_private_network(true)
+        .expose_headers([header::RETRY_AFTER])
+        .max_age(PREFLIGHT_MAX_AGE)
 }
 
 struct Server<FastPath> {
     fast_path: FastPath,
     router: Router,
     access: HttpAccess,
+    cors: CorsLayer,
 }
 
-async fn guard_request<Answer: Future<Output = Response>>(
-    Server { router, access, fast_path }: &Server<
-        impl Fn(Request<Incoming>) -> Result<Answer, Box<Request<Incoming>>>,
-    >,
-    request: Request<Incoming>,
-) -> Result<Response, Problem> {
-    guard::check_host(access, request.headers())?;
-    let origin = guard::check_origin(access, request.headers())?;
-    let method = request.method().clone();
-    let mut response = if origin.is_some() && method == Method::OPTIONS {
-        (StatusCode::NO_CONTENT, PREFLIGHT_HEADERS).into_response()
-    } else if let Err(problem) = guard::check_token(access, &method, request.headers()) {
-        ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
-    } else {
-        match fast_path(request) {
-            Ok(answer) => answer.await,
-            // Boxed, because every connection reserves space for this function's future.
-            Err(request) => Box::pin(route_request(router, *request)).await,
+impl<FastPath, Answer> Server<FastPath>
+where
+    FastPath: Fn(Request<Incoming>) -> Result<Answer, Box<Request<Incoming>>> + Sync,
+    Answer: Future<Output = Response> + Send,
+{
+    async fn guard_request(
+        &self,
+        request: Request<Incoming>,
+        admission: Admission,
+    ) -> Result<Response, Problem> {
+        guard::check_host(&self.access, request.headers())?;
+        guard::check_origin(&self.access, request.headers())?;
+        if !request.headers().contains_key(header::ORIGIN) {
+            return Ok(self.answer_request(request, admission).await);
         }
-    };
-    if let Some(origin) = origin {
-        let headers = response.headers_mut();
-        headers.insert(header::ACCESS_CONTROL_ALLOW_ORIGIN, origin);
-        headers.insert(header::ACCESS_CONTROL_EXPOSE_HEADERS, HeaderValue::from_static("retry-after"));
-        headers.append(header::VARY, HeaderValue::from_static("origin"));
+        let service =
+            tower::service_fn(|request| self.answer_request(request, admission).map(Ok::<_, Infallible>));
+        // Boxed, because every connection reserves space for this function's future.
+        let Ok(response) = self.cors.layer(service).oneshot(request).boxed().await;
+        Ok(response)
     }
-    Ok(response)
+
+    async fn answer_request(&self, request: Request<Incoming>, admission: Admission) -> Response {
+        let is_event_source = event_source::is_event_source(request.headers());
+        let response = if admission == Admission::Refused {
+            let limit = self.access.max_connection_count;
+            Problem::create_unavailable(format!(
+                "this node already has its limit of {limit} HTTP connections"
+            ))
+            .into_response()
+        } else if let Err(problem) = guard::check_token(&self.access, request.method(), request.headers()) {
+            ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+        } else {
+            match (self.fast_path)(request) {
+                Ok(answer) => return answer.await,
+                Err(request) => Box::pin(route_request(&self.router, *request)).await,
+            }
+        };
+        if is_event_source { event_source::convert_unavailable(response) } else { response }
+    }
 }
 
 async fn route_request(router: &Router, request: Request<Incoming>) -> Response {
     // A clone of the URI would pin the connection's read buffer while the handler waits.
     let (method, path) = (request.method().clone(), request.uri().path().to_owned());
-    let Ok(response) = router.clone().call(request).await;
+    let Ok(response) = router.clone().oneshot(request).await;
     convert_rejection(response, &method, &path).await
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use wildgate_api::{Draw, HeightSummary, Problem, Status};
-use wildgate_payload::DecodedBatch;
+use wildgate_payload::{DecodedBatch, RecordFilter};
 use wildgate_types::{BatchHeader, BlsSignature, Height, History, Position, Round};
 
 use crate::LatencyHistogram;
@@ -14,13 +14,24 @@ use crate::LatencyHistogram;
 pub trait LogSource: History + Send + Sync + 'static {
     /// The records of the batch with `header`, which is at `batch_index` in the block at `height`.
     ///
-    /// A reader asks for the same batch once per page, so implementations cache recent batches.
+    /// A reader asks for the same batch once per page, so implementations cache recent batches. It is
+    /// called on the runtime of the `ReadLimits`.
     fn load_batch<'a>(
         &'a self,
         height: Height,
         batch_index: usize,
         header: &'a BatchHeader,
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>>;
+
+    /// A position from `position` on, such that no record in between passes `filter`.
+    fn find_candidate(&self, position: Position, _filter: &RecordFilter) -> Position {
+        position
+    }
+
+    /// The verified signature of a past round that the chain has skipped. The caller applies a timeout.
+    fn fetch_skipped_round(&self, _round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
+        Box::pin(std::future::ready(None))
+    }
 
     /// Totals for `/metrics`. `behavior.censor` is rendered as `wildgate_behavior_total{name="censor"}`.
     fn list_counters(&self) -> BTreeMap<String, u64>;

@@ -81,6 +81,11 @@ async fn connection_beyond_the_limit_gets_503_until_another_closes() {
     for expected in ["HTTP/1.1 503", "retry-after: 1", "limit of 2 HTTP connections"] {
         assert!(response.contains(expected), "{response}");
     }
+    let request = "GET /stream HTTP/1.1\r\nHost: localhost\r\nAccept: text/event-stream\r\nOrigin: http://localhost\r\n\r\n";
+    let response = read_until_closed(send_text(address, request)).await;
+    for expected in ["HTTP/1.1 200", "text/event-stream", "access-control-allow-origin", "\nretry: 1000\n"] {
+        assert!(response.contains(expected), "{response}");
+    }
     drop(open_streams);
     let request = "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
     let retry = async { while !read_until_closed(send_text(address, request)).await.ends_with("read") {} };

@@ -70,7 +70,7 @@ async fn only_the_own_and_listed_origins_are_served() {
 #[tokio::test]
 async fn a_listed_origin_can_pass_the_preflight_and_read_errors() {
     let server = TestServer::start(Some("secret"));
-    for (method, expected_status) in [(Method::OPTIONS, 204), (Method::POST, 401)] {
+    for (method, expected_status) in [(Method::OPTIONS, 200), (Method::POST, 401)] {
         let response = server.send_request(method, "/", &[("origin", GAME_ORIGIN)]).await;
         assert_eq!(response.status(), expected_status);
         assert_eq!(response.headers()["access-control-allow-origin"], GAME_ORIGIN);
@@ -107,4 +107,15 @@ async fn headers_above_the_connection_buffer_are_refused() {
     let server = TestServer::start(None);
     assert_eq!(server.get_write_status("cookie", &"c".repeat(30 << 10)).await, 200);
     assert_eq!(server.get_write_status("cookie", &"c".repeat(70 << 10)).await, 431);
+}
+
+#[tokio::test]
+async fn a_listed_origin_may_send_any_header() {
+    let headers = [
+        ("origin", GAME_ORIGIN),
+        ("access-control-request-method", "GET"),
+        ("access-control-request-headers", "cache-control,traceparent"),
+    ];
+    let response = TestServer::start(None).send_request(Method::OPTIONS, "/", &headers).await;
+    assert_eq!(response.headers()["access-control-allow-headers"], "cache-control,traceparent");
 }

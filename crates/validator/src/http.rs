@@ -12,11 +12,11 @@ use axum::{Json, Router};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::Serialize;
-use tokio::sync::Semaphore;
+use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_node::HttpAccess;
 use wildgate_payload::{DecodedBatch, decode_batch};
-use wildgate_server::{LogSource, ResponseEditor, build_read_router, serve_http};
+use wildgate_server::{LogSource, ReadLimits, ResponseEditor, build_read_router, serve_http};
 use wildgate_types::{BatchHeader, Block, CommitProof, Height, History};
 
 use crate::Validator;
@@ -24,8 +24,9 @@ use crate::evidence::EvidenceEntry;
 use crate::forged_responses::{ForgingEditor, answer_write};
 use crate::offload::run_computation;
 
-/// Each load holds a whole batch in memory, and sends requests to a quarter of the validators.
-const MAX_CONCURRENT_LOAD_COUNT: usize = 2;
+/// Each read holds a whole batch in memory, and may send requests to a quarter of the validators.
+const MAX_CONCURRENT_READ_COUNT: usize = 2;
+const MAX_RESPONSE_BYTES: usize = 32 << 20;
 /// Long enough for a reader to request its next page.
 const CACHE_LIFETIME: Duration = Duration::from_secs(3);
 
@@ -37,7 +38,6 @@ type CacheEntry = (BatchKey, Arc<DecodedBatch>);
 struct ShardSource {
     validator: Arc<Validator>,
     cache: Arc<Mutex<Option<CacheEntry>>>,
-    load_permits: Semaphore,
 }
 
 #[derive(Serialize)]
@@ -50,9 +50,13 @@ pub(crate) async fn serve_routes(
     listener: TcpListener,
     access: HttpAccess,
 ) -> std::io::Result<()> {
-    let load_permits = Semaphore::new(MAX_CONCURRENT_LOAD_COUNT);
-    let source = ShardSource { validator: validator.clone(), cache: Arc::default(), load_permits };
-    let read_router = build_read_router(validator.chain_index.clone(), Arc::new(source))
+    let source = ShardSource { validator: validator.clone(), cache: Arc::default() };
+    let limits = ReadLimits {
+        runtime: Handle::current(),
+        concurrency: MAX_CONCURRENT_READ_COUNT,
+        max_response_bytes: MAX_RESPONSE_BYTES,
+    };
+    let read_router = build_read_router(validator.chain_index.clone(), Arc::new(source), limits)
         .layer(map_request_with_state(validator.clone(), settle_chain));
     let router =
         Router::new().route("/v1/evidence", get(list_evidence)).route("/v1/records", post(answer_write));
@@ -94,11 +98,6 @@ impl ShardSource {
         key @ (height, batch_index): BatchKey,
         header: BatchHeader,
     ) -> Result<Arc<DecodedBatch>, Problem> {
-        let _permit = self.load_permits.acquire().await;
-        // Another reader may have loaded the batch during the wait.
-        if let Some(batch) = self.get_cached_batch(key) {
-            return Ok(batch);
-        }
         let create_unreadable =
             || Problem::create_unavailable(format!("the block at height {height} cannot be read"));
         let block = self.read_block(height).ok_or_else(create_unreadable)?;

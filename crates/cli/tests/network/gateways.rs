@@ -204,3 +204,47 @@ fn gateway_with_a_full_disk_refuses_writes_with_the_cause_and_recovers() {
     receipts.insert("b".to_owned(), save_bet(&gateway.url, "b"));
     check_receipts(&gateway.url, &receipts);
 }
+
+#[test]
+fn restarted_gateway_serves_no_stale_answer_and_keeps_an_event_source_alive() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let url = network.read_descriptor().gateway_url;
+    network.submit_bet("a");
+    network.start_fault(json!({"type": "pause", "validators": "all"}));
+    network.start_fault(json!({"type": "gateway_crash", "disk": "wipe", "duration": "100ms"}));
+    let send_read =
+        |path, accept| create_http_client().get(format!("{url}{path}")).header("accept", accept).send();
+    wait_until("the new process answers", || send_read("/metrics", "*/*").is_ok());
+    for path in ["/v1/status", "/v1/records", "/v1/records/stream", "/drand/public/latest", "/drand/public/1"]
+    {
+        assert_eq!(send_read(path, "*/*").unwrap().status(), 503, "{path}");
+    }
+    let stream = send_read("/v1/records/stream", "text/event-stream").unwrap();
+    assert!(stream.status() == 200 && stream.headers()["content-type"] == "text/event-stream");
+    assert!(stream.text().unwrap().ends_with("retry: 1000\n\n"));
+    restart_gateway(&network);
+    assert_eq!(network.get_json("/v1/status")["record_count"], 1);
+}
+
+#[test]
+fn key_index_of_another_network_or_writer_gives_no_receipt_and_hides_none() {
+    let network = TestNetwork::start_scenario("validators = 4\ngateways = 2");
+    let other = TestNetwork::with_permit(None);
+    other.run_successfully(&["up", "--detach", "--validators", "4"]);
+    let [own, sibling, foreign] = [(&network, 0), (&network, 1), (&other, 0)]
+        .map(|(network, index)| network.read_descriptor().gateways.remove(index));
+    let own_path = own.data_dir.unwrap().join("idempotency.index");
+    let first_receipt = save_bet(&own.url, "first");
+    for (key, source) in [("sibling", sibling), ("foreign", foreign)] {
+        save_bet(&source.url, key);
+        let source_path = source.data_dir.unwrap().join("idempotency.index");
+        let saved_size = source_path.metadata().unwrap().len();
+        wait_until("the key is indexed", || source_path.metadata().unwrap().len() > saved_size + 128);
+        crash_gateway(&network, "keep");
+        std::fs::copy(&source_path, &own_path).unwrap();
+        restart_gateway(&network);
+        let record_count = network.get_json("/v1/status")["record_count"].clone();
+        assert_eq!(save_bet(&own.url, key)["first_position"], record_count, "{key}");
+        assert_eq!(save_bet(&own.url, "first"), first_receipt);
+    }
+}

@@ -115,3 +115,32 @@ fn a_proof_verifies_offline_unless_a_field_is_altered() {
         assert!(verify_record_proof(&genesis, &altered).is_err(), "alteration {index}");
     }
 }
+
+#[test]
+fn drand_routes_have_the_chain_hash_prefix_and_every_past_round() {
+    let network = TestNetwork::start_scenario("validators = 4\nbeacon_period = \"1s\"");
+    let get_next_round = || network.get_json("/v1/status")["next_draw_round"].as_u64().unwrap();
+    let stall = network.start_fault(json!({"type": "beacon_stall", "release_backlog": false}));
+    let last_round = get_next_round() + 2;
+    wait_until("several rounds are skipped", || get_next_round() > last_round + 2);
+    network.end_fault(stall);
+    let descriptor = network.read_descriptor();
+    let urls = [descriptor.gateway_url + "/drand", descriptor.operators[0].url.clone()];
+    let chain_hash = get_json(&format!("{}/info", urls[0]))["hash"].as_str().unwrap().to_owned();
+    for url in &urls {
+        assert_eq!(get_json(&format!("{url}/chains")), json!([chain_hash]));
+        assert_eq!(get_json(&format!("{url}/{chain_hash}/info"))["hash"], chain_hash);
+        wait_until("a later round is served", || {
+            let response =
+                create_http_client().get(format!("{url}/{chain_hash}/public/latest")).send().unwrap();
+            response.json::<Value>().unwrap()["round"].as_u64() > Some(last_round)
+        });
+        let other_chain = create_http_client().get(format!("{url}/{}/info", "0".repeat(64))).send().unwrap();
+        assert_eq!(other_chain.status(), 404);
+    }
+    for round in 1..=last_round {
+        let [from_gateway, from_operator] =
+            urls.each_ref().map(|url| get_json(&format!("{url}/{chain_hash}/public/{round}")));
+        assert_eq!(from_gateway, from_operator);
+    }
+}

@@ -174,3 +174,15 @@ fn full_queue_answers_429_and_never_saves_the_refused_write() {
     let record_count = network.submit_bet("last")["first_position"].as_u64().unwrap() - 16;
     assert!((24 * 16..=16 * refused_index as u64).contains(&record_count), "record_count is {record_count}");
 }
+
+#[test]
+fn compressed_body_and_reserved_kind_are_refused_by_name() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let url = network.read_descriptor().gateway_url;
+    let request = create_http_client().post(format!("{url}/v1/records")).header("Content-Encoding", "gzip");
+    let response = request.body(vec![0x1f, 0x8b, 8, 0]).send().unwrap();
+    assert_eq!(response.status(), 400);
+    assert!(response.text().unwrap().contains("Content-Encoding"));
+    let body = json!({"records": [{"kind": "wildgate.undecodable", "data": null}]});
+    post_body(&url, "a", body).unwrap().expect_problem(400, "reserved");
+}

@@ -15,8 +15,11 @@ impl Scenario {
     pub(crate) fn validate_fields(&self) -> Result<(), FieldError> {
         self.validate_parameters()?;
         for origin in &self.allowed_origins {
-            let parsed = reqwest::Url::parse(origin).map(|url| url.origin().ascii_serialization());
-            let is_origin = parsed.is_ok_and(|parsed| &parsed == origin);
+            // `Url::origin` is opaque for the schemes of app shells, such as `capacitor://localhost`.
+            let is_origin = reqwest::Url::parse(origin).is_ok_and(|url| {
+                let port = url.port().map(|port| format!(":{port}")).unwrap_or_default();
+                url.host_str().is_some_and(|host| *origin == format!("{}://{host}{port}", url.scheme()))
+            });
             check_field!(is_origin, "allowed_origins", "has {origin:?}; expected scheme://host[:port]");
         }
         let (fault_count, limit) = (self.faults.len(), MAX_SCHEDULED_FAULT_COUNT);

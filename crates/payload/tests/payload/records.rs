@@ -111,3 +111,29 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_kind_of_placeholders_is_refused_in_new_records_and_read_in_old_ones() {
+    for record in
+        [str::from_utf8(PLACEHOLDER_RECORD).unwrap(), r#"{"kind":"wildgate\u002eundecodable","data":1}"#]
+    {
+        assert!(parse_second_record(record).unwrap_err().to_string().contains("reserved"));
+        assert!(Record::parse_json(record.as_bytes()).is_err());
+        assert!(RecordFields::parse_json(record.as_bytes()).is_ok());
+    }
+}
+
+proptest! {
+    #[test]
+    fn a_filter_passes_exactly_the_records_with_equal_fields(
+        [kind, other_kind] in proptest::array::uniform2(r#"[a"\\é]{1,2}"#),
+        [key, other_key] in proptest::array::uniform2(proptest::option::of(r#"[a"\\\n]{0,2}"#)),
+    ) {
+        let json = serde_json::json!({"kind": kind, "key": key, "data": {"key": other_key}});
+        let record = Record::parse_json(json.to_string().as_bytes()).unwrap();
+        let is_match = |kind, key| RecordFilter::new(kind, key).is_match(record.as_bytes());
+        prop_assert!(is_match(Some(&kind), key.as_deref()));
+        prop_assert_eq!(is_match(Some(&other_kind), key.as_deref()), other_kind == kind);
+        prop_assert_eq!(is_match(None, other_key.as_deref()), other_key.is_none() || other_key == key);
+    }
+}

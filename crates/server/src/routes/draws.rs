@@ -1,18 +1,18 @@
 //! The status and outcome of saved draws.
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
-use wildgate_api::schema::{PageParameters, ProblemResponse};
+use axum::response::Response;
+use wildgate_api::schema::{FilterParameters, PageParameters, ProblemResponse};
 use wildgate_api::{Draw, DrawPage, DrawStatus, Problem};
 use wildgate_types::{Height, Position};
 
 use crate::query::{QueryParameters, parse_integer};
-use crate::reader::{BatchFilter, LoadedBatch, LogReader, MAX_PAGE_BATCH_COUNT};
+use crate::reader::{EntryKind, LoadedBatch, LogReader, build_json_response};
+use crate::scan::{Entry, Scan};
+use crate::scheduler::ReadSize;
 
 const MAX_PAGE_DRAW_COUNT: usize = 5_000;
-/// A page ends with the draw that brings the total length of its outcomes to this.
-const MAX_PAGE_VALUE_COUNT: usize = 100_000;
 
 /// The draw of the record at `index`, if it has one.
 fn resolve_draw(reader: &LogReader, batch: &LoadedBatch, index: usize) -> Option<Draw> {
@@ -36,54 +36,57 @@ pub(super) async fn get_draw(
     State(reader): State<LogReader>,
     Path(position): Path<String>,
     query: QueryParameters,
-) -> Result<Json<Draw>, Problem> {
+) -> Result<Response, Problem> {
     let (position, wait) = (Position(parse_integer("position", &position)?), query.parse_wait()?);
-    reader.check_ready()?;
+    reader.check_readable()?;
     let (draw, height) = load_draw(&reader, position).await?;
     if draw.status == DrawStatus::Ready || wait.is_zero() {
-        return Ok(Json(draw));
+        return reader.encode_response(&draw);
     }
     // The batch is loaded again afterwards, so that waiting requests do not pin batches in memory.
     let is_ready =
         || reader.index.read_ledger(|ledger| ledger.get_draw_state(draw.round, height).value.is_some());
     reader.index.wait_until(is_ready, wait).await;
-    Ok(Json(load_draw(&reader, position).await?.0))
+    reader.encode_response(&load_draw(&reader, position).await?.0)
 }
 
 async fn load_draw(reader: &LogReader, position: Position) -> Result<(Draw, Height), Problem> {
-    let batch = reader.load_batch_at(position).await?;
-    let draw = resolve_draw(reader, &batch, batch.find_index(position)).ok_or_else(|| {
-        Problem::new(StatusCode::NOT_FOUND, format!("the record at position {position} has no draw"))
-    })?;
-    Ok((draw, batch.height))
+    let read = move |reader: LogReader| async move {
+        let batch = reader.load_batch_at(position).await?;
+        let draw = resolve_draw(&reader, &batch, batch.find_index(position)).ok_or_else(|| {
+            Problem::new(StatusCode::NOT_FOUND, format!("the record at position {position} has no draw"))
+        })?;
+        Ok((draw, batch.height))
+    };
+    reader.schedule_read(ReadSize::Small, read).await
 }
 
 /// Reads the draws at or after position `from`.
 ///
 /// The page may be shorter than `limit`, and is empty only if the log has no further draw.
-#[utoipa::path(get, path = "/v1/draws", tag = "draws", params(PageParameters), responses(
+#[utoipa::path(get, path = "/v1/draws", tag = "draws", params(PageParameters, FilterParameters), responses(
     (status = 200, description = "Draws in position order", body = DrawPage),
 ))]
 pub(super) async fn list_draws(
     State(reader): State<LogReader>,
     query: QueryParameters,
-) -> Result<Json<DrawPage>, Problem> {
-    let (from, limit) = query.parse_page(MAX_PAGE_DRAW_COUNT)?;
-    reader.check_ready()?;
-    let (mut position, mut draws, mut value_count, mut batch_count) = (Position(from), Vec::new(), 0, 0);
-    while (batch_count < MAX_PAGE_BATCH_COUNT || draws.is_empty())
-        && let Some(batch) = reader.load_next_batch(position, BatchFilter::HasDraws).await?
-    {
-        let first_index = batch.find_index(position);
-        let indexes = batch.records.list_draw_indexes().skip_while(|index| *index < first_index);
-        for draw in indexes.filter_map(|index| resolve_draw(&reader, &batch, index)) {
-            value_count += draw.outcome.as_ref().map_or(0, Vec::len);
-            draws.push(draw);
-            if draws.len() == limit || value_count >= MAX_PAGE_VALUE_COUNT {
-                return Ok(Json(DrawPage { draws }));
-            }
-        }
-        (position, batch_count) = (batch.get_end_position(), batch_count + 1);
+) -> Result<Response, Problem> {
+    query.check_names(&["from", "limit", "key", "kind"])?;
+    let ((from, limit), filter) = (query.parse_page(MAX_PAGE_DRAW_COUNT)?, query.parse_filter());
+    reader.check_readable()?;
+    let scan = Scan {
+        kind: EntryKind::Draw,
+        filter,
+        position: Position(from),
+        limit,
+        write_entry: write_page_entry,
+    };
+    scan.read_page(&reader, "draws").await.map(build_json_response)
+}
+
+fn write_page_entry(output: &mut Vec<u8>, entry: Entry<'_>) {
+    if let Some(draw) = resolve_draw(entry.reader, entry.batch, entry.index) {
+        serde_json::to_writer(&mut *output, &draw).expect("a Vec accepts every write");
+        output.push(b',');
     }
-    Ok(Json(DrawPage { draws }))
 }

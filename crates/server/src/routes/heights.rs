@@ -1,15 +1,18 @@
 //! Pages of committed blocks, each with its leader and beacon state.
 
-use axum::Json;
 use axum::extract::State;
+use axum::response::Response;
 use wildgate_api::schema::PageParameters;
 use wildgate_api::{BeaconState, HeightPage, HeightSummary, LeaderSource, Problem};
 use wildgate_types::{Height, Position, ValidatorIndex, View};
 
 use crate::query::QueryParameters;
 use crate::reader::{LogReader, create_unreadable};
+use crate::scheduler::ReadSize;
 
 const MAX_PAGE_HEIGHT_COUNT: usize = 1_000;
+/// An upper bound on the JSON text of one height.
+const SUMMARY_BYTES: usize = 512;
 
 /// Reads committed blocks.
 ///
@@ -21,18 +24,22 @@ const MAX_PAGE_HEIGHT_COUNT: usize = 1_000;
 pub(super) async fn list_heights(
     State(reader): State<LogReader>,
     query: QueryParameters,
-) -> Result<Json<HeightPage>, Problem> {
+) -> Result<Response, Problem> {
+    query.check_names(&["from", "limit"])?;
     let (from, limit) = query.parse_page(MAX_PAGE_HEIGHT_COUNT)?;
-    reader.check_ready()?;
-    let editor = reader.source.get_editor();
-    let mut heights = Vec::new();
-    for height in (from..=reader.index.get_committed_height().0).take(limit) {
-        tokio::task::coop::consume_budget().await;
-        let mut summary = summarize_height(&reader, Height(height))?;
-        editor.iter().for_each(|editor| editor.edit_height(&mut summary));
-        heights.push(summary);
-    }
-    Ok(Json(HeightPage { heights }))
+    reader.check_readable()?;
+    let height_count = (reader.index.get_committed_height().0 + 1).saturating_sub(from).min(limit as u64);
+    let read = move |reader: LogReader| async move {
+        let (editor, mut heights) = (reader.source.get_editor(), Vec::new());
+        for height in (from..from + height_count).take(reader.budget.get_page_limit() / SUMMARY_BYTES) {
+            tokio::task::coop::consume_budget().await;
+            let mut summary = summarize_height(&reader, Height(height))?;
+            editor.iter().for_each(|editor| editor.edit_height(&mut summary));
+            heights.push(summary);
+        }
+        reader.encode_response(&HeightPage { heights })
+    };
+    reader.schedule_read(ReadSize::from_entry_count(height_count), read).await
 }
 
 fn summarize_height(reader: &LogReader, height: Height) -> Result<HeightSummary, Problem> {

@@ -1,8 +1,8 @@
 //! Builds record proofs.
 
-use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use axum::response::Response;
 use wildgate_api::PROOF_FORMAT_VERSION;
 use wildgate_api::schema::ProblemResponse;
 use wildgate_api::{Problem, RecordProof};
@@ -10,6 +10,7 @@ use wildgate_types::{Position, encode_value};
 
 use crate::query::parse_integer;
 use crate::reader::{LoadedBatch, LogReader, create_unreadable};
+use crate::scheduler::ReadSize;
 
 /// Reads a proof of one record, which verifies offline against `GET /v1/genesis`.
 #[utoipa::path(get, path = "/v1/proofs/{position}", tag = "records", params(("position" = u64, Path)), responses(
@@ -19,17 +20,20 @@ use crate::reader::{LoadedBatch, LogReader, create_unreadable};
 pub(super) async fn get_proof(
     State(reader): State<LogReader>,
     Path(position): Path<String>,
-) -> Result<Json<RecordProof>, Problem> {
+) -> Result<Response, Problem> {
     let position = Position(parse_integer("position", &position)?);
-    reader.check_ready()?;
+    reader.check_readable()?;
     // The permit moves to the thread, which goes on if the client disconnects.
     let permit = reader.proof_permits.clone().acquire_owned().await;
-    let batch = reader.load_batch_at(position).await?;
-    let task = tokio::task::spawn_blocking(move || {
-        let _permit = permit;
-        build_proof(&reader, &batch, position)
-    });
-    task.await.map_err(Problem::create_unavailable)?.map(Json)
+    let read = move |reader: LogReader| async move {
+        let batch = reader.load_batch_at(position).await?;
+        let task = tokio::task::spawn_blocking(move || {
+            let _permit = permit;
+            reader.encode_response(&build_proof(&reader, &batch, position)?)
+        });
+        task.await.map_err(Problem::create_unavailable)?
+    };
+    reader.schedule_read(ReadSize::Small, read).await
 }
 
 /// Hashes the whole batch and verifies certificates, so it must not run on a thread that votes or sends receipts.
@@ -72,7 +76,7 @@ mod tests {
     };
 
     use super::*;
-    use crate::{ChainIndex, LogSource};
+    use crate::{ChainIndex, LogSource, ReadLimits};
 
     /// One unsigned block with one record.
     struct TestSource {
@@ -131,7 +135,14 @@ mod tests {
         index.append_block(&block);
         index.set_pending(None);
         let source = TestSource { block, payload: sealed.payload, runtime_thread: thread::current().id() };
-        let reader = LogReader::new(index, Arc::new(source));
-        assert_eq!(get_proof(State(reader), Path("0".to_owned())).await.unwrap().record, RECORD);
+        let limits = ReadLimits {
+            runtime: tokio::runtime::Handle::current(),
+            concurrency: 1,
+            max_response_bytes: 1 << 20,
+        };
+        let reader = LogReader::new(index, Arc::new(source), limits);
+        let response = get_proof(State(reader), Path("0".to_owned())).await.unwrap();
+        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
+        assert_eq!(serde_json::from_slice::<RecordProof>(&body).unwrap().record, RECORD);
     }
 }

@@ -4,56 +4,36 @@ use std::convert::Infallible;
 use std::io::Write;
 use std::time::Duration;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::State;
-use axum::http::{HeaderMap, header};
+use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
+use tokio::time::Instant;
 use wildgate_api::Problem;
-use wildgate_api::schema::{PageParameters, RecordPage};
+use wildgate_api::schema::{FilterParameters, PageParameters, RecordPage};
 use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
+use crate::event_source::EVENT_STREAM_HEADERS;
 use crate::query::{QueryParameters, parse_integer};
-use crate::reader::{BatchFilter, LogReader, MAX_PAGE_BATCH_COUNT};
+use crate::reader::{EntryKind, LogReader, build_json_response};
+use crate::scan::{Entry, Scan};
 
-/// A page ends with the record that reaches this size.
-const MAX_PAGE_BYTES: usize = 2 << 20;
-/// The memory that a stalled stream holds, besides the connection's write buffer.
-const MAX_CHUNK_BYTES: usize = 256 << 10;
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(15);
 
-/// The next records of a reader, in one of the two encodings.
-struct RecordWriter {
-    position: Position,
-    max_record_count: usize,
-    max_bytes: usize,
-    write_entry: fn(&mut Vec<u8>, Position, Height, &[u8]),
+fn write_record(
+    output: &mut Vec<u8>,
+    entry: Entry<'_>,
+    write_text: impl Fn(&mut Vec<u8>, Position, Height, &[u8]),
+) {
+    let Entry { editor, batch, index, .. } = entry;
+    let (position, record) = (batch.get_position(index), batch.records.get_record(index).unwrap_or_default());
+    let edited = editor.and_then(|editor| editor.edit_record(position, record));
+    write_text(output, position, batch.height, edited.as_deref().unwrap_or(record));
 }
 
-impl RecordWriter {
-    /// Appends at least one record, unless `self.position` is at or past the end of the log.
-    async fn write_records(&mut self, reader: &LogReader, output: &mut Vec<u8>) -> Result<(), Problem> {
-        let editor = reader.source.get_editor();
-        let end_position = Position(self.position.0.saturating_add(self.max_record_count as u64));
-        for _ in 0..MAX_PAGE_BATCH_COUNT {
-            let Some(batch) = reader.load_next_batch(self.position, BatchFilter::HasRecords).await? else {
-                break;
-            };
-            for record in batch.records.list_range(batch.find_index(self.position)..usize::MAX) {
-                let edited = editor.as_ref().and_then(|editor| editor.edit_record(self.position, record));
-                (self.write_entry)(output, self.position, batch.height, edited.as_deref().unwrap_or(record));
-                self.position = self.position.get_next();
-                if self.position == end_position || output.len() >= self.max_bytes {
-                    return Ok(());
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-fn write_page_entry(output: &mut Vec<u8>, position: Position, height: Height, record: &[u8]) {
-    write_positioned_record(output, position, height, record);
+fn write_page_entry(output: &mut Vec<u8>, entry: Entry<'_>) {
+    write_record(output, entry, write_positioned_record);
     output.push(b',');
 }
 
@@ -74,26 +54,24 @@ fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record:
 /// Reads records.
 ///
 /// The page starts at position `from`. It may be shorter than `limit`, and is empty only at the end of the log.
-#[utoipa::path(get, path = "/v1/records", tag = "records", params(PageParameters), responses(
-    (status = 200, description = "Consecutive records", body = RecordPage),
+#[utoipa::path(get, path = "/v1/records", tag = "records", params(PageParameters, FilterParameters), responses(
+    (status = 200, description = "Records in position order", body = RecordPage),
 ))]
 pub(super) async fn list_records(
     State(reader): State<LogReader>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
-    let (from, limit) = query.parse_page(usize::MAX)?;
-    reader.check_ready()?;
-    let mut writer = RecordWriter {
+    query.check_names(&["from", "limit", "key", "kind"])?;
+    let ((from, limit), filter) = (query.parse_page(usize::MAX)?, query.parse_filter());
+    reader.check_readable()?;
+    let scan = Scan {
+        kind: EntryKind::Record,
+        filter,
         position: Position(from),
-        max_record_count: limit,
-        max_bytes: MAX_PAGE_BYTES,
+        limit,
         write_entry: write_page_entry,
     };
-    let mut body = b"{\"records\":[".to_vec();
-    writer.write_records(&reader, &mut body).await?;
-    body.pop_if(|last| *last == b',');
-    body.extend_from_slice(b"]}");
-    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
+    scan.read_page(&reader, "records").await.map(build_json_response)
 }
 
 /// Follows the log as server-sent events.
@@ -102,6 +80,7 @@ pub(super) async fn list_records(
 #[utoipa::path(get, path = "/v1/records/stream", tag = "records", params(
     ("from" = Option<u64>, Query, nullable = false, description = "The first position; 0 by default"),
     ("Last-Event-ID" = Option<u64>, Header, nullable = false, description = "Resumes after this position, instead of at `from`"),
+    FilterParameters,
 ), responses(
     (status = 200, description = "An endless stream", content_type = "text/event-stream", body = String),
 ))]
@@ -110,39 +89,45 @@ pub(super) async fn stream_records(
     query: QueryParameters,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
-    query.check_names(&["from"])?;
+    query.check_names(&["from", "key", "kind"])?;
     let mut position = Position(query.parse_from()?);
     if let Some(value) = headers.get("last-event-id") {
         position =
             Position(parse_integer("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?).get_next();
     }
-    reader.check_ready()?;
-    let writer = RecordWriter {
+    reader.check_readable()?;
+    let scan = Scan {
+        kind: EntryKind::Record,
+        filter: query.parse_filter(),
         position,
-        max_record_count: usize::MAX,
-        max_bytes: MAX_CHUNK_BYTES,
-        write_entry: write_event,
+        limit: usize::MAX,
+        write_entry: |output, entry| write_record(output, entry, write_event),
     };
     // The connection pulls each chunk from the log, so a slow reader has no queue and delays nobody.
-    let chunks = futures::stream::unfold((reader, writer), |(reader, mut writer)| async move {
-        let chunk = read_chunk(&reader, &mut writer).await?;
-        Some((Ok::<_, Infallible>(chunk), (reader, writer)))
+    let chunks = futures::stream::unfold((reader, scan), |(reader, mut scan)| async move {
+        let chunk = wait_for_chunk(&reader, &mut scan).await;
+        chunk
+            .inspect_err(
+                |problem| tracing::debug!(position = %scan.position, %problem, "a record stream ends"),
+            )
+            .ok()
+            .map(|chunk| (Ok::<_, Infallible>(chunk), (reader, scan)))
     });
-    let headers = [(header::CONTENT_TYPE, "text/event-stream"), (header::CACHE_CONTROL, "no-cache")];
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    Ok((EVENT_STREAM_HEADERS, Body::from_stream(chunks)).into_response())
 }
 
-/// `None` ends the stream, and the client then resumes with `Last-Event-ID`.
-async fn read_chunk(reader: &LogReader, writer: &mut RecordWriter) -> Option<Vec<u8>> {
-    let has_record = || reader.index.get_record_count() > writer.position.0;
-    if !reader.index.wait_until(has_record, KEEP_ALIVE_PERIOD).await {
-        return Some(b": keep-alive\n\n".to_vec());
+/// An error ends the stream, and the client then resumes with `Last-Event-ID`.
+async fn wait_for_chunk(reader: &LogReader, scan: &mut Scan) -> Result<Bytes, Problem> {
+    let deadline = Instant::now() + KEEP_ALIVE_PERIOD;
+    while let Some(timeout) = deadline.checked_duration_since(Instant::now())
+        && reader.index.wait_until(|| reader.index.get_record_count() > scan.position.0, timeout).await
+    {
+        let chunk = scan.read_chunk(reader).await?;
+        if !chunk.is_empty() {
+            return Ok(chunk);
+        }
     }
-    let mut chunk = Vec::new();
-    if let Err(problem) = writer.write_records(reader, &mut chunk).await {
-        tracing::warn!(position = %writer.position, %problem, "cannot continue a record stream");
-    }
-    (!chunk.is_empty()).then_some(chunk)
+    Ok(Bytes::from_static(b": keep-alive\n\n"))
 }
 
 #[cfg(test)]

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use wildgate_api::Problem;
 use wildgate_beacon::get_current_round;
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::{BlsSignature, Round};
@@ -21,6 +22,20 @@ impl RoundSource for LogReader {
     fn get_latest_round(&self) -> Option<Round> {
         let due_round = get_current_round(self.index.get_committee().get_parameters(), get_unix_time_ms());
         self.index.read_ledger(|ledger| Some(ledger.get_latest_round(due_round)?.round))
+    }
+
+    fn check_readable(&self) -> Result<(), Problem> {
+        LogReader::check_readable(self)
+    }
+
+    fn fetch_past_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
+        Box::pin(async move {
+            if !self.index.read_ledger(|ledger| ledger.contains_round(round)) {
+                return self.source.fetch_skipped_round(round).await;
+            }
+            self.wait_for_round(round).await;
+            self.get_signature(round)
+        })
     }
 
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {

@@ -1,4 +1,4 @@
-//! Routes that describe the node and its network. They also answer while the node is not ready.
+//! Routes that describe the node and its network.
 
 use axum::Json;
 use axum::extract::State;
@@ -13,10 +13,11 @@ use crate::metrics::render_metrics;
 use crate::reader::LogReader;
 
 fn read_status(reader: &LogReader) -> Status {
+    let ready = reader.index.read_readiness().get_cause().is_none();
     let (committee, state) = (reader.index.get_committee(), reader.index.read_state());
     Status {
         network_id: committee.get_network_id(),
-        ready: state.pending.is_none(),
+        ready,
         committed_height: state.get_committed_height(),
         record_count: state.get_record_count(),
         view: state.view,
@@ -27,13 +28,16 @@ fn read_status(reader: &LogReader) -> Status {
 }
 
 /// Reads the node's progress.
+///
+/// A node that has not caught up answers 503. `ready` is false if a gateway answers reads but refuses writes.
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses(
     (status = 200, description = "The current state", body = Status),
 ))]
-pub(super) async fn get_status(State(reader): State<LogReader>) -> Json<Status> {
+pub(super) async fn get_status(State(reader): State<LogReader>) -> Result<Json<Status>, Problem> {
+    reader.check_readable()?;
     let mut status = read_status(&reader);
     reader.source.get_editor().inspect(|editor| editor.edit_status(&mut status));
-    Json(status)
+    Ok(Json(status))
 }
 
 /// Reads the network's public keys and parameters.
@@ -49,8 +53,8 @@ pub(super) async fn get_genesis(State(reader): State<LogReader>) -> Response {
     (status = 200, description = "The node is ready", body = Status),
 ))]
 pub(super) async fn get_readiness(State(reader): State<LogReader>) -> Result<Json<Status>, Problem> {
-    reader.check_ready()?;
-    Ok(get_status(State(reader)).await)
+    reader.index.read_readiness().check_ready()?;
+    get_status(State(reader)).await
 }
 
 /// Reads the node's metrics.

@@ -1,0 +1,115 @@
+//! Reads consecutive records or draws into pages, and into the chunks of a stream.
+
+use axum::body::Bytes;
+use wildgate_api::Problem;
+use wildgate_payload::RecordFilter;
+use wildgate_types::Position;
+
+use crate::ResponseEditor;
+use crate::reader::{EntryKind, LoadedBatch, LogReader};
+use crate::scheduler::ReadSize;
+
+/// Bounds the time for which one scan holds a permit of the scheduler.
+const MAX_STEP_BATCH_COUNT: usize = 256;
+
+/// A matching record, with what is needed to render it.
+pub(crate) struct Entry<'a> {
+    pub reader: &'a LogReader,
+    pub editor: Option<&'a dyn ResponseEditor>,
+    pub batch: &'a LoadedBatch,
+    /// In `batch`.
+    pub index: usize,
+}
+
+#[derive(Clone)]
+pub(crate) struct Scan {
+    pub kind: EntryKind,
+    pub filter: RecordFilter,
+    /// The first position that has not been examined.
+    pub position: Position,
+    /// The most entries of one step.
+    pub limit: usize,
+    pub write_entry: fn(&mut Vec<u8>, Entry<'_>),
+}
+
+impl Scan {
+    /// `{"NAME": [...]}`, which is empty only at the end of the log. `write_entry` must end with a comma.
+    pub async fn read_page(mut self, reader: &LogReader, name: &'static str) -> Result<Bytes, Problem> {
+        let end_position = Position(reader.index.get_record_count());
+        loop {
+            let step_reader = reader.clone();
+            let size = self.estimate_size(reader);
+            let step = async move {
+                let mut body = format!("{{\"{name}\":[").into_bytes();
+                let entry_count = self.write_entries(&step_reader, &mut body).await?;
+                if entry_count == 0 && self.position < end_position {
+                    return Ok::<_, Problem>((self, None));
+                }
+                self.close_page(&mut body);
+                Ok((self, Some(step_reader.budget.charge_body(body)?)))
+            };
+            match reader.scheduler.run_read(size, step).await? {
+                (_, Some(page)) => return Ok(page),
+                (scan, None) => self = scan,
+            }
+        }
+    }
+
+    fn close_page(&self, body: &mut Vec<u8>) {
+        body.pop_if(|last| *last == b',');
+        body.push(b']');
+        if !self.filter.is_empty() {
+            body.extend_from_slice(format!(",\"next_position\":{}", self.position).as_bytes());
+        }
+        body.push(b'}');
+    }
+
+    /// The entries of one step; empty if none matched. The position advances only on success.
+    pub async fn read_chunk(&mut self, reader: &LogReader) -> Result<Bytes, Problem> {
+        let (mut scan, step_reader) = (self.clone(), reader.clone());
+        let step = async move {
+            let mut chunk = Vec::new();
+            scan.write_entries(&step_reader, &mut chunk).await?;
+            Ok::<_, Problem>((scan.position, step_reader.budget.charge_body(chunk)?))
+        };
+        let (position, chunk) = reader.scheduler.run_read(self.estimate_size(reader), step).await?;
+        self.position = position;
+        Ok(chunk)
+    }
+
+    fn estimate_size(&self, reader: &LogReader) -> ReadSize {
+        let remaining_count = reader.index.get_record_count().saturating_sub(self.position.0);
+        let is_dense = self.kind == EntryKind::Record && self.filter.is_empty();
+        ReadSize::from_entry_count(if is_dense {
+            remaining_count.min(self.limit as u64)
+        } else {
+            remaining_count
+        })
+    }
+
+    /// One step of the scan. Returns the number of entries that it appended to `output`.
+    async fn write_entries(&mut self, reader: &LogReader, output: &mut Vec<u8>) -> Result<usize, Problem> {
+        let (editor, max_bytes) = (reader.source.get_editor(), reader.budget.get_page_limit());
+        let mut entry_count = 0;
+        for _ in 0..MAX_STEP_BATCH_COUNT {
+            let end_position = Position(reader.index.get_record_count());
+            let Some(batch) = reader.load_next_batch(self.position, self.kind, &self.filter).await? else {
+                self.position = self.position.max(end_position);
+                break;
+            };
+            for index in batch.list_matches(self.position, self.kind, &self.filter) {
+                (self.write_entry)(output, Entry { reader, editor: editor.as_deref(), batch: &batch, index });
+                entry_count += 1;
+                if entry_count == self.limit || output.len() >= max_bytes {
+                    self.position = batch.get_position(index + 1);
+                    return Ok(entry_count);
+                }
+            }
+            self.position = batch.get_end_position();
+            drop(batch);
+            // Loading a stored batch does not suspend, and other work shares this thread.
+            tokio::task::yield_now().await;
+        }
+        Ok(entry_count)
+    }
+}

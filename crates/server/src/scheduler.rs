@@ -1,0 +1,82 @@
+//! Bounds the reads of the log that run at once, and keeps them off the threads that answer writes.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
+
+/// A read of more entries than this waits in the bulk queue.
+const MAX_SMALL_ENTRY_COUNT: u64 = 256;
+
+/// What a node spends on its readers, however many there are.
+pub struct ReadLimits {
+    /// Runs every read of the log.
+    pub runtime: Handle,
+    /// The reads of each size that run at once. Each holds one batch and one page.
+    pub concurrency: usize,
+    /// The total of the responses that clients have not read yet.
+    pub max_response_bytes: usize,
+}
+
+/// Each size has its own first-in, first-out queue, so that scans do not delay lookups and followers.
+#[derive(Clone, Copy)]
+pub(crate) enum ReadSize {
+    Small,
+    Bulk,
+}
+
+impl ReadSize {
+    pub fn from_entry_count(entry_count: u64) -> Self {
+        if entry_count <= MAX_SMALL_ENTRY_COUNT { Self::Small } else { Self::Bulk }
+    }
+}
+
+pub(crate) struct ReadScheduler {
+    runtime: Handle,
+    /// By `ReadSize`.
+    permits: [Arc<Semaphore>; 2],
+}
+
+impl ReadScheduler {
+    pub fn new(runtime: Handle, concurrency: usize) -> Self {
+        Self { runtime, permits: std::array::from_fn(|_| Arc::new(Semaphore::new(concurrency))) }
+    }
+
+    /// Dropping the result cancels `read`.
+    pub fn run_read<T: Send + 'static>(
+        &self,
+        size: ReadSize,
+        read: impl Future<Output = T> + Send + 'static,
+    ) -> impl Future<Output = T> {
+        let permits = self.permits[size as usize].clone();
+        let (task, result) = async move {
+            let _permit = permits.acquire().await;
+            read.await
+        }
+        .remote_handle();
+        self.runtime.spawn(task);
+        result
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn bulk_reads_delay_only_bulk_reads_and_only_until_they_are_dropped() {
+        let scheduler = ReadScheduler::new(Handle::current(), 2);
+        let is_served =
+            async |size| timeout(Duration::from_secs(1), scheduler.run_read(size, async {})).await.is_ok();
+        let running = [(); 2].map(|()| scheduler.run_read(ReadSize::Bulk, std::future::pending::<()>()));
+        assert!(!is_served(ReadSize::Bulk).await);
+        assert!(is_served(ReadSize::Small).await);
+        drop(running);
+        assert!(is_served(ReadSize::Bulk).await);
+    }
+}
