@@ -1,23 +1,28 @@
-//! Runs the production consensus and adversary code on a seeded clock, network and disk, and checks
+//! Runs the production consensus, producer and adversary code on a seeded clock, network and disk, and checks
 //! the invariants after every step. `docs/simulator.md` describes the model and its limits.
 //!
-//! [`simulate_seed`] runs a random scenario; a [`Cluster`] runs a scripted one.
+//! [`simulate_seed`] runs a random scenario; a [`Cluster`] runs a scripted one; [`simulate_load`] predicts latency.
 
 mod chaos;
 mod checkers;
 mod cluster;
+mod costs;
 mod disk;
+mod load;
+mod machine;
 mod mutation;
 mod network;
 mod operator;
-mod producer;
 mod report;
 mod scenario;
 mod scheme;
 
-pub use checkers::{Failure, Invariant};
-pub use cluster::{Cluster, ClusterConfig, CrashPoint};
+pub use checkers::{Failure, Invariant, RequestTimes, ServiceBounds, ServiceReport};
+pub use cluster::{Cluster, ClusterConfig, CrashPoint, LoadShape, LocalDelay};
+pub use costs::{CostTable, Operation};
 pub use disk::DiskFault;
+pub use load::{LoadFigures, LoadOptions, LoadReport, LoadScenario, simulate_load};
+pub use machine::MachineConfig;
 pub use network::{Endpoint, Noise, Partition};
 pub use operator::OperatorMode;
 pub use report::{FailureGroup, Recovery, Statistics, Summary};

@@ -41,15 +41,25 @@ impl Partition {
 }
 
 pub(crate) enum Event {
-    Delivery { sender: Endpoint, send_time: Duration, message: Rc<Message> },
+    Delivery {
+        sender: Endpoint,
+        send_time: Duration,
+        message: Rc<Message>,
+    },
     Input(Box<Input>),
     Timer,
+    /// The load generator sends a request to a producer.
+    Request,
+    /// A thread's computation or fsync ends.
+    Resume,
 }
 
 pub(crate) struct Network {
     pub now: Duration,
     pub noise: Noise,
     pub partition: Partition,
+    /// By endpoint: added to the latency of what it sends.
+    pub send_delays: Vec<Duration>,
     /// A link's latency is the sum for its two endpoints, so it keeps the order of undelayed messages.
     latencies: Vec<Duration>,
     /// The time in nanoseconds, a sequence number that breaks ties, and an index into `slots`.
@@ -65,6 +75,7 @@ impl Network {
             now: Duration::ZERO,
             noise: Noise::default(),
             partition: Partition::default(),
+            send_delays: vec![Duration::ZERO; latencies.len()],
             latencies,
             queue: BinaryHeap::new(),
             slots: Vec::new(),
@@ -95,7 +106,8 @@ impl Network {
         let copy_count = usize::from(!is_drawn(noise.loss_probability))
             + usize::from(is_drawn(noise.duplication_probability));
         for _ in 0..copy_count {
-            let mut time = self.now + self.latencies[sender] + self.latencies[recipient];
+            let mut time =
+                self.now + self.send_delays[sender] + self.latencies[sender] + self.latencies[recipient];
             if noise.delay_probability > 0.0 && generator.random_bool(noise.delay_probability) {
                 time += generator.random_range(Duration::ZERO..=noise.max_delay);
             }

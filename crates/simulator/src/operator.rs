@@ -2,7 +2,7 @@
 
 use wildgate_types::{
     BeaconAttestation, BeaconEntry, BlsSignature, Committee, OperatorIndex, OperatorSignature, Peer, Round,
-    ValidatorIndex, compute_beacon_value, hash_beacon_statement,
+    compute_beacon_value, hash_beacon_statement,
 };
 
 use crate::scheme::{sign_digest, sign_round};
@@ -40,24 +40,28 @@ pub(crate) fn build_entry(committee: &Committee, seed: u64, round: Round) -> Bea
 }
 
 impl OperatorMode {
-    /// What `operator` sends to `recipient` when `due_round` falls due.
+    /// The latest round that an operator in this mode publishes while `due_round` is the latest due one.
+    pub(crate) fn get_latest_round(self, due_round: Round) -> Option<Round> {
+        match self {
+            Self::Stalled => None,
+            Self::Late => Some(Round(due_round.0.saturating_sub(OFFSET_ROUND_COUNT))),
+            Self::Early => Some(Round(due_round.0 + OFFSET_ROUND_COUNT)),
+            Self::Honest | Self::Equivocating => Some(due_round),
+        }
+    }
+
     pub(crate) fn build_attestation(
         self,
         committee: &Committee,
         seed: u64,
         operator: OperatorIndex,
-        due_round: Round,
-        recipient: ValidatorIndex,
-    ) -> Option<BeaconAttestation> {
-        let round = match self {
-            Self::Stalled => return None,
-            Self::Late => Round(due_round.0.saturating_sub(OFFSET_ROUND_COUNT)),
-            Self::Early => Round(due_round.0 + OFFSET_ROUND_COUNT),
-            Self::Honest | Self::Equivocating => due_round,
-        };
-        let is_false = self == Self::Equivocating && recipient.0.is_multiple_of(2);
+        round: Round,
+        recipient: Peer,
+    ) -> BeaconAttestation {
+        let is_false = self == Self::Equivocating
+            && matches!(recipient, Peer::Validator(index) if index.0.is_multiple_of(2));
         let group_signature = sign_round(if is_false { !seed } else { seed }, round);
         let signer = sign_value(committee, operator, round, &group_signature);
-        Some(BeaconAttestation { round, group_signature, signer })
+        BeaconAttestation { round, group_signature, signer }
     }
 }

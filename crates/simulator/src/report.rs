@@ -18,6 +18,7 @@ pub struct Statistics {
     pub messages: u64,
     pub blocks: u64,
     pub saved_batches: u64,
+    /// Summed over the saved batches, each with the latency of its oldest request.
     pub total_receipt_latency_us: u64,
     pub crashes: u64,
     /// The views that a timeout certificate started.

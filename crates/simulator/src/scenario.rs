@@ -46,9 +46,7 @@ pub fn simulate_seed(seed: u64, options: SimulationOptions) -> Summary {
     generator.set_stream(1);
     let drawn_count = generator.random_range(DEFAULT_VALIDATOR_COUNTS);
     let validator_count = options.validator_count.unwrap_or(drawn_count);
-    let mut faulty: Vec<_> = (0..validator_count as u16).map(ValidatorIndex).collect();
-    faulty.shuffle(&mut generator);
-    faulty.truncate(compute_fault_limit(validator_count));
+    let faulty = draw_faulty_validators(&mut generator, validator_count);
     let config =
         ClusterConfig { should_trace: options.should_trace, ..ClusterConfig::new(seed, validator_count) };
     let mut cluster = match options.profile {
@@ -65,6 +63,17 @@ pub fn simulate_seeds(seeds: RangeInclusive<u64>, options: SimulationOptions) ->
         .into_par_iter()
         .map(|seed| simulate_seed(seed, options))
         .reduce(Summary::default, Summary::merge_summary)
+}
+
+/// Chooses `f` of the validators.
+pub(crate) fn draw_faulty_validators(
+    generator: &mut Generator,
+    validator_count: usize,
+) -> Vec<ValidatorIndex> {
+    let mut faulty: Vec<_> = (0..validator_count as u16).map(ValidatorIndex).collect();
+    faulty.shuffle(generator);
+    faulty.truncate(compute_fault_limit(validator_count));
+    faulty
 }
 
 fn vary_config(config: &mut ClusterConfig, generator: &mut Generator) {

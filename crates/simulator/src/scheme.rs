@@ -2,13 +2,15 @@
 //! them: the simulated adversary signs only through its own [`CheapSigner`].
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use wildgate_types::{
     BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, GENESIS_FORMAT_VERSION, Genesis,
     GenesisOperator, GenesisValidator, GenesisWriter, OperatorIndex, Parameters, Peer, ProducerId, Round,
     ShareSigner, SignatureScheme, SignerSet, ValidatorIndex, hash_parts, hash_round,
 };
+
+use crate::Operation;
+use crate::costs::OperationCounter;
 
 /// The finalizer of SplitMix64.
 pub(crate) fn mix_bits(mut bits: u64) -> u64 {
@@ -60,13 +62,27 @@ impl ShareSigner for CheapSigner {
     }
 }
 
+/// The signer of a simulated process, whose signatures cost CPU time.
+pub(crate) struct CountingSigner {
+    pub signer: CheapSigner,
+    pub operations: Arc<OperationCounter>,
+}
+
+impl ShareSigner for CountingSigner {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
+        self.operations.add_count(Operation::Signature, 1);
+        self.signer.sign_share(message)
+    }
+}
+
 struct CheapScheme {
     seed: u64,
-    pairing_count: Arc<AtomicU64>,
+    operations: Arc<OperationCounter>,
 }
 
 impl SignatureScheme for CheapScheme {
     fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature> {
+        self.operations.add_count(Operation::Aggregation, shares.len());
         let add_share = |sum: u64, share: &BlsSignature| {
             (encode_tag(read_prefix(share)) == *share).then(|| sum.wrapping_add(read_prefix(share)))
         };
@@ -74,11 +90,12 @@ impl SignatureScheme for CheapScheme {
     }
 
     fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
-        self.pairing_count.fetch_add(1, Ordering::Relaxed);
+        self.operations.add_count(Operation::Pairing, 1);
         is_aggregate_valid(message, signers, signature)
     }
 
     fn verify_writer(&self, producer: ProducerId, message: &Digest, signature: &Ed25519Signature) -> bool {
+        self.operations.add_count(Operation::Ed25519Check, 1);
         sign_digest(Peer::Producer(producer), message) == *signature
     }
 
@@ -88,22 +105,23 @@ impl SignatureScheme for CheapScheme {
         message: &Digest,
         signature: &Ed25519Signature,
     ) -> bool {
+        self.operations.add_count(Operation::Ed25519Check, 1);
         sign_digest(Peer::Operator(operator), message) == *signature
     }
 
     fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool {
-        self.pairing_count.fetch_add(1, Ordering::Relaxed);
+        self.operations.add_count(Operation::Pairing, 1);
         sign_round(self.seed, round) == *signature
     }
 }
 
-/// A committee on the cheap scheme, and the count of the checks that would each cost a pairing.
+/// A committee on the cheap scheme, and the counter of its operations.
 pub(crate) fn create_committee(
     seed: u64,
     parameters: Parameters,
     validator_count: usize,
     writer_count: usize,
-) -> (Committee, Arc<AtomicU64>) {
+) -> (Committee, Arc<OperationCounter>) {
     let create_validator = |index: usize| GenesisValidator {
         voting_key: encode_tag(mix_bits(mix_bits(seed) ^ index as u64)),
         possession_proof: Default::default(),
@@ -123,7 +141,7 @@ pub(crate) fn create_committee(
             transport_key: Default::default(),
         }),
     };
-    let pairing_count = Arc::<AtomicU64>::default();
-    let scheme = Box::new(CheapScheme { seed, pairing_count: pairing_count.clone() });
-    (Committee::with_scheme(genesis, scheme).expect("the simulated parameters are in range"), pairing_count)
+    let operations = Arc::<OperationCounter>::default();
+    let scheme = Box::new(CheapScheme { seed, operations: operations.clone() });
+    (Committee::with_scheme(genesis, scheme).expect("the simulated parameters are in range"), operations)
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use strum::VariantNames;
-use wildgate_simulator::{Profile, SimulationOptions, simulate_seeds};
+use wildgate_simulator::{LoadOptions, Profile, SimulationOptions, simulate_load, simulate_seeds};
 use wildgate_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 
 use crate::output::OutputArguments;
@@ -23,7 +23,7 @@ pub struct Arguments {
         RangedU64ValueParser::<usize>::new().range(MIN_VALIDATOR_COUNT as u64..=MAX_VALIDATOR_COUNT as u64))]
     validators: Option<usize>,
     /// The faults: random ones of every kind, or only failing leaders, to measure view changes
-    #[arg(long, default_value_t, value_parser =
+    #[arg(long, default_value_t, conflicts_with = "load", value_parser =
         PossibleValuesParser::new(Profile::VARIANTS).try_map(|name| name.parse::<Profile>()))]
     profile: Profile,
     /// Print every delivery, event and fault of the seed
@@ -31,13 +31,19 @@ pub struct Arguments {
     trace: bool,
     #[command(flatten)]
     output: OutputArguments,
+    #[command(flatten)]
+    load_options: LoadOptions,
 }
 
 pub fn run_simulate(arguments: &Arguments) -> Result<ExitCode> {
-    let Arguments { seed, seed_count, validators, profile, trace, output } = *arguments;
+    let Arguments { seed, seed_count, validators, profile, trace, output, ref load_options } = *arguments;
     let last_seed = (seed.checked_add(seed_count - 1)).with_context(|| {
         format!("--seed {seed} with --seed-count {seed_count} exceeds the last seed, {}", u64::MAX)
     })?;
+    if load_options.load.is_some() {
+        let report = simulate_load(seed..=last_seed, validators, trace, load_options);
+        return output.print_verdict(&report, (!report.summary.failures.is_empty()).into());
+    }
     let options = SimulationOptions { validator_count: validators, profile, should_trace: trace };
     let summary = simulate_seeds(seed..=last_seed, options);
     output.print_verdict(&summary, (!summary.failures.is_empty()).into())

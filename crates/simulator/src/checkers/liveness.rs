@@ -1,5 +1,5 @@
 //! Live: once a quorum of honest validators is connected, every producer gets a receipt for a new
-//! batch, and every honest validator commits a new block and votes again.
+//! request, and every honest validator commits a new block and votes again.
 //!
 //! Operators stay faulty and clocks stay wrong, which checks that ordering never waits on the beacon.
 
@@ -20,7 +20,7 @@ impl LivenessGoal {
             && !replica.is_recovering()
     }
 
-    /// `last_saved_send_time` is when the producer signed its latest saved batch.
+    /// `last_saved_send_time` is when the producer's latest saved request was sent.
     pub fn is_producer_live(&self, last_saved_send_time: Option<Duration>) -> bool {
         last_saved_send_time >= Some(self.start_time)
     }

@@ -7,12 +7,15 @@ mod integrity;
 mod leader;
 mod liveness;
 mod saved;
+mod service;
 mod signatures;
 
 use std::collections::BTreeMap;
 
 pub(crate) use liveness::LivenessGoal;
 use serde::Serialize;
+pub(crate) use service::compute_percentile;
+pub use service::{RequestTimes, ServiceBounds, ServiceReport};
 use wildgate_consensus::{ChainState, Replica};
 use wildgate_types::{
     CommittedSegment, Committee, Height, History, QuorumCertificate, ValidatorIndex, VoteData,
@@ -35,6 +38,8 @@ pub enum Invariant {
     /// No honest node refuses a message of another honest node as a violation.
     NoFalseAccusation,
     Live,
+    /// Stalls and latency are within the bounds of `Cluster::require_service`.
+    Timely,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]

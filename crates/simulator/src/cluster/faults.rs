@@ -60,11 +60,12 @@ impl Cluster {
         process.is_byzantine |= disk == DiskFault::Rollback;
         process.crash_point = None;
         let Some(participant) = process.participant.take() else { return };
+        self.discard_work(endpoint);
         self.statistics.crashes += 1;
         self.statistics.add_actions(participant.get_counters());
         // A machine that loses power does not close its connections.
         if disk != DiskFault::PowerLoss {
-            self.notify_validators(Input::Disconnected(self.identities[endpoint]));
+            self.notify_peers(Input::Disconnected(self.identities[endpoint]));
         }
     }
 
@@ -80,7 +81,7 @@ impl Cluster {
         }
         self.record_trace(format_args!("{endpoint} restarts"));
         self.start_validator(endpoint, false);
-        self.notify_validators(Input::Connected(self.identities[endpoint]));
+        self.notify_peers(Input::Connected(self.identities[endpoint]));
         for index in 0..self.producers.len() {
             if self.is_producer_running(index) {
                 self.queue_input(endpoint, Input::Connected(Peer::Producer(ProducerId(index as u16))));
@@ -90,16 +91,15 @@ impl Cluster {
 
     pub fn crash_producer(&mut self, index: usize) {
         self.record_trace(format_args!("producer {index} crashes"));
-        self.producers[index].producer = None;
+        self.stop_producer(index);
         self.notify_validators(Input::Disconnected(Peer::Producer(ProducerId(index as u16))));
     }
 
-    /// Sets the mean time between each producer's batches; `None` stops new batches.
+    /// Sets the mean time between each producer's requests, which it packs into batches; `None` stops new requests.
     pub fn set_batch_interval(&mut self, interval: Option<Duration>) {
         self.record_trace(format_args!("batch interval {interval:?}"));
-        self.batch_interval = interval;
-        (0..self.producers.len())
-            .for_each(|index| self.set_timer(self.validators.len() + index, Duration::ZERO));
+        self.request_interval = interval;
+        (0..self.producers.len()).for_each(|index| self.schedule_request(index, self.get_time()));
     }
 
     pub fn set_operator_mode(&mut self, index: usize, mode: OperatorMode) {
@@ -115,6 +115,12 @@ impl Cluster {
     pub fn set_noise(&mut self, noise: Noise) {
         self.record_trace(format_args!("{noise:?}"));
         self.network.noise = noise;
+    }
+
+    /// Adds `delay` to every message that `endpoint` sends from now on. `heal_faults` keeps it.
+    pub fn set_send_delay(&mut self, endpoint: Endpoint, delay: Duration) {
+        self.record_trace(format_args!("{endpoint} sends with a delay of {delay:?}"));
+        self.network.send_delays[endpoint] = delay;
     }
 
     pub fn set_partition(&mut self, partition: Partition) {
@@ -138,9 +144,15 @@ impl Cluster {
         }
     }
 
-    /// Passes `input` to the validator at `endpoint` at the current time, without crossing the network.
+    /// Passes `input` to the process at `endpoint` at the current time, without crossing the network.
     pub fn queue_input(&mut self, endpoint: Endpoint, input: Input) {
         self.network.schedule_event(self.get_time(), endpoint, Event::Input(Box::new(input)));
+    }
+
+    /// Notifies the validators and the producers.
+    fn notify_peers(&mut self, input: Input) {
+        (0..self.validators.len() + self.producers.len())
+            .for_each(|endpoint| self.queue_input(endpoint, input.clone()));
     }
 
     pub(super) fn notify_validators(&mut self, input: Input) {

@@ -1,8 +1,10 @@
-//! The simulated processes and their event loop. `validators` and `clients` run the processes, and
-//! `faults` changes their conditions.
+//! The simulated processes and their event loop. `validators`, `producers` and `operators` run the
+//! processes, `threads` charges their CPU time, and `faults` changes their conditions.
 
-mod clients;
 mod faults;
+mod operators;
+mod producers;
+mod threads;
 mod validators;
 
 use std::collections::BTreeMap;
@@ -10,29 +12,46 @@ use std::fmt;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use wildgate_adversary::Participant;
-use wildgate_consensus::Input;
+use wildgate_consensus::{Input, Now};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
     Block, Committee, Height, Message, OperatorIndex, Parameters, Peer, ProducerId, Tuning, ValidatorIndex,
     View,
 };
 
+use self::producers::ProducerProcess;
+pub use self::threads::LocalDelay;
+use self::threads::{Effect, Inbox, Work, create_machine};
 pub use self::validators::CrashPoint;
-use self::{clients::ProducerProcess, validators::ValidatorProcess};
+use self::validators::ValidatorProcess;
 use crate::checkers::{Checkers, LivenessGoal};
+use crate::costs::OperationCounter;
+use crate::machine::Machine;
 use crate::network::{Event, Network};
 use crate::scheme::{create_committee, mix_bits};
-use crate::{Endpoint, Failure, Generator, Invariant, OperatorMode, Statistics};
+use crate::{
+    Endpoint, Failure, Generator, Invariant, MachineConfig, Operation, OperatorMode, RequestTimes,
+    ServiceBounds, ServiceReport, Statistics,
+};
 
 /// The Unix time at which a run starts and round 1 is due.
 const START_UNIX_TIME: Duration = Duration::from_secs(1_800_000_000);
 /// A timer that is due at once still takes this long, so that a busy loop advances the clock.
 const MIN_TIMER_DELAY: Duration = Duration::from_micros(20);
+
+/// The requests that each producer receives.
+#[derive(Clone, Copy, Debug)]
+pub struct LoadShape {
+    pub records_per_request: usize,
+    /// After compression.
+    pub payload_bytes_per_record: usize,
+    /// With this probability, a request also needs a random past round to be committed, as a draw does.
+    pub past_round_probability: f64,
+}
 
 #[derive(Clone, Debug)]
 pub struct ClusterConfig {
@@ -49,6 +68,9 @@ pub struct ClusterConfig {
     pub should_trace: bool,
     /// How long a validator repairs its shards after each restart.
     pub repair_durations: Range<Duration>,
+    pub load: LoadShape,
+    /// With `None`, computation and fsync take no time.
+    pub machine: Option<MachineConfig>,
 }
 
 impl ClusterConfig {
@@ -64,6 +86,12 @@ impl ClusterConfig {
             max_latency: Duration::from_millis(4),
             should_trace: false,
             repair_durations: Duration::ZERO..Duration::from_millis(30),
+            load: LoadShape {
+                records_per_request: 3,
+                payload_bytes_per_record: 1,
+                past_round_probability: 1.0 / 16.0,
+            },
+            machine: None,
         }
     }
 }
@@ -74,7 +102,16 @@ type MessageFilter = Box<dyn FnMut(Peer, Peer, &Message) -> bool>;
 pub struct Cluster {
     config: ClusterConfig,
     committee: Arc<Committee>,
-    pairing_count: Arc<AtomicU64>,
+    operations: Arc<OperationCounter>,
+    /// By endpoint.
+    pairing_counts: Vec<u64>,
+    machine: Option<Machine<Effect>>,
+    /// By endpoint; used only with a machine.
+    inboxes: Vec<Inbox>,
+    local_delays: Vec<LocalDelay>,
+    receipts: Vec<RequestTimes>,
+    /// Of the requests that met a full queue.
+    refused_send_times: Vec<Duration>,
     pub(crate) generator: Generator,
     network: Network,
     filter: Option<MessageFilter>,
@@ -84,9 +121,9 @@ pub struct Cluster {
     validators: Vec<ValidatorProcess>,
     producers: Vec<ProducerProcess>,
     operators: [OperatorMode; OPERATOR_COUNT],
-    /// The mean time between a producer's batches; `None` leaves the network idle.
-    batch_interval: Option<Duration>,
-    /// The endpoint that handled the last event.
+    /// The mean time between a producer's requests; `None` leaves the network idle.
+    request_interval: Option<Duration>,
+    /// The endpoint that received the last input.
     pub(crate) last_endpoint: Endpoint,
     checkers: Checkers,
     failures: BTreeMap<Invariant, Failure>,
@@ -97,7 +134,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all processes, under a load of about one batch per block.
     pub fn new(config: ClusterConfig) -> Self {
-        let (committee, pairing_count) =
+        let (committee, operations) =
             create_committee(config.seed, config.parameters, config.validator_count, config.producer_count);
         let mut generator = Generator::seed_from_u64(config.seed);
         let validators: Vec<_> = committee.list_validators().chain(config.twins.iter().copied()).collect();
@@ -110,6 +147,12 @@ impl Cluster {
             network: Network::new(identities.iter().map(draw_latency).collect()),
             filter: None,
             timer_times: vec![Duration::MAX; identities.len()],
+            pairing_counts: vec![0; identities.len()],
+            machine: config.machine.map(|machine| create_machine(machine, &identities)),
+            inboxes: identities.iter().map(|_| Inbox::default()).collect(),
+            local_delays: Vec::new(),
+            receipts: Vec::new(),
+            refused_send_times: Vec::new(),
             identities,
             validators: validators
                 .into_iter()
@@ -117,14 +160,14 @@ impl Cluster {
                 .collect(),
             producers: (0..config.producer_count).map(|_| ProducerProcess::default()).collect(),
             operators: Default::default(),
-            batch_interval: Some(config.tuning.block_interval),
+            request_interval: Some(config.tuning.block_interval),
             last_endpoint: 0,
             checkers: Checkers::default(),
             failures: BTreeMap::new(),
             statistics: Statistics::default(),
             trace: Vec::new(),
             committee: Arc::new(committee),
-            pairing_count,
+            operations,
             generator,
             config,
         };
@@ -149,6 +192,11 @@ impl Cluster {
 
     pub fn get_time(&self) -> Duration {
         self.network.now
+    }
+
+    /// The true time, which the producers and the operators have.
+    fn read_clock(&self) -> Now {
+        Now { elapsed: self.get_time(), unix_ms: (START_UNIX_TIME + self.get_time()).as_millis() as u64 }
     }
 
     /// The validators and their twins, which are the lowest endpoints.
@@ -177,7 +225,17 @@ impl Cluster {
 
     /// The signature checks of all nodes that would each cost a pairing with real keys.
     pub fn count_pairings(&self) -> u64 {
-        self.pairing_count.load(Ordering::Relaxed)
+        self.operations.read_counts().get_count(Operation::Pairing)
+    }
+
+    /// The pairing checks of the process at `endpoint` in the handling of inputs, across its restarts.
+    pub fn count_process_pairings(&self, endpoint: Endpoint) -> u64 {
+        self.pairing_counts[endpoint]
+    }
+
+    /// The votes, proposals and timeouts that all validator processes have signed.
+    pub fn count_signatures(&self) -> u64 {
+        self.operations.read_counts().get_count(Operation::Signature)
     }
 
     /// The first failure of each invariant.
@@ -206,8 +264,8 @@ impl Cluster {
         while !self.failures.contains_key(&Invariant::Agreement)
             && let Some((endpoint, event)) = self.network.pop_event(end_time)
         {
-            self.last_endpoint = endpoint;
             self.handle_event(endpoint, event);
+            self.dispatch_threads();
             self.collect_failures();
             if is_done(self) {
                 return true;
@@ -237,6 +295,42 @@ impl Cluster {
         self.get_time() - goal.start_time
     }
 
+    /// Runs until every request has a receipt, and returns how long that took. Past `timeout` it records a
+    /// failure.
+    pub fn require_receipts(&mut self, timeout: Duration) -> Duration {
+        let start_time = self.get_time();
+        let count_pending = |cluster: &Self| {
+            cluster.producers.iter().map(|process| process.pending_send_times.len()).sum::<usize>()
+        };
+        if !self.run_until(timeout, |cluster| count_pending(cluster) == 0) {
+            let detail = format!("{} requests have no receipt after {timeout:?}", count_pending(self));
+            self.checkers.record_verdict(Invariant::Live, Err(detail));
+            self.collect_failures();
+        }
+        self.get_time() - start_time
+    }
+
+    /// Covers the requests that were sent from `start_time` on, except those that a crashed producer held.
+    pub fn measure_service(&self, start_time: Duration) -> ServiceReport {
+        let receipt_time = self.get_time();
+        let pending = self.producers.iter().enumerate().flat_map(|(producer_index, process)| {
+            let send_times = process.pending_send_times.iter();
+            send_times.map(move |&send_time| RequestTimes { producer_index, send_time, receipt_time })
+        });
+        let requests =
+            self.receipts.iter().copied().chain(pending).filter(|request| request.send_time >= start_time);
+        let refused_count = self.refused_send_times.iter().filter(|&&time| time >= start_time).count();
+        ServiceReport::new(&requests.collect::<Vec<_>>(), refused_count)
+    }
+
+    /// Records a failure if the requests that were sent from `start_time` until now exceed `bounds`.
+    pub fn require_service(&mut self, start_time: Duration, bounds: ServiceBounds) -> ServiceReport {
+        let report = self.measure_service(start_time);
+        self.checkers.record_verdict(Invariant::Timely, report.check_bounds(bounds));
+        self.collect_failures();
+        report
+    }
+
     fn collect_failures(&mut self) {
         while let Some((invariant, detail)) = self.checkers.violations.pop_first() {
             self.record_trace(format_args!("FAILURE {invariant}: {detail}"));
@@ -260,12 +354,11 @@ impl Cluster {
                 Input::Timer
             }
             Event::Timer => return,
+            Event::Request => return self.send_request(endpoint - self.validators.len()),
+            Event::Resume => return self.resume_thread(endpoint),
         };
-        match self.identities[endpoint] {
-            Peer::Validator(_) => self.run_validator(endpoint, input),
-            Peer::Producer(producer) => self.run_producer(producer.to_usize(), input),
-            Peer::Operator(operator) => self.run_operator(operator),
-        }
+        self.last_endpoint = endpoint;
+        self.queue_work(endpoint, Work::Input(input));
     }
 
     fn is_deliverable(
@@ -321,12 +414,14 @@ impl Cluster {
     /// Sends `message` from `sender` to every process that has the key of one of `recipients`.
     pub fn send_message(&mut self, sender: Endpoint, recipients: &[Peer], message: Message) {
         let message = Rc::new(message);
-        for &peer in recipients {
-            let twin = self.config.twins.iter().position(|&index| Peer::Validator(index) == peer);
-            let twin = twin.map(|offset| self.config.validator_count + offset);
-            for recipient in [self.find_endpoint(peer)].into_iter().chain(twin) {
-                self.network.send_message(&mut self.generator, sender, recipient, &message);
-            }
+        recipients.iter().for_each(|&peer| self.send_to_peer(sender, peer, &message));
+    }
+
+    fn send_to_peer(&mut self, sender: Endpoint, peer: Peer, message: &Rc<Message>) {
+        let twin = self.config.twins.iter().position(|&index| Peer::Validator(index) == peer);
+        let twin = twin.map(|offset| self.config.validator_count + offset);
+        for recipient in [self.find_endpoint(peer)].into_iter().chain(twin) {
+            self.network.send_message(&mut self.generator, sender, recipient, message);
         }
     }
 }

@@ -14,8 +14,8 @@ use crate::checkers::{LivenessGoal, require_condition};
 use crate::disk::Disk;
 use crate::mutation::mutate_message;
 use crate::network::Event::Input as InputEvent;
-use crate::scheme::read_prefix;
-use crate::{CheapSigner, DiskFault, Endpoint, Invariant};
+use crate::scheme::{CountingSigner, read_prefix};
+use crate::{CheapSigner, DiskFault, Endpoint, Invariant, LocalDelay};
 
 /// A point in the handling of the next output that has a vote, a proposal or a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +71,10 @@ impl Cluster {
         let config = ReplicaConfig {
             committee: self.committee.clone(),
             index: process.index,
-            signer: Box::new(CheapSigner(process.index)),
+            signer: Box::new(CountingSigner {
+                signer: CheapSigner(process.index),
+                operations: self.operations.clone(),
+            }),
             tuning: self.config.tuning,
             nonce: self.generator.random(),
             is_first_start,
@@ -99,8 +102,14 @@ impl Cluster {
             let deadline = participant.get_next_deadline();
             return self.set_timer(endpoint, deadline);
         }
-        participant.handle_input(now, input, &process.disk);
-        let (output, deadline) = (participant.take_output(), participant.get_next_deadline());
+        let (output, deadline) = self.charge_handler(endpoint, |cluster| {
+            let ValidatorProcess { participant, disk, .. } = &mut cluster.validators[endpoint];
+            let participant = participant.as_mut().expect("the process is running");
+            participant.handle_input(now, input, disk);
+            (participant.take_output(), participant.get_next_deadline())
+        });
+        let process = &mut self.validators[endpoint];
+        let participant = process.participant.as_ref().expect("the process is running");
         if !output.committed.is_empty() {
             self.checkers.check_chain(participant.get_chain());
         }
@@ -112,6 +121,12 @@ impl Cluster {
         }
         self.set_timer(endpoint, deadline);
         self.apply_output(endpoint, output);
+    }
+
+    /// Called just before the validator handles the delayed input, and just after the fsync.
+    pub(super) fn report_delay(&mut self, endpoint: Endpoint, delay: LocalDelay) {
+        self.record_trace(format_args!("{endpoint} has the local delay {delay:?}"));
+        self.local_delays.push(delay);
     }
 
     fn apply_output(&mut self, endpoint: Endpoint, output: Output) {
@@ -126,6 +141,7 @@ impl Cluster {
         messages.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
         if !durable_messages.is_empty() && crash_point != Some(CrashPoint::BeforeFsync) {
             self.validators[endpoint].disk.sync_records();
+            self.charge_sync(endpoint);
         }
         if crash_point.is_none_or(|point| point == CrashPoint::AfterSend) {
             durable_messages.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
@@ -190,9 +206,9 @@ impl Cluster {
             && self.generator.random_bool(process.mutation_probability)
             && let Some(mutated) = mutate_message(&mut self.generator, &self.committee, &signer, &message)
         {
-            self.send_message(endpoint, &recipients, mutated);
+            self.queue_envelope(endpoint, Envelope { recipients: recipients.clone(), message: mutated });
         }
-        self.send_message(endpoint, &recipients, message);
+        self.queue_envelope(endpoint, Envelope { recipients, message });
     }
 
     pub(super) fn find_stalled_validator(&self, goal: &LivenessGoal) -> Option<Peer> {

@@ -1,0 +1,24 @@
+//! `wildgate simulate --load` without the rest of the workspace, for a short build after a change to consensus.
+
+use std::num::NonZeroU32;
+
+use clap::Parser;
+use wildgate_simulator::{LoadOptions, simulate_load};
+
+#[derive(Parser)]
+struct Arguments {
+    #[arg(long, default_value_t = 0)]
+    seed: u32,
+    #[arg(long, default_value = "1")]
+    seed_count: NonZeroU32,
+    #[arg(long)]
+    trace: bool,
+    #[command(flatten)]
+    options: LoadOptions,
+}
+
+fn main() {
+    let Arguments { seed, seed_count, trace, options } = Arguments::parse();
+    let seeds = u64::from(seed)..=u64::from(seed) + u64::from(seed_count.get() - 1);
+    println!("{}", simulate_load(seeds, None, trace, &options));
+}

@@ -1,0 +1,104 @@
+//! The CPU time of each operation. `journal/simulator-cpu-model.md` has the source of each value.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use strum::{EnumCount, VariantArray};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, VariantArray, strum::Display, strum::EnumString)]
+#[strum(serialize_all = "snake_case")]
+pub enum Operation {
+    /// A validator's signature on a vote, a proposal or a timeout.
+    Signature,
+    /// The verification of an aggregate, a share or a beacon round.
+    Pairing,
+    /// The decoding of one share and its addition to an aggregate.
+    Aggregation,
+    /// The verification of a writer's or an operator's signature.
+    Ed25519Check,
+    /// An append and an fsync, without the time that the process is blocked.
+    Sync,
+    /// The scheduling of a process that was blocked, and the refill of its caches.
+    Wakeup,
+    /// The state machine's handling of one input, without cryptography.
+    Input,
+    /// The sending of a message to one recipient, or its reception.
+    Message,
+    /// The encryption, copying and hashing of 1,024 bytes of a message, at each end.
+    MessageKibibyte,
+    /// The gateway's parsing of one record.
+    RecordParsing,
+    /// The gateway's compression and erasure coding of one record.
+    RecordSealing,
+    /// The gateway's storing of one saved record, and its share of the response.
+    RecordReceipt,
+}
+
+impl Operation {
+    fn get_default_cost(self) -> Duration {
+        Duration::from_micros(match self {
+            Self::Signature => 230,
+            Self::Pairing => 1_250,
+            Self::Aggregation => 19,
+            Self::Ed25519Check => 60,
+            Self::Sync => 100,
+            Self::Wakeup => 60,
+            Self::Input => 20,
+            Self::Message => 20,
+            Self::MessageKibibyte => 2,
+            Self::RecordParsing => 6,
+            Self::RecordSealing => 3,
+            Self::RecordReceipt => 5,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct CostTable([Duration; Operation::COUNT]);
+
+impl Default for CostTable {
+    fn default() -> Self {
+        Self(std::array::from_fn(|index| Operation::VARIANTS[index].get_default_cost()))
+    }
+}
+
+impl CostTable {
+    pub fn get_cost(&self, operation: Operation) -> Duration {
+        self.0[operation as usize]
+    }
+
+    pub fn set_cost(&mut self, operation: Operation, cost: Duration) {
+        self.0[operation as usize] = cost;
+    }
+
+    pub(crate) fn sum_costs(&self, counts: &OperationCounts) -> Duration {
+        self.0.iter().zip(counts.0).map(|(&cost, count)| cost * count as u32).sum()
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct OperationCounts([u64; Operation::COUNT]);
+
+impl OperationCounts {
+    pub fn get_count(&self, operation: Operation) -> u64 {
+        self.0[operation as usize]
+    }
+
+    pub fn subtract_counts(&self, earlier: &Self) -> Self {
+        Self(std::array::from_fn(|index| self.0[index] - earlier.0[index]))
+    }
+}
+
+/// Totals of all processes. One process runs at a time, so the difference across a step is that step's.
+#[derive(Default)]
+pub(crate) struct OperationCounter([AtomicU64; Operation::COUNT]);
+
+impl OperationCounter {
+    pub fn add_count(&self, operation: Operation, count: usize) {
+        self.0[operation as usize].fetch_add(count as u64, Ordering::Relaxed);
+    }
+
+    pub fn read_counts(&self) -> OperationCounts {
+        OperationCounts(self.0.each_ref().map(|count| count.load(Ordering::Relaxed)))
+    }
+}

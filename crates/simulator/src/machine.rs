@@ -1,0 +1,203 @@
+//! The cores and the disk that all simulated threads share.
+//!
+//! The scheduler is weighted and fair, with one run queue and without preemption inside a time slice.
+//! `Effect` is what a thread does between computations, such as sending a message.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use crate::{CostTable, Operation};
+
+const TIME_SLICE: Duration = Duration::from_millis(3);
+/// Linux's scheduling weight for the nice value 0.
+pub(crate) const DEFAULT_WEIGHT: u32 = 1_024;
+/// The weight for the nice value 5, at which validators run.
+pub(crate) const VALIDATOR_WEIGHT: u32 = 335;
+/// How long an fsync blocks on a disk with no queue.
+const SYNC_LATENCY: Duration = Duration::from_micros(400);
+/// The data, the file size and a share of the file system's journal commit.
+const DISK_OPERATIONS_PER_SYNC: f64 = 2.7;
+
+#[derive(Clone, Copy, Debug)]
+pub struct MachineConfig {
+    pub core_count: usize,
+    /// Threads of other programs that are always runnable.
+    pub busy_neighbor_count: usize,
+    /// `None` is a disk without a limit.
+    pub disk_operations_per_s: Option<NonZeroU32>,
+    pub costs: CostTable,
+}
+
+pub(crate) type ThreadIndex = usize;
+
+pub(crate) enum Step<Effect> {
+    Compute(Duration),
+    /// Blocks the thread until the disk has completed an fsync.
+    Sync,
+    Apply(Effect),
+}
+
+/// What a thread that has a core does next.
+pub(crate) enum Action<Effect> {
+    Apply(Effect),
+    /// The caller must call `Machine::resume_thread` at this time.
+    ResumeAt(Duration),
+    /// The thread has no steps left. The caller adds some, or calls `Machine::suspend_thread`.
+    Finish,
+    /// The thread's time slice has ended, and it is in the run queue.
+    Yield,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ThreadState {
+    Idle,
+    Runnable,
+    Running { slice_end: Duration },
+    Syncing,
+}
+
+struct Thread<Effect> {
+    weight: u32,
+    state: ThreadState,
+    /// CPU time divided by the weight. The lowest runs first.
+    virtual_time: Duration,
+    cpu_time: Duration,
+    steps: VecDeque<Step<Effect>>,
+}
+
+pub(crate) struct Machine<Effect> {
+    config: MachineConfig,
+    threads: Vec<Thread<Effect>>,
+    idle_core_count: usize,
+    /// The virtual time, a sequence number that breaks ties, and the thread.
+    run_queue: BinaryHeap<Reverse<(Duration, u64, ThreadIndex)>>,
+    sequence: u64,
+    /// The highest virtual time at which a thread got a core. An idle thread saves up no credit below it.
+    virtual_time: Duration,
+    disk_idle_time: Duration,
+}
+
+impl<Effect> Machine<Effect> {
+    /// Creates one idle thread for each of `weights`, and after those the busy neighbors.
+    pub fn new(config: MachineConfig, weights: &[u32]) -> Self {
+        let create_thread = |weight| Thread {
+            weight,
+            state: ThreadState::Idle,
+            virtual_time: Duration::ZERO,
+            cpu_time: Duration::ZERO,
+            steps: VecDeque::new(),
+        };
+        let neighbor_weights = std::iter::repeat_n(DEFAULT_WEIGHT, config.busy_neighbor_count);
+        let mut machine = Self {
+            config,
+            threads: weights.iter().copied().chain(neighbor_weights).map(create_thread).collect(),
+            idle_core_count: config.core_count,
+            run_queue: BinaryHeap::new(),
+            sequence: 0,
+            virtual_time: Duration::ZERO,
+            disk_idle_time: Duration::ZERO,
+        };
+        for index in weights.len()..machine.threads.len() {
+            machine.push_step(index, Step::Compute(Duration::MAX));
+        }
+        machine
+    }
+
+    pub fn get_cpu_time(&self, index: ThreadIndex) -> Duration {
+        self.threads[index].cpu_time
+    }
+
+    pub fn push_step(&mut self, index: ThreadIndex, step: Step<Effect>) {
+        self.threads[index].steps.push_back(step);
+        self.wake_thread(index);
+    }
+
+    pub fn discard_steps(&mut self, index: ThreadIndex) {
+        self.threads[index].steps.clear();
+    }
+
+    /// Does nothing unless the thread is idle.
+    pub fn wake_thread(&mut self, index: ThreadIndex) {
+        let thread = &mut self.threads[index];
+        if thread.state == ThreadState::Idle {
+            thread.virtual_time = thread.virtual_time.max(self.virtual_time);
+            thread.steps.push_front(Step::Compute(self.config.costs.get_cost(Operation::Wakeup)));
+            self.enqueue_thread(index);
+        }
+    }
+
+    fn enqueue_thread(&mut self, index: ThreadIndex) {
+        self.threads[index].state = ThreadState::Runnable;
+        self.sequence += 1;
+        self.run_queue.push(Reverse((self.threads[index].virtual_time, self.sequence, index)));
+    }
+
+    /// Gives an idle core to the next runnable thread.
+    pub fn dispatch_thread(&mut self, now: Duration) -> Option<ThreadIndex> {
+        if self.idle_core_count == 0 {
+            return None;
+        }
+        let Reverse((virtual_time, _, index)) = self.run_queue.pop()?;
+        self.idle_core_count -= 1;
+        self.virtual_time = self.virtual_time.max(virtual_time);
+        self.threads[index].state = ThreadState::Running { slice_end: now + TIME_SLICE };
+        Some(index)
+    }
+
+    /// Ends a computation or an fsync. Returns whether the thread has a core.
+    pub fn resume_thread(&mut self, index: ThreadIndex) -> bool {
+        if self.threads[index].state != ThreadState::Syncing {
+            return true;
+        }
+        self.threads[index].state = ThreadState::Idle;
+        self.wake_thread(index);
+        false
+    }
+
+    /// Takes the core from a running thread.
+    pub fn suspend_thread(&mut self, index: ThreadIndex) {
+        self.threads[index].state = ThreadState::Idle;
+        self.idle_core_count += 1;
+    }
+
+    /// The thread must have a core.
+    pub fn take_action(&mut self, index: ThreadIndex, now: Duration) -> Action<Effect> {
+        match self.threads[index].steps.pop_front() {
+            None => Action::Finish,
+            Some(Step::Apply(effect)) => Action::Apply(effect),
+            Some(Step::Compute(cost)) => self.start_computation(index, now, cost),
+            Some(Step::Sync) => self.start_sync(index, now),
+        }
+    }
+
+    fn start_computation(&mut self, index: ThreadIndex, now: Duration, cost: Duration) -> Action<Effect> {
+        let thread = &mut self.threads[index];
+        let ThreadState::Running { slice_end } = thread.state else {
+            unreachable!("thread {index} has a core")
+        };
+        let duration = cost.min(slice_end - now);
+        if duration < cost {
+            thread.steps.push_front(Step::Compute(cost - duration));
+        }
+        if now == slice_end {
+            self.idle_core_count += 1;
+            self.enqueue_thread(index);
+            return Action::Yield;
+        }
+        thread.cpu_time += duration;
+        thread.virtual_time += duration * DEFAULT_WEIGHT / thread.weight;
+        Action::ResumeAt(now + duration)
+    }
+
+    fn start_sync(&mut self, index: ThreadIndex, now: Duration) -> Action<Effect> {
+        let service_time = self.config.disk_operations_per_s.map_or(Duration::ZERO, |rate| {
+            Duration::from_secs_f64(DISK_OPERATIONS_PER_SYNC / f64::from(rate.get()))
+        });
+        self.disk_idle_time = self.disk_idle_time.max(now) + service_time;
+        self.threads[index].state = ThreadState::Syncing;
+        self.idle_core_count += 1;
+        Action::ResumeAt(self.disk_idle_time.max(now + SYNC_LATENCY))
+    }
+}
