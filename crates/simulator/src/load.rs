@@ -96,6 +96,8 @@ pub struct LoadFigures {
     /// How long validators' inputs waited for a core.
     pub input_p99_ms: f64,
     pub sync_p99_ms: f64,
+    /// From the arrival of a proposal until the vote left.
+    pub vote_p50_ms: f64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -237,11 +239,12 @@ fn convert_to_ms(duration: Duration) -> f64 {
 fn build_figures(cluster: &Cluster, start: &Totals, end: &Totals) -> LoadFigures {
     let (service, duration) = (cluster.measure_service(start.time), end.time - start.time);
     let block_count = (end.block_count - start.block_count) as f64;
-    let (mut input_delays, mut sync_delays) = (Vec::new(), Vec::new());
+    let [mut input_delays, mut sync_delays, mut vote_delays]: [Vec<_>; 3] = Default::default();
     for &delay in cluster.get_local_delays() {
         match delay {
             LocalDelay::Input(duration) => input_delays.push(duration),
             LocalDelay::Sync(duration) => sync_delays.push(duration),
+            LocalDelay::Vote(duration) => vote_delays.push(duration),
         }
     }
     LoadFigures {
@@ -256,13 +259,14 @@ fn build_figures(cluster: &Cluster, start: &Totals, end: &Totals) -> LoadFigures
         hostile_turns: (end.hostile_turn_count - start.hostile_turn_count) as f64,
         input_p99_ms: convert_to_ms(compute_percentile(input_delays.into_iter(), 99)),
         sync_p99_ms: convert_to_ms(compute_percentile(sync_delays.into_iter(), 99)),
+        vote_p50_ms: convert_to_ms(compute_percentile(vote_delays.into_iter(), 50)),
     }
 }
 
 /// The heading, the number of decimals and the accessor.
 type Column = (&'static str, usize, fn(&LoadFigures) -> f64);
 
-const COLUMNS: [Column; 11] = [
+const COLUMNS: [Column; 12] = [
     ("p50_ms", 0, |figures| figures.p50_ms),
     ("p99_ms", 0, |figures| figures.p99_ms),
     ("max_gap_ms", 0, |figures| figures.max_gap_ms),
@@ -274,6 +278,7 @@ const COLUMNS: [Column; 11] = [
     ("hostile_turns", 0, |figures| figures.hostile_turns),
     ("input_p99_ms", 1, |figures| figures.input_p99_ms),
     ("sync_p99_ms", 1, |figures| figures.sync_p99_ms),
+    ("vote_p50_ms", 1, |figures| figures.vote_p50_ms),
 ];
 
 fn write_row(

@@ -38,6 +38,8 @@ pub enum LocalDelay {
     Input(Duration),
     /// From the start of an fsync until the process had a core again.
     Sync(Duration),
+    /// From the arrival of a proposal until the vote for it left.
+    Vote(Duration),
 }
 
 #[derive(Default)]
@@ -47,6 +49,8 @@ pub(super) struct Inbox {
     /// When the timer expired. Messages come first, as in the real drivers.
     timer_time: Option<Duration>,
     sync_start_time: Duration,
+    /// When the input that is being handled arrived, if it is a proposal.
+    proposal_time: Option<Duration>,
 }
 
 pub(super) fn create_machine(config: MachineConfig, identities: &[Peer]) -> Machine<Effect> {
@@ -172,7 +176,14 @@ impl Cluster {
     fn apply_effect(&mut self, thread: ThreadIndex, effect: Effect) {
         let now = self.get_time();
         match effect {
-            Effect::Send { recipient, message } => self.send_to_peer(thread, recipient, &message),
+            Effect::Send { recipient, message } => {
+                self.send_to_peer(thread, recipient, &message);
+                if matches!(*message, Message::Vote(_))
+                    && let Some(time) = self.inboxes[thread].proposal_time.take()
+                {
+                    self.report_delay(thread, LocalDelay::Vote(now - time));
+                }
+            }
             Effect::QueueWork { endpoint, work } => self.queue_work(endpoint, *work),
             Effect::QueueRequest { producer_index, send_time } => {
                 self.queue_request(producer_index, send_time)
@@ -199,6 +210,8 @@ impl Cluster {
         let Some(inbox) = self.inboxes.get_mut(thread) else { return false };
         let take_timer = || Some((inbox.timer_time.take()?, Work::Input(Input::Timer)));
         let Some((arrival_time, work)) = inbox.work.pop_front().or_else(take_timer) else { return false };
+        inbox.proposal_time =
+            matches!(work, Work::Input(Input::Message(_, Message::Proposal(_)))).then_some(arrival_time);
         if thread < self.validators.len() {
             self.report_delay(thread, LocalDelay::Input(self.get_time() - arrival_time));
         }

@@ -123,7 +123,7 @@ impl Cluster {
         self.apply_output(endpoint, output);
     }
 
-    /// Called just before the validator handles the delayed input, and just after the fsync.
+    /// Called as the delay ends. `queue_work` passes an input about it to the validator.
     pub(super) fn report_delay(&mut self, endpoint: Endpoint, delay: LocalDelay) {
         self.record_trace(format_args!("{endpoint} has the local delay {delay:?}"));
         self.local_delays.push(delay);
