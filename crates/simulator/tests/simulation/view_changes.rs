@@ -3,8 +3,8 @@
 use wildgate_consensus::{Input, ShareCollector};
 use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault};
 use wildgate_types::{
-    Behavior, Epoch, Evidence, Height, Message, Peer, QuorumCertificate, Rank, ShareSigner, SyncResponse,
-    View,
+    Announcement, BatchNumber, Behavior, Epoch, Evidence, Height, Message, Peer, QuorumCertificate, Rank,
+    ShareSigner, SyncResponse, ValidatorIndex, View,
 };
 
 use crate::support::*;
@@ -146,7 +146,13 @@ fn find_attempt_after_stall(last_step: u32) -> u32 {
             rank == Rank { view: View::new(Epoch(1), 0), step: last_step }
         })
     });
-    cluster.run_for(cluster.get_config().tuning.block_interval * 7 / 4);
+    // The producer announces only late batches, so the rule applies only once an earlier batch is late.
+    let interval = cluster.get_config().tuning.block_interval;
+    let number = BatchNumber { generation: 1, sequence: 1_000 };
+    let announcement = Announcement { number, payload_size: 1, age_us: interval.as_micros() as u32 };
+    let validators = [0, 1, 2, 3].map(|index| Peer::Validator(ValidatorIndex(index)));
+    cluster.send_message(cluster.get_producer_endpoint(0), &validators, Message::Announcement(announcement));
+    cluster.run_for(interval * 7 / 4);
     cluster.get_leaders().keys().next_back().unwrap().attempt
 }
 
