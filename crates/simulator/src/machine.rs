@@ -1,6 +1,7 @@
 //! The cores and the disk that all simulated threads share.
 //!
-//! The scheduler is weighted and fair, with one run queue and without preemption inside a time slice.
+//! The scheduler is weighted and fair, without preemption inside a time slice. The network is one session, and
+//! the busy neighbors are another. Linux's autogroup scheduling divides contended cores equally between those.
 //! `Effect` is what a thread does between computations, such as sending a message.
 
 use std::cmp::Reverse;
@@ -71,7 +72,11 @@ pub(crate) struct Machine<Effect> {
     config: MachineConfig,
     threads: Vec<Thread<Effect>>,
     idle_core_count: usize,
-    /// The virtual time, a sequence number that breaks ties, and the thread.
+    /// The neighbors that have no core. Their threads follow those of the network.
+    waiting_neighbors: VecDeque<ThreadIndex>,
+    /// The network's CPU time minus that of the neighbors, in nanoseconds. The session that has had less runs first.
+    network_lead_ns: i64,
+    /// The network's runnable threads: the virtual time, a sequence number that breaks ties, and the thread.
     run_queue: BinaryHeap<Reverse<(Duration, u64, ThreadIndex)>>,
     sequence: u64,
     /// The highest virtual time at which a thread got a core. An idle thread saves up no credit below it.
@@ -94,6 +99,8 @@ impl<Effect> Machine<Effect> {
             config,
             threads: weights.iter().copied().chain(neighbor_weights).map(create_thread).collect(),
             idle_core_count: config.core_count,
+            waiting_neighbors: VecDeque::new(),
+            network_lead_ns: 0,
             run_queue: BinaryHeap::new(),
             sequence: 0,
             virtual_time: Duration::ZERO,
@@ -128,8 +135,33 @@ impl<Effect> Machine<Effect> {
         }
     }
 
+    fn is_neighbor(&self, index: ThreadIndex) -> bool {
+        index >= self.threads.len() - self.config.busy_neighbor_count
+    }
+
+    /// A session that needs no core saves up credit for at most one time slice per core.
+    fn charge_session(&mut self, index: ThreadIndex, duration: Duration) {
+        let max_lead_ns = (TIME_SLICE * self.config.core_count as u32).as_nanos() as i64;
+        let change_ns = duration.as_nanos() as i64 * if self.is_neighbor(index) { -1 } else { 1 };
+        self.network_lead_ns = (self.network_lead_ns + change_ns).clamp(-max_lead_ns, max_lead_ns);
+    }
+
+    fn pop_runnable_thread(&mut self) -> Option<ThreadIndex> {
+        if (self.network_lead_ns > 0 || self.run_queue.is_empty())
+            && let Some(index) = self.waiting_neighbors.pop_front()
+        {
+            return Some(index);
+        }
+        let Reverse((virtual_time, _, index)) = self.run_queue.pop()?;
+        self.virtual_time = self.virtual_time.max(virtual_time);
+        Some(index)
+    }
+
     fn enqueue_thread(&mut self, index: ThreadIndex) {
         self.threads[index].state = ThreadState::Runnable;
+        if self.is_neighbor(index) {
+            return self.waiting_neighbors.push_back(index);
+        }
         self.sequence += 1;
         self.run_queue.push(Reverse((self.threads[index].virtual_time, self.sequence, index)));
     }
@@ -139,9 +171,8 @@ impl<Effect> Machine<Effect> {
         if self.idle_core_count == 0 {
             return None;
         }
-        let Reverse((virtual_time, _, index)) = self.run_queue.pop()?;
+        let index = self.pop_runnable_thread()?;
         self.idle_core_count -= 1;
-        self.virtual_time = self.virtual_time.max(virtual_time);
         self.threads[index].state = ThreadState::Running { slice_end: now + TIME_SLICE };
         Some(index)
     }
@@ -188,6 +219,7 @@ impl<Effect> Machine<Effect> {
         }
         thread.cpu_time += duration;
         thread.virtual_time += duration * DEFAULT_WEIGHT / thread.weight;
+        self.charge_session(index, duration);
         Action::ResumeAt(now + duration)
     }
 
