@@ -21,9 +21,9 @@ fn write_log_file() {
     let directory = tempfile::tempdir().unwrap();
     let mut log = Log::open(directory.path(), NETWORK_ID).unwrap();
     let mut state = VotingState::create_genesis(cluster.get_committee());
-    state.lock.vote.block = NETWORK_ID;
+    state.highest_certificate.vote.block = NETWORK_ID;
     for block in cluster.list_committed_blocks().take(5) {
-        let block = Block { parent_certificate: state.lock.clone(), ..block.clone() };
+        let block = Block { parent_certificate: state.highest_certificate.clone(), ..block.clone() };
         let vote = block.build_vote_data();
         let data =
             BlockData::Payloads(vec![StoredPayload { bytes: vec![1, 2, 3].into(), ..Default::default() }]);
@@ -31,10 +31,10 @@ fn write_log_file() {
             LogRecord::Block(block),
             LogRecord::Data { height: vote.height, block: vote.block, data },
             LogRecord::VotingState(state.clone()),
-            LogRecord::Commit(state.lock.clone()),
+            LogRecord::Commit(state.highest_certificate.clone()),
         ];
         log.append(&records).and_then(|()| log.sync()).unwrap();
-        state.lock.vote = vote;
+        state.highest_certificate.vote = vote;
     }
     let file = std::fs::read(directory.path().join(LOG_FILE_NAME)).unwrap();
     write_input("log_file", &file[..file.iter().rposition(|&byte| byte != 0).unwrap() + 16]);

@@ -21,7 +21,7 @@ impl LogChain {
         let mut blocks: BTreeMap<Digest, Block> = blocks.map(|block| (block.compute_hash(), block)).collect();
         let certificates = blocks.values().map(|block| block.parent_certificate.clone());
         let mut proofs: Vec<_> = certificates
-            .chain(reader.get_voting_state().map(|state| state.lock))
+            .chain(reader.get_voting_state().map(|state| state.highest_certificate))
             .filter(|certificate| {
                 certificate.vote.get_committed_height() > Some(reader.get_committed_height())
             })

@@ -8,8 +8,8 @@ use wildgate_types::limits::{
 };
 use wildgate_types::{Batch, BatchNumber, ProducerId, ShardSet, SignedBatchHeader};
 
-use crate::chain::{Branch, is_within_block_limits};
-use crate::{ChainState, Violation};
+use crate::chain::{Branch, ChainState, is_within_block_limits};
+use crate::interface::Violation;
 
 /// Leaves room for a new generation's batches beside those of the one that it fences.
 pub(crate) const MAX_PENDING_BATCH_COUNT: usize = 2 * MAX_IN_FLIGHT_BATCH_COUNT;

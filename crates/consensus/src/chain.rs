@@ -112,10 +112,14 @@ impl ChainState {
         self.last_beacon_entry_height.is_some_and(|height| self.height.0 < height.0 + lag)
     }
 
-    /// `None` until the chain has reached the first height of `epoch`.
+    /// Whether the chain has reached the first height of `epoch`, which determines its leaders.
+    pub(crate) fn has_schedule(&self, epoch: Epoch) -> bool {
+        self.height >= get_epoch_start(self.committee.get_parameters(), epoch)
+    }
+
     pub fn compute_schedule(&self, epoch: Epoch) -> Option<Schedule> {
         let parameters = self.committee.get_parameters();
-        (self.height >= get_epoch_start(parameters, epoch)).then(|| {
+        self.has_schedule(epoch).then(|| {
             Schedule::new(&self.committee, epoch, get_schedule_seed(parameters, &self.ledger, epoch))
         })
     }
@@ -202,7 +206,7 @@ impl Branch<'_> {
     pub fn check_block(mut self, block: &Block) -> Result<(), BlockError> {
         let committee = &self.chain.committee;
         let (rank, parent_rank) = (block.rank, block.parent_certificate.vote.rank);
-        if !crate::safety::is_valid_successor(rank, parent_rank) {
+        if !rank.is_successor_of(parent_rank) {
             return Err(BlockError::Rank { rank, parent_rank });
         }
         if block.first_position != self.next_position {

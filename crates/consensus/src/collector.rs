@@ -5,6 +5,10 @@ use std::time::Duration;
 
 use wildgate_types::{AggregateSignature, BlsSignature, Committee, Digest, SignerSet, ValidatorIndex};
 
+use crate::context::Context;
+use crate::timers::{Timer, Timers};
+use crate::timing::SHARE_RESERVE_FACTOR;
+
 type Share = (ValidatorIndex, BlsSignature);
 
 /// Takes one share per validator, so all searches together cost fewer than `2n` pairing checks.
@@ -52,15 +56,26 @@ impl ShareCollector {
         }
     }
 
+    /// Uses the reserve once the proven validators have had time to supply `required_count`.
+    pub(crate) fn advance_reserve(&mut self, context: &Context, required_count: usize, timers: &mut Timers) {
+        let Some(need_time) = self.poll_reserve_need(context.now, required_count) else { return };
+        let delay = context.timing.scale_base_timeout(SHARE_RESERVE_FACTOR);
+        if timers.poll_timer(Timer::ShareReserve, need_time + delay) {
+            self.admit_reserve(required_count);
+            // If some of those shares prove invalid, the next step admits more.
+            timers.set_timer(Timer::ShareReserve, context.now);
+        }
+    }
+
     /// Since when `required_count` has been within reach, but only with the reserve.
-    pub(crate) fn poll_reserve_need(&mut self, now: Duration, required_count: usize) -> Option<Duration> {
+    fn poll_reserve_need(&mut self, now: Duration, required_count: usize) -> Option<Duration> {
         let share_count = self.count_shares();
         let is_needed = share_count < required_count && share_count + self.reserve.len() >= required_count;
         is_needed.then(|| *self.reserve_needed_since.entry(required_count).or_insert(now))
     }
 
     /// Takes only what `required_count` needs, since a search among 333 shares would outlast a round.
-    pub(crate) fn admit_reserve(&mut self, required_count: usize) {
+    fn admit_reserve(&mut self, required_count: usize) {
         let missing_count = required_count.saturating_sub(self.count_shares());
         self.unverified.extend(self.reserve.drain(..missing_count.min(self.reserve.len())));
     }
@@ -76,6 +91,10 @@ impl ShareCollector {
 
     pub fn has_share(&self, signer: ValidatorIndex) -> bool {
         self.senders.contains(&signer)
+    }
+
+    pub(crate) fn count_senders(&self) -> usize {
+        self.senders.len()
     }
 
     /// The shares that are neither in reserve nor known to be invalid.

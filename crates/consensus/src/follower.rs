@@ -7,7 +7,7 @@ use wildgate_types::{
     View,
 };
 
-use crate::{BlockError, ChainState};
+use crate::chain::{BlockError, ChainState};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FollowError {

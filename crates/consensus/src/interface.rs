@@ -1,14 +1,35 @@
 //! What passes between a replica and its driver.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_beacon::EntryError;
 use wildgate_types::{
-    BatchError, CertificateError, CommittedSegment, LogRecord, Message, Misconduct, Peer, Rank, SegmentError,
-    ValidatorIndex, View,
+    BatchError, Block, CertificateError, CommittedSegment, Committee, LogRecord, Message, Misconduct, Peer,
+    Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState,
 };
 
-use crate::BlockError;
+use crate::chain::{BlockError, ChainState};
+
+pub struct ReplicaConfig {
+    pub committee: Arc<Committee>,
+    pub index: ValidatorIndex,
+    pub signer: Box<dyn ShareSigner>,
+    pub tuning: Tuning,
+    /// A value that this validator has never used before, so that old status replies do not count.
+    pub nonce: u64,
+    /// The validator has never run, so it starts in `Phase::Active`.
+    pub is_first_start: bool,
+}
+
+/// What the log held at start.
+pub struct Restored {
+    /// The state after all committed blocks.
+    pub chain: ChainState,
+    /// `None` if the state was lost.
+    pub voting_state: Option<VotingState>,
+    pub uncommitted: Vec<Block>,
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -31,6 +52,9 @@ pub enum Input {
     ReadRequested,
     /// The network's round trip time to a quorum and to the producers, without any processing.
     RoundTripMeasured(Duration),
+    /// The time from the arrival of a proposal at this machine until the vote for it left: the waits for a
+    /// core, the work and the fsync.
+    VoteDelayMeasured(Duration),
     /// Ends `Phase::Repairing`.
     ShardsRepaired,
 }
@@ -64,7 +88,9 @@ pub struct Output {
     pub messages: Vec<Envelope>,
     /// To append to the log, in order.
     pub records: Vec<LogRecord>,
-    /// May leave only after these and all earlier records are fsynced.
+    /// Whether these and all earlier records must be fsynced now. It is set if there are `durable_messages`.
+    pub must_sync: bool,
+    /// May leave only after that fsync.
     pub durable_messages: Vec<Envelope>,
     /// Newly committed blocks, in order and without gaps.
     pub committed: Vec<CommittedSegment>,
@@ -102,7 +128,9 @@ pub enum TimeoutCause {
     WorkDeadline,
     /// The leader keeps proposing without an announced batch.
     Censorship,
+    /// The leader is disconnected.
     FastSkip,
+    /// The leader sent a message that no honest validator sends.
     InvalidProposal,
     /// The leader cannot propose and has said so.
     LeaderResigned,

@@ -7,23 +7,41 @@
 #![cfg_attr(not(test), deny(clippy::unwrap_used, clippy::panic))]
 
 mod batch_pool;
+mod budgets;
+mod certificates;
 mod chain;
 mod collector;
+mod context;
+mod deferral;
+mod draft;
+mod effects;
 mod follower;
 mod interface;
+mod misconduct;
+mod open_proposal;
 mod pacemaker;
+mod proposer;
 mod rate_limiter;
+mod relay;
 mod replica;
-mod round_time;
 mod safety;
 mod schedule;
+mod serving;
 mod signer_history;
+mod startup;
+mod sync;
+mod timeouts;
+mod timers;
+mod timing;
 mod tree;
+mod view;
+mod voter;
 mod work;
 
 pub use chain::{BlockError, ChainState, ProducerCursor};
 pub use collector::ShareCollector;
 pub use follower::{FollowError, Follower};
 pub use interface::*;
-pub use replica::{Replica, ReplicaConfig, Restored};
+pub use replica::Replica;
 pub use schedule::{Schedule, get_schedule_seed};
+pub use timing::compute_transfer_time;

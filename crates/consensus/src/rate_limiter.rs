@@ -17,4 +17,13 @@ impl RateLimiter {
     pub fn charge_cost(&mut self, now: Duration, cost: Duration) {
         self.refill_time = self.refill_time.max(now) + cost;
     }
+
+    /// Charges `cost` and returns `true`, unless the action is not ready.
+    pub fn reserve_cost(&mut self, now: Duration, cost: Duration, burst: Duration) -> bool {
+        let is_ready = self.get_ready_time(burst) <= now;
+        if is_ready {
+            self.charge_cost(now, cost);
+        }
+        is_ready
+    }
 }

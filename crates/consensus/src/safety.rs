@@ -1,4 +1,4 @@
-//! The voting rules. This module alone holds the voting key and changes the durable voting state.
+//! The voting rules and the lock. This module alone signs for the replica and changes the durable voting state.
 
 use std::sync::Arc;
 
@@ -7,25 +7,28 @@ use wildgate_types::{
     ValidatorIndex, Verified, View, Vote, VoteData, VotingState,
 };
 
-/// A block ranks above its parent, and directly above it if both are from one view.
-pub(crate) fn is_valid_successor(rank: Rank, parent_rank: Rank) -> bool {
-    rank.view > parent_rank.view
-        || (rank.view == parent_rank.view && Some(rank.step) == parent_rank.step.checked_add(1))
+use crate::effects::{Effects, Unsynced};
+
+/// The voting rule that forbids a vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum VoteRefusal {
+    /// The validator may have cast votes that it no longer remembers.
+    Recovering,
+    /// The rank is not above that of the last vote.
+    RankNotNew,
+    BelowLock,
+    /// The parent is below an unverified certificate, which is the lock if it is valid.
+    BelowDeferredLock,
+    /// The parent's certificate is neither verified nor deferred.
+    UncheckedParent,
+    NotSuccessor,
 }
 
-/// A signature that must not leave the process before the voting state behind it is durable.
-#[must_use]
-pub(crate) struct Pending<T> {
-    signed: T,
-    state: Option<VotingState>,
-}
-
-impl<T> Pending<T> {
-    /// Appends the voting state to `records`. The result may be sent only as a durable message.
-    pub fn persist_state(self, records: &mut Vec<LogRecord>) -> T {
-        records.extend(self.state.map(LogRecord::VotingState));
-        self.signed
-    }
+/// An unverified certificate for one of this validator's votes.
+pub(crate) struct DeferredCertificate {
+    pub certificate: QuorumCertificate,
+    /// The leader that vouched for it.
+    pub sender: ValidatorIndex,
 }
 
 pub(crate) struct Safety {
@@ -34,11 +37,14 @@ pub(crate) struct Safety {
     signer: Box<dyn ShareSigner>,
     state: VotingState,
     is_persisted: bool,
+    /// At most the rank of the highest certificate. A certificate that is merely shown does not raise it, or a
+    /// coalition could void each proposal of an honest leader by revealing another one.
+    lock_rank: Rank,
     /// The last vote since this start.
     last_vote: Option<VoteData>,
-    /// Unverified certificates above the lock, in ascending rank. Each binds like a lock unless it is
-    /// invalid. Those that a vote relies on are durable inside the block that was voted for.
-    deferred: Vec<QuorumCertificate>,
+    /// Above the highest certificate, in ascending rank. Those that a vote relies on are durable inside the block
+    /// that was voted for.
+    deferred: Vec<DeferredCertificate>,
 }
 
 impl Safety {
@@ -50,14 +56,18 @@ impl Safety {
         state: Option<VotingState>,
     ) -> Self {
         let is_persisted = state.is_some();
-        let create_lost_state =
-            || VotingState { recovery: Recovery::Unbounded, ..VotingState::create_genesis(&committee) };
+        let state = state.unwrap_or_else(|| VotingState {
+            recovery: Recovery::Unbounded,
+            ..VotingState::create_genesis(&committee)
+        });
+        let lock_rank = state.highest_certificate.vote.rank;
         Self {
-            state: state.unwrap_or_else(create_lost_state),
             committee,
             index,
             signer,
+            state,
             is_persisted,
+            lock_rank,
             last_vote: None,
             deferred: Vec::new(),
         }
@@ -67,54 +77,75 @@ impl Safety {
         &self.state
     }
 
-    pub fn get_lock(&self) -> &QuorumCertificate {
-        &self.state.lock
+    pub fn is_recovering(&self) -> bool {
+        self.state.recovery != Recovery::Intact
     }
 
-    /// The highest rank that the lock may have once the deferred certificates are verified.
-    pub fn get_lock_bound(&self) -> Rank {
-        self.get_highest_certificate().vote.rank
-    }
-
-    /// The result may be unverified.
     pub fn get_highest_certificate(&self) -> &QuorumCertificate {
-        self.deferred.last().unwrap_or(&self.state.lock)
+        &self.state.highest_certificate
     }
 
-    pub fn is_deferred(&self, certificate: &QuorumCertificate) -> bool {
-        self.deferred.last() == Some(certificate)
+    pub fn get_highest_deferred(&self) -> Option<&QuorumCertificate> {
+        self.deferred.last().map(|deferred| &deferred.certificate)
+    }
+
+    /// The vote of the highest certificate, verified or not.
+    pub fn get_highest_vote(&self) -> &VoteData {
+        &self.get_highest_deferred().unwrap_or(self.get_highest_certificate()).vote
     }
 
     /// Takes an unverified certificate only for the last vote, so that the next vote continues it.
-    pub fn defer_certificate(&mut self, certificate: &QuorumCertificate) -> bool {
+    pub fn defer_certificate(&mut self, sender: ValidatorIndex, certificate: &QuorumCertificate) -> bool {
         let is_allowed =
-            self.last_vote == Some(certificate.vote) && certificate.vote.rank > self.get_lock_bound();
-        self.deferred.extend(is_allowed.then(|| certificate.clone()));
+            self.last_vote == Some(certificate.vote) && certificate.vote.rank > self.get_highest_vote().rank;
+        if is_allowed {
+            self.deferred.push(DeferredCertificate { certificate: certificate.clone(), sender });
+        }
         is_allowed
     }
 
-    /// The caller must verify the result, and raise the lock to it if it is valid.
+    /// The caller must verify the result, and call `raise_lock` with it if it is valid.
     #[must_use]
-    pub fn take_highest_deferred(&mut self) -> Option<QuorumCertificate> {
-        self.deferred.pop()
+    pub fn take_deferred_above(&mut self, rank: Rank) -> Option<DeferredCertificate> {
+        self.deferred.pop_if(|deferred| deferred.certificate.vote.rank > rank)
     }
 
-    /// Raising the lock is always safe, so it follows the highest certificate seen.
-    pub fn raise_lock(&mut self, certificate: &Verified<QuorumCertificate>) {
-        if certificate.vote.rank <= self.state.lock.vote.rank {
+    /// `rank` must not be above the highest certificate's once the caller has recorded it.
+    pub fn raise_lock(&mut self, rank: Rank) {
+        self.lock_rank = self.lock_rank.max(rank);
+    }
+
+    /// The block of `certificate` and its ancestors must be in the log, so that a refusal can show them.
+    pub fn record_certificate(&mut self, certificate: &Verified<QuorumCertificate>, effects: &mut Effects) {
+        let rank = certificate.vote.rank;
+        if rank <= self.get_highest_certificate().vote.rank {
             return;
         }
-        self.deferred.retain(|deferred| deferred.vote.rank > certificate.vote.rank);
-        let (state, view) = (self.modify_state(), certificate.vote.rank.view);
-        state.lock = QuorumCertificate::clone(certificate);
-        state.timeout_certificate.take_if(|certificate| certificate.view < view);
-        if let Recovery::AbstainThrough(bound) = state.recovery
-            && view > bound
-        {
-            // This lock is at least as high as any that was lost.
-            state.recovery = Recovery::Intact;
-            state.last_voted = Rank { view: bound, step: u32::MAX };
+        // A lock that is too high is safe, so the certificates that this one supersedes count as valid.
+        let superseded_count =
+            self.deferred.partition_point(|deferred| deferred.certificate.vote.rank <= rank);
+        for deferred in self.deferred.drain(..superseded_count) {
+            self.lock_rank = self.lock_rank.max(deferred.certificate.vote.rank);
         }
+        let state = self.modify_state();
+        state.highest_certificate = QuorumCertificate::clone(certificate);
+        state.timeout_certificate.take_if(|timeouts| timeouts.view < rank.view);
+        if let Recovery::AbstainThrough(bound) = state.recovery
+            && rank.view > bound
+        {
+            self.finish_recovery(bound, rank, effects);
+        }
+    }
+
+    /// `lock_rank` is at least as high as any lock that was lost.
+    fn finish_recovery(&mut self, bound: View, lock_rank: Rank, effects: &mut Effects) {
+        self.state.recovery = Recovery::Intact;
+        self.state.last_voted = Rank { view: bound, step: u32::MAX };
+        self.raise_lock(lock_rank);
+        self.persist_state(effects);
+        // Otherwise a power loss could return this validator to abstention after another one has lost its
+        // state, and more than `f` abstaining validators never recover.
+        effects.output.must_sync = true;
     }
 
     /// Keeps the evidence for a view, so that it can be shown to a recovering peer after a restart.
@@ -122,45 +153,74 @@ impl Safety {
         self.modify_state().timeout_certificate = Some(certificate.into_inner());
     }
 
-    /// Signs unless a rule forbids it. The parent's certificate must be the lock, or deferred.
-    pub fn sign_vote(&mut self, data: VoteData, parent_rank: Rank) -> Option<Pending<Vote>> {
-        let is_allowed = self.state.recovery == Recovery::Intact
-            && data.rank > self.state.last_voted
-            && parent_rank >= self.get_lock_bound()
-            && is_valid_successor(data.rank, parent_rank);
-        if !is_allowed {
-            return None;
+    pub fn sign_vote(
+        &mut self,
+        data: VoteData,
+        parent_rank: Rank,
+        effects: &mut Effects,
+    ) -> Result<Unsynced<Vote>, VoteRefusal> {
+        self.check_recovery()?;
+        self.check_rank(data.rank)?;
+        self.check_lock(parent_rank)?;
+        self.check_parent_certificate(parent_rank)?;
+        check_successor(data.rank, parent_rank)?;
+        if self.deferred.is_empty() {
+            self.raise_lock(parent_rank);
         }
         self.modify_state().last_voted = data.rank;
         self.last_vote = Some(data);
+        self.persist_state(effects);
         let signature = self.signer.sign_share(&data.hash_message(&self.committee));
-        Some(self.create_pending(Vote { data, signature }))
+        Ok(Unsynced::new(Vote { data, signature }))
+    }
+
+    fn check_recovery(&self) -> Result<(), VoteRefusal> {
+        if self.is_recovering() { Err(VoteRefusal::Recovering) } else { Ok(()) }
+    }
+
+    fn check_rank(&self, rank: Rank) -> Result<(), VoteRefusal> {
+        if rank > self.state.last_voted { Ok(()) } else { Err(VoteRefusal::RankNotNew) }
+    }
+
+    pub fn check_lock(&self, parent_rank: Rank) -> Result<(), VoteRefusal> {
+        if parent_rank < self.lock_rank {
+            Err(VoteRefusal::BelowLock)
+        } else if self.get_highest_deferred().is_some_and(|deferred| parent_rank < deferred.vote.rank) {
+            Err(VoteRefusal::BelowDeferredLock)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_parent_certificate(&self, parent_rank: Rank) -> Result<(), VoteRefusal> {
+        if parent_rank <= self.get_highest_vote().rank { Ok(()) } else { Err(VoteRefusal::UncheckedParent) }
     }
 
     /// A timeout promises nothing about later votes, but its view's evidence must be durable.
-    pub fn sign_timeout(&mut self, view: View) -> Pending<Timeout> {
+    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Unsynced<Timeout> {
+        self.persist_state(effects);
         let signature = self.signer.sign_share(&TimeoutCertificate::hash_message(&self.committee, view));
-        self.create_pending(Timeout { view, signature })
+        Unsynced::new(Timeout { view, signature })
     }
 
     /// Whether `certificate`, if valid, shows a vote that the state lacks: the disk was rolled back.
     pub fn indicates_rollback(&self, certificate: &QuorumCertificate) -> bool {
-        self.state.recovery == Recovery::Intact
+        !self.is_recovering()
             && certificate.vote.rank > self.state.last_voted
             && certificate.aggregate.signers.contains(self.index)
     }
 
-    pub fn mark_state_lost(&mut self) -> Pending<()> {
+    pub fn mark_state_lost(&mut self, effects: &mut Effects) {
         self.modify_state().recovery = Recovery::Unbounded;
-        self.create_pending(())
+        self.persist_state(effects);
     }
 
     /// `highest_view` is the highest that `n - f` other validators proved after the loss. A lost vote
     /// can be from any attempt of the next epoch, as the evidence for an attempt may have been unverified.
-    pub fn bound_lost_votes(&mut self, highest_view: View) -> Pending<()> {
+    pub fn bound_lost_votes(&mut self, highest_view: View, effects: &mut Effects) {
         self.modify_state().recovery =
             Recovery::AbstainThrough(View::new(highest_view.epoch.get_next(), u32::MAX));
-        self.create_pending(())
+        self.persist_state(effects);
     }
 
     fn modify_state(&mut self) -> &mut VotingState {
@@ -168,8 +228,14 @@ impl Safety {
         &mut self.state
     }
 
-    pub fn create_pending<T>(&mut self, signed: T) -> Pending<T> {
-        let was_persisted = std::mem::replace(&mut self.is_persisted, true);
-        Pending { signed, state: (!was_persisted).then(|| self.state.clone()) }
+    fn persist_state(&mut self, effects: &mut Effects) {
+        if !self.is_persisted {
+            effects.append_record(LogRecord::VotingState(self.state.clone()));
+            self.is_persisted = true;
+        }
     }
+}
+
+fn check_successor(rank: Rank, parent_rank: Rank) -> Result<(), VoteRefusal> {
+    if rank.is_successor_of(parent_rank) { Ok(()) } else { Err(VoteRefusal::NotSuccessor) }
 }

@@ -6,11 +6,9 @@ use std::time::Duration;
 use wildgate_types::limits::MAX_BATCH_PAYLOAD_BYTES;
 use wildgate_types::{Announcement, BatchNumber, ProducerId};
 
-use crate::ChainState;
 use crate::batch_pool::MAX_PENDING_BATCH_COUNT;
-
-/// The lowest payload rate that is expected of a leader.
-const MIN_PAYLOAD_BYTES_PER_S: f64 = 10e6;
+use crate::chain::ChainState;
+use crate::timing::compute_transfer_time;
 
 /// A smaller backlog delays a view's first proposal by less than that deadline's own slack.
 const MIN_BULK_PAYLOAD_BYTES: usize = 1 << 20;
@@ -31,7 +29,7 @@ pub(crate) struct PendingWork {
     streams: BTreeMap<ProducerId, BTreeMap<BatchNumber, AnnouncedBatch>>,
     /// The total time earned by committing batches, so that a backlog does not depose an honest leader.
     credit: Duration,
-    turn_initial_credit: Duration,
+    view_initial_credit: Duration,
     /// Whether the peers are on this machine, where a small backlog takes no time to transfer.
     pub is_local: bool,
 }
@@ -81,16 +79,16 @@ impl PendingWork {
         self.list_batches().next().is_none()
     }
 
-    pub fn start_turn(&mut self) {
-        self.turn_initial_credit = self.credit;
+    pub fn start_view(&mut self) {
+        self.view_initial_credit = self.credit;
     }
 
     /// What the current leader has earned since the oldest batch was announced. A backlog from earlier
     /// views would otherwise have to commit at once, however steadily it drains.
-    pub fn get_turn_credit(&self) -> Duration {
+    pub fn get_view_credit(&self) -> Duration {
         let oldest = self.find_oldest_batch();
         let initial_credit =
-            oldest.map_or(self.credit, |batch| batch.initial_credit.max(self.turn_initial_credit));
+            oldest.map_or(self.credit, |batch| batch.initial_credit.max(self.view_initial_credit));
         (self.credit - initial_credit).min(MAX_CREDIT)
     }
 
@@ -155,10 +153,6 @@ impl PendingWork {
     }
 }
 
-pub(crate) fn compute_transfer_time(payload_bytes: usize) -> Duration {
-    Duration::from_secs_f64(payload_bytes as f64 / MIN_PAYLOAD_BYTES_PER_S)
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -177,9 +171,9 @@ mod tests {
         };
         work.streams.insert(producer, (0..4).map(create_batch).collect());
         work.remove_batches_below(producer, get_number(1));
-        work.start_turn();
-        assert_eq!(work.get_turn_credit(), Duration::ZERO);
+        work.start_view();
+        assert_eq!(work.get_view_credit(), Duration::ZERO);
         work.remove_batches_below(producer, get_number(3));
-        assert_eq!(work.get_turn_credit(), 2 * (BATCH_CREDIT + compute_transfer_time(1_000_000)));
+        assert_eq!(work.get_view_credit(), 2 * (BATCH_CREDIT + compute_transfer_time(1_000_000)));
     }
 }

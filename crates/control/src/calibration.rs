@@ -24,5 +24,5 @@ fn measure_slowdown() -> f64 {
 
 pub(crate) fn measure_tuning(validator_count: usize, core_count: usize) -> Tuning {
     let tuning = Tuning::new(validator_count, core_count);
-    Tuning { block_interval: tuning.block_interval.mul_f64(measure_slowdown()), ..tuning }
+    Tuning { block_interval: tuning.block_interval.mul_f64(measure_slowdown()) }
 }

@@ -108,7 +108,7 @@ fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning
     let core_count = cores_per_machine.unwrap_or(DEFAULT_CORES_PER_MACHINE);
     let tuning = Tuning::new(settings.placement.count_validators(0, validator_count), core_count.into());
     let leader_interval = BASE_BLOCK_INTERVAL + LEADER_TIME_PER_VALIDATOR * validator_count.into();
-    Tuning { block_interval: tuning.block_interval.max(leader_interval), ..tuning }
+    Tuning { block_interval: tuning.block_interval.max(leader_interval) }
 }
 
 /// Writes `path/HOST` for each host, and in `path` what clients and auditors need.

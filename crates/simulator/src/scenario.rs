@@ -81,13 +81,6 @@ fn vary_config(config: &mut ClusterConfig, generator: &mut Generator) {
     config.parameters.epoch_length = [2, 3, 4, 8, 32][generator.random_range(0..5)];
     config.parameters.beacon_lag = generator.random_range(1..=4);
     config.max_latency = config.tuning.block_interval / [100, 10, 10, 3, 1][generator.random_range(0..5)];
-    for switch in [
-        &mut config.tuning.fast_skip,
-        &mut config.tuning.relay_timeouts,
-        &mut config.tuning.defer_verification,
-    ] {
-        *switch = generator.random_ratio(7, 8);
-    }
 }
 
 fn run_chaos(

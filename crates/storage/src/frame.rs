@@ -153,8 +153,13 @@ impl BodyCodec {
             LogRecord::Data { height, block, data } => {
                 (FrameKind::Data, (height, block, data).serialize(output))
             }
-            LogRecord::VotingState(VotingState { last_voted, lock, timeout_certificate, recovery }) => {
-                let body = (last_voted, omit_latest(lock), timeout_certificate, recovery);
+            LogRecord::VotingState(VotingState {
+                last_voted,
+                highest_certificate,
+                timeout_certificate,
+                recovery,
+            }) => {
+                let body = (last_voted, omit_latest(highest_certificate), timeout_certificate, recovery);
                 (FrameKind::VotingState, body.serialize(output))
             }
             LogRecord::Commit(certificate) => (FrameKind::Commit, omit_latest(certificate).serialize(output)),
@@ -176,10 +181,15 @@ impl BodyCodec {
                 Entry::Data { height, block }
             }
             FrameKind::VotingState => {
-                let (last_voted, lock, timeout_certificate, recovery): VotingStateBody =
+                let (last_voted, highest_certificate, timeout_certificate, recovery): VotingStateBody =
                     borsh::from_slice(body).ok()?;
-                let lock = restore_latest(lock)?;
-                Entry::VotingState(Some(VotingState { last_voted, lock, timeout_certificate, recovery }))
+                let highest_certificate = restore_latest(highest_certificate)?;
+                Entry::VotingState(Some(VotingState {
+                    last_voted,
+                    highest_certificate,
+                    timeout_certificate,
+                    recovery,
+                }))
             }
             FrameKind::Commit => Entry::Commit(restore_latest(borsh::from_slice(body).ok()?)?),
             FrameKind::VotingStateLost => Entry::VotingState(None),

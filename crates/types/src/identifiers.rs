@@ -111,6 +111,13 @@ pub struct Rank {
     pub step: u32,
 }
 
+impl Rank {
+    /// A block ranks above its parent, and directly above it if both are from one view.
+    pub fn is_successor_of(self, parent: Self) -> bool {
+        self.view > parent.view || (self.view == parent.view && Some(self.step) == parent.step.checked_add(1))
+    }
+}
+
 /// The authenticated identity at the other end of a connection.
 #[derive(
     Clone,

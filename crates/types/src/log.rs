@@ -19,8 +19,8 @@ pub enum Recovery {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct VotingState {
     pub last_voted: Rank,
-    /// The highest certificate seen.
-    pub lock: QuorumCertificate,
+    /// The highest verified certificate whose block is in the log. A start locks on it.
+    pub highest_certificate: QuorumCertificate,
     /// The evidence for the current view, if no quorum certificate proves it.
     pub timeout_certificate: Option<TimeoutCertificate>,
     pub recovery: Recovery,
@@ -29,8 +29,13 @@ pub struct VotingState {
 impl VotingState {
     /// The state that is written when a validator's directory is created at genesis.
     pub fn create_genesis(committee: &crate::Committee) -> Self {
-        let lock = QuorumCertificate::create_genesis(committee).into_inner();
-        Self { last_voted: Rank::default(), lock, timeout_certificate: None, recovery: Recovery::Intact }
+        let highest_certificate = QuorumCertificate::create_genesis(committee).into_inner();
+        Self {
+            last_voted: Rank::default(),
+            highest_certificate,
+            timeout_certificate: None,
+            recovery: Recovery::Intact,
+        }
     }
 }
 

@@ -20,7 +20,7 @@ pub enum Message {
     Timeout(Timeout),
     /// At least `f + 1` timeouts: one is honest, so the receiver times out too.
     TimeoutAggregate(TimeoutCertificate),
-    /// A new certificate, or the reply to a message from an older view or below the sender's lock.
+    /// A new certificate, or the reply to a message from an older view.
     Evidence(Evidence),
     /// The reply to a proposal below a certificate that the sender has not verified. It may be invalid.
     DeferredCertificate(QuorumCertificate),
@@ -34,6 +34,7 @@ pub enum Message {
     SyncRequest {
         first_height: Height,
     },
+    /// Also the reply to a proposal below the sender's lock, with the blocks that the leader may lack.
     SyncResponse(SyncResponse),
     /// Asks the leader of `view` not to idle, because the sender abstains until a later view.
     Recovering {
@@ -109,7 +110,7 @@ pub struct Timeout {
     pub signature: BlsSignature,
 }
 
-/// The certificates that prove a validator's lock, committed height and view.
+/// The verified certificates that prove a validator's highest block, committed height and view.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Evidence {
     pub highest_certificate: QuorumCertificate,

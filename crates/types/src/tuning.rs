@@ -6,16 +6,8 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tuning {
-    /// The time between blocks under sustained load, and the lower bound of the timeout unit.
+    /// The least time between blocks under sustained load, and the least base timeout.
     pub block_interval: Duration,
-    /// Sends timeouts to a few relays first. If `false`, they go to all validators at once.
-    pub relay_timeouts: bool,
-    /// Times out at once on a leader that is disconnected or that failed its last turn.
-    pub fast_skip: bool,
-    /// Times out on a leader that does not commit an announced batch in time.
-    pub work_deadline: bool,
-    /// Verifies a certificate only when a lock, a commit or a reader depends on it, not in every block.
-    pub defer_verification: bool,
 }
 
 impl Tuning {
@@ -29,12 +21,6 @@ impl Tuning {
         let max_core_budget = MAX_CORES_PER_100_VALIDATORS * validator_count.div_ceil(100) as f64;
         let core_budget = (0.4 + 0.3 * core_count as f64).min(max_core_budget);
         let block_interval = BLOCK_CPU_PER_VALIDATOR.mul_f64(validator_count as f64 / core_budget);
-        Self {
-            block_interval: block_interval.max(MIN_BLOCK_INTERVAL),
-            relay_timeouts: true,
-            fast_skip: true,
-            work_deadline: true,
-            defer_verification: true,
-        }
+        Self { block_interval: block_interval.max(MIN_BLOCK_INTERVAL) }
     }
 }

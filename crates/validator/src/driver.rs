@@ -194,12 +194,12 @@ impl Driver {
     }
 
     fn apply_output(&mut self, output: Output) -> anyhow::Result<()> {
-        let Output { messages, records, durable_messages, committed, events } = output;
+        let Output { messages, records, must_sync, durable_messages, committed, events } = output;
         self.send_envelopes(messages);
         {
             let mut log = self.validator.log.lock();
             log.append(&records)?;
-            if !durable_messages.is_empty() {
+            if must_sync {
                 log.sync()?;
             }
         }

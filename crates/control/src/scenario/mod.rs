@@ -52,26 +52,26 @@ pub struct Scenario {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct TuningOverrides {
-    /// The time between blocks under sustained load [default: from the validators per core]
+    /// The least time between blocks under sustained load [default: from the validators per core]
     pub block_interval: Option<TimeSpan>,
-    /// Sends timeouts to a few relays first, not to all validators [default: true]
-    pub relay_timeouts: Option<bool>,
-    /// Times out at once on a leader that is disconnected or that failed its last turn [default: true]
-    pub fast_skip: Option<bool>,
-    /// Times out on a leader that does not commit an announced batch in time [default: true]
-    pub work_deadline: Option<bool>,
-    /// Verifies a certificate only when a lock, a commit or a reader depends on it [default: true]
-    pub defer_verification: Option<bool>,
+    // Scenarios and data directories of release 0.1.0 may have these keys, which have no effect.
+    #[serde(skip_serializing)]
+    #[schemars(skip)]
+    relay_timeouts: Option<bool>,
+    #[serde(skip_serializing)]
+    #[schemars(skip)]
+    fast_skip: Option<bool>,
+    #[serde(skip_serializing)]
+    #[schemars(skip)]
+    work_deadline: Option<bool>,
+    #[serde(skip_serializing)]
+    #[schemars(skip)]
+    defer_verification: Option<bool>,
 }
 
 impl TuningOverrides {
-    pub fn apply_to(self, mut tuning: Tuning) -> Tuning {
-        tuning.block_interval = self.block_interval.map_or(tuning.block_interval, TimeSpan::to_duration);
-        tuning.relay_timeouts = self.relay_timeouts.unwrap_or(tuning.relay_timeouts);
-        tuning.fast_skip = self.fast_skip.unwrap_or(tuning.fast_skip);
-        tuning.defer_verification = self.defer_verification.unwrap_or(tuning.defer_verification);
-        tuning.work_deadline = self.work_deadline.unwrap_or(tuning.work_deadline);
-        tuning
+    pub fn apply_to(self, tuning: Tuning) -> Tuning {
+        Tuning { block_interval: self.block_interval.map_or(tuning.block_interval, TimeSpan::to_duration) }
     }
 }
 

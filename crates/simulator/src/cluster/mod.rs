@@ -81,7 +81,7 @@ impl ClusterConfig {
             validator_count,
             producer_count: 1,
             parameters: Parameters { epoch_length: 8, beacon_period_s: 1, ..parameters },
-            tuning: Tuning { block_interval: Duration::from_millis(40), ..Tuning::new(validator_count, 4) },
+            tuning: Tuning { block_interval: Duration::from_millis(40) },
             twins: Vec::new(),
             max_latency: Duration::from_millis(4),
             should_trace: false,

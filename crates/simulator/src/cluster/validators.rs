@@ -130,7 +130,7 @@ impl Cluster {
     }
 
     fn apply_output(&mut self, endpoint: Endpoint, output: Output) {
-        let Output { messages, records, durable_messages, committed, events } = output;
+        let Output { messages, records, must_sync, durable_messages, committed, events } = output;
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
         committed.iter().for_each(|segment| self.check_validator_commit(endpoint, segment));
         for record in records {
@@ -139,7 +139,7 @@ impl Cluster {
         }
         let crash_point = self.validators[endpoint].crash_point.take_if(|_| !durable_messages.is_empty());
         messages.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
-        if !durable_messages.is_empty() && crash_point != Some(CrashPoint::BeforeFsync) {
+        if must_sync && crash_point != Some(CrashPoint::BeforeFsync) {
             self.validators[endpoint].disk.sync_records();
             self.charge_sync(endpoint);
         }

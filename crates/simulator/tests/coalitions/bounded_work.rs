@@ -49,7 +49,6 @@ fn flood_certificates_sends_only_valid_messages() {
 }
 
 #[test]
-#[ignore = "fails until each peer has a budget of checks"]
 fn repeated_messages_of_a_peer_cause_a_bounded_number_of_checks() {
     const COPY_COUNT: usize = 2_000;
     let mut cluster = start_flood();
@@ -73,7 +72,6 @@ fn repeated_messages_of_a_peer_cause_a_bounded_number_of_checks() {
 
 /// A pairing check takes about 1.2 ms, so this bound is a quarter of a core for the whole network.
 #[test]
-#[ignore = "fails until each peer has a budget of checks"]
 fn flood_by_33_of_100_adds_at_most_200_checks_per_second() {
     const DURATION_S: u32 = 10;
     let [honest_rate, flooded_rate] = [0, 33].map(|hostile_count| {
@@ -92,7 +90,7 @@ fn flood_by_33_of_100_adds_at_most_200_checks_per_second() {
 }
 
 #[test]
-#[ignore = "fails until retransmissions back off"]
+#[ignore = "fails until the simulator runs the real producer"]
 fn network_without_a_quorum_is_nearly_idle() {
     const DURATION_S: u32 = 60;
     let mut cluster = Cluster::new(build_default_config(1, 100));

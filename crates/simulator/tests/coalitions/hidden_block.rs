@@ -34,25 +34,21 @@ fn check_stall(validator_count: usize, hostile_count: u16) {
 }
 
 #[test]
-#[ignore = "fails until a lock requires its block"]
 fn commits_continue_with_33_of_100_hiding() {
     check_stall(100, 33);
 }
 
 #[test]
-#[ignore = "fails until a lock requires its block"]
 fn commits_continue_with_10_of_100_hiding() {
     check_stall(100, 10);
 }
 
 #[test]
-#[ignore = "fails until a lock requires its block"]
 fn commits_continue_with_1_of_100_hiding() {
     check_stall(100, 1);
 }
 
 #[test]
-#[ignore = "fails until a lock requires its block"]
 fn commits_continue_with_10_of_31_hiding() {
     check_stall(31, 10);
 }

@@ -7,7 +7,6 @@ use wildgate_types::{Message, Peer, Rank, ShareSigner, TimeoutCertificate, View}
 use crate::support::*;
 
 #[test]
-#[ignore = "fails until voters forward a timeout certificate from a proposal"]
 fn timeout_certificate_inside_a_proposal_reaches_the_new_leader() {
     let mut cluster = start_cluster(1, 7, 32);
     wait_for_height(&mut cluster, 3);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wildgate_consensus::Input;
-use wildgate_simulator::{Cluster, Noise};
+use wildgate_simulator::Cluster;
 use wildgate_types::{Message, Peer};
 
 use crate::support::*;
@@ -25,17 +25,22 @@ fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
     }
 }
 
+/// A cap on the backoff would stop commits under any delay above it, so the backoff is bounded by the outage.
 #[test]
-fn backoff_on_top_of_slow_rounds_is_capped() {
-    let mut cluster = start_cluster(1, 4, 4);
-    cluster.set_noise(Noise { delay_probability: 1.0, max_delay: SECOND / 2, ..Noise::default() });
-    cluster.run_for(2 * TIMEOUT);
-    drop_proposals(&mut cluster);
-    cluster.run_for(20 * TIMEOUT);
-    let view = get_replica(&cluster, 0).get_view();
-    wait_until(&mut cluster, |cluster| get_replica(cluster, 0).get_view() > view);
-    let (deadline, _) = get_replica(&cluster, 0).get_view_deadline();
-    assert!(deadline <= cluster.get_time() + 5 * SECOND, "{:?}", deadline - cluster.get_time());
+fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
+    for outage_s in [100, 2_500, 10_000_u32] {
+        let mut cluster = start_cluster(1, 4, 4);
+        wait_for_height(&mut cluster, 20);
+        drop_proposals(&mut cluster);
+        cluster.run_for(outage_s * SECOND);
+        let view = get_replica(&cluster, 0).get_view();
+        assert!(cluster.run_until(outage_s * SECOND, |cluster| get_replica(cluster, 0).get_view() > view));
+        let timeout = get_replica(&cluster, 0).get_view_deadline().0 - cluster.get_time();
+        assert!(timeout <= outage_s.isqrt() * SECOND * 3 / 2, "{timeout:?} after {outage_s} s");
+        cluster.heal_faults();
+        let recovery_time = assert_live_and_safe(&mut cluster);
+        assert!(recovery_time < 5 * SECOND, "{recovery_time:?} after {outage_s} s");
+    }
 }
 
 #[test]

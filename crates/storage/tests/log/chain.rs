@@ -47,8 +47,13 @@ pub fn build_data_record(block: &Block) -> Option<LogRecord> {
 }
 
 pub fn build_voting_state(block: &Block) -> VotingState {
-    let lock = block.parent_certificate.clone();
-    VotingState { last_voted: block.rank, lock, timeout_certificate: None, recovery: Recovery::Intact }
+    let highest_certificate = block.parent_certificate.clone();
+    VotingState {
+        last_voted: block.rank,
+        highest_certificate,
+        timeout_certificate: None,
+        recovery: Recovery::Intact,
+    }
 }
 
 /// What a vote for `block` appends. It commits the height two below.

@@ -1,0 +1,91 @@
+//! Bounds the work that each peer can cause.
+//!
+//! A valid certificate is verified only if it is news, so the budgets are for invalid ones and for requests.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use wildgate_types::{Block, Height, Peer};
+
+use crate::interface::Violation;
+use crate::rate_limiter::RateLimiter;
+
+/// A peer that violated the protocol is ignored this long.
+const MUTE_DURATION: Duration = Duration::from_secs(1);
+/// A validator that sent an invalid certificate causes no check for this long, except in a view that it leads.
+const CHECK_SUSPENSION: Duration = Duration::from_secs(30);
+/// Between the checks that any validators' status requests cause.
+const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+// Each peer has a budget of one second of cost per second for small replies, and another for blocks.
+const REPLY_BURST: Duration = Duration::from_millis(200);
+const REPLY_COST: Duration = Duration::from_millis(20);
+const BLOCK_BURST: Duration = Duration::from_secs(1);
+const NEW_BLOCK_COST: Duration = Duration::from_micros(50);
+/// An honest peer asks for a committed block twice only if the response was lost or late.
+const REPEATED_BLOCK_COST: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+struct PeerBudget {
+    mute_end_time: Duration,
+    check_resume_time: Duration,
+    replies: RateLimiter,
+    blocks: RateLimiter,
+    /// The highest committed block that was sent on this connection.
+    served_height: Height,
+}
+
+#[derive(Default)]
+pub(crate) struct Budgets {
+    peers: BTreeMap<Peer, PeerBudget>,
+    status_checks: RateLimiter,
+}
+
+impl Budgets {
+    pub fn is_muted(&self, now: Duration, peer: Peer) -> bool {
+        self.peers.get(&peer).is_some_and(|budget| now < budget.mute_end_time)
+    }
+
+    pub fn allows_checks(&self, now: Duration, peer: Peer) -> bool {
+        self.peers.get(&peer).is_none_or(|budget| budget.check_resume_time <= now)
+    }
+
+    pub fn record_violation(&mut self, now: Duration, peer: Peer, violation: &Violation) {
+        let budget = self.peers.entry(peer).or_default();
+        budget.mute_end_time = now + MUTE_DURATION;
+        if matches!(violation, Violation::Certificate(_) | Violation::Segment(_)) {
+            budget.check_resume_time = now + CHECK_SUSPENSION;
+        }
+    }
+
+    /// The peer may be a new process with an empty log.
+    pub fn record_connection(&mut self, peer: Peer) {
+        if let Some(budget) = self.peers.get_mut(&peer) {
+            budget.served_height = Height(0);
+        }
+    }
+
+    /// Charges `peer` for a small reply, unless it is over its budget.
+    pub fn reserve_reply(&mut self, now: Duration, peer: Peer) -> bool {
+        self.peers.entry(peer).or_default().replies.reserve_cost(now, REPLY_COST, REPLY_BURST)
+    }
+
+    /// The same for a reply with blocks, which `charge_blocks` then charges for.
+    pub fn reserve_blocks(&mut self, now: Duration, peer: Peer) -> bool {
+        self.peers.entry(peer).or_default().blocks.get_ready_time(BLOCK_BURST) <= now
+            && self.reserve_reply(now, peer)
+    }
+
+    pub fn charge_blocks(&mut self, now: Duration, peer: Peer, blocks: &[Block]) {
+        let budget = self.peers.entry(peer).or_default();
+        for height in blocks.iter().map(Block::get_height) {
+            let is_repeated = height <= budget.served_height;
+            budget.blocks.charge_cost(now, if is_repeated { REPEATED_BLOCK_COST } else { NEW_BLOCK_COST });
+            budget.served_height = budget.served_height.max(height);
+        }
+    }
+
+    pub fn reserve_status_check(&mut self, now: Duration) -> bool {
+        self.status_checks.reserve_cost(now, STATUS_CHECK_INTERVAL, Duration::ZERO)
+    }
+}

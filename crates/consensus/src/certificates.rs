@@ -1,0 +1,345 @@
+//! The chain, the block tree and the certificates for them: what is verified, what is deferred, and what commits.
+//!
+//! A certificate has an effect only once its block and that block's ancestors are stored. Until then it is a
+//! target for `sync`, so a block that no peer serves holds nothing up.
+
+use std::sync::Arc;
+
+use wildgate_types::{
+    Block, CertificateError, CommitProof, CommittedSegment, Committee, Digest, Evidence, History, LogRecord,
+    QuorumCertificate, Rank, Recovery, SegmentError, TimeoutCertificate, Verified, View, VoteData,
+};
+
+use crate::chain::ChainState;
+use crate::effects::Effects;
+use crate::interface::Event;
+use crate::safety::{DeferredCertificate, Safety};
+use crate::tree::BlockTree;
+
+pub(crate) struct Certificates {
+    committee: Arc<Committee>,
+    pub safety: Safety,
+    chain: ChainState,
+    tree: BlockTree,
+    /// The certificate that committed the end of `chain`.
+    commit_certificate: Option<QuorumCertificate>,
+    /// The highest verified certificate whose block was missing.
+    target: Option<Verified<QuorumCertificate>>,
+    /// The highest view that a verified quorum certificate proves, with or without its block.
+    highest_claimed_view: View,
+    /// For the replica, which passes them on to the other parts.
+    pub new_commits: Vec<CommittedSegment>,
+    /// Set by each pairing check; the replica resets it.
+    pub has_checked: bool,
+}
+
+impl Certificates {
+    pub fn restore(
+        safety: Safety,
+        chain: ChainState,
+        mut uncommitted: Vec<Block>,
+        history: &dyn History,
+        effects: &mut Effects,
+    ) -> Self {
+        let mut certificates = Self {
+            committee: chain.get_committee().clone(),
+            safety,
+            chain,
+            tree: BlockTree::default(),
+            commit_certificate: None,
+            target: None,
+            highest_claimed_view: View::default(),
+            new_commits: Vec::new(),
+            has_checked: false,
+        };
+        if let Some(CommitProof { child, certificate }) = history.get_latest_proof() {
+            certificates.safety.record_certificate(&Verified::assume_verified(certificate.clone()), effects);
+            certificates.commit_certificate = Some(certificate);
+            uncommitted.push(child);
+        }
+        uncommitted.sort_by_key(Block::get_height);
+        for block in &uncommitted {
+            certificates.tree.insert_block(&certificates.chain, block.compute_hash(), block);
+        }
+        certificates.restore_lock(&uncommitted, effects);
+        if certificates.safety.get_state().recovery == Recovery::Unbounded {
+            effects.report_event(Event::LostVotingState);
+        }
+        certificates
+    }
+
+    /// The log holds each deferred certificate inside the block that was voted for.
+    fn restore_lock(&mut self, uncommitted: &[Block], effects: &mut Effects) {
+        let mut certificates: Vec<_> = uncommitted.iter().map(|block| &block.parent_certificate).collect();
+        certificates.retain(|certificate| certificate.vote.rank > self.get_highest().vote.rank);
+        certificates.sort_by_key(|certificate| certificate.vote.rank);
+        let highest_valid =
+            certificates.iter().rev().find_map(|certificate| certificate.verify_quorum(&self.committee).ok());
+        if let Some(certificate) = highest_valid {
+            self.safety.record_certificate(&certificate, effects);
+        }
+        self.safety.raise_lock(self.get_highest().vote.rank);
+    }
+
+    pub fn get_chain(&self) -> &ChainState {
+        &self.chain
+    }
+
+    /// The highest verified certificate whose block is stored.
+    pub fn get_highest(&self) -> &QuorumCertificate {
+        self.safety.get_highest_certificate()
+    }
+
+    /// Whether `hash` is the last committed block or one of its stored descendants.
+    pub fn contains_block(&self, hash: &Digest) -> bool {
+        self.tree.contains_block(&self.chain, hash)
+    }
+
+    /// The uncommitted blocks up to `hash`, oldest first; `None` if `hash` is unknown.
+    pub fn find_path(&self, hash: Digest) -> Option<Vec<&Block>> {
+        self.tree.find_path(&self.chain, hash)
+    }
+
+    /// The highest view that this validator can prove to others.
+    pub fn get_proven_view(&self) -> View {
+        let timeouts = self.safety.get_state().timeout_certificate.as_ref();
+        let after_timeouts =
+            timeouts.map(|certificate| certificate.view.get_next_attempt()).unwrap_or_default();
+        self.get_highest().vote.rank.view.max(after_timeouts).max(self.get_committed_view())
+    }
+
+    /// The same, with the certificates whose blocks are missing.
+    pub fn get_highest_known_view(&self) -> View {
+        self.get_proven_view().max(self.highest_claimed_view)
+    }
+
+    /// The view that the latest commit proves.
+    pub fn get_committed_view(&self) -> View {
+        let certificate = self.commit_certificate.as_ref();
+        certificate.map(|certificate| self.get_view_proven_by(&certificate.vote)).unwrap_or_default()
+    }
+
+    fn get_view_proven_by(&self, vote: &VoteData) -> View {
+        vote.get_proven_view(self.committee.get_parameters().epoch_length)
+    }
+
+    /// Whether a certificate for `vote` ends an epoch whose last height this validator has not committed.
+    pub fn ends_epoch(&self, vote: &VoteData) -> bool {
+        self.get_view_proven_by(vote) > vote.rank.view.max(self.get_committed_view())
+    }
+
+    /// Whether a peer that holds a certificate for `vote` has blocks or a commit that this validator needs.
+    pub fn is_ahead(&self, vote: &VoteData) -> bool {
+        self.ends_epoch(vote)
+            || (vote.rank > self.get_highest().vote.rank && !self.contains_block(&vote.block))
+    }
+
+    /// Whether blocks are missing that honest validators are known to hold: those that determine the leaders
+    /// of a view in which they have signed, or those of a stored lock.
+    pub fn is_behind(&self) -> bool {
+        let target_view = self.target.as_ref().map(|target| target.vote.rank.view).unwrap_or_default();
+        let epoch = self.get_proven_view().max(target_view).epoch;
+        !self.chain.has_schedule(epoch) || !self.contains_block(&self.get_highest().vote.block)
+    }
+
+    /// The certificates that prove this validator's committed height and `view`, which is its current one.
+    pub fn build_evidence(&self, view: View) -> Evidence {
+        let highest_certificate = self.get_highest().clone();
+        let is_commit_implied = highest_certificate.vote.get_committed_height().is_some();
+        Evidence {
+            highest_certificate,
+            commit_certificate: if is_commit_implied { None } else { self.commit_certificate.clone() },
+            timeout_certificate: self.get_timeout_certificate(view).cloned(),
+        }
+    }
+
+    /// The timeout certificate that starts `view` or a later one, unless a quorum certificate proves as much.
+    pub fn get_timeout_certificate(&self, view: View) -> Option<&TimeoutCertificate> {
+        let certificate = self.safety.get_state().timeout_certificate.as_ref();
+        certificate.filter(|certificate| certificate.view.get_next_attempt() >= view)
+    }
+
+    pub fn accept_timeout_certificate(
+        &mut self,
+        certificate: &TimeoutCertificate,
+    ) -> Result<(), CertificateError> {
+        self.has_checked = true;
+        self.safety.record_timeout_certificate(certificate.verify_quorum(&self.committee)?);
+        Ok(())
+    }
+
+    /// Whether a check of `certificate` can tell anything new. If so and it is valid, it cannot do so twice.
+    pub fn is_informative(&self, certificate: &QuorumCertificate) -> bool {
+        let vote = &certificate.vote;
+        match self.tree.get_node(&vote.block) {
+            Some(node) => {
+                vote.rank > self.safety.get_highest_vote().rank
+                    || (self.ends_epoch(vote) && node.is_parent_certified != Some(false))
+            }
+            None => {
+                let is_highest = self.target.as_ref().is_none_or(|target| vote.rank > target.vote.rank);
+                self.is_ahead(vote)
+                    && (is_highest || self.get_view_proven_by(vote) > self.highest_claimed_view)
+            }
+        }
+    }
+
+    /// Verifies `certificate`, unless it is byte for byte a verified one, and applies it.
+    pub fn accept_certificate(
+        &mut self,
+        certificate: &QuorumCertificate,
+        effects: &mut Effects,
+    ) -> Result<(), CertificateError> {
+        let is_verified = certificate == self.get_highest() || self.target.as_deref() == Some(certificate);
+        self.has_checked |= !is_verified;
+        let certificate = if is_verified {
+            Verified::assume_verified(certificate.clone())
+        } else {
+            certificate.verify_quorum(&self.committee)?
+        };
+        self.apply_certificate(certificate, effects);
+        Ok(())
+    }
+
+    /// Records `certificate`, and commits if that needs no further pairing check or ends the epoch.
+    pub fn apply_certificate(&mut self, certificate: Verified<QuorumCertificate>, effects: &mut Effects) {
+        if self.safety.indicates_rollback(&certificate) {
+            self.report_rollback(effects);
+        }
+        let vote = certificate.vote;
+        self.highest_claimed_view = self.highest_claimed_view.max(self.get_view_proven_by(&vote));
+        let Some(node) = self.tree.get_node_mut(&vote.block) else {
+            if self.target.as_ref().is_none_or(|target| vote.rank > target.vote.rank) {
+                self.target = Some(certificate);
+            }
+            return;
+        };
+        if node.block.parent_certificate == *self.safety.get_highest_certificate() {
+            node.is_parent_certified = Some(true);
+        }
+        let is_free = node.is_parent_certified.is_some();
+        self.safety.record_certificate(&certificate, effects);
+        if is_free || self.ends_epoch(&vote) {
+            self.commit_with(&certificate, effects);
+        }
+    }
+
+    fn report_rollback(&mut self, effects: &mut Effects) {
+        self.safety.mark_state_lost(effects);
+        effects.report_event(Event::LostVotingState);
+    }
+
+    /// Adds a block to the tree and to the log, if it is new and its parent is known.
+    pub fn store_block(&mut self, hash: Digest, block: &Block, effects: &mut Effects) {
+        if self.tree.insert_block(&self.chain, hash, block) {
+            effects.append_record(LogRecord::Block(block.clone()));
+        }
+    }
+
+    /// Verifies and commits `segment`, if it extends the chain.
+    pub fn accept_segment(
+        &mut self,
+        segment: &CommittedSegment,
+        effects: &mut Effects,
+    ) -> Result<(), SegmentError> {
+        let next_height = self.chain.get_height().get_next();
+        let has_gap = segment.blocks.first().is_some_and(|block| block.get_height() > next_height);
+        if has_gap || segment.proof.get_committed_height() < next_height {
+            return Ok(());
+        }
+        segment.verify_commit(&self.committee)?;
+        let CommitProof { child, certificate } = &segment.proof;
+        self.store_certified_blocks(segment.blocks.iter().chain([child]), effects);
+        if let Some(node) = self.tree.get_node_mut(&certificate.vote.block) {
+            node.is_parent_certified = Some(true);
+        }
+        self.apply_certificate(Verified::assume_verified(certificate.clone()), effects);
+        Ok(())
+    }
+
+    /// Stores `blocks` if they link a stored block to the missing one that `certificate` certifies.
+    pub fn accept_branch(
+        &mut self,
+        blocks: &[Block],
+        certificate: &QuorumCertificate,
+        effects: &mut Effects,
+    ) -> Result<(), CertificateError> {
+        let expected_hashes = blocks.iter().skip(1).map(Block::get_parent).chain([certificate.vote.block]);
+        let is_useful = !self.contains_block(&certificate.vote.block)
+            && blocks.iter().any(|block| self.contains_block(&block.get_parent()))
+            && blocks.iter().map(Block::compute_hash).eq(expected_hashes);
+        if is_useful {
+            self.accept_certificate(certificate, effects)?;
+            self.store_certified_blocks(blocks, effects);
+            self.apply_certificate(Verified::assume_verified(certificate.clone()), effects);
+        }
+        Ok(())
+    }
+
+    /// `blocks` must be a hash chain that ends in a block with a verified certificate.
+    fn store_certified_blocks<'a>(
+        &mut self,
+        blocks: impl IntoIterator<Item = &'a Block>,
+        effects: &mut Effects,
+    ) {
+        for block in blocks {
+            let certificate = &block.parent_certificate;
+            if self.safety.indicates_rollback(certificate)
+                && certificate.verify_quorum(&self.committee).is_ok()
+            {
+                self.report_rollback(effects);
+            }
+            self.store_block(block.compute_hash(), block, effects);
+        }
+    }
+
+    /// Verifies the deferred certificates above `rank` from the highest down, until one is valid.
+    pub fn verify_deferred_above(&mut self, rank: Rank, effects: &mut Effects) {
+        while let Some(DeferredCertificate { certificate, sender }) = self.safety.take_deferred_above(rank) {
+            match self.accept_certificate(&certificate, effects) {
+                Ok(()) => self.safety.raise_lock(certificate.vote.rank),
+                Err(error) => effects.report_violation(sender, error),
+            }
+        }
+    }
+
+    pub fn verify_deferred(&mut self, effects: &mut Effects) {
+        self.verify_deferred_above(Rank::default(), effects);
+    }
+
+    /// Brings the committed chain up to date, normally with two pairing checks.
+    pub fn verify_commit(&mut self, effects: &mut Effects) {
+        self.verify_deferred(effects);
+        self.commit_with(&Verified::assume_verified(self.get_highest().clone()), effects);
+    }
+
+    fn commit_with(&mut self, certificate: &Verified<QuorumCertificate>, effects: &mut Effects) {
+        if certificate.vote.get_committed_height() > Some(self.chain.get_height())
+            && let Some(proof) = self.verify_proof(certificate)
+        {
+            self.commit_blocks(proof, effects);
+        }
+    }
+
+    /// The voters of a block are locked on its parent only if the block carries a valid certificate for it.
+    fn verify_proof(&mut self, certificate: &Verified<QuorumCertificate>) -> Option<Verified<CommitProof>> {
+        let node = self.tree.get_node_mut(&certificate.vote.block)?;
+        let verify_parent = || node.block.parent_certificate.verify_quorum(&self.committee).is_ok();
+        let is_parent_certified = *node.is_parent_certified.get_or_insert_with(verify_parent);
+        let build_proof =
+            || CommitProof { child: node.block.clone(), certificate: QuorumCertificate::clone(certificate) };
+        is_parent_certified.then(|| Verified::assume_verified(build_proof()))
+    }
+
+    fn commit_blocks(&mut self, proof: Verified<CommitProof>, effects: &mut Effects) {
+        let proof = proof.into_inner();
+        let blocks: Vec<Block> =
+            self.find_path(proof.child.get_parent()).into_iter().flatten().cloned().collect();
+        blocks.iter().for_each(|block| self.chain.append_block(block));
+        self.tree.prune_blocks(&self.chain);
+        self.safety.raise_lock(proof.child.parent_certificate.vote.rank);
+        self.commit_certificate = Some(proof.certificate.clone());
+        effects.append_record(LogRecord::Commit(proof.certificate.clone()));
+        self.new_commits.push(CommittedSegment { blocks, proof });
+    }
+}

@@ -1,0 +1,34 @@
+//! What every part of a replica may read. Only the replica changes it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use wildgate_types::{Committee, ValidatorIndex, View};
+
+use crate::schedule::Schedule;
+use crate::timing::Timing;
+
+pub(crate) struct Context {
+    pub committee: Arc<Committee>,
+    pub index: ValidatorIndex,
+    /// See `Now::elapsed`.
+    pub now: Duration,
+    /// See `Now::unix_ms`.
+    pub unix_ms: u64,
+    pub timing: Timing,
+    pub view: View,
+    pub leader: ValidatorIndex,
+    /// The leaders of the current epoch.
+    pub schedule: Schedule,
+}
+
+impl Context {
+    pub fn is_leader(&self) -> bool {
+        self.leader == self.index
+    }
+
+    /// All validators, starting with the leader of the next attempt.
+    pub fn list_successors(&self) -> Vec<ValidatorIndex> {
+        self.schedule.list_successors(self.view.attempt)
+    }
+}

@@ -1,0 +1,149 @@
+//! A leader's proposal while it collects votes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use wildgate_types::{
+    Block, Message, Proposal, QuorumCertificate, ShardSet, TimeoutCertificate, ValidatorIndex, Verified,
+    Vote, VoteData,
+};
+
+use crate::collector::ShareCollector;
+use crate::context::Context;
+use crate::effects::{Effects, Unsynced};
+use crate::timers::Timer;
+use crate::timing::{
+    BURST_BLOCK_COUNT, MAX_PROPOSAL_RESEND_INTERVAL, MIN_PROPOSAL_RESEND_INTERVAL, REFUSAL_FACTOR,
+    compute_transfer_time,
+};
+
+/// These receive each proposal first, as they relay the view's timeouts and lead next.
+const PRIORITY_FOLLOWER_COUNT: usize = 3;
+/// The other followers take turns at the front, so that all measure the same median delay.
+const FOLLOWER_ROTATION_FRACTION: f64 = 0.382;
+
+pub(crate) struct OpenProposal {
+    block: Block,
+    shards: Vec<ShardSet>,
+    timeout_certificate: Option<TimeoutCertificate>,
+    own_vote: Unsynced<Vote>,
+    pub collector: ShareCollector,
+    /// Each validator's first vote at this rank, to prove a second one.
+    first_votes: BTreeMap<ValidatorIndex, Vote>,
+    refusers: BTreeSet<ValidatorIndex>,
+    start_time: Duration,
+    resend_time: Duration,
+    has_probed: bool,
+}
+
+impl OpenProposal {
+    pub fn new(
+        context: &Context,
+        block: Block,
+        shards: Vec<ShardSet>,
+        timeout_certificate: Option<TimeoutCertificate>,
+        own_vote: Unsynced<Vote>,
+    ) -> Self {
+        let Vote { data, signature } = own_vote.get_local();
+        let mut collector = ShareCollector::new(data.hash_message(&context.committee));
+        collector.insert_share(context.index, *signature);
+        Self {
+            block,
+            shards,
+            timeout_certificate,
+            own_vote,
+            collector,
+            first_votes: BTreeMap::new(),
+            refusers: BTreeSet::new(),
+            start_time: context.now,
+            resend_time: context.now,
+            has_probed: false,
+        }
+    }
+
+    pub fn get_vote_data(&self) -> &VoteData {
+        &self.own_vote.get_local().data
+    }
+
+    pub fn get_parent_certificate(&self) -> &QuorumCertificate {
+        &self.block.parent_certificate
+    }
+
+    /// Returns `sender`'s first vote at this rank, if `vote` conflicts with it.
+    pub fn record_vote(&mut self, sender: ValidatorIndex, vote: Vote) -> Option<Vote> {
+        let first_vote = *self.first_votes.entry(sender).or_insert(vote);
+        (first_vote.data != vote.data).then_some(first_vote)
+    }
+
+    /// Lets one validator per block prove its shares valid. A view's first blocks are too urgent for that check.
+    pub fn probe_reserve(&mut self, context: &Context) {
+        if self.block.rank.step > BURST_BLOCK_COUNT && !self.has_probed {
+            self.has_probed = self.collector.probe_reserve(&context.committee);
+        }
+    }
+
+    pub fn form_certificate(
+        &mut self,
+        context: &Context,
+        effects: &mut Effects,
+    ) -> Option<Verified<QuorumCertificate>> {
+        let quorum = context.committee.get_quorum();
+        self.collector.advance_reserve(context, quorum, &mut effects.timers);
+        let aggregate = self.collector.build_aggregate(&context.committee, quorum)?;
+        Some(Verified::assume_verified(QuorumCertificate { vote: *self.get_vote_data(), aggregate }))
+    }
+
+    pub fn record_refusal(&mut self, sender: ValidatorIndex) {
+        self.refusers.insert(sender);
+    }
+
+    /// Whether to give this proposal up for one on `highest`. Hostile validators can show ever higher
+    /// certificates, so the votes get a round's time unless a quorum is out of reach.
+    pub fn poll_replacement(&self, context: &Context, highest: &VoteData, effects: &mut Effects) -> bool {
+        if highest.rank <= self.get_parent_certificate().vote.rank {
+            return false;
+        }
+        let wait_time = context.timing.scale_base_timeout(REFUSAL_FACTOR) * self.block.rank.step;
+        highest.rank >= self.block.rank
+            || self.refusers.len() > context.committee.get_fault_limit()
+            || effects.timers.poll_timer(Timer::Refusal, self.start_time + wait_time)
+    }
+
+    /// Sends the proposal, when due, to each validator whose vote is missing.
+    pub fn advance_resend(&mut self, context: &Context, effects: &mut Effects) {
+        if self.resend_time <= context.now {
+            let interval = (context.now - self.start_time)
+                .clamp(MIN_PROPOSAL_RESEND_INTERVAL, MAX_PROPOSAL_RESEND_INTERVAL);
+            self.resend_time = context.now + interval + compute_transfer_time(self.block.sum_payload_bytes());
+            for follower in self.list_followers(context) {
+                self.send_proposal(follower, effects);
+            }
+        }
+        effects.timers.set_timer(Timer::ProposalResend, self.resend_time);
+    }
+
+    fn list_followers(&self, context: &Context) -> Vec<ValidatorIndex> {
+        let mut followers = context.list_successors();
+        followers.pop();
+        let others = &mut followers[PRIORITY_FOLLOWER_COUNT..];
+        let fraction = (f64::from(self.block.rank.step - 1) * FOLLOWER_ROTATION_FRACTION).fract();
+        others.rotate_left((fraction * others.len() as f64) as usize);
+        followers
+    }
+
+    /// Skips a `recipient` that has voted.
+    pub fn send_proposal(&self, recipient: ValidatorIndex, effects: &mut Effects) {
+        if self.collector.has_share(recipient) {
+            return;
+        }
+        let message = self.own_vote.map(|vote| {
+            Message::Proposal(Proposal {
+                block: self.block.clone(),
+                shards: self.shards.iter().map(|set| set.build_shard(recipient)).collect(),
+                signature: vote.signature,
+                timeout_certificate: self.timeout_certificate.clone(),
+            })
+        });
+        effects.send_after_sync([recipient], message);
+    }
+}

@@ -1,0 +1,140 @@
+//! Builds the replies that carry blocks, and keeps producers informed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
+use wildgate_types::{
+    Block, CommitProof, CommittedSegment, Evidence, Height, History, Message, Peer, ProducerId, Progress,
+    QuorumCertificate, SyncResponse,
+};
+
+use crate::certificates::Certificates;
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::interface::Envelope;
+
+/// The stored chain with the commits that the driver has not yet taken.
+struct PendingHistory<'a> {
+    stored: &'a dyn History,
+    pending: &'a [CommittedSegment],
+}
+
+impl History for PendingHistory<'_> {
+    fn get_latest_proof(&self) -> Option<CommitProof> {
+        self.pending.last().map(|segment| segment.proof.clone()).or_else(|| self.stored.get_latest_proof())
+    }
+
+    fn read_block(&self, height: Height) -> Option<Block> {
+        let mut blocks = self.pending.iter().flat_map(|segment| &segment.blocks);
+        blocks.find(|block| block.get_height() == height).cloned().or_else(|| self.stored.read_block(height))
+    }
+}
+
+pub(crate) fn read_segment(
+    context: &Context,
+    history: &dyn History,
+    effects: &Effects,
+    first_height: Height,
+) -> Option<CommittedSegment> {
+    let history = PendingHistory { stored: history, pending: &effects.output.committed };
+    history.read_segment(&context.committee, first_height, SEGMENT_BLOCK_COUNT)
+}
+
+/// `committed` with the uncommitted blocks up to the one that `certificate` certifies.
+pub(crate) fn build_sync_response(
+    context: &Context,
+    certificates: &Certificates,
+    committed: Option<CommittedSegment>,
+    certificate: &QuorumCertificate,
+) -> Message {
+    let uncommitted = certificates.find_path(certificate.vote.block).into_iter().flatten().cloned().collect();
+    let evidence =
+        Evidence { highest_certificate: certificate.clone(), ..certificates.build_evidence(context.view) };
+    Message::SyncResponse(SyncResponse { committed, uncommitted, evidence })
+}
+
+/// The reply to a proposal on `parent`, which is below the lock: the highest certificate, with those of its
+/// uncommitted blocks that are not ancestors of the proposal.
+pub(crate) fn build_refusal(
+    context: &Context,
+    certificates: &Certificates,
+    parent: &QuorumCertificate,
+) -> Message {
+    let path = certificates.find_path(certificates.get_highest().vote.block).unwrap_or_default();
+    let parent_path = certificates.find_path(parent.vote.block).unwrap_or_default();
+    let shared_count =
+        path.iter().zip(parent_path).take_while(|&(&own, other)| std::ptr::eq(own, other)).count();
+    let uncommitted = path.into_iter().skip(shared_count).cloned().collect();
+    let evidence = certificates.build_evidence(context.view);
+    Message::SyncResponse(SyncResponse { committed: None, uncommitted, evidence })
+}
+
+/// `next_proposal_time` is `None` unless this validator leads.
+pub(crate) fn send_progress(
+    context: &Context,
+    certificates: &Certificates,
+    recipients: Vec<Peer>,
+    committed: Option<CommittedSegment>,
+    next_proposal_time: Option<Duration>,
+    effects: &mut Effects,
+) {
+    let next_proposal_delay_us =
+        next_proposal_time.and_then(|time| u32::try_from(time.saturating_sub(context.now).as_micros()).ok());
+    let evidence = certificates.build_evidence(context.view);
+    let message = Message::Progress(Progress { committed, evidence, next_proposal_delay_us });
+    // Ahead of any broadcast: receipts wait for this message.
+    let messages = &mut effects.output.messages;
+    let index =
+        messages.iter().take_while(|envelope| matches!(envelope.message, Message::Progress(_))).count();
+    messages.insert(index, Envelope { recipients, message });
+}
+
+/// The reports that a leader sends to all producers unasked.
+#[derive(Default)]
+pub(crate) struct ProgressPublisher {
+    producers: BTreeSet<ProducerId>,
+    commits: Vec<CommittedSegment>,
+    is_report_due: bool,
+}
+
+impl ProgressPublisher {
+    pub fn set_connected(&mut self, producer: ProducerId, is_connected: bool) {
+        if is_connected {
+            self.producers.insert(producer);
+            self.request_report();
+        } else {
+            self.producers.remove(&producer);
+        }
+    }
+
+    /// The view or the time of the next proposal has changed.
+    pub fn request_report(&mut self) {
+        self.is_report_due = true;
+    }
+
+    pub fn queue_commit(&mut self, segment: &CommittedSegment) {
+        if !self.producers.is_empty() {
+            self.commits.push(segment.clone());
+        }
+    }
+
+    /// Call last, so that the reports have the resulting view.
+    pub fn publish_reports(
+        &mut self,
+        context: &Context,
+        certificates: &Certificates,
+        next_proposal_time: Option<Duration>,
+        effects: &mut Effects,
+    ) {
+        let is_report_due = std::mem::take(&mut self.is_report_due) && context.is_leader();
+        let mut reports: Vec<_> = self.commits.drain(..).map(Some).collect();
+        if is_report_due && reports.is_empty() && !self.producers.is_empty() {
+            reports.push(None);
+        }
+        for committed in reports {
+            let recipients = self.producers.iter().copied().map(Peer::Producer).collect();
+            send_progress(context, certificates, recipients, committed, next_proposal_time, effects);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Start-up: learns the highest evidence of a quorum, and bounds the votes of a lost voting state.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use wildgate_types::{Height, Message, Recovery, ValidatorIndex, View};
+
+use crate::certificates::Certificates;
+use crate::context::Context;
+use crate::effects::Effects;
+use crate::interface::Phase;
+use crate::timers::Timer;
+use crate::timing::STATUS_RESEND_INTERVAL;
+
+#[derive(Default)]
+struct StatusQuery {
+    responders: BTreeSet<ValidatorIndex>,
+    resend_time: Duration,
+    /// Replies to an earlier query may predate votes that have been lost since.
+    is_after_loss: bool,
+}
+
+pub(crate) struct Startup {
+    phase: Phase,
+    nonce: u64,
+    query: Option<StatusQuery>,
+    /// The committed height at the start of `Phase::Repairing`.
+    repair_height: Height,
+    /// The last view whose leader was told that this validator is recovering.
+    announced_view: Option<View>,
+}
+
+impl Startup {
+    pub fn new(nonce: u64, is_first_start: bool) -> Self {
+        Self {
+            phase: if is_first_start { Phase::Active } else { Phase::Querying },
+            nonce,
+            query: (!is_first_start).then(StatusQuery::default),
+            repair_height: Height(0),
+            announced_view: None,
+        }
+    }
+
+    pub fn get_phase(&self) -> Phase {
+        self.phase
+    }
+
+    pub fn build_status_request(&self) -> Message {
+        Message::StatusRequest { nonce: self.nonce }
+    }
+
+    /// Call once the evidence in the reply is applied.
+    pub fn record_status(&mut self, sender: ValidatorIndex, nonce: u64) {
+        if let Some(query) = &mut self.query
+            && nonce == self.nonce
+        {
+            query.responders.insert(sender);
+        }
+    }
+
+    pub fn finish_repair(&mut self) {
+        if self.phase == Phase::Repairing {
+            self.phase = Phase::Active;
+        }
+    }
+
+    pub fn can_vote(&self, certificates: &Certificates) -> bool {
+        self.phase == Phase::Active && !certificates.safety.is_recovering()
+    }
+
+    /// Whether the others commit without this validator, so that it should give up its view as leader at once.
+    /// After a restart of all validators they do not, and every leader would resign without pause.
+    pub fn is_abstaining(&self, certificates: &Certificates) -> bool {
+        certificates.safety.is_recovering()
+            || (self.phase == Phase::Repairing && certificates.get_chain().get_height() > self.repair_height)
+    }
+
+    pub fn advance_phase(
+        &mut self,
+        context: &Context,
+        certificates: &mut Certificates,
+        is_catching_up: bool,
+        effects: &mut Effects,
+    ) {
+        self.advance_query(context, certificates, effects);
+        if self.phase == Phase::CatchingUp && !is_catching_up {
+            certificates.verify_commit(effects);
+            self.phase = Phase::Repairing;
+            self.repair_height = certificates.get_chain().get_height();
+        }
+        if certificates.safety.is_recovering() && self.announced_view != Some(context.view) {
+            self.announced_view = Some(context.view);
+            effects.send_message([context.leader], Message::Recovering { view: context.view });
+        }
+    }
+
+    fn advance_query(&mut self, context: &Context, certificates: &mut Certificates, effects: &mut Effects) {
+        let is_state_lost = certificates.safety.get_state().recovery == Recovery::Unbounded;
+        if is_state_lost && !self.query.as_ref().is_some_and(|query| query.is_after_loss) {
+            self.nonce = self.nonce.wrapping_add(1);
+            self.query = Some(StatusQuery { is_after_loss: true, ..StatusQuery::default() });
+        }
+        let request = self.build_status_request();
+        let Some(query) = &mut self.query else { return };
+        // A validator counts toward its own quorum only if it can trust its own log.
+        if query.responders.len() + usize::from(!is_state_lost) >= context.committee.get_quorum() {
+            if is_state_lost {
+                let highest_view = certificates.get_highest_known_view();
+                certificates.safety.bound_lost_votes(highest_view, effects);
+            }
+            self.query = None;
+            self.phase = self.phase.max(Phase::CatchingUp);
+            return;
+        }
+        if query.resend_time <= context.now {
+            let recipients =
+                context.committee.list_validators().filter(|index| !query.responders.contains(index));
+            effects.send_message(recipients, request);
+            query.resend_time = context.now + STATUS_RESEND_INTERVAL;
+        }
+        effects.timers.set_timer(Timer::StatusResend, query.resend_time);
+    }
+}

@@ -1,0 +1,219 @@
+//! The timing policy: every multiplier and assumed bandwidth, the block interval, and the base timeout.
+//!
+//! Nothing here affects safety. No input is a quantity that a leader controls: the block interval follows the
+//! validator's own delay, and the backoff the views that failed. `docs/protocol.md` has the table of timers.
+
+use std::time::Duration;
+
+use wildgate_types::{Height, View};
+
+// Multiples of the base timeout. A spurious view change costs more than three of them, and its load causes
+// further ones, so each deadline leaves an honest leader about twice the time that it needs.
+/// Until a view's first proposal. An honest leader's is usually the message that starts the view.
+pub(crate) const FIRST_PROPOSAL_FACTOR: f64 = 1.0;
+/// Between proposals while work is pending.
+pub(crate) const NEXT_PROPOSAL_FACTOR: f64 = 2.0;
+/// The same after each of a view's first blocks, whose successors the block interval does not delay.
+pub(crate) const BURST_PROPOSAL_FACTOR: f64 = 1.35;
+/// From the sending of a batch to its commit.
+pub(crate) const WORK_FACTOR: f64 = 4.0;
+/// Added to the deadlines for work in a view in which the validators had to do a pairing check.
+pub(crate) const PAIRING_CHECK_FACTOR: f64 = 1.0;
+/// For an announced batch to reach the leader, after which proposals should include it.
+pub(crate) const BATCH_DELIVERY_FACTOR: f64 = 0.5;
+/// Without any commit; at least `MIN_NO_COMMIT_TIMEOUT`.
+pub(crate) const NO_COMMIT_FACTOR: f64 = 8.0;
+/// For a new leader's first proposal, which spares the broadcast of the view's evidence. Each relay waits
+/// this much longer than the one before it.
+pub(crate) const EVIDENCE_BROADCAST_FACTOR: f64 = 0.35;
+/// From the first group of timeout relays to the second; it doubles with each group.
+pub(crate) const RELAY_GROUP_FACTOR: f64 = 0.75;
+/// For the remaining timeouts, before a relay makes every validator check `f + 1` of them.
+pub(crate) const AMPLIFICATION_FACTOR: f64 = 1.0;
+/// Per earlier relay, before a search for invalid shares, so that one relay searches at a time.
+pub(crate) const SHARE_SEARCH_FACTOR: f64 = 2.0;
+/// For the shares of recent signers, before a collector uses the others.
+pub(crate) const SHARE_RESERVE_FACTOR: f64 = 0.25;
+/// Per proposal of the view, for votes after a refusal, before the leader proposes on the higher certificate.
+pub(crate) const REFUSAL_FACTOR: f64 = 0.5;
+/// For the response after a full segment, which also has to cover storing that segment.
+pub(crate) const BULK_SYNC_FACTOR: f64 = 8.0;
+
+// Multiples of the block interval.
+/// A leader waits this long for a batch that a producer is about to send.
+pub(crate) const BATCH_WAIT_FACTOR: f64 = 0.25;
+/// A new leader waits this long for the next batch of a producer's backlog.
+pub(crate) const BACKLOG_WAIT_FACTOR: f64 = 0.05;
+
+/// After a pause, this many blocks beyond the first may follow back to back: enough for a commit.
+pub(crate) const BURST_BLOCK_COUNT: u32 = 2;
+/// An idle leader proposes this often.
+pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const MIN_NO_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The first pause before a proposal is sent again, besides its transfer time. It doubles up to the maximum.
+pub(crate) const MIN_PROPOSAL_RESEND_INTERVAL: Duration = Duration::from_millis(500);
+pub(crate) const MAX_PROPOSAL_RESEND_INTERVAL: Duration = Duration::from_secs(2);
+pub(crate) const STATUS_RESEND_INTERVAL: Duration = Duration::from_millis(400);
+/// Between the retransmissions of a timeout or a sync request, once they have backed off.
+pub(crate) const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
+/// Lets the peers of a process that has just started connect before it blames the leader.
+pub(crate) const RESTART_GRACE_PERIOD: Duration = Duration::from_millis(300);
+/// At a launch the peers are connected already, but do not all start at the same moment.
+pub(crate) const LAUNCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
+
+/// The lowest payload rate that is expected of a connection.
+const MIN_PAYLOAD_BYTES_PER_S: f64 = 10e6;
+
+/// The least block interval, in the validator's median delays from a proposal's arrival to its vote. That delay
+/// is about half a round on a shared machine, so the network leaves part of its cores unused.
+const VOTE_DELAY_FACTOR: u32 = 4;
+const VOTE_DELAY_SAMPLE_COUNT: usize = 15;
+/// The least base timeout, in network round trips. A block takes one, but TCP's slow start needs several more
+/// to bring a batch to a new leader.
+const ROUND_TRIP_FACTOR: u32 = 3;
+const MAX_LOOPBACK_ROUND_TRIP: Duration = Duration::from_micros(100);
+/// Bounds the effect of measurements. The backoff has no bound.
+const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A few hostile leaders in a row are normal, so the backoff starts at this attempt of an epoch.
+const FIRST_BACKOFF_ATTEMPT: u32 = 4;
+/// Each such attempt adds a quarter up to this much, so the base timeout grows with the root of an outage's length.
+const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
+/// Relays end a view within a few base timeouts, whatever a coalition does. If two view changes in a row take
+/// more than this many, the network is slow, and growth by quarters would take minutes.
+const SLOW_VIEW_CHANGE_FACTOR: u32 = 8;
+/// A view change takes two message delays, and a block needs a base timeout of about one.
+const VIEW_CHANGE_DIVISOR: u32 = 3;
+/// Two outages in a row look like a slow network.
+const MAX_BACKOFF_JUMP_FACTOR: u32 = 16;
+/// The backoff halves with every eight blocks.
+const BACKOFF_DECAY_PER_BLOCK: f64 = 0.917;
+
+/// The time that `payload_bytes` may take on one connection.
+pub fn compute_transfer_time(payload_bytes: usize) -> Duration {
+    Duration::from_secs_f64(payload_bytes as f64 / MIN_PAYLOAD_BYTES_PER_S)
+}
+
+/// A lower bound of the base timeout that rises with failed views and halves with progress.
+struct Backoff {
+    /// The value at `height`.
+    timeout: Duration,
+    height: Height,
+    /// How long the previous view was overdue, if it failed and nothing has committed since.
+    last_overdue_time: Duration,
+}
+
+pub(crate) struct Timing {
+    min_block_interval: Duration,
+    vote_delays: [Duration; VOTE_DELAY_SAMPLE_COUNT],
+    next_sample_index: usize,
+    round_trip: Duration,
+    backoff: Backoff,
+    committed_height: Height,
+    /// The step of the current leader's last block. It is unverified, so it lowers only that leader's timeouts.
+    step: u32,
+    block_interval: Duration,
+    base_timeout: Duration,
+}
+
+impl Timing {
+    pub fn new(min_block_interval: Duration, committed_height: Height) -> Self {
+        // Caches are cold at first, and other processes are still starting.
+        let timeout = 2 * min_block_interval;
+        Self {
+            min_block_interval,
+            vote_delays: Default::default(),
+            next_sample_index: 0,
+            round_trip: Duration::ZERO,
+            backoff: Backoff { timeout, height: committed_height, last_overdue_time: Duration::ZERO },
+            committed_height,
+            step: 0,
+            block_interval: min_block_interval,
+            base_timeout: timeout,
+        }
+    }
+
+    /// No honest leader is faster, whatever this validator measures.
+    pub fn get_min_block_interval(&self) -> Duration {
+        self.min_block_interval
+    }
+
+    /// The time between this validator's blocks under load.
+    pub fn get_block_interval(&self) -> Duration {
+        self.block_interval
+    }
+
+    pub fn scale_block_interval(&self, factor: f64) -> Duration {
+        self.block_interval.mul_f64(factor)
+    }
+
+    pub fn get_base_timeout(&self) -> Duration {
+        self.base_timeout
+    }
+
+    pub fn scale_base_timeout(&self, factor: f64) -> Duration {
+        self.base_timeout.mul_f64(factor)
+    }
+
+    /// Whether the peers are on this machine, where a small backlog takes no time to transfer.
+    pub fn is_network_local(&self) -> bool {
+        self.round_trip <= MAX_LOOPBACK_ROUND_TRIP
+    }
+
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip.min(MAX_MEASURED_TIMEOUT);
+        self.update_base_timeout();
+    }
+
+    pub fn record_vote_delay(&mut self, delay: Duration) {
+        self.vote_delays[self.next_sample_index] = delay.min(MAX_MEASURED_TIMEOUT / VOTE_DELAY_FACTOR);
+        self.next_sample_index = (self.next_sample_index + 1) % VOTE_DELAY_SAMPLE_COUNT;
+        let mut delays = self.vote_delays;
+        let (_, median, _) = delays.select_nth_unstable(VOTE_DELAY_SAMPLE_COUNT / 2);
+        self.block_interval = self.min_block_interval.max(*median * VOTE_DELAY_FACTOR);
+        self.update_base_timeout();
+    }
+
+    pub fn record_step(&mut self, step: u32) {
+        self.step = step;
+        self.update_base_timeout();
+    }
+
+    pub fn record_commit(&mut self, height: Height) {
+        self.committed_height = height;
+        self.backoff.last_overdue_time = Duration::ZERO;
+        self.update_base_timeout();
+    }
+
+    /// `overdue_time` is how long the previous view's deadline had passed.
+    pub fn start_view(&mut self, view: View, overdue_time: Duration) {
+        self.backoff.timeout = self.compute_backoff(0);
+        self.backoff.height = self.committed_height;
+        self.record_step(0);
+        if view.attempt == 0 {
+            return;
+        }
+        let (timeout, backoff) = (self.base_timeout, &mut self.backoff);
+        let view_change_time = overdue_time.min(backoff.last_overdue_time);
+        backoff.last_overdue_time = overdue_time;
+        if view_change_time > timeout * SLOW_VIEW_CHANGE_FACTOR {
+            backoff.timeout = (view_change_time / VIEW_CHANGE_DIVISOR).min(timeout * MAX_BACKOFF_JUMP_FACTOR);
+        } else if view.attempt >= FIRST_BACKOFF_ATTEMPT {
+            backoff.timeout = timeout + MAX_BACKOFF_STEP.min(timeout / 4);
+        }
+        self.update_base_timeout();
+    }
+
+    fn compute_backoff(&self, step: u32) -> Duration {
+        let block_count = (self.committed_height.0 - self.backoff.height.0).max(step.into());
+        self.backoff.timeout.mul_f64(BACKOFF_DECAY_PER_BLOCK.powi(block_count.try_into().unwrap_or(i32::MAX)))
+    }
+
+    fn update_base_timeout(&mut self) {
+        let network_timeout = MAX_MEASURED_TIMEOUT.min(self.round_trip * ROUND_TRIP_FACTOR);
+        self.base_timeout = self.block_interval.max(network_timeout).max(self.compute_backoff(self.step));
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,68 @@
+use wildgate_types::Epoch;
+
+use super::*;
+
+const INTERVAL: Duration = Duration::from_millis(40);
+const HOUR: Duration = Duration::from_secs(3_600);
+
+fn create_warm_timing() -> Timing {
+    let mut timing = Timing::new(INTERVAL, Height(0));
+    timing.record_commit(Height(32));
+    timing
+}
+
+fn fail_views(timing: &mut Timing, overdue_times: &[Duration]) -> Duration {
+    for (attempt, &overdue_time) in (1..).zip(overdue_times) {
+        timing.start_view(View::new(Epoch(1), attempt), overdue_time);
+    }
+    timing.get_base_timeout()
+}
+
+#[test]
+fn base_timeout_is_doubled_for_the_first_blocks() {
+    assert_eq!(Timing::new(INTERVAL, Height(7)).get_base_timeout(), 2 * INTERVAL);
+    assert_eq!(create_warm_timing().get_base_timeout(), INTERVAL);
+}
+
+#[test]
+fn backoff_starts_at_the_fourth_attempt_and_has_no_bound() {
+    let fail_quickly = |count| fail_views(&mut create_warm_timing(), &vec![INTERVAL; count]);
+    assert_eq!([3, 4].map(fail_quickly), [INTERVAL, INTERVAL * 5 / 4]);
+    assert_eq!(fail_quickly(1_000) - fail_quickly(900), 100 * MAX_BACKOFF_STEP);
+}
+
+#[test]
+fn two_slow_view_changes_raise_the_backoff_at_once_and_one_outage_does_not() {
+    let slow = Duration::from_millis(1_500);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[slow, slow]), slow / 3);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[INTERVAL, HOUR, INTERVAL]), INTERVAL);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR, HOUR]), 16 * INTERVAL);
+    let mut timing = create_warm_timing();
+    fail_views(&mut timing, &[HOUR]);
+    timing.record_commit(Height(33));
+    assert_eq!(fail_views(&mut timing, &[HOUR]), INTERVAL);
+}
+
+#[test]
+fn unverified_steps_lower_the_backoff_only_in_their_own_view() {
+    let mut timing = create_warm_timing();
+    let raised = fail_views(&mut timing, &[HOUR, HOUR]);
+    timing.record_step(16);
+    assert!(timing.get_base_timeout().abs_diff(raised / 4) < INTERVAL / 40);
+    timing.record_commit(Height(40));
+    assert!(fail_views(&mut timing, &[INTERVAL]).abs_diff(raised / 2) < INTERVAL / 40);
+}
+
+#[test]
+fn block_interval_follows_the_median_vote_delay() {
+    let mut timing = create_warm_timing();
+    (0..7).for_each(|_| timing.record_vote_delay(HOUR));
+    assert_eq!(timing.get_block_interval(), INTERVAL);
+    timing.record_vote_delay(INTERVAL);
+    let expected = INTERVAL * VOTE_DELAY_FACTOR;
+    assert_eq!([timing.get_block_interval(), timing.get_base_timeout()], [expected; 2]);
+    timing.record_vote_delay(HOUR);
+    assert_eq!(timing.get_block_interval(), MAX_MEASURED_TIMEOUT);
+    (0..8).for_each(|_| timing.record_vote_delay(Duration::ZERO));
+    assert_eq!(timing.get_block_interval(), INTERVAL);
+}

@@ -1,0 +1,203 @@
+//! Classifies proposals, and votes for the accepted one.
+
+use wildgate_types::{Block, BlockData, LogRecord, Message, Proposal, Rank, Shard, Vote, VoteData};
+
+use crate::certificates::Certificates;
+use crate::context::Context;
+use crate::effects::{Effects, Unsynced};
+use crate::interface::Violation;
+use crate::safety::VoteRefusal;
+
+pub(crate) enum Verdict {
+    /// Vote if the parent's certificate and the contents are valid.
+    Accept,
+    /// The leader repeats the accepted proposal, so the vote was lost.
+    RepeatVote,
+    /// The evidence for the proposal's view, or the blocks that determine its leader, are missing.
+    HoldForView,
+    HoldForParent,
+    /// The sender is in an earlier view.
+    ReplyWithEvidence,
+    /// The parent is below the lock.
+    ReplyWithLock,
+    /// The parent is below an unverified certificate. The leader verifies that, instead of every validator.
+    ReplyWithDeferred,
+    /// The leader insists on such a parent.
+    VerifyDeferred,
+    /// The leader signed both of these at one rank.
+    DoubleProposal(Box<[Vote; 2]>),
+    NotLeader,
+    /// An honest leader's next proposal has a higher rank and a higher parent.
+    IgnoreStale,
+    /// Votes for a leader that resigned before its first block would only slow the next view's start.
+    IgnoreResigned,
+}
+
+impl Verdict {
+    /// Whether the proposal shows that the current leader is at work, even if it gets no vote yet.
+    pub fn is_leader_activity(&self) -> bool {
+        matches!(self, Self::Accept | Self::HoldForParent | Self::ReplyWithLock | Self::ReplyWithDeferred)
+    }
+}
+
+/// The latest valid proposal of the current view.
+struct AcceptedBlock {
+    leader_vote: Vote,
+    parent_rank: Rank,
+    own_vote: Option<Unsynced<Vote>>,
+}
+
+/// The state of one view.
+#[derive(Default)]
+pub(crate) struct Voter {
+    accepted: Option<AcceptedBlock>,
+    has_shown_deferred: bool,
+}
+
+impl Voter {
+    pub fn classify_proposal(
+        &self,
+        context: &Context,
+        certificates: &Certificates,
+        proposal: &Proposal,
+        has_leader_resigned: bool,
+    ) -> Verdict {
+        let block = &proposal.block;
+        let parent = &block.parent_certificate.vote;
+        if block.rank.view != context.view {
+            return if block.rank.view < context.view {
+                Verdict::ReplyWithEvidence
+            } else {
+                Verdict::HoldForView
+            };
+        }
+        if block.proposer != context.leader {
+            return Verdict::NotLeader;
+        }
+        if let Some(verdict) = self.compare_with_accepted(proposal) {
+            return verdict;
+        }
+        match certificates.safety.check_lock(parent.rank) {
+            Err(VoteRefusal::BelowDeferredLock) if self.has_shown_deferred => Verdict::VerifyDeferred,
+            Err(VoteRefusal::BelowDeferredLock) => Verdict::ReplyWithDeferred,
+            Err(_) => Verdict::ReplyWithLock,
+            Ok(()) if !certificates.contains_block(&parent.block) => Verdict::HoldForParent,
+            Ok(()) if self.accepted.is_none() && has_leader_resigned => Verdict::IgnoreResigned,
+            Ok(()) => Verdict::Accept,
+        }
+    }
+
+    /// `None` if `proposal` supersedes the accepted block.
+    fn compare_with_accepted(&self, Proposal { block, signature, .. }: &Proposal) -> Option<Verdict> {
+        let AcceptedBlock { leader_vote, parent_rank, .. } = self.accepted.as_ref()?;
+        if block.rank == leader_vote.data.rank {
+            let second_vote = Vote { data: block.build_vote_data(), signature: *signature };
+            let is_repeated = second_vote.data == leader_vote.data;
+            return Some(if is_repeated {
+                Verdict::RepeatVote
+            } else {
+                Verdict::DoubleProposal(Box::new([*leader_vote, second_vote]))
+            });
+        }
+        let is_newer =
+            block.rank > leader_vote.data.rank && block.parent_certificate.vote.rank > *parent_rank;
+        (!is_newer).then_some(Verdict::IgnoreStale)
+    }
+
+    pub fn show_deferred(&mut self, context: &Context, certificates: &Certificates, effects: &mut Effects) {
+        self.has_shown_deferred = true;
+        if let Some(certificate) = certificates.safety.get_highest_deferred() {
+            effects.send_message([context.leader], Message::DeferredCertificate(certificate.clone()));
+        }
+    }
+
+    /// Validates the contents of `proposal`, whose parent's certificate is verified or deferred, and stores it.
+    pub fn accept_proposal(
+        &mut self,
+        context: &Context,
+        certificates: &mut Certificates,
+        proposal: Proposal,
+        effects: &mut Effects,
+    ) -> Result<(Block, VoteData), Violation> {
+        let Proposal { block, shards, signature, .. } = proposal;
+        check_contents(context, certificates, &block, &shards)?;
+        let data = block.build_vote_data();
+        store_proposal(certificates, &data, &block, shards, effects);
+        let parent_rank = block.parent_certificate.vote.rank;
+        self.accepted =
+            Some(AcceptedBlock { leader_vote: Vote { data, signature }, parent_rank, own_vote: None });
+        Ok((block, data))
+    }
+
+    /// Votes for the accepted block, which may have waited for the end of start-up.
+    pub fn cast_vote(&mut self, context: &Context, certificates: &mut Certificates, effects: &mut Effects) {
+        let Some(accepted @ AcceptedBlock { own_vote: None, .. }) = &mut self.accepted else { return };
+        accepted.own_vote =
+            certificates.safety.sign_vote(accepted.leader_vote.data, accepted.parent_rank, effects).ok();
+        self.send_vote(context, effects);
+    }
+
+    pub fn send_vote(&self, context: &Context, effects: &mut Effects) {
+        if let Some(AcceptedBlock { own_vote: Some(vote), .. }) = self.accepted {
+            effects.send_after_sync([context.leader], vote.map(Message::Vote));
+        }
+    }
+}
+
+fn check_contents(
+    context: &Context,
+    certificates: &Certificates,
+    block: &Block,
+    shards: &[Shard],
+) -> Result<(), Violation> {
+    let (shard_count, batch_count) = (shards.len(), block.batches.len());
+    if shard_count != batch_count {
+        return Err(Violation::ShardCount { rank: block.rank, shard_count, batch_count });
+    }
+    let ancestors = certificates.find_path(block.get_parent()).unwrap_or_default();
+    certificates.get_chain().create_branch(&ancestors).check_block(block)?;
+    for (header, shard) in block.list_headers().zip(shards) {
+        shard.verify_path(&context.committee, header, context.index)?;
+    }
+    Ok(())
+}
+
+/// Logs what must be durable before a vote for the block leaves.
+pub(crate) fn store_proposal(
+    certificates: &mut Certificates,
+    data: &VoteData,
+    block: &Block,
+    shards: Vec<Shard>,
+    effects: &mut Effects,
+) {
+    certificates.store_block(data.block, block, effects);
+    if !shards.is_empty() {
+        let VoteData { height, block, .. } = *data;
+        effects.append_record(LogRecord::Data { height, block, data: BlockData::Shards(shards) });
+    }
+}
+
+/// One proposal that cannot be decided yet.
+#[derive(Default)]
+pub(crate) struct HeldProposal(Option<Proposal>);
+
+impl HeldProposal {
+    pub fn get_proposal(&self) -> Option<&Proposal> {
+        self.0.as_ref()
+    }
+
+    pub fn is_waiting_for_parent(&self, context: &Context) -> bool {
+        self.0.as_ref().is_some_and(|held| held.block.rank.view == context.view)
+    }
+
+    /// A claim about a later view cannot displace the current leader's proposal.
+    pub fn hold_proposal(&mut self, context: &Context, proposal: Proposal) {
+        if proposal.block.rank.view == context.view || !self.is_waiting_for_parent(context) {
+            self.0 = Some(proposal);
+        }
+    }
+
+    pub fn take_proposal(&mut self) -> Option<Proposal> {
+        self.0.take()
+    }
+}
