@@ -1,4 +1,4 @@
-/** Drives the dashboard of a real network in Chromium, which is taken from CHROMIUM_BINARY or PATH. */
+/** The dashboard's nodes and fault controls, on a real network. */
 
 import assert from "node:assert/strict";
 import { once } from "node:events";
@@ -8,103 +8,197 @@ import { after, test } from "node:test";
 
 import { Network } from "wildgate";
 
-import { launchBrowser } from "./browser.js";
+import {
+  assertLayoutFits,
+  clickButton,
+  findFigure,
+  findLaneTitles,
+  launchBrowser,
+  openPage,
+} from "./browser.js";
 
-const network = await Network.start({ validators: 7, hostile: 1 });
+const network = await Network.start({ validators: 10, hostile: 1, scenario: "beacon-outage" });
 const { client } = network;
 const descriptor = network.readDescriptor();
 const browser = await launchBrowser();
 after(() => browser.close().finally(network.close));
 
-const page = await browser.newPage();
-page.setDefaultTimeout(90_000);
-const pageErrors: string[] = [];
-const requestedOrigins = new Set<string>();
-page.on("pageerror", (error) => pageErrors.push(error.message));
-page.on(
-  "console",
-  (message) => message.text().includes("Content Security Policy") && pageErrors.push(message.text()),
-);
-page.on("request", (request) => requestedOrigins.add(new URL(request.url()).origin));
-await page.goto(descriptor.dashboard_url);
+const { page, errors: pageErrors, requestedOrigins } = await openPage(browser, descriptor.dashboard_url);
+const hostileIndex = descriptor.validators.findIndex(({ behaviors }) => behaviors.length > 0);
+const honestIndex = descriptor.validators.findIndex(({ behaviors }) => behaviors.length === 0);
+const faultRows = page.locator("#fault-list tr");
 
-async function clickButton(name: string): Promise<void> {
-  await page.getByRole("button", { name, exact: true }).click();
+async function waitUntilIdle(): Promise<void> {
+  await page.locator("#fault-controls:not([aria-busy=true])").waitFor();
+}
+
+async function fillForm(type: string, fields: Record<string, string>): Promise<void> {
+  await waitUntilIdle();
+  await page.locator("#fault-type").selectOption(type);
+  for (const [name, value] of Object.entries(fields)) await page.locator(`[name=${name}]`).fill(value);
 }
 
 async function injectFault(type: string, fields: Record<string, string>): Promise<void> {
-  await page.locator("#fault-type").selectOption(type);
-  for (const [name, value] of Object.entries(fields)) await page.locator(`[name=${name}]`).fill(value);
-  await clickButton("Inject fault");
+  await fillForm(type, fields);
+  await clickButton(page, "Inject fault");
+  await waitUntilIdle();
+}
+
+async function healFault(hasText: string): Promise<void> {
+  await faultRows.filter({ hasText }).getByRole("button").click();
+  await waitUntilIdle();
+}
+
+function findValidator(index: number, selector = "") {
+  return page.locator(`.validator[value="${index}"]${selector}`);
 }
 
 test("the page shows every validator, the leader, the operators and the plots", async () => {
   await page.locator(".validator.leader").waitFor();
-  assert.equal(await page.locator(".validator").count(), 7);
-  const hostileIndexes = descriptor.validators
-    .filter(({ behaviors }) => behaviors.length)
-    .map(({ index }) => `${index}`);
-  assert.deepEqual(await page.locator(".validator[data-state=hostile]").allTextContents(), hostileIndexes);
+  assert.equal(await page.locator(".validator").count(), 10);
+  assert.deepEqual(await page.locator(".validator.hostile").allTextContents(), [`${hostileIndex}`]);
   assert.equal(await page.locator(".service", { hasText: "Operator" }).count(), 3);
   await client.submitRecords([{ kind: "bet", data: {} }]);
-  await page.locator(".chart path.series-warning[d^=M]").waitFor({ state: "attached" });
+  await page.locator(".chart path[data-series=p99][d^=M]").waitFor({ state: "attached" });
+  await page.getByRole("status").getByText("live").waitFor();
 });
 
-test("record text stays text, and 64-bit integers are exact", async () => {
-  const markup = "<img src=x onerror=document.title='injected'>";
-  await client.submitRecords([{ kind: "<b>bet</b>", key: markup, data: { markup, wallet: 2n ** 63n - 1n } }]);
-  await clickButton("Records");
-  const row = page.locator("#log-rows tr", { hasText: "9223372036854775807" });
-  await row.waitFor();
-  assert.deepEqual((await row.locator("td").allTextContents()).slice(2, 4), ["<b>bet</b>", markup]);
-  assert.equal(await page.locator("#log-rows td *").count(), 0);
-  assert.equal(await page.title(), "Wildgate");
+test("the grid is one tab stop, and the arrow keys select a validator whose behavior is explained", async () => {
+  await findValidator(0).focus();
+  for (let index = 0; index < hostileIndex; index++) await page.keyboard.press("ArrowRight");
+  assert.match(
+    await page.locator("#validator-detail").innerText(),
+    new RegExp(`Validator ${hostileIndex}: hostile[^]*\\(actions: \\d+\\): \\w+ \\w+`),
+  );
+  assert.equal(await page.locator(".validator:not([tabindex='-1'])").count(), 1);
+  await page.keyboard.press("Tab");
+  assert.equal(await page.locator(":focus").textContent(), "Heal all");
 });
 
-test("the log browser pages through records and shows a draw's outcome", async () => {
-  const records = Array.from({ length: 25 }, (_, index) => ({ kind: "bet", data: `bet-${index}` }));
-  await page.locator("#log-from").fill(`${(await client.submitRecords(records)).first_position}`);
-  const waitForFirstRow = (hasText: string) =>
-    page.locator("#log-rows tr:first-child", { hasText }).waitFor();
-  await waitForFirstRow('"bet-0"');
-  await clickButton("Next");
-  await waitForFirstRow('"bet-10"');
-  await clickButton("Previous");
-  await waitForFirstRow('"bet-0"');
-  const position = await client.submitDraw({ kind: "card_draw", data: {} }, "1", {
-    type: "shuffle",
-    size: 52,
-    count: 5,
+test("each kind of fault has its own color and mark, and leaves a hostile validator marked", async () => {
+  const appearances = [];
+  for (const [type, state] of [
+    ["pause", "paused"],
+    ["partition", "partitioned"],
+    ["delay", "delayed"],
+    ["crash", "down"],
+  ] as const) {
+    await injectFault(type, { validators: `${hostileIndex}` });
+    const appearance = await findValidator(hostileIndex, `[data-state=${state}]`).evaluate((cell) => ({
+      color: getComputedStyle(cell).color,
+      mark: getComputedStyle(cell, "::after").content,
+      corner: getComputedStyle(cell).backgroundImage,
+    }));
+    assert.match(appearance.corner, /gradient/);
+    appearances.push(appearance.color, appearance.mark);
+    await healFault(`${type} `);
+  }
+  assert.equal(new Set(appearances).size, 8, appearances.join());
+  assert.equal(
+    await findValidator(honestIndex).evaluate((cell) => getComputedStyle(cell).backgroundImage),
+    "none",
+  );
+});
+
+test("a validator that cannot recover its voting state is not shown as ready", async () => {
+  await network.runWithFault({ type: "partition", validators: [honestIndex] }, async () => {
+    await network.runWithFault({ type: "crash", validators: [honestIndex], disk: "wipe" }, () =>
+      findValidator(honestIndex, "[data-state=down]").waitFor(),
+    );
+    await findValidator(honestIndex, "[aria-label*=recovering]").waitFor();
+    await findLaneTitles(page, "restarts").last().waitFor({ state: "attached" });
   });
-  await clickButton("Draws");
-  await waitForFirstRow(JSON.stringify((await client.waitForDraw(position)).outcome));
+  await findValidator(honestIndex, "[data-state=ready]").waitFor();
 });
 
-test("the controls inject and heal faults, and show a refusal", async () => {
-  const index = descriptor.validators.findIndex(({ behaviors }) => behaviors.length === 0);
-  await injectFault("crash", { validators: `${index}` });
-  await page.locator(".validator[data-state=down]", { hasText: `${index}` }).waitFor();
-  assert.equal(network.readDescriptor().validators[index]?.pid, null);
-  await page.locator("#fault-list tr", { hasText: "crash" }).getByRole("button").click();
-  await page.locator(".validator[data-state=ready]", { hasText: `${index}` }).waitFor();
+test("a double click injects one fault and heals one fault", async () => {
+  for (const delay of ["11ms", "12ms"]) {
+    await fillForm("beacon_delay", { delay });
+    await page.getByRole("button", { name: "Inject fault" }).dblclick({ delay: 50 });
+  }
+  await waitUntilIdle();
+  const rows = faultRows.filter({ hasText: "beacon_delay" });
+  assert.equal(await rows.count(), 2);
+  await rows.first().getByRole("button").dblclick({ delay: 100 });
+  await waitUntilIdle();
+  assert.match((await rows.allInnerTexts()).join(), /^beacon_delay \(11ms\)[^]*until healed\s*Heal$/);
+  await healFault("beacon_delay");
+});
 
+test("the form takes every spelling of a selector, and a refusal is a sentence", async () => {
+  const cases = {
+    "0-2": "0, 1, 2",
+    "7, 3-4": "3, 4, 7",
+    "1 2": "1, 2",
+    "5": "5",
+    "count 1": "\\d",
+    all: "0, .*, 9",
+  };
+  for (const [validators, targets] of Object.entries(cases)) {
+    await injectFault("delay", { validators, delay: "1ms" });
+    assert.match(
+      await faultRows.first().locator("td").first().innerText(),
+      new RegExp(`validators? ${targets}$`),
+    );
+    await healFault("delay (1ms)");
+  }
+  await injectFault("beacon_delay", { operators: "all", duration: "1s" });
+  assert(await page.getByRole("alert").isHidden());
   await injectFault("pause", { validators: "99" });
-  await page.getByRole("alert").getByText("99").waitFor();
+  assert.match(await page.getByRole("alert").innerText(), /index 99/);
+  await injectFault("pause", { validators: "some" });
+  assert.match(await page.getByRole("alert").innerText(), /^validators: invalid selector "some".*`$/);
+});
 
-  await page.locator("#figures").getByText("value").waitFor();
+test("the list shows every fault with its time left, and the chart ends at the present", async () => {
+  const faultIds = [];
+  for (let index = 0; index < 16; index++)
+    faultIds.push(
+      await network.startFault({ type: "beacon_drift", offset: `${index + 1}ms`, duration: "10m" }),
+    );
+  const rows = faultRows.filter({ hasText: /beacon_drift.*[56]\d\d s left/ });
+  await rows.nth(15).waitFor();
+  assert(
+    await page
+      .locator("#fault-list")
+      .evaluate((list) => list.closest("fieldset")!.scrollHeight <= list.closest("fieldset")!.offsetHeight),
+  );
+  await faultRows.filter({ hasText: /beacon_stall.*in \d+ s\s*scheduled/ }).waitFor();
+  const title = await findLaneTitles(page, "beacon_drift").last().textContent();
+  const upTimeS = Number(/up (\d+) s/.exec(await page.locator("#network").innerText())?.[1]);
+  assert(Number(/ to ([\d.]+) s/.exec(title ?? "")?.[1]) <= upTimeS + 1, `${title} at ${upTimeS} s`);
+  await assertLayoutFits(page);
+  for (const faultId of faultIds) await network.endFault(faultId);
+});
+
+test("a stalled beacon shows as missing, and Heal all asks before it ends hostility and the schedule", async () => {
   await injectFault("beacon_stall", {});
   await page.locator(".service", { hasText: "Operator 2stall" }).waitFor();
-  await page.locator("#figures").getByText("missing").waitFor();
-  await page.locator(".chart").getByText("beacon_stall", { exact: true }).waitFor();
-  await clickButton("Heal all");
+  await findFigure(page, "Beacon").getByText("missing").waitFor();
+  const messages: string[] = [];
+  for (const answer of ["dismiss", "accept"] as const) {
+    assert.equal(await page.locator(".validator.hostile").count(), 1);
+    page.once("dialog", (dialog) => void (messages.push(dialog.message()) && dialog[answer]()));
+    await clickButton(page, "Heal all");
+    await waitUntilIdle();
+  }
+  assert.match(messages[0] ?? "", /makes 1 hostile validator honest and cancels 1 scheduled fault/);
+  await page.locator(".validator.hostile").waitFor({ state: "detached" });
   await page.locator(".service", { hasText: "Operator 2ready" }).waitFor();
 });
 
 test("the form's defaults are valid for every type of fault", async () => {
-  for (const type of await page.locator("#fault-type option").allTextContents()) {
-    await page.locator("#fault-type").selectOption(type);
-    if (type === "hostile") await page.locator("[name=behaviors]").selectOption(["censor", "omit_beacon"]);
-    const [response] = await Promise.all([page.waitForResponse("**/v1/faults"), clickButton("Inject fault")]);
+  const types = await page.locator("#fault-type option").allTextContents();
+  assert(types.includes("lose_response"), types.join());
+  for (const type of types) {
+    await fillForm(type, type === "hostile" ? { validators: `${hostileIndex}` } : {});
+    if (type === "hostile") await page.getByRole("checkbox", { name: "censor" }).check();
+    if (type === "lose_response") await page.locator("[name=mode]").selectOption("504");
+    if (type === "refuse_write") await page.locator("[name=status]").fill("503");
+    const [response] = await Promise.all([
+      page.waitForResponse("**/v1/faults"),
+      clickButton(page, "Inject fault"),
+    ]);
     assert(response.ok(), `${type}: ${await response.text()}`);
     await network.healFaults();
     await client.submitRecords([{ kind: "bet", data: type }]);

@@ -6,7 +6,6 @@ use anyhow::Result;
 use wildgate_audit::AuditReport;
 use wildgate_control::{NetworkOptions, NetworkState, NodeState, Timeline};
 use wildgate_report::{Check, CheckKind, LateDraw, RunInput, RunReport, Verdict};
-use wildgate_supervisor::create_report_state;
 
 pub struct FinishedRun<'a> {
     pub options: &'a NetworkOptions,
@@ -34,7 +33,8 @@ fn format_repeat_command(run: &FinishedRun) -> Result<String> {
 }
 
 fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
-    let create_check = |name, verdict, detail| Check { kind: CheckKind::Promise, name, verdict, detail };
+    let create_check =
+        |name: String, verdict, detail: String| Check::new(CheckKind::Promise, name, verdict, detail);
     let convert_result = |result: &wildgate_audit::PromiseResult| {
         let verdict = match result.verdict {
             wildgate_audit::Verdict::Passed => Verdict::Passed,
@@ -52,12 +52,13 @@ fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
 /// The tests ran without a node that the scenario specifies, so their result is not about that scenario.
 fn list_process_checks(state: &NetworkState) -> Vec<Check> {
     let check_node = |node: &NodeState| {
-        Some(Check {
-            kind: CheckKind::Process,
-            name: format!("{} {}", node.role, node.index),
-            verdict: Verdict::Inconclusive,
-            detail: format!("exited without a fault: {}", node.failure.as_ref()?),
-        })
+        let detail = format!("exited without a fault: {}", node.failure.as_ref()?);
+        Some(Check::new(
+            CheckKind::Process,
+            format!("{} {}", node.role, node.index),
+            Verdict::Inconclusive,
+            detail,
+        ))
     };
     state.list_nodes().filter_map(check_node).collect()
 }
@@ -66,14 +67,17 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
     let draws = run.audit.as_ref().map(|audit| audit.draws.clone()).unwrap_or_default();
     let late_draws =
         draws.late.iter().map(|draw| LateDraw { position: draw.position.0, round: draw.round.0 });
-    Ok(RunReport::new(RunInput {
-        repeat_command: format_repeat_command(run)?,
-        command_exit_code: run.command_exit_code.into(),
-        state: create_report_state(run.state, run.timeline),
-        samples: run.timeline.samples.clone(),
-        promises: list_promise_checks(run.audit),
-        process_checks: list_process_checks(run.state),
-        late_draw_count: draws.late_count,
-        late_draws: late_draws.collect(),
-    }))
+    Ok(RunReport::new(
+        run.state,
+        RunInput {
+            repeat_command: format_repeat_command(run)?,
+            command_exit_code: run.command_exit_code.into(),
+            timeline: run.timeline.clone(),
+            checks: [list_promise_checks(run.audit), list_process_checks(run.state)].concat(),
+            log_record_count: run.audit.as_ref().map_or(0, |audit| audit.record_count),
+            late_draw_count: draws.late_count,
+            late_draws: late_draws.collect(),
+            ..Default::default()
+        },
+    ))
 }

@@ -12,7 +12,8 @@ use wildgate_node::data_dir::KeyFile;
 
 use crate::descriptor::NetworkDescriptor;
 use crate::fault::{Fault, FaultId};
-use crate::state::{NetworkState, Timeline};
+use crate::state::NetworkState;
+use crate::timeline::Timeline;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);

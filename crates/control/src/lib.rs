@@ -16,13 +16,13 @@ pub mod lock;
 mod network_options;
 pub mod placement;
 pub mod plan;
-mod sample;
 mod scenario;
 mod seeded;
 pub mod settings;
 pub mod signals;
 pub mod state;
 mod temporary_dir;
+pub mod timeline;
 
 use wildgate_node::role;
 
@@ -34,9 +34,9 @@ pub use input::{FieldError, TimeSpan, parse_duration};
 pub use launcher::{LaunchOptions, Network, NetworkSnapshot, SUPERVISOR_COMMAND};
 pub use lock::{StopScope, stop_network};
 pub use network_options::NetworkOptions;
-pub use sample::Sample;
 pub use scenario::{Scenario, TuningOverrides, generate_scenario_schema};
 pub use signals::{StopSignal, StopSignals, signal_process_and_group};
-pub use state::{NetworkState, NodeState, ProcessState, Timeline};
+pub use state::{NetworkState, NodeState, ProcessState};
+pub use timeline::{Sample, Timeline};
 pub use wildgate_node::data_dir::{DataDir, KeyFile};
 pub use wildgate_node::role::Role;

@@ -1,12 +1,11 @@
-//! What the control API reports: the present state of a network and its timeline.
+//! What the control API reports: the present state of a network.
 
 use serde::{Deserialize, Serialize};
 use wildgate_node::NodeReport;
 use wildgate_types::{Behavior, Digest, Height, Tuning, ValidatorIndex, View};
 
-use crate::fault::{FaultRecord, UnfiredFault};
+use crate::fault::FaultRecord;
 use crate::role::Role;
-use crate::sample::Sample;
 use crate::scenario::Scenario;
 
 /// The response of `GET {control_url}/v1/network`.
@@ -69,17 +68,4 @@ pub struct NodeState {
     pub past_behaviors: Vec<Behavior>,
     /// The latest report, with `counters` accumulated across restarts.
     pub report: NodeReport,
-}
-
-/// The response of `GET {control_url}/v1/timeline`.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Timeline {
-    /// The origin of the `at` field of scheduled faults.
-    pub ready_unix_ms: Option<u64>,
-    /// One a second, oldest first. Old samples are merged to bound the count.
-    pub samples: Vec<Sample>,
-    /// The latest faults, ended or in force, in order of their start.
-    pub faults: Vec<FaultRecord>,
-    /// The faults of the scenario that have not started once.
-    pub unfired_faults: Vec<UnfiredFault>,
 }

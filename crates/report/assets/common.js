@@ -9,19 +9,30 @@ function keepLargeInteger(_key, value, context) {
     : value;
 }
 
-export async function requestJson(path, method = "GET", body = undefined) {
+/** `status` is undefined if no response arrived. */
+export class RequestError extends Error {
+  constructor(message, status) {
+    super(message);
+    this.status = status;
+  }
+}
+
+export async function requestJson(path, { method = "GET", body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
   // The fragment is never sent to a server, so the token stays out of logs and referrers.
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!token)
-    throw new Error("no token in the address: open the dashboard URL that `wildgate status` prints");
-  const response = await fetch(path, {
+  if (!token) throw new RequestError("no token in the address", 401);
+  const [response, text] = await fetch(path, {
     method,
     headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
-  });
-  const result = JSON.parse((await response.text()) || "null", keepLargeInteger);
-  if (!response.ok) throw new Error(result?.detail ?? `HTTP ${response.status}`);
+    signal: AbortSignal.timeout(timeoutMs),
+  })
+    .then(async (response) => [response, await response.text()])
+    .catch(() => Promise.reject(new RequestError("the network does not answer")));
+  const result = response.headers.get("content-type")?.includes("json")
+    ? JSON.parse(text, keepLargeInteger)
+    : null;
+  if (!response.ok) throw new RequestError(result?.detail ?? `HTTP ${response.status}`, response.status);
   return result;
 }
 
@@ -30,25 +41,35 @@ export function getElement(id) {
 }
 
 /** String children become text nodes. */
-export function createElement(tagName, properties, ...children) {
+export function createElement(tagName, { dataset, ...properties }, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
+  Object.assign(element.dataset, dataset);
   element.append(...children);
   return element;
 }
 
-export function createRow(cells) {
-  return createElement("tr", {}, ...cells.map((cell) => createElement("td", {}, cell)));
-}
-
-/** Leaves equal content in place, so that a refresh interrupts neither a click nor a selection. */
+/**
+ * Replaces only the nodes that differ, so that a refresh interrupts no click, focus or selection.
+ * A node that stays keeps its listeners, so a container must handle the events of its children.
+ */
 export function updateChildren(parent, children) {
-  const isEqual = (child, index) => child.isEqualNode(parent.children[index]);
-  if (children.length !== parent.children.length || !children.every(isEqual))
-    parent.replaceChildren(...children);
+  for (const [index, child] of children.entries()) {
+    const current = parent.childNodes[index];
+    if (!current) parent.append(child);
+    else if (current.isEqualNode(child)) continue;
+    else if (child.hasChildNodes() && current.cloneNode().isEqualNode(child.cloneNode()))
+      updateChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
+  }
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
 }
 
 export function formatNumber(value, unit = "") {
   return value == null ? "–" : `${Math.round(value).toLocaleString("en-US")}${unit}`;
+}
+
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
 }
 
 export function formatView({ epoch, attempt }) {

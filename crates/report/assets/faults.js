@@ -1,116 +1,98 @@
-// The form that injects a fault, and the list of active and scheduled faults.
+// Injects and heals faults, and lists the active and the scheduled ones.
 
-import { createElement, createRow, formatNumber, getElement, requestJson, updateChildren } from "./common.js";
+import {
+  createElement,
+  formatCount,
+  formatNumber,
+  getElement,
+  requestJson,
+  updateChildren,
+} from "./common.js";
+import { loadFaultForm, readFault } from "./fault-form.js";
 
-const FIELDS_BY_TYPE = {
-  crash: ["validators", "disk"],
-  pause: ["validators"],
-  partition: ["validators", "one_way"],
-  delay: ["validators", "delay", "jitter"],
-  hostile: ["validators", "behaviors", "censored_key"],
-  gateway_crash: ["gateways", "disk"],
-  beacon_stall: ["operators", "release_backlog"],
-  beacon_delay: ["operators", "delay", "jitter"],
-  beacon_drift: ["operators", "offset", "drift_ms_per_s"],
-  beacon_equivocation: ["operators", "colluding"],
-};
+/** Longer than the interval of a double click. */
+const MIN_BUSY_TIME_MS = 600;
 
-/** Text that is no number is sent unchanged, so that the server's error names it. */
-function parseNumber(text) {
-  return Number.isNaN(Number(text)) ? text : Number(text);
-}
+let latestSnapshot = null;
 
-function parseIndexes(text) {
-  return text
-    .split(/[\s,]+/)
-    .filter(Boolean)
-    .map(parseNumber);
-}
-
-function parseValidators(text) {
-  const count = /^count\W*(\d+)$/i.exec(text)?.[1];
-  if (count) return { count: Number(count) };
-  return /^\d/.test(text) ? parseIndexes(text) : text;
-}
-
-/** A field without `parse` is sent as text, and an empty one is left out. */
-const FIELDS = {
-  validators: { value: "leader", placeholder: "leader | all | 1,2 | count 5", parse: parseValidators },
-  operators: { value: "0, 1, 2", parse: parseIndexes },
-  gateways: { value: "0", parse: parseIndexes },
-  behaviors: { choices: [], multiple: true },
-  censored_key: { placeholder: "all keys" },
-  disk: { choices: ["keep", "wipe", "rollback"] },
-  one_way: { choices: ["false", "true"], parse: JSON.parse },
-  colluding: { choices: ["false", "true"], parse: JSON.parse },
-  release_backlog: { choices: ["true", "false"], parse: JSON.parse },
-  delay: { value: "200ms" },
-  jitter: { placeholder: "0ms" },
-  offset: { value: "2s" },
-  drift_ms_per_s: { placeholder: "0", parse: parseNumber },
-  duration: { placeholder: "until healed, or 30s" },
-};
-
-function createField(name) {
-  const { choices, multiple = false, value = "", placeholder = "" } = FIELDS[name];
-  const control = choices
-    ? createElement("select", { name, multiple }, ...choices.map((choice) => new Option(choice)))
-    : createElement("input", { name, value, placeholder, title: placeholder });
-  return createElement("label", {}, name, control);
-}
-
-function renderFields() {
-  const names = [...FIELDS_BY_TYPE[getElement("fault-type").value], "duration"];
-  getElement("fault-fields").replaceChildren(...names.map(createField));
-}
-
-function readFault() {
-  const formData = new FormData(getElement("fault-form"));
-  const fault = { type: getElement("fault-type").value };
-  for (const [name, text] of formData) {
-    const { multiple, parse = String } = FIELDS[name];
-    if (text.trim()) fault[name] = multiple ? formData.getAll(name) : parse(text.trim());
-  }
-  return fault;
+/** What "Heal all" ends besides the faults that a user thinks of as temporary. */
+function listLastingEffects({ validators, upcoming_faults: upcomingFaults }) {
+  const hostileCount = validators.filter((validator) => validator.behaviors.length > 0).length;
+  return [
+    hostileCount > 0 && `makes ${formatCount(hostileCount, "hostile validator")} honest`,
+    upcomingFaults.length > 0 && `cancels ${formatCount(upcomingFaults.length, "scheduled fault")}`,
+  ].filter(Boolean);
 }
 
 export function initializeFaultControls(refreshPage) {
-  const sendRequest = async (...request) => {
-    const message = await requestJson(...request).then(
-      () => "",
-      (error) => error.message,
-    );
+  const controls = getElement("fault-controls");
+  const showError = (message) =>
     Object.assign(getElement("fault-error"), { textContent: message, hidden: !message });
-    await refreshPage();
+  // One action at a time: a second click would repeat a fault, or reach the row that has moved up.
+  const sendRequest = async (path, options) => {
+    if (controls.ariaBusy === "true") return;
+    controls.ariaBusy = "true";
+    showError("");
+    const request = requestJson(path, options).catch((error) => showError(error.message));
+    const delay = new Promise((resolve) => setTimeout(resolve, MIN_BUSY_TIME_MS));
+    await Promise.allSettled([request.then(refreshPage), delay]);
+    controls.ariaBusy = "false";
   };
-  getElement("fault-type").append(...Object.keys(FIELDS_BY_TYPE).map((type) => new Option(type)));
-  getElement("fault-type").onchange = renderFields;
-  getElement("heal-all").onclick = () => sendRequest("/v1/faults", "DELETE");
+  getElement("heal-all").onclick = () => {
+    const effects = listLastingEffects(latestSnapshot).join(" and ");
+    if (!effects || confirm(`Healing all faults also ${effects}. Continue?`))
+      sendRequest("/v1/faults", { method: "DELETE" });
+  };
   getElement("fault-list").onclick = ({ target }) => {
-    if (target.matches("button")) sendRequest(`/v1/faults/${target.value}`, "DELETE");
+    if (target.matches("button")) sendRequest(`/v1/faults/${target.value}`, { method: "DELETE" });
   };
   getElement("fault-form").onsubmit = (event) => {
     event.preventDefault();
-    sendRequest("/v1/faults", "POST", readFault());
+    sendRequest("/v1/faults", { method: "POST", body: readFault() });
   };
-  renderFields();
 }
 
-function createFaultRow(fault) {
-  const control =
-    fault.start_ms === null
-      ? createElement(
-          "span",
-          { className: "badge muted" },
-          `at ${formatNumber(fault.scheduled_ms / 1000, " s")}`,
-        )
-      : createElement("button", { value: fault.id }, "Heal");
-  return createRow([fault.description, control]);
+function formatWait(timeMs) {
+  return formatNumber(Math.ceil(timeMs / 1000), " s");
 }
 
-export function renderFaults({ faults, behavior_names: behaviorNames }) {
-  FIELDS.behaviors.choices = behaviorNames;
-  const active = faults.filter((fault) => fault.start_ms !== null && fault.end_ms === null).reverse();
-  const scheduled = faults.filter((fault) => fault.start_ms === null && !fault.is_cancelled);
-  updateChildren(getElement("fault-list"), [...active, ...scheduled].map(createFaultRow));
+function createFaultRow(description, timeText, control) {
+  return createElement(
+    "tr",
+    {},
+    createElement("td", {}, description),
+    createElement("td", { className: "muted word" }, timeText),
+    createElement("td", {}, control),
+  );
+}
+
+function describeEnd({ remaining_ms: remainingMs, has_duration: hasDuration }) {
+  if (remainingMs !== null) return `${formatWait(remainingMs)} left`;
+  return hasDuration ? "timed by the app" : "until healed";
+}
+
+function createActiveRow(fault) {
+  const { id, description, request_count: requestCount } = fault;
+  const text =
+    requestCount === null ? description : `${description}: ${formatCount(requestCount, "request")}`;
+  return createFaultRow(
+    text,
+    describeEnd(fault),
+    createElement("button", { value: id, title: description }, "Heal"),
+  );
+}
+
+function createScheduledRow({ description, wait_ms: waitMs }) {
+  const badge = createElement("span", { className: "badge muted" }, "scheduled");
+  return createFaultRow(description, `in ${formatWait(waitMs)}`, badge);
+}
+
+export async function renderFaults(snapshot) {
+  latestSnapshot = snapshot;
+  const rows = [
+    ...snapshot.active_faults.map(createActiveRow).reverse(),
+    ...snapshot.upcoming_faults.map(createScheduledRow),
+  ];
+  updateChildren(getElement("fault-list"), rows);
+  await loadFaultForm(snapshot.behaviors);
 }

@@ -1,4 +1,4 @@
-// Refreshes the page once a second.
+// Refreshes the page once a second, and says so when the network does not answer.
 
 import {
   createElement,
@@ -10,80 +10,89 @@ import {
 } from "./common.js";
 import { initializeFaultControls, renderFaults } from "./faults.js";
 import { initializeLogBrowser, refreshLog } from "./log-browser.js";
-import { renderNodes } from "./nodes.js";
+import { initializeValidatorGrid, renderNodes } from "./nodes.js";
 
 const REFRESH_INTERVAL_MS = 1000;
+const STATE_TIMEOUT_MS = 5000;
 
-/** The report with the latest view, so that the page also works while the gateway is down. */
-function findLatestReport(nodes) {
-  const compareProgress = (a, b) =>
-    a.view.epoch - b.view.epoch || a.view.attempt - b.view.attempt || a.committed_height - b.committed_height;
-  return nodes
-    .map((node) => node.report)
-    .sort(compareProgress)
-    .at(-1);
-}
+let lastAnswerTime = null;
+let requestCount = 0;
 
-function describeBeacon(sample) {
-  if (!sample?.height_count) return "–";
-  return sample.missing_beacon_height_count > 0 ? "missing" : "value";
-}
-
-function renderFigures({ recent, validators }, report) {
-  const hostileCount = validators.filter((validator) => validator.active_faults.includes("hostile")).length;
-  const figures = {
-    "Committed height": formatNumber(report.committed_height),
-    "View (epoch.attempt)": formatView(report.view),
-    Leader: formatNumber(report.leader),
-    "Hostile validators": `${hostileCount} of ${validators.length}`,
-    "Records/s": formatNumber(
-      recent && (recent.record_count * 1000) / Math.max(1, recent.end_ms - recent.start_ms),
-    ),
-    "Latency p50": formatNumber(recent?.latency_p50_ms, " ms"),
-    "Latency p99": formatNumber(recent?.latency_p99_ms, " ms"),
-    Beacon: describeBeacon(recent),
-  };
-  const createFigure = ([name, value]) =>
+function renderFigures(snapshot) {
+  const { recent, validators, voter_count: voterCount, quorum, failed_write_count: failedCount } = snapshot;
+  const hostileCount = validators.filter((validator) => validator.behaviors.length > 0).length;
+  const figures = [
+    ["Committed height", formatNumber(snapshot.committed_height)],
+    [`Leader of view ${formatView(snapshot.view)}`, formatNumber(snapshot.leader)],
+    [`Voting (quorum ${quorum})`, `${voterCount} of ${validators.length}`, voterCount < quorum],
+    ["Hostile validators", `${hostileCount} of ${validators.length}`],
+    ["Records/s", formatNumber(recent.records_per_second)],
+    ["Latency p50", formatNumber(recent.latency_p50_ms, " ms")],
+    ["Latency p99", formatNumber(recent.latency_p99_ms, " ms")],
+    ["Failed writes", formatNumber(failedCount), failedCount > 0],
+    ["Beacon", recent.beacon ?? "–", recent.beacon === "missing"],
+  ];
+  const createFigure = ([name, value, isBad]) =>
     createElement(
       "div",
       { className: "panel" },
       createElement("dt", {}, name),
-      createElement("dd", {}, value),
+      createElement("dd", { className: isBad ? "bad" : "" }, value),
     );
-  updateChildren(getElement("figures"), Object.entries(figures).map(createFigure));
+  updateChildren(getElement("figures"), figures.map(createFigure));
 }
 
-function renderSnapshot(snapshot) {
-  const report = findLatestReport([...snapshot.validators, ...snapshot.gateways]);
+async function renderSnapshot(snapshot) {
   const { network_id: networkId, seed, elapsed_ms: elapsedMs } = snapshot;
   getElement("network").textContent =
-    `network ${networkId.slice(0, 12)} · seed ${JSON.stringify(seed)} · up ${formatNumber(elapsedMs / 1000, " s")}`;
-  renderFigures(snapshot, report);
-  renderNodes(snapshot, report.leader);
-  renderFaults(snapshot);
+    `network ${networkId.slice(0, 12)} · seed ${seed} · up ${formatNumber(elapsedMs / 1000, " s")}`;
+  renderFigures(snapshot);
+  renderNodes(snapshot);
   // The server's template escapes all text in the chart.
-  getElement("chart").replaceChildren(
-    new DOMParser().parseFromString(snapshot.chart_svg, "image/svg+xml").documentElement,
-  );
+  const chart = new DOMParser().parseFromString(snapshot.chart_html, "text/html").body;
+  updateChildren(getElement("chart"), [...chart.childNodes]);
+  await renderFaults(snapshot);
+}
+
+function renderHealth({ severity, text }, isStale) {
+  Object.assign(getElement("health"), { className: `badge ${severity}`, textContent: text });
+  document.title = severity === "passed" ? "Wildgate" : `Wildgate: ${text}`;
+  document.body.classList.toggle("stale", isStale);
+  getElement("fault-controls").disabled = isStale;
+}
+
+function explainError({ status, message }) {
+  if (status === 401) return "not authorized: open the dashboard URL that `wildgate status` prints";
+  if (status === 503) return "the network is starting";
+  if (status !== undefined) return message;
+  const age = lastAnswerTime && ` for ${formatNumber((Date.now() - lastAnswerTime) / 1000, " s")}`;
+  return `the network has stopped: no answer${age ?? ""}. This page reconnects after \`wildgate up\``;
 }
 
 async function refreshState() {
+  const requestIndex = ++requestCount;
   try {
-    renderSnapshot(await requestJson("/dashboard/state"));
-    Object.assign(getElement("connection"), { className: "badge passed", textContent: "live" });
+    const snapshot = await requestJson("/dashboard/state", { timeoutMs: STATE_TIMEOUT_MS });
+    // An overtaken answer would bring back a fault that has just been healed.
+    if (requestIndex !== requestCount) return;
+    lastAnswerTime = Date.now();
+    await renderSnapshot(snapshot);
+    renderHealth(snapshot.health, false);
   } catch (error) {
-    Object.assign(getElement("connection"), {
-      className: "badge failed",
-      textContent: `disconnected: ${error.message}`,
-    });
+    if (!("status" in error)) throw error;
+    renderHealth({ severity: "failed", text: explainError(error) }, true);
   }
 }
 
 async function repeatRefresh(refreshContent) {
-  if (!document.hidden) await refreshContent();
-  setTimeout(repeatRefresh, REFRESH_INTERVAL_MS, refreshContent);
+  try {
+    if (!document.hidden) await refreshContent();
+  } finally {
+    setTimeout(repeatRefresh, REFRESH_INTERVAL_MS, refreshContent);
+  }
 }
 
+initializeValidatorGrid();
 initializeFaultControls(refreshState);
 initializeLogBrowser();
 repeatRefresh(refreshState);

@@ -1,20 +1,25 @@
-//! The routes of the live dashboard. The supervisor puts its guards in front of them.
+//! The live dashboard: its static files, and the snapshot that it shows. The supervisor routes and guards both.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use axum::extract::{Path, RawQuery, State};
-use axum::http::{StatusCode, header};
-use axum::response::{IntoResponse, Response};
+use axum::Router;
+use axum::http::header;
 use axum::routing::get;
-use axum::{Json, Router};
-use futures::future::BoxFuture;
-use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use strum::VariantArray;
+use wildgate_control::fault::DurationOrigin;
+use wildgate_control::timeline::UpcomingFault;
+use wildgate_control::{FaultFields, FaultRecord, FaultType, NetworkState, NodeState, Timeline};
 use wildgate_types::Behavior;
 
-use crate::chart::render_chart;
-use crate::timeline::merge_samples;
-use crate::{NetworkState, Sample, Timeline};
+use crate::Sampler;
+use crate::behaviors::describe_behavior;
+use crate::chart::{compute_records_per_second, render_chart};
+use crate::events::{classify_beacon, list_events};
+use crate::health::assess_health;
+use crate::history::History;
+use crate::sampler::outages::{compute_quorum, count_voters};
+use crate::sampler::series::sum_samples;
 
 pub(crate) const THEME_CSS: &str = include_str!("../assets/theme.css");
 const HTML: &str = "text/html; charset=utf-8";
@@ -22,13 +27,16 @@ const CSS: &str = "text/css; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, content type and content.
-const ASSETS: [(&str, &str, &str); 8] = [
+const ASSETS: [(&str, &str, &str); 11] = [
     ("/", HTML, include_str!("../assets/index.html")),
     ("/assets/theme.css", CSS, THEME_CSS),
     ("/assets/dashboard.css", CSS, include_str!("../assets/dashboard.css")),
     ("/assets/common.js", JAVASCRIPT, include_str!("../assets/common.js")),
+    ("/assets/fault-form.js", JAVASCRIPT, include_str!("../assets/fault-form.js")),
     ("/assets/faults.js", JAVASCRIPT, include_str!("../assets/faults.js")),
     ("/assets/log-browser.js", JAVASCRIPT, include_str!("../assets/log-browser.js")),
+    ("/assets/log-details.js", JAVASCRIPT, include_str!("../assets/log-details.js")),
+    ("/assets/log-reader.js", JAVASCRIPT, include_str!("../assets/log-reader.js")),
     ("/assets/main.js", JAVASCRIPT, include_str!("../assets/main.js")),
     ("/assets/nodes.js", JAVASCRIPT, include_str!("../assets/nodes.js")),
 ];
@@ -43,14 +51,6 @@ const MIN_CHART_WINDOW_MS: u64 = 30_000;
 /// The headline figures cover this many samples.
 const RECENT_SAMPLE_COUNT: usize = 3;
 
-pub type StateSource = Arc<dyn Fn() -> BoxFuture<'static, NetworkState> + Send + Sync>;
-
-#[derive(Clone)]
-struct Sources {
-    timeline: Timeline,
-    get_state: StateSource,
-}
-
 /// `GET /` and `/assets/*`. They hold no data, so they need no token.
 pub fn create_asset_router() -> Router {
     ASSETS.into_iter().fold(Router::new(), |router, (path, content_type, content)| {
@@ -64,64 +64,83 @@ pub fn create_asset_router() -> Router {
     })
 }
 
-/// `GET /dashboard/*`. The caller requires the control token for these.
-pub fn create_data_router(timeline: Timeline, get_state: StateSource) -> Router {
-    Router::new()
-        .route("/dashboard/state", get(get_snapshot))
-        .route("/dashboard/gateway/{resource}", get(forward_read))
-        .with_state(Sources { timeline, get_state })
+/// The body of `GET /dashboard/fault-types`, from which the page builds its form.
+pub fn describe_fault_types() -> Value {
+    let list_field_names = |fault_type: &FaultType| {
+        // Only a scenario can set `duration_from`.
+        let names = fault_type.list_fields().into_iter().filter(|name| *name != "duration_from");
+        (fault_type.to_string(), Vec::from_iter(names.chain(["duration"])))
+    };
+    let field_names = BTreeMap::from_iter(FaultType::VARIANTS.iter().map(list_field_names));
+    json!({"schema": schemars::schema_for!(FaultFields), "field_names": field_names})
 }
 
-#[derive(Serialize)]
-struct Snapshot {
-    #[serde(flatten)]
-    state: NetworkState,
-    elapsed_ms: u64,
-    recent: Option<Sample>,
-    chart_svg: String,
-    behavior_names: &'static [Behavior],
+fn describe_nodes(nodes: &[NodeState], faults: &[FaultRecord]) -> Vec<Value> {
+    let describe_node = |node: &NodeState| {
+        let own_faults = faults.iter().filter(|record| record.has_target(node.role, node.index));
+        let mut description = json!(node);
+        description["fault_types"] = own_faults.map(|record| json!(record.fault.get_type())).collect();
+        description
+    };
+    nodes.iter().map(describe_node).collect()
 }
 
-async fn get_snapshot(State(sources): State<Sources>) -> Json<Snapshot> {
-    let state = (sources.get_state)().await;
-    let (samples, elapsed_ms) = (sources.timeline.get_samples(), sources.timeline.get_elapsed_ms());
-    let window_ms = elapsed_ms.saturating_sub(CHART_WINDOW_MS)..elapsed_ms.max(MIN_CHART_WINDOW_MS);
-    let recent_samples = &samples[samples.len().saturating_sub(RECENT_SAMPLE_COUNT)..];
-    Json(Snapshot {
-        chart_svg: render_chart(&samples, &state.faults, window_ms).into_string(),
-        recent: merge_samples(recent_samples, RECENT_SAMPLE_COUNT).pop(),
-        behavior_names: Behavior::VARIANTS,
-        state,
-        elapsed_ms,
+fn describe_active_fault(record: &FaultRecord, now_unix_ms: u64) -> Value {
+    let duration = record.fault.duration.filter(|_| record.fault.duration_from == DurationOrigin::Start);
+    let end_unix_ms =
+        duration.map(|duration| record.start_unix_ms + duration.to_duration().as_millis() as u64);
+    json!({
+        "id": record.id,
+        "description": record.to_string(),
+        "request_count": record.request_count,
+        "has_duration": record.fault.duration.is_some(),
+        "remaining_ms": end_unix_ms.map(|end_unix_ms| end_unix_ms.saturating_sub(now_unix_ms)),
     })
 }
 
-#[derive(Deserialize, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-enum GatewayResource {
-    Status,
-    Heights,
-    Records,
-    Draws,
+fn describe_upcoming_fault(UpcomingFault { fault, start_ms }: &UpcomingFault, now_ms: u64) -> Value {
+    json!({"description": fault.describe_on(&fault.selector), "wait_ms": start_ms.saturating_sub(now_ms)})
 }
 
-/// The gateway refuses requests from the dashboard's origin, so the page reads it through here.
-async fn forward_read(
-    State(sources): State<Sources>,
-    Path(resource): Path<GatewayResource>,
-    RawQuery(query): RawQuery,
-) -> Response {
-    let path = format!("/v1/{resource}?{}", query.unwrap_or_default());
-    let read_body = async {
-        let response = sources.timeline.request_gateway(&path).await?;
-        reqwest::Result::Ok((response.status(), response.bytes().await?))
-    };
-    match read_body.await {
-        Ok((status, body)) => (status, [(header::CONTENT_TYPE, "application/json")], body).into_response(),
-        Err(error) => {
-            let problem = serde_json::json!({ "detail": format!("the gateway did not answer: {error}") });
-            (StatusCode::BAD_GATEWAY, Json(problem)).into_response()
-        }
-    }
+fn summarize_recent_samples(history: &History) -> Value {
+    let recent = sum_samples(&history.samples[history.samples.len().saturating_sub(RECENT_SAMPLE_COUNT)..]);
+    json!({
+        "records_per_second": compute_records_per_second(&recent),
+        "latency_p50_ms": recent.latency_p50_ms,
+        "latency_p99_ms": recent.latency_p99_ms,
+        "beacon": history.samples.iter().rev().find_map(|sample| classify_beacon(sample, history)),
+    })
+}
+
+/// The body of `GET /dashboard/state`.
+pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeline) -> Value {
+    let now_ms = sampler.get_elapsed_ms();
+    let now_unix_ms = timeline.ready_unix_ms.unwrap_or_default() + now_ms;
+    let window_ms = now_ms.saturating_sub(CHART_WINDOW_MS)..now_ms.max(MIN_CHART_WINDOW_MS);
+    let health = assess_health(state, &timeline, now_ms);
+    let failed_write_count: u64 =
+        timeline.samples.iter().flat_map(|sample| sample.failed_write_counts.values()).sum();
+    let upcoming_faults: Vec<_> =
+        timeline.upcoming_faults.iter().map(|upcoming| describe_upcoming_fault(upcoming, now_ms)).collect();
+    let history = History::new(timeline, window_ms.start);
+    json!({
+        "network_id": state.network_id,
+        "seed": state.seed.to_string(),
+        "elapsed_ms": now_ms,
+        "health": health,
+        "committed_height": state.committed_height,
+        "view": state.view,
+        "leader": state.leader,
+        "voter_count": count_voters(state),
+        "quorum": compute_quorum(state),
+        "failed_write_count": failed_write_count,
+        "recent": summarize_recent_samples(&history),
+        "validators": describe_nodes(&state.validators, &state.faults),
+        "operators": describe_nodes(&state.operators, &state.faults),
+        "gateways": describe_nodes(&state.gateways, &state.faults),
+        "active_faults": Vec::from_iter(state.faults.iter().map(|record| describe_active_fault(record, now_unix_ms))),
+        "upcoming_faults": upcoming_faults,
+        "behaviors": BTreeMap::from_iter(Behavior::VARIANTS.iter().map(|name| (name, describe_behavior(*name)))),
+        "chart_html": render_chart(&history.samples, &list_events(&history, now_ms), window_ms).into_string(),
+    })
 }

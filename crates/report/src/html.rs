@@ -1,114 +1,262 @@
 //! Renders a run as one HTML page, with no script and no external resource.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use maud::{DOCTYPE, Markup, PreEscaped, html};
+use wildgate_control::timeline::Sample;
 
-use crate::RunReport;
-use crate::chart::{format_seconds, render_chart};
+use crate::behaviors::describe_behavior;
+use crate::chart::render_chart;
 use crate::dashboard::THEME_CSS;
+use crate::events::{Event, describe_outage, list_events};
+use crate::format::{
+    escape_forbidden_characters, format_count, format_latency, format_nodes, format_seconds,
+};
+use crate::run_report::sort_by_severity;
+use crate::sampler::series::sum_samples;
+use crate::spikes::list_spikes;
+use crate::{Check, RunReport, Verdict};
 
-fn render_section(heading: &str, content: Markup) -> Markup {
-    html! { section.panel { h2 { (heading) } (content) } }
-}
+/// The page leads with this many of the checks that did not pass; its table of checks has all.
+const MAX_LEADING_CHECK_COUNT: usize = 5;
 
-fn render_table(column_names: &[&str], rows: impl Iterator<Item = Markup>) -> Markup {
-    let rows: Vec<Markup> = rows.collect();
+/// A section with a table, or nothing without rows. On a phone, each cell shows its column's name.
+fn render_table<const N: usize>(
+    heading: &str,
+    note: &str,
+    column_names: [&str; N],
+    rows: impl IntoIterator<Item = [Markup; N]>,
+) -> Markup {
+    let rows = Vec::from_iter(rows);
     html! {
-        @if rows.is_empty() {
-            p.muted { "None." }
-        } @else {
-            table {
-                thead { tr { @for name in column_names { th { (name) } } } }
-                tbody { @for row in rows { tr { (row) } } }
-            }
-        }
-    }
-}
-
-fn render_summary(report: &RunReport) -> Markup {
-    let view_timeout_count: u64 = report.samples.iter().map(|sample| sample.view_timeout_count).sum();
-    let figures = [
-        ("Duration", format_seconds(report.duration_ms)),
-        ("Validators", report.validator_count.to_string()),
-        ("Hostile", report.hostile_validators.len().to_string()),
-        ("Records saved", report.record_count.to_string()),
-        ("Views timed out", view_timeout_count.to_string()),
-        ("Late draws", report.late_draw_count.to_string()),
-    ];
-    html! {
-        header {
-            h1 { "Wildgate run" }
-            span class={ "badge " (report.verdict) } { (report.verdict) }
-            span.muted { "network " (report.network_id) ", seed " (report.seed) }
-        }
-        dl.figures { @for (name, value) in figures { div.panel { dt { (name) } dd { (value) } } } }
-    }
-}
-
-fn render_checks(report: &RunReport) -> Markup {
-    let rows = report.checks.iter().map(|check| {
-        html! {
-            td { span class={ "badge " (check.verdict) } { (check.verdict) } }
-            td { (check.kind) } td { (check.name) } td.muted { (check.detail) }
-        }
-    });
-    render_table(&["Verdict", "Kind", "Check", "Detail"], rows)
-}
-
-fn render_faults(report: &RunReport) -> Markup {
-    let rows = report.faults.iter().filter_map(|fault| {
-        let end = fault.end_ms.map_or("end of the run".to_owned(), format_seconds);
-        Some(html! { td { (format_seconds(fault.start_ms?)) } td { (end) } td { (fault.description) } })
-    });
-    render_table(&["Start", "End", "Fault"], rows)
-}
-
-fn render_hostile_validators(report: &RunReport) -> Markup {
-    let rows = report.hostile_validators.iter().map(|validator| {
-        html! {
-            td { (validator.index) }
-            td {
-                @for (behavior, count) in &validator.action_counts {
-                    span.badge.muted[*count == 0] { (behavior) " × " (count) } " "
+        @if !rows.is_empty() {
+            section.panel aria-label=(heading) {
+                h2 { (heading) }
+                @if !note.is_empty() { p.note { (note) } }
+                table.stacking {
+                    thead { tr { @for name in column_names { th { (name) } } } }
+                    tbody {
+                        @for row in rows {
+                            tr { @for (name, cell) in column_names.iter().zip(row) { td data-label=(name) { (cell) } } }
+                        }
+                    }
                 }
             }
         }
-    });
-    render_table(&["Validator", "Behaviors, and how often it acted on each"], rows)
-}
-
-fn render_late_draws(report: &RunReport) -> Markup {
-    let rows = report.late_draws.iter().map(|draw| html! { td { (draw.position) } td { (draw.round) } });
-    html! {
-        @if report.late_draw_count > 0 {
-            p.muted {
-                "Showing " (report.late_draws.len()) " of " (report.late_draw_count)
-                " draws that were saved after the value of their round was public."
-            }
-        }
-        (render_table(&["Position", "Round"], rows))
     }
 }
 
-pub(crate) fn render_report(report: &RunReport) -> Markup {
+fn render_text(text: impl maud::Render) -> Markup {
+    text.render()
+}
+
+fn render_word(text: impl maud::Render) -> Markup {
+    html! { span.word { (text) } }
+}
+
+fn render_verdict(verdict: Verdict) -> Markup {
+    html! { span class={ "badge " (verdict) } { (verdict) } }
+}
+
+fn render_detail(check: &Check) -> Markup {
+    html! { (check.detail) @if let Some(path) = &check.log_file { " " a href=(path) { "Open its log" } } }
+}
+
+fn render_reason(report: &RunReport) -> Markup {
+    let mut checks = sort_by_severity(&report.checks);
+    checks.retain(|check| check.verdict != Verdict::Passed);
     html! {
+        section class={ "panel reason " (report.verdict) } aria-label="Reason" {
+            h2 { (report.reason) }
+            @for check in checks.iter().take(MAX_LEADING_CHECK_COUNT) {
+                p { (render_verdict(check.verdict)) " " b { (check.name) ": " } (render_detail(check)) }
+            }
+            @if checks.len() > MAX_LEADING_CHECK_COUNT {
+                p { (checks.len() - MAX_LEADING_CHECK_COUNT) " more are in the table of checks." }
+            }
+            p.note { "Repeat this run with:" }
+            pre { (report.repeat_command) }
+        }
+    }
+}
+
+fn render_findings(report: &RunReport) -> Markup {
+    let rows = report.findings.iter().map(|finding| {
+        [
+            html! { span.badge.warning { (finding.name) } },
+            render_text(&finding.detail),
+            render_text(finding.format_positions()),
+            render_text(finding.fault.as_deref().unwrap_or("no fault")),
+        ]
+    });
+    render_table("Findings about the app", "", ["Finding", "Detail", "Positions", "Provoked by"], rows)
+}
+
+fn render_figures(report: &RunReport, total: &Sample) -> Markup {
+    let failed_write_count: u64 = total.failed_write_counts.values().sum();
+    let longest_wait = total.slowest_write.map_or("–".to_owned(), |write| format_latency(write.latency_ms));
+    let figures = [
+        ("Duration", format_seconds(report.duration_ms), false),
+        (
+            "Hostile validators",
+            format!("{} of {}", report.hostile_validators.len(), report.validator_count),
+            false,
+        ),
+        ("Records saved", report.record_count.to_string(), false),
+        ("Failed writes", failed_write_count.to_string(), failed_write_count > 0),
+        ("Longest wait", longest_wait, false),
+        ("Views timed out", total.view_timeout_count.to_string(), false),
+        ("Late draws", report.late_draw_count.to_string(), report.late_draw_count > 0),
+    ];
+    let forced =
+        (report.forced_draw_count > 0).then(|| ("Forced draws", report.forced_draw_count.to_string(), false));
+    html! {
+        dl.figures {
+            @for (name, value, is_bad) in figures.into_iter().chain(forced) {
+                div.panel { dt { (name) } dd.bad[is_bad] { (value) } }
+            }
+        }
+    }
+}
+
+fn explain_failure(outcome: &str) -> &'static str {
+    match outcome {
+        "disconnected" => "The connection closed before the answer. The write may still have been saved.",
+        "504" => "No receipt came in time. The write may still have been saved.",
+        "429" => "Refused as an overload, and not saved.",
+        "503" => "Refused as unavailable, and not saved.",
+        _ => "Refused, with the cause in the response's detail.",
+    }
+}
+
+fn render_failed_writes(total: &Sample) -> Markup {
+    let failures = total.failed_write_counts.iter();
+    let failures = failures.map(|(outcome, count)| (outcome.as_str(), *count, explain_failure(outcome)));
+    let unanswered =
+        ("unanswered", total.unanswered_write_count, "Still waiting when the run or the gateway ended.");
+    let rows = failures.chain([unanswered]).filter(|(_, count, _)| *count > 0);
+    let rows = rows
+        .map(|(outcome, count, meaning)| [render_word(outcome), render_word(count), render_text(meaning)]);
+    let note = "Each attempt counts. Requests to a gateway that is down cannot be counted.";
+    render_table("Writes without a receipt", note, ["Outcome", "Requests", "Meaning"], rows)
+}
+
+fn render_spikes(report: &RunReport, events: &[Event]) -> Markup {
+    let rows = list_spikes(&report.history.samples, events).into_iter().map(|spike| {
+        let causes = html! {
+            @for event in &spike.causes { p { (event.description) } }
+            @if spike.causes.is_empty() { span.muted { "No fault and no hostile leader. The machine may have been busy." } }
+        };
+        [render_word(format_seconds(spike.write.send_ms)), render_word(format_latency(spike.write.latency_ms)), causes]
+    });
+    render_table("Slowest writes", "", ["Sent at", "Waited", "Meanwhile"], rows)
+}
+
+fn render_checks(report: &RunReport) -> Markup {
+    let rows = sort_by_severity(&report.checks).into_iter().map(|check| {
+        [
+            render_verdict(check.verdict),
+            render_word(check.kind.to_string()),
+            render_text(&check.name),
+            render_detail(check),
+        ]
+    });
+    render_table("Checks", "", ["Verdict", "Kind", "Check", "Detail"], rows)
+}
+
+fn render_interval(start_ms: u64, end_ms: Option<u64>, description: &str) -> [Markup; 3] {
+    let end = end_ms.map_or("end of the run".to_owned(), format_seconds);
+    [render_word(format_seconds(start_ms)), render_word(end), render_text(description)]
+}
+
+fn render_outages(report: &RunReport) -> Markup {
+    let outages = report.history.outages.iter();
+    let rows = outages
+        .map(|outage| render_interval(outage.start_ms, outage.end_ms, &describe_outage(&outage.cause)));
+    render_table("Outages and restarts", "", ["Start", "End", "State"], rows)
+}
+
+fn render_faults(report: &RunReport) -> Markup {
+    let faults = report.history.faults.iter();
+    let rows =
+        faults.filter_map(|fault| Some(render_interval(fault.start_ms?, fault.end_ms, &fault.description)));
+    render_table("Faults", "", ["Start", "End", "Fault"], rows)
+}
+
+fn render_behaviors(report: &RunReport) -> Markup {
+    let mut totals = BTreeMap::<_, (BTreeSet<u16>, u64)>::new();
+    for validator in &report.hostile_validators {
+        for (behavior, count) in &validator.action_counts {
+            let (indexes, action_count) = totals.entry(*behavior).or_default();
+            indexes.insert(validator.index);
+            *action_count += count;
+        }
+    }
+    let rows = totals.into_iter().map(|(behavior, (indexes, action_count))| {
+        let turns = report.history.leader_turns.iter().filter(|turn| turn.behaviors.contains(&behavior));
+        [
+            render_word(behavior.to_string()),
+            render_text(describe_behavior(behavior)),
+            render_text(format_nodes("validator", &indexes)),
+            render_word(turns.count()),
+            render_word(action_count),
+        ]
+    });
+    let note = "A behavior with 0 actions had no opportunity, such as a censor that never led.";
+    render_table(
+        "Hostile behaviors",
+        note,
+        ["Behavior", "Meaning", "Who", "Turns as leader", "Actions"],
+        rows,
+    )
+}
+
+fn render_late_draws(report: &RunReport) -> Markup {
+    let note = format!(
+        "{} of {} whose outcome may have been known before they were saved.",
+        report.late_draws.len(),
+        format_count(report.late_draw_count, "draw")
+    );
+    let rows = report.late_draws.iter().map(|draw| [render_word(draw.position), render_word(draw.round)]);
+    render_table("Late draws", &note, ["Position", "Round"], rows)
+}
+
+fn render_body(report: &RunReport) -> Markup {
+    let (samples, events) = (&report.history.samples, list_events(&report.history, report.duration_ms));
+    let total = sum_samples(samples);
+    html! {
+        header {
+            h1 { "Wildgate run" }
+            (render_verdict(report.verdict))
+            span.muted { "network " (report.network_id) ", seed " (report.seed) }
+        }
+        (render_reason(report))
+        (render_findings(report))
+        (render_figures(report, &total))
+        section.panel aria-label="Timeline" { (render_chart(samples, &events, 0..report.duration_ms)) }
+        (render_failed_writes(&total))
+        (render_spikes(report, &events))
+        (render_checks(report))
+        (render_late_draws(report))
+        (render_outages(report))
+        (render_behaviors(report))
+        (render_faults(report))
+    }
+}
+
+pub(crate) fn render_report(report: &RunReport) -> String {
+    let page = html! {
         (DOCTYPE)
         html lang="en" {
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
                 meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
-                title { "Wildgate run: " (report.verdict) }
+                title { "Wildgate run " (report.verdict) ": " (report.reason) }
                 style { (PreEscaped(THEME_CSS)) }
             }
-            body.report {
-                (render_summary(report))
-                (render_section("Repeat this run", html! { pre { (report.repeat_command) } }))
-                (render_section("Timeline", render_chart(&report.samples, &report.faults, 0..report.duration_ms)))
-                (render_section("Checks", render_checks(report)))
-                (render_section("Faults", render_faults(report)))
-                (render_section("Late draws", render_late_draws(report)))
-                (render_section("Hostile validators", render_hostile_validators(report)))
-            }
+            body.report { (render_body(report)) }
         }
-    }
+    };
+    escape_forbidden_characters(&page.0)
 }

@@ -1,29 +1,55 @@
-//! Renders a run's checks as JUnit XML, one test case per check.
+//! Renders a run as JUnit XML: one test case per check, and one per finding.
 
 use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, SerializeError, TestCase, TestCaseStatus, TestSuite};
 
-use crate::{Check, RunReport, Verdict};
+use crate::format::escape_forbidden_characters;
+use crate::{Check, Finding, RunReport, Verdict};
 
-fn create_test_case(check: &Check, repeat_command: &str) -> TestCase {
+fn create_test_case(
+    class_name: &str,
+    name: &str,
+    mut status: TestCaseStatus,
+    detail: &str,
+    report: &RunReport,
+) -> TestCase {
+    let description = format!("{detail}\nRepeat with: {}", report.repeat_command);
+    status.set_message(escape_forbidden_characters(detail));
+    status.set_description(escape_forbidden_characters(&description));
+    let mut test_case = TestCase::new(escape_forbidden_characters(name), status);
+    test_case.set_classname(format!("wildgate.{class_name}"));
+    test_case
+}
+
+fn convert_check(check: &Check, report: &RunReport) -> TestCase {
     // CI systems show a skipped test as a success, so an inconclusive check is an error.
     let mut status = match check.verdict {
         Verdict::Passed => TestCaseStatus::success(),
         Verdict::Inconclusive => TestCaseStatus::non_success(NonSuccessKind::Error),
         Verdict::Failed => TestCaseStatus::non_success(NonSuccessKind::Failure),
     };
-    status.set_type(check.verdict.to_string()).set_message(check.detail.as_str());
-    status.set_description(format!("{}\nRepeat with: {repeat_command}", check.detail));
-    let mut test_case = TestCase::new(check.name.as_str(), status);
-    test_case.set_classname(format!("wildgate.{}", check.kind));
-    test_case
+    status.set_type(check.verdict.to_string());
+    create_test_case(&check.kind.to_string(), &check.name, status, &check.detail, report)
+}
+
+/// A finding fails the CI system's view of a run only if it also fails the run.
+fn convert_finding(finding: &Finding, report: &RunReport) -> TestCase {
+    let mut status = if report.fails_on_findings {
+        TestCaseStatus::non_success(NonSuccessKind::Failure)
+    } else {
+        TestCaseStatus::skipped()
+    };
+    status.set_type("finding");
+    create_test_case("finding", &finding.name, status, &finding.to_string(), report)
 }
 
 pub(crate) fn render_report(report: &RunReport) -> Result<String, SerializeError> {
     let mut suite = TestSuite::new("wildgate run");
     suite.set_time(Duration::from_millis(report.duration_ms));
     suite.add_property(("seed", report.seed.to_string().as_str()));
-    suite.add_test_cases(report.checks.iter().map(|check| create_test_case(check, &report.repeat_command)));
+    suite.add_property(("forced_draw_count", report.forced_draw_count.to_string().as_str()));
+    suite.add_test_cases(report.checks.iter().map(|check| convert_check(check, report)));
+    suite.add_test_cases(report.findings.iter().map(|finding| convert_finding(finding, report)));
     Report::new("wildgate").add_test_suite(suite).to_string()
 }

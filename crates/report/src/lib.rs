@@ -1,18 +1,25 @@
 //! Shows what happened in a network: live in the dashboard, and afterwards in the reports of a run.
 //!
-//! The supervisor supplies a [`NetworkState`]; the [`Timeline`] samples the gateway. One chart
+//! The [`Sampler`] builds the timeline from the supervisor's state and the gateways' activity. One chart
 //! renderer serves the dashboard and the HTML report.
 
+mod behaviors;
 mod chart;
 mod dashboard;
-mod histogram;
+mod events;
+#[cfg(test)]
+mod fixtures;
+mod format;
+mod gateway_proxy;
+mod health;
+mod history;
 mod html;
 mod junit;
 mod run_report;
-mod state;
-mod timeline;
+mod sampler;
+mod spikes;
 
-pub use dashboard::{StateSource, create_asset_router, create_data_router};
-pub use run_report::{Check, CheckKind, HostileValidator, LateDraw, RunInput, RunReport, Verdict};
-pub use state::{FaultRecord, NetworkState, NodeState};
-pub use timeline::{Sample, Timeline};
+pub use dashboard::{create_asset_router, describe_fault_types, render_snapshot};
+pub use gateway_proxy::forward_read;
+pub use run_report::{Check, CheckKind, Finding, HostileValidator, LateDraw, RunInput, RunReport, Verdict};
+pub use sampler::Sampler;

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 use std::sync::Arc;
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
 use axum::http::{StatusCode, header};
@@ -11,16 +11,14 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
-use futures::FutureExt;
 use serde_json::{Value, json};
-use tower_service::Service;
 use wildgate_api::Problem;
 use wildgate_control::fault::{Fault, FaultFields, FaultId};
-use wildgate_control::state::{ProcessState, Timeline};
+use wildgate_control::{ProcessState, Timeline};
 
+use crate::dashboard::create_dashboard_routes;
 use crate::machines::SYNC_PATH;
 use crate::registration::REGISTRATION_PATH;
-use crate::report_state::create_report_state;
 use crate::{Phase, Supervisor};
 
 const MAX_FAULT_BYTES: usize = 64 << 10;
@@ -34,7 +32,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
         .route("/v1/faults/{id}", delete(end_fault))
-        .route("/dashboard/{*resource}", get(get_dashboard_data))
+        .merge(create_dashboard_routes())
         .route_layer(from_fn_with_state(Arc::clone(&supervisor), forward_to_coordinator));
     let router = create_machine_routes()
         .merge(network_routes)
@@ -130,8 +128,9 @@ impl Supervisor {
 }
 
 async fn get_timeline(State(supervisor): Shared) -> Json<Timeline> {
-    if let Some((sampler, _)) = supervisor.sampler.get() {
-        sampler.take_sample().await;
+    if let Some(sampler) = supervisor.sampler.get() {
+        supervisor.update_timeline();
+        let _ = sampler.spawn_poll().await;
     }
     Json(supervisor.get_timeline())
 }
@@ -140,12 +139,18 @@ async fn list_faults(State(supervisor): Shared) -> Json<Value> {
     Json(json!({"faults": supervisor.state.lock().list_active_faults()}))
 }
 
+/// An error in a value names its field, and not a column of JSON that a form or an SDK has generated.
+fn parse_fault_fields(body: &[u8]) -> Result<FaultFields> {
+    let value: Value = serde_json::from_slice(body).context("the body is not valid JSON")?;
+    serde_path_to_error::deserialize(value).map_err(|error| anyhow!("{error}"))
+}
+
 async fn start_fault(State(supervisor): Shared, body: Bytes) -> Result<Json<Value>, Problem> {
-    let Json(fields) = Json::<FaultFields>::from_bytes(&body)
-        .map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
+    let fields =
+        parse_fault_fields(&body).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))?;
     let fault =
         Fault::try_from(fields).map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
-    supervisor.refresh_statuses().await;
+    tokio::join!(supervisor.refresh_statuses(), supervisor.flush_timeline());
     let id = supervisor
         .change_plan(|plan, now| plan.start_requested(&supervisor.get_settings().scenario, fault, now))
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
@@ -181,20 +186,4 @@ async fn stop_machine(State(supervisor): Shared) -> Json<Value> {
     // The sender lives as long as `supervisor`, so the wait cannot fail.
     let _ = supervisor.phase.subscribe().wait_for(|phase| *phase == Phase::Stopped).await;
     Json(json!({}))
-}
-
-/// The dashboard's routes need the sampler, which exists only from ready on.
-async fn get_dashboard_data(State(supervisor): Shared, request: Request) -> Result<Response, Problem> {
-    let (sampler, _) =
-        supervisor.sampler.get().cloned().ok_or(Problem::create_unavailable("the network is not ready"))?;
-    let get_state = move || {
-        let state = create_report_state(&supervisor.get_network_state(), &supervisor.get_timeline());
-        std::future::ready(state).boxed()
-    };
-    // The outer route's path parameter must not reach the inner extractors.
-    let (mut parts, body) = request.into_parts();
-    parts.extensions.clear();
-    let mut router = wildgate_report::create_data_router(sampler, Arc::new(get_state));
-    let Ok(response) = router.call(Request::from_parts(parts, body)).await;
-    Ok(response)
 }

@@ -6,12 +6,12 @@
 
 mod app_activity;
 mod control;
+mod dashboard;
 mod launch;
 mod machines;
 mod node;
 mod reconcile;
 mod registration;
-mod report_state;
 mod sockets;
 mod status;
 
@@ -25,7 +25,6 @@ use tokio::time::Instant;
 pub use self::launch::run_supervisor;
 use self::machines::MachineLinks;
 use self::node::{NodeEnvironment, NodeHandle};
-pub use self::report_state::create_report_state;
 
 use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::descriptor::NetworkDescriptor;
@@ -41,8 +40,8 @@ struct Supervisor {
     environment: Arc<NodeEnvironment>,
     http: reqwest::Client,
     state: Mutex<State>,
-    /// Starts at ready, on the coordinator; with the wall-clock time of its start.
-    sampler: OnceLock<(wildgate_report::Timeline, u64)>,
+    /// Starts at ready, on the coordinator.
+    sampler: OnceLock<wildgate_report::Sampler>,
     stop_requested: Notify,
     phase: watch::Sender<Phase>,
 }

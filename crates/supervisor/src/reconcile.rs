@@ -109,6 +109,7 @@ impl Supervisor {
                 tracing::error!("{error:#}");
             }
             self.check_startup_failures()?;
+            self.update_timeline();
             tokio::select! {
                 () = self.environment.status_changed.notified() => tokio::time::sleep(COALESCE_INTERVAL).await,
                 () = tokio::time::sleep(self.compute_idle_time()) => {}
@@ -144,7 +145,7 @@ impl Supervisor {
             return;
         }
         if is_due {
-            self.refresh_statuses().await;
+            tokio::join!(self.refresh_statuses(), self.flush_timeline());
         }
         if is_due || !is_ready {
             self.change_plan(|plan, now| {
@@ -153,9 +154,7 @@ impl Supervisor {
             });
             self.spawn_sync_round();
         }
-        let start_sampler =
-            || (wildgate_report::Timeline::start(self.get_network_state().gateway_url), get_unix_time_ms());
-        self.sampler.get_or_init(start_sampler);
+        self.sampler.get_or_init(|| wildgate_report::Sampler::start(&self.get_network_state()));
     }
 
     pub(crate) fn change_plan<T>(&self, change: impl FnOnce(&mut FaultPlan, Moment) -> T) -> T {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use wildgate_control::fault::{FaultRecord, FaultType};
-use wildgate_control::state::{NetworkState, NodeState, ProcessState, Timeline};
+use wildgate_control::state::{NetworkState, NodeState, ProcessState};
 use wildgate_node::role::Role;
 use wildgate_types::Peer;
 
@@ -113,15 +113,5 @@ impl Supervisor {
         (is_overdue || state.links.list_unreachable().next().is_none())
             && !network.list_nodes().any(is_blocking)
             && network.gateways.iter().any(|gateway| gateway.report.is_ready)
-    }
-
-    pub(crate) fn get_timeline(&self) -> Timeline {
-        let (state, sampler) = (self.state.lock(), self.sampler.get());
-        Timeline {
-            ready_unix_ms: sampler.map(|(_, start_unix_ms)| *start_unix_ms),
-            samples: sampler.map(|(sampler, _)| sampler.get_samples()).unwrap_or_default(),
-            faults: state.fault_log.iter().cloned().collect(),
-            unfired_faults: state.plan.list_unfired(),
-        }
     }
 }

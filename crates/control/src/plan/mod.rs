@@ -19,6 +19,7 @@ use crate::input::{FieldError, TimeSpan, check_field};
 use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::seeded::shuffle_items;
+use crate::timeline::UpcomingFault;
 
 const MAX_ACTIVE_FAULT_COUNT: usize = 2_000;
 
@@ -145,6 +146,15 @@ impl FaultPlan {
             })
         };
         self.schedule.iter().filter_map(describe_entry).collect()
+    }
+
+    pub fn list_upcoming(&self) -> Vec<UpcomingFault> {
+        let describe_entry = |entry: &ScheduledFault| {
+            Some(UpcomingFault { start_ms: entry.next_start_ms?, fault: entry.fault.clone() })
+        };
+        let mut upcoming: Vec<_> = self.schedule.iter().filter_map(describe_entry).collect();
+        upcoming.sort_by_key(|fault| fault.start_ms);
+        upcoming
     }
 
     pub fn get_next_end_ms(&self) -> Option<u64> {

@@ -1,48 +1,31 @@
 //! The result of `wildgate run`: its checks, its verdict, and the files that hold them.
 
+mod checks;
+mod finding;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::Context;
 use serde::Serialize;
+use wildgate_control::timeline::{OutageCause, Sample};
+use wildgate_control::{NetworkState, NodeState, Timeline};
 use wildgate_types::Behavior;
 
-use crate::chart::format_seconds;
-use crate::{FaultRecord, NetworkState, NodeState, Sample, html, junit};
+pub(crate) use self::checks::sort_by_severity;
+pub use self::checks::{Check, CheckKind, Verdict};
+use self::checks::{check_command, check_fault, explain_verdict};
+pub use self::finding::Finding;
+use crate::history::History;
+use crate::{html, junit};
 
 const REPORT_FORMAT_VERSION: u32 = 1;
 const FILE_NAMES: [&str; 3] = ["report.json", "junit.xml", "report.html"];
 const BEHAVIOR_COUNTER_PREFIX: &str = "behavior.";
 
-/// Ordered by severity: a run has the highest verdict of its checks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Verdict {
-    Passed,
-    Inconclusive,
-    Failed,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum CheckKind {
-    Command,
-    Promise,
-    Fault,
-    Process,
-}
-
-#[derive(Clone, Debug, Serialize)]
-pub struct Check {
-    pub kind: CheckKind,
-    pub name: String,
-    pub verdict: Verdict,
-    pub detail: String,
-}
-
-/// A draw that was saved at or above the height of its round's beacon entry.
+/// A draw whose outcome may have been known before it was saved.
 #[derive(Clone, Debug, Serialize)]
 pub struct LateDraw {
     pub position: u64,
@@ -51,7 +34,7 @@ pub struct LateDraw {
 
 #[derive(Clone, Debug, Serialize)]
 pub struct HostileValidator {
-    pub index: usize,
+    pub index: u16,
     /// How often the validator acted on each behavior.
     pub action_counts: BTreeMap<Behavior, u64>,
 }
@@ -61,13 +44,14 @@ pub struct RunInput {
     /// A shell command with the seed that was used.
     pub repeat_command: String,
     pub command_exit_code: i32,
-    /// The state when the command exited, before any fault was healed.
-    pub state: NetworkState,
-    pub samples: Vec<Sample>,
-    /// The audit's verdicts.
-    pub promises: Vec<Check>,
-    /// One for each node that exited without a fault.
-    pub process_checks: Vec<Check>,
+    pub timeline: Timeline,
+    /// Those besides the command's exit code and the scheduled faults.
+    pub checks: Vec<Check>,
+    pub findings: Vec<Finding>,
+    pub fails_on_findings: bool,
+    /// The length of the audited log, with the records of earlier launches; 0 if it is unknown.
+    pub log_record_count: u64,
+    pub forced_draw_count: u64,
     pub late_draw_count: u64,
     /// May list fewer than `late_draw_count`.
     pub late_draws: Vec<LateDraw>,
@@ -78,6 +62,8 @@ pub struct RunInput {
 pub struct RunReport {
     pub format_version: u32,
     pub verdict: Verdict,
+    /// One sentence about the most severe check.
+    pub reason: String,
     pub repeat_command: String,
     pub command_exit_code: i32,
     pub network_id: String,
@@ -86,40 +72,15 @@ pub struct RunReport {
     pub duration_ms: u64,
     pub record_count: u64,
     pub checks: Vec<Check>,
+    pub findings: Vec<Finding>,
+    #[serde(skip)]
+    pub(crate) fails_on_findings: bool,
     pub hostile_validators: Vec<HostileValidator>,
+    pub forced_draw_count: u64,
     pub late_draw_count: u64,
     pub late_draws: Vec<LateDraw>,
-    pub faults: Vec<FaultRecord>,
-    pub samples: Vec<Sample>,
-}
-
-fn check_command(exit_code: i32) -> Check {
-    Check {
-        kind: CheckKind::Command,
-        name: "exit code".to_owned(),
-        verdict: if exit_code == 0 { Verdict::Passed } else { Verdict::Failed },
-        detail: format!("the command exited with code {exit_code}"),
-    }
-}
-
-/// A run that ended before a scheduled fault says nothing about that fault.
-fn check_scheduled_fault(fault: &FaultRecord, duration_ms: u64) -> Option<Check> {
-    let scheduled = format_seconds(fault.scheduled_ms?);
-    let (verdict, detail) = match fault.start_ms {
-        Some(start_ms) => (Verdict::Passed, format!("fired at {}", format_seconds(start_ms))),
-        None => {
-            let duration = format_seconds(duration_ms);
-            let cause = fault.unfired_reason.as_ref().map(|reason| format!(", because {reason}"));
-            let cause = cause.unwrap_or_default();
-            (Verdict::Inconclusive, format!("never fired{cause}; the command exited at {duration}"))
-        }
-    };
-    Some(Check {
-        kind: CheckKind::Fault,
-        name: format!("{} at {scheduled}", fault.description),
-        verdict,
-        detail,
-    })
+    #[serde(flatten)]
+    pub(crate) history: History,
 }
 
 fn summarize_hostility(validator: &NodeState) -> Option<HostileValidator> {
@@ -127,34 +88,57 @@ fn summarize_hostility(validator: &NodeState) -> Option<HostileValidator> {
         let count = validator.report.counters.get(&format!("{BEHAVIOR_COUNTER_PREFIX}{behavior}"));
         (*behavior, count.copied().unwrap_or(0))
     };
-    let action_counts: BTreeMap<_, _> = validator.behaviors.iter().map(get_count).collect();
+    let action_counts: BTreeMap<_, _> = validator.past_behaviors.iter().map(get_count).collect();
     (!action_counts.is_empty()).then_some(HostileValidator { index: validator.index, action_counts })
 }
 
+fn count_records(samples: &[Sample]) -> u64 {
+    samples.iter().map(|sample| sample.record_count).sum()
+}
+
+/// Adds the records that the audit found and no gateway reported, at the time when the gateways went down.
+fn add_unsampled_records(timeline: &mut Timeline, log_record_count: u64) {
+    let Some(earlier_record_count) = timeline.earlier_record_count else { return };
+    let missing_count =
+        log_record_count.saturating_sub(earlier_record_count + count_records(&timeline.samples));
+    let last_outage = timeline.outages.iter().find(|outage| {
+        outage.end_ms.is_none() && matches!(outage.cause, OutageCause::GatewayUnavailable { .. })
+    });
+    let time_ms = last_outage.map_or(u64::MAX, |outage| outage.start_ms);
+    if let Some(sample) = timeline.samples.iter_mut().rfind(|sample| sample.start_ms <= time_ms) {
+        sample.record_count += missing_count;
+    }
+}
+
 impl RunReport {
-    pub fn new(input: RunInput) -> Self {
-        let RunInput { state, samples, command_exit_code, .. } = input;
-        let duration_ms = samples.last().map_or(0, |sample| sample.end_ms);
+    /// `state` is that of the moment when the command exited, before any fault was healed.
+    pub fn new(state: &NetworkState, input: RunInput) -> Self {
+        let RunInput { mut timeline, command_exit_code, .. } = input;
+        add_unsampled_records(&mut timeline, input.log_record_count);
+        let history = History::new(timeline, 0);
+        let duration_ms = history.samples.last().map_or(0, |sample| sample.end_ms);
         let mut checks = vec![check_command(command_exit_code)];
-        checks.extend(input.promises);
-        checks.extend(input.process_checks);
-        checks.extend(state.faults.iter().filter_map(|fault| check_scheduled_fault(fault, duration_ms)));
+        checks.extend(input.checks);
+        checks.extend(history.faults.iter().filter_map(|fault| check_fault(fault, duration_ms)));
         Self {
             format_version: REPORT_FORMAT_VERSION,
             verdict: checks.iter().map(|check| check.verdict).fold(Verdict::Passed, Verdict::max),
+            reason: explain_verdict(&checks, input.findings.len()),
             repeat_command: input.repeat_command,
             command_exit_code,
-            network_id: state.network_id,
+            network_id: state.network_id.to_string(),
             seed: state.seed,
             validator_count: state.validators.len(),
             duration_ms,
-            record_count: samples.iter().map(|sample| sample.record_count).sum(),
+            record_count: count_records(&history.samples),
             checks,
+            findings: input.findings,
+            fails_on_findings: input.fails_on_findings,
             hostile_validators: state.validators.iter().filter_map(summarize_hostility).collect(),
+            forced_draw_count: input.forced_draw_count,
             late_draw_count: input.late_draw_count,
             late_draws: input.late_draws,
-            faults: state.faults,
-            samples,
+            history,
         }
     }
 
@@ -169,11 +153,8 @@ impl RunReport {
 
     /// Writes `report.json`, `junit.xml` and `report.html` into an existing directory.
     pub fn write_files(&self, report_directory: &Path) -> anyhow::Result<()> {
-        let contents = [
-            serde_json::to_string_pretty(self)?,
-            junit::render_report(self)?,
-            html::render_report(self).into_string(),
-        ];
+        let contents =
+            [serde_json::to_string_pretty(self)?, junit::render_report(self)?, html::render_report(self)];
         FILE_NAMES.into_iter().zip(contents).try_for_each(|(name, content)| {
             let path = report_directory.join(name);
             std::fs::write(&path, content).with_context(|| format!("cannot write {}", path.display()))

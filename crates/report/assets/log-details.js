@@ -1,0 +1,93 @@
+// A dialog with everything about one height, record, draw or beacon round, and the links between them.
+
+import { createElement, formatView, getElement } from "./common.js";
+import { readItem, readResource } from "./log-reader.js";
+
+let requestCount = 0;
+
+/** A button that opens the details of `type` at `index`; an empty text if `index` is absent. */
+export function createLink(type, index, text = `${index}`) {
+  if (index == null) return "";
+  const properties = { className: "link", ariaLabel: `Show ${type} ${index}`, dataset: { type, index } };
+  return createElement("button", properties, text);
+}
+
+/** A string field of a record, as its text. */
+export function decodeString(jsonText) {
+  return JSON.parse(jsonText ?? "null") ?? "";
+}
+
+export function describeDrawStatus(draw) {
+  return [draw.status, draw.late && "late", draw.forced && "forced"].filter(Boolean).join(", ");
+}
+
+async function listHeightFields(height) {
+  const { beacon, ...block } = await readItem("heights", height);
+  const hasValue = beacon.status === "value";
+  return {
+    Hash: block.hash,
+    "View (epoch.attempt)": formatView(block.view),
+    Leader: `validator ${block.leader}, chosen by ${block.leader_source}`,
+    Signers: block.signer_count,
+    Records: block.record_count,
+    "First record": block.record_count > 0 ? createLink("record", block.first_position) : null,
+    "Beacon round shown": hasValue ? createLink("round", beacon.round) : beacon.status,
+    "Beacon value": beacon.value,
+    "Round committed at height": hasValue ? createLink("height", beacon.committed_height) : null,
+  };
+}
+
+async function listRecordFields(position) {
+  const record = await readItem("records", position);
+  return {
+    Height: createLink("height", record.height),
+    Kind: decodeString(record.kind),
+    Key: decodeString(record.key),
+    Data: record.data,
+    Draw: record.draw && createLink("draw", position, record.draw),
+  };
+}
+
+async function listDrawFields(position) {
+  const [draw, record] = await Promise.all([readItem("draws", position), readItem("records", position)]);
+  return {
+    Status: describeDrawStatus(draw),
+    Parameters: record.draw,
+    Outcome: draw.outcome && JSON.stringify(draw.outcome),
+    Round: createLink("round", JSON.stringify(draw.round)),
+    "Round committed at height": draw.beacon_height,
+    Record: createLink("record", position),
+    "Saved at height": createLink("height", record.height),
+  };
+}
+
+async function listRoundFields(round) {
+  const { randomness, signature } = await readResource(`rounds/${round}`);
+  return { Value: randomness, Signature: signature };
+}
+
+const FIELD_READERS = {
+  height: (index) => listHeightFields(Number(index)),
+  record: (index) => listRecordFields(Number(index)),
+  draw: (index) => listDrawFields(Number(index)),
+  round: listRoundFields,
+};
+
+async function showDetails(type, index) {
+  const [dialog, list, requestIndex] = [getElement("details"), getElement("details-fields"), ++requestCount];
+  getElement("details-title").textContent = `${type[0].toUpperCase()}${type.slice(1)} ${index}`;
+  list.replaceChildren();
+  if (!dialog.open) dialog.showModal();
+  getElement("details-close").focus();
+  const fields = await FIELD_READERS[type](index).catch((error) => ({ "Not available": error.message }));
+  if (requestIndex !== requestCount) return;
+  for (const [name, value] of Object.entries(fields))
+    if (value != null) list.append(createElement("dt", {}, name), createElement("dd", {}, value));
+}
+
+export function initializeDetails() {
+  document.addEventListener("click", ({ target }) => {
+    if (target.matches("button.link")) showDetails(target.dataset.type, target.dataset.index);
+  });
+  getElement("details-close").onclick = () => getElement("details").close();
+}

@@ -1,0 +1,22 @@
+//! Explains each hostile behavior in one sentence. `docs/faults.md` has the details.
+
+use wildgate_types::Behavior;
+
+pub(crate) fn describe_behavior(behavior: Behavior) -> &'static str {
+    match behavior {
+        Behavior::Silent => "Sends nothing, but keeps its connections open.",
+        Behavior::StallLeader => "Votes, but proposes no block as the leader.",
+        Behavior::SlowLeader => "Holds each block until just before it would be deposed.",
+        Behavior::Censor => "Leaves the app's records out of its blocks.",
+        Behavior::Equivocate => "Sends conflicting blocks and votes to different validators.",
+        Behavior::DiscardParent => "Tries to orphan the latest certified block.",
+        Behavior::WithholdData => "Sends shards to a bare quorum, and refuses or corrupts reads of its own.",
+        Behavior::WithholdCertificate => "Hides the certificate that would commit its blocks.",
+        Behavior::InvalidSignatures => "Signs its votes wrongly, and forges certificates.",
+        Behavior::TimeoutFlood => "Keeps asking for every leader to be deposed.",
+        Behavior::OmitBeacon => "Leaves beacon values out of its blocks.",
+        Behavior::ForgeBeacon => "Proposes false beacon values.",
+        Behavior::ForgeRecords => "Proposes invented, altered and replayed records.",
+        Behavior::LieToClients => "Gives false receipts, records and draws to clients that ask it directly.",
+    }
+}

@@ -1,0 +1,193 @@
+//! The intervals that are drawn below the plots, each in a named lane.
+
+use std::ops::Range;
+
+use wildgate_control::timeline::{Outage, OutageCause, Sample};
+use wildgate_control::{FaultType, Role};
+
+use crate::format::{format_count, format_nodes};
+use crate::history::{FaultSummary, History, IrregularTurn, has_overlap};
+
+/// A network has no beacon value until its first round is committed, which takes less than this.
+const BEACON_STARTUP_MS: u64 = 10_000;
+
+/// In the order of the lanes, which is also how likely each is to explain a slow write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum EventKind {
+    FailedWrites,
+    Outage,
+    LeaderTurn,
+    Restart,
+    Fault,
+    BeaconFault,
+    BeaconState,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct Event {
+    pub kind: EventKind,
+    pub lane: String,
+    pub span_ms: Range<u64>,
+    /// A color class of `assets/theme.css`.
+    pub class: &'static str,
+    pub description: String,
+}
+
+pub(crate) fn describe_outage(cause: &OutageCause) -> String {
+    match cause {
+        OutageCause::NoQuorum { voter_count, quorum } => {
+            format!("no quorum: {voter_count} of the {quorum} validators that a commit needs could vote")
+        }
+        OutageCause::GatewayUnavailable { indexes } => {
+            format!("{} not accepting writes", format_nodes("gateway", indexes))
+        }
+        OutageCause::Restart { indexes } => {
+            format!("{} restarting and catching up", format_nodes("validator", indexes))
+        }
+        OutageCause::NodeLost { role, indexes } => {
+            format!("{} lost without a fault", format_nodes(&role.to_string(), indexes))
+        }
+    }
+}
+
+fn convert_outage(outage: &Outage, now_ms: u64) -> Event {
+    let (kind, lane, class) = match outage.cause {
+        OutageCause::NoQuorum { .. } => (EventKind::Outage, "no quorum", "bad"),
+        OutageCause::GatewayUnavailable { .. } => (EventKind::Outage, "gateway down", "bad"),
+        OutageCause::NodeLost { .. } => (EventKind::Restart, "node lost", "bad"),
+        OutageCause::Restart { .. } => (EventKind::Restart, "restarts", "accent"),
+    };
+    let span_ms = outage.start_ms..outage.end_ms.unwrap_or(now_ms);
+    Event { kind, lane: lane.to_owned(), span_ms, class, description: describe_outage(&outage.cause) }
+}
+
+fn convert_turn(IrregularTurn { turn, behaviors, fault_types }: &IrregularTurn) -> Event {
+    let names: Vec<_> =
+        behaviors.iter().map(ToString::to_string).chain(fault_types.iter().cloned()).collect();
+    let state = if names.is_empty() { "honest".to_owned() } else { names.join(", ") };
+    let outcome = if turn.is_timed_out { "was deposed in" } else { "led" };
+    Event {
+        kind: EventKind::LeaderTurn,
+        lane: format!("leader: {state}"),
+        span_ms: turn.start_ms..turn.end_ms,
+        class: if turn.is_timed_out { "warning" } else { "muted" },
+        description: format!("validator {} ({state}) {outcome} view {}", turn.leader, turn.view),
+    }
+}
+
+/// A `hostile` fault is drawn as the turns of its validators.
+fn convert_fault(fault: &FaultSummary, now_ms: u64) -> Option<Event> {
+    let is_on_beacon = fault.fault_type.get_target_role() == Role::Operator
+        || matches!(fault.fault_type, FaultType::WithholdRound | FaultType::LeakRound);
+    (fault.fault_type != FaultType::Hostile).then_some(Event {
+        kind: if is_on_beacon { EventKind::BeaconFault } else { EventKind::Fault },
+        lane: fault.fault_type.to_string(),
+        span_ms: fault.start_ms?..fault.end_ms.unwrap_or(now_ms),
+        class: "fault",
+        description: fault.description.clone(),
+    })
+}
+
+fn convert_failed_writes(sample: &Sample) -> Option<Event> {
+    let describe_count =
+        |(outcome, count): (&String, &u64)| format!("{}: {outcome}", format_count(*count, "write"));
+    let counts: Vec<_> = sample.failed_write_counts.iter().map(describe_count).collect();
+    (!counts.is_empty()).then(|| Event {
+        kind: EventKind::FailedWrites,
+        lane: "failed writes".to_owned(),
+        span_ms: sample.start_ms..sample.end_ms,
+        class: "bad",
+        description: counts.join(", "),
+    })
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum BeaconCondition {
+    Starting,
+    Value,
+    Missing,
+}
+
+/// `None` if the sample has no height.
+pub(crate) fn classify_beacon(sample: &Sample, history: &History) -> Option<BeaconCondition> {
+    let is_stalled = |fault: &FaultSummary| {
+        let span_ms = fault.start_ms.unwrap_or(u64::MAX)..fault.end_ms.unwrap_or(u64::MAX);
+        fault.fault_type == FaultType::BeaconStall && has_overlap(&span_ms, &(0..sample.end_ms))
+    };
+    let had_value = |earlier: &Sample| {
+        earlier.end_ms <= sample.start_ms
+            && earlier.height_count > 0
+            && earlier.missing_beacon_height_count == 0
+    };
+    let is_starting = || {
+        sample.start_ms < BEACON_STARTUP_MS
+            && !history.faults.iter().any(is_stalled)
+            && !history.samples.iter().any(had_value)
+    };
+    (sample.height_count > 0).then(|| match sample.missing_beacon_height_count {
+        0 => BeaconCondition::Value,
+        _ if is_starting() => BeaconCondition::Starting,
+        _ => BeaconCondition::Missing,
+    })
+}
+
+/// A sample without a height keeps the state of the one before, as the chain does.
+fn list_beacon_events(history: &History) -> Vec<Event> {
+    let mut spans = Vec::<(BeaconCondition, Range<u64>)>::new();
+    for sample in &history.samples {
+        match (classify_beacon(sample, history), spans.last_mut()) {
+            (condition, Some((last, span_ms))) if condition.is_none_or(|new| new == *last) => {
+                span_ms.end = sample.end_ms;
+            }
+            (condition, _) => spans.extend(condition.map(|new| (new, sample.start_ms..sample.end_ms))),
+        }
+    }
+    let create_event = |(condition, span_ms)| {
+        let (lane, class, description) = match condition {
+            BeaconCondition::Starting => return None,
+            BeaconCondition::Value => ("beacon value", "good", "heights showed a beacon value"),
+            BeaconCondition::Missing => ("beacon missing", "bad", "heights showed no beacon value"),
+        };
+        let (lane, description) = (lane.to_owned(), description.to_owned());
+        Some(Event { kind: EventKind::BeaconState, lane, span_ms, class, description })
+    };
+    spans.into_iter().filter_map(create_event).collect()
+}
+
+/// What has not ended is drawn up to `now_ms`.
+pub(crate) fn list_events(history: &History, now_ms: u64) -> Vec<Event> {
+    let mut events = list_beacon_events(history);
+    events.extend(history.samples.iter().filter_map(convert_failed_writes));
+    events.extend(history.outages.iter().map(|outage| convert_outage(outage, now_ms)));
+    events.extend(history.leader_turns.iter().map(convert_turn));
+    events.extend(history.faults.iter().filter_map(|fault| convert_fault(fault, now_ms)));
+    events
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_control::{Effect, Timeline};
+
+    use super::*;
+    use crate::fixtures::{create_fault, create_timeline};
+
+    fn list_missing_spans(timeline: Timeline) -> Vec<(u64, u64)> {
+        let events = list_beacon_events(&History::new(timeline, 0));
+        let missing = events.iter().filter(|event| event.lane == "beacon missing");
+        missing.map(|event| (event.span_ms.start, event.span_ms.end)).collect()
+    }
+
+    #[test]
+    fn wait_for_the_first_beacon_value_is_missing_only_under_a_stall() {
+        let mut timeline = create_timeline(6);
+        for (sample, counts) in
+            timeline.samples.iter_mut().zip([(3, 3), (3, 1), (3, 0), (3, 2), (0, 0), (3, 0)])
+        {
+            (sample.height_count, sample.missing_beacon_height_count) = counts;
+        }
+        assert_eq!(list_missing_spans(timeline.clone()), [(3_000, 5_000)]);
+        timeline.faults.push(create_fault(Effect::BeaconStall { release_backlog: true }, 0..3, 0));
+        assert_eq!(list_missing_spans(timeline), [(0, 2_000), (3_000, 5_000)]);
+    }
+}

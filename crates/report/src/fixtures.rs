@@ -1,0 +1,68 @@
+//! States and timelines for the tests of this crate.
+
+use std::ops::Range;
+
+use wildgate_control::timeline::Sample;
+use wildgate_control::{
+    Effect, Fault, FaultRecord, NetworkState, NodeState, ProcessState, Role, Selector, Timeline,
+};
+use wildgate_node::NodeReport;
+use wildgate_types::Tuning;
+
+fn create_nodes(role: Role, count: u16) -> Vec<NodeState> {
+    let create_node = |index| NodeState {
+        role,
+        index,
+        url: String::new(),
+        pid: Some(1),
+        process: ProcessState::Running,
+        failure: None,
+        behaviors: Vec::new(),
+        past_behaviors: Vec::new(),
+        report: NodeReport { is_ready: true, ..Default::default() },
+    };
+    (0..count).map(create_node).collect()
+}
+
+/// A healthy network.
+pub(crate) fn create_state(validator_count: u16) -> NetworkState {
+    NetworkState {
+        network_id: Default::default(),
+        seed: 7,
+        scenario: Default::default(),
+        tuning: Tuning::new(validator_count.into(), 4),
+        gateway_url: String::new(),
+        is_ready: true,
+        pending: Vec::new(),
+        committed_height: Default::default(),
+        view: Default::default(),
+        leader: None,
+        validators: create_nodes(Role::Validator, validator_count),
+        gateways: create_nodes(Role::Gateway, 1),
+        operators: create_nodes(Role::Operator, 3),
+        faults: Vec::new(),
+    }
+}
+
+pub(crate) fn create_fault(effect: Effect, targets: Range<u16>, start_unix_ms: u64) -> FaultRecord {
+    FaultRecord {
+        id: 1,
+        fault: Fault::new(effect, Selector::All),
+        targets: targets.collect(),
+        scheduled_ms: None,
+        start_unix_ms,
+        end_unix_ms: None,
+        request_count: None,
+    }
+}
+
+/// Empty samples of a network that became ready at Unix time 0.
+pub(crate) fn create_timeline(sample_count: u64) -> Timeline {
+    let create_sample =
+        |index| Sample { start_ms: index * 1000, end_ms: index * 1000 + 1000, ..Default::default() };
+    Timeline {
+        ready_unix_ms: Some(0),
+        samples: (0..sample_count).map(create_sample).collect(),
+        ..Default::default()
+    }
+}

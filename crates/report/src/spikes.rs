@@ -1,0 +1,102 @@
+//! Finds the slowest writes of a run, and what happened while each one waited.
+
+use std::cmp::Reverse;
+use std::ops::Range;
+
+use wildgate_control::timeline::{Sample, SlowWrite};
+
+use crate::events::{Event, EventKind};
+use crate::history::has_overlap;
+
+const MAX_SPIKE_COUNT: usize = 8;
+const MAX_CAUSE_COUNT: usize = 3;
+/// A spike is at least this many times the run's usual latency.
+const MIN_SPIKE_RATIO: f64 = 3.0;
+
+pub(crate) struct Spike<'a> {
+    pub write: SlowWrite,
+    /// The most likely first.
+    pub causes: Vec<&'a Event>,
+}
+
+fn get_wait_ms(write: &SlowWrite) -> Range<u64> {
+    write.send_ms..write.send_ms + write.latency_ms
+}
+
+/// Ordering never waits on the beacon, so its faults are no cause.
+fn list_causes<'a>(wait_ms: &Range<u64>, events: &'a [Event]) -> Vec<&'a Event> {
+    let can_delay = |event: &&Event| (EventKind::Outage..=EventKind::Fault).contains(&event.kind);
+    let mut causes: Vec<_> =
+        events.iter().filter(can_delay).filter(|event| has_overlap(&event.span_ms, wait_ms)).collect();
+    let measure_overlap_ms =
+        |span_ms: &Range<u64>| span_ms.end.min(wait_ms.end).saturating_sub(span_ms.start.max(wait_ms.start));
+    causes.sort_by_key(|event| (event.kind, Reverse(measure_overlap_ms(&event.span_ms))));
+    causes.truncate(MAX_CAUSE_COUNT);
+    causes
+}
+
+/// The slowest first. Writes that waited at the same time form one spike.
+pub(crate) fn list_spikes<'a>(samples: &[Sample], events: &'a [Event]) -> Vec<Spike<'a>> {
+    let mut medians_ms: Vec<_> = samples.iter().filter_map(|sample| sample.latency_p50_ms).collect();
+    medians_ms.sort_by(f64::total_cmp);
+    // The lower quartile, because a stall can cover most of a run.
+    let usual_ms = medians_ms.get(medians_ms.len() / 4).copied().unwrap_or(0.0);
+    let mut writes: Vec<_> = samples.iter().filter_map(|sample| sample.slowest_write).collect();
+    writes.retain(|write| write.latency_ms as f64 > usual_ms * MIN_SPIKE_RATIO);
+    writes.sort_by_key(|write| Reverse(*write));
+    let mut spikes = Vec::<Spike>::new();
+    for write in writes {
+        let wait_ms = get_wait_ms(&write);
+        let is_listed = spikes.iter().any(|spike| has_overlap(&get_wait_ms(&spike.write), &wait_ms));
+        if !is_listed && spikes.len() < MAX_SPIKE_COUNT {
+            spikes.push(Spike { write, causes: list_causes(&wait_ms, events) });
+        }
+    }
+    spikes
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_control::Effect;
+    use wildgate_control::timeline::LeaderTurn;
+    use wildgate_types::Behavior;
+
+    use super::*;
+    use crate::events::list_events;
+    use crate::fixtures::{create_fault, create_timeline};
+    use crate::history::History;
+
+    #[test]
+    fn spike_names_the_hostile_leader_and_not_the_beacon_fault() {
+        let mut timeline = create_timeline(9);
+        for (sample, latency_ms) in timeline.samples.iter_mut().zip([90, 90, 1_500, 700, 90, 90, 400, 90, 90])
+        {
+            sample.latency_p50_ms = Some(60.0);
+            sample.slowest_write = Some(SlowWrite { latency_ms, send_ms: sample.start_ms });
+        }
+        let effect = Effect::Hostile { behaviors: vec![Behavior::StallLeader], censored_key: None };
+        let hostile = create_fault(effect, 5..6, 0);
+        timeline.faults =
+            vec![hostile, create_fault(Effect::BeaconStall { release_backlog: true }, 0..3, 1_000)];
+        let create_turn = |(start_ms, end_ms, leader)| LeaderTurn {
+            start_ms,
+            end_ms,
+            leader,
+            is_timed_out: leader == 5,
+            ..Default::default()
+        };
+        timeline.leader_turns = [(0, 2_000, 1), (2_000, 3_400, 5), (3_400, 9_000, 2)].map(create_turn).into();
+        let history = History::new(timeline, 0);
+        let events = list_events(&history, 9_000);
+        let spikes: Vec<(_, Vec<_>)> = list_spikes(&history.samples, &events)
+            .iter()
+            .map(|spike| {
+                (spike.write.latency_ms, spike.causes.iter().map(|event| &event.description[..]).collect())
+            })
+            .collect();
+        assert_eq!(
+            spikes,
+            [(1_500, vec!["validator 5 (stall_leader) was deposed in view 0.0"]), (400, vec![])]
+        );
+    }
+}

@@ -1,0 +1,142 @@
+/** The dashboard's log browser, on a real network. */
+
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+
+import { Network } from "wildgate";
+
+import { assertLayoutFits, clickButton, launchBrowser, openPage } from "./browser.js";
+
+const network = await Network.start({ validators: 4 });
+const { client } = network;
+const descriptor = network.readDescriptor();
+const browser = await launchBrowser();
+after(() => browser.close().finally(network.close));
+
+const { page, errors } = await openPage(browser, descriptor.dashboard_url);
+const rows = page.locator("#log-rows tr");
+
+async function postRecords(recordsText: string): Promise<{ first_position: number; height: number }> {
+  const request = {
+    method: "POST",
+    headers: { "content-type": "application/json" },
+    body: `{"records": [${recordsText}]}`,
+  };
+  const response = await fetch(`${descriptor.gateway_url}/v1/records`, request);
+  assert(response.ok, await response.clone().text());
+  return (await response.json()) as { first_position: number; height: number };
+}
+
+async function waitForRow(position: "first" | "last", hasText: string): Promise<void> {
+  await rows[position]().filter({ hasText }).waitFor();
+}
+
+function readDetail(name: string): Promise<string | null> {
+  return page.locator(`#details dt:text-is("${name}") + dd`).textContent();
+}
+
+async function submitSearch(fields: Record<string, string>): Promise<void> {
+  for (const name of ["from", "key", "kind"]) await page.locator(`#log-${name}`).fill(fields[name] ?? "");
+  await clickButton(page, "Find");
+}
+
+test("record text stays text, exactly as it was saved", async () => {
+  const markup = "<img src=x onerror=document.title='injected'>";
+  const data = `{"stake":25.50,"7":1e3,"wallet":9223372036854775807,"name":"\\u00e9 ${markup}"}`;
+  await postRecords(`{"kind": "<b>bet</b>", "key": "${markup}", "data": ${data}}`);
+  await clickButton(page, "Records");
+  await waitForRow("last", "wallet");
+  assert.deepEqual((await rows.last().locator("td").allTextContents()).slice(2, 5), [
+    "<b>bet</b>",
+    markup,
+    data,
+  ]);
+  assert.equal(await page.locator("#log-rows :is(img, b)").count(), 0);
+  assert.equal(await page.title(), "Wildgate");
+});
+
+test("a long record is marked as cut, and the keyboard opens all of it and its height", async () => {
+  const data = `"${"x".repeat(5_000)}-end"`;
+  const receipt = await postRecords(
+    `{"kind": "hand_history", "key": "${"table/7/".repeat(9)}", "data": ${data}}`,
+  );
+  await waitForRow("last", "4,846 more characters");
+  await assertLayoutFits(page);
+  await page.locator("#log-previous").focus();
+  while (
+    (await page.locator(":focus").getAttribute("aria-label")) !== `Show record ${receipt.first_position}`
+  )
+    await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  assert.equal(await readDetail("Data"), data);
+  await assertLayoutFits(page);
+  await page.keyboard.press("Tab");
+  await page.keyboard.press("Enter");
+  const response = await fetch(`${descriptor.gateway_url}/v1/heights?from=${receipt.height}&limit=1`);
+  const { heights } = (await response.json()) as { heights: { hash: string }[] };
+  assert.equal(await readDetail("Hash"), heights[0]?.hash);
+  await page.keyboard.press("Escape");
+  await clickButton(page, "Heights");
+  await waitForRow("last", "…");
+  await assertLayoutFits(page);
+});
+
+test("records are paged by position, and found by key and kind", async () => {
+  const createBet = (_: unknown, index: number) => ({
+    kind: index === 2_400 ? "payout" : "bet",
+    key: index % 200 === 0 ? "table/ü&1" : "table/2",
+    data: `bet-${index}`,
+  });
+  const receipt = await client.submitRecords(Array.from({ length: 2_500 }, createBet));
+  await clickButton(page, "Records");
+  await submitSearch({ from: `${receipt.first_position}` });
+  await waitForRow("first", '"bet-0"');
+  await clickButton(page, "Next");
+  await waitForRow("first", '"bet-10"');
+  await clickButton(page, "Previous");
+  await waitForRow("first", '"bet-0"');
+
+  await submitSearch({ key: "table/ü&1" });
+  await waitForRow("last", '"bet-1800"');
+  await clickButton(page, "Next");
+  await waitForRow("last", '"bet-2400"');
+  assert.equal(await rows.count(), 3);
+  await submitSearch({ key: "table/ü&1", kind: "payout" });
+  await waitForRow("first", '"bet-2400"');
+  await submitSearch({ key: "table/3" });
+  await page.getByText("No matching records").waitFor();
+});
+
+test("the Draws tab follows new draws, and a draw leads to its parameters and its own round", async () => {
+  const submitDraw = (id: string) =>
+    client.submitDraw({ kind: "deal", data: {} }, id, { type: "shuffle", size: 52, count: 5 });
+  const positions = await Promise.all(Array.from({ length: 45 }, (_, index) => submitDraw(`${index}`)));
+  await client.submitRecords(Array.from({ length: 500 }, () => ({ kind: "bet", data: {} })));
+  await clickButton(page, "Draws");
+  const waitForLink = (position: number) =>
+    page.getByRole("button", { name: `Show draw ${position}`, exact: true }).waitFor();
+  await waitForLink(Math.max(...positions));
+  const draw = await client.waitForDraw(await submitDraw("last"));
+  await waitForRow("last", JSON.stringify(draw.outcome));
+  assert.equal(await rows.count(), 10);
+
+  await clickButton(page, `Show draw ${draw.position}`);
+  assert.match((await readDetail("Parameters")) ?? "", /"size":\s*52/);
+  await page
+    .locator("#details")
+    .getByRole("button", { name: `Show round ${draw.round}` })
+    .click();
+  const response = await fetch(`${descriptor.gateway_url}/drand/public/${draw.round}`);
+  assert.equal(await readDetail("Value"), ((await response.json()) as { randomness: string }).randomness);
+  await clickButton(page, "Close");
+  await clickButton(page, "Previous");
+  await waitForLink(positions.sort((a, b) => a - b).at(-10) ?? -1);
+  assert.equal(await rows.count(), 10);
+});
+
+test("an unreadable log says why in a sentence", async () => {
+  await network.runWithFault({ type: "gateway_crash" }, () =>
+    page.getByText("The log cannot be read: no gateway is running.", { exact: true }).waitFor(),
+  );
+  assert.deepEqual(errors, []);
+});

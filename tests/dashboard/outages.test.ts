@@ -1,0 +1,71 @@
+/** What the dashboard says while the network cannot save writes, and across a stop and a resume. */
+
+import assert from "node:assert/strict";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+
+import { Network } from "wildgate";
+
+import { assertLayoutFits, findFigure, findLaneTitles, launchBrowser, openPage } from "./browser.js";
+
+const dataDir = await mkdtemp(join(tmpdir(), "wildgate-dashboard-"));
+let network = await Network.start({ validators: 7, dataDir });
+const browser = await launchBrowser();
+after(async () => {
+  await Promise.all([browser.close(), network.close()]);
+  await rm(dataDir, { recursive: true });
+});
+
+const { page, errors } = await openPage(browser, network.readDescriptor().dashboard_url);
+
+async function waitForHealth(text: string | RegExp, verdict: "passed" | "failed"): Promise<void> {
+  await page.locator(`#health.${verdict}`, { hasText: text }).waitFor();
+}
+
+test("a partition without a quorum is named, with the time since the last commit and the failed writes", async () => {
+  await waitForHealth("live", "passed");
+  await network.runWithFault({ type: "partition", validators: [0, 1, 2] }, async () => {
+    await waitForHealth(/^no quorum: 4 of 5, no commit for \d+ s$/, "failed");
+    const request = {
+      method: "POST",
+      body: '{"records": [{"kind": "bet", "data": 1}]}',
+      signal: AbortSignal.timeout(2_000),
+    };
+    await assert.rejects(fetch(`${network.readDescriptor().gateway_url}/v1/records`, request));
+    await findFigure(page, "Failed writes").getByText("1", { exact: true }).waitFor();
+    assert.equal(await findLaneTitles(page, "no quorum").count(), 1);
+    await assertLayoutFits(page);
+  });
+  await waitForHealth("live", "passed");
+});
+
+test("crashed validators and a crashed gateway are not live", async () => {
+  await network.runWithFault({ type: "crash", validators: "all" }, () =>
+    waitForHealth("no quorum: 0 of 5", "failed"),
+  );
+  await waitForHealth("live", "passed");
+  await network.runWithFault({ type: "gateway_crash" }, () =>
+    waitForHealth("gateway 0 not accepting writes", "failed"),
+  );
+  await waitForHealth("live", "passed");
+});
+
+test("an open page says that the network stopped, and comes back when it resumes", async () => {
+  await network.close();
+  await waitForHealth("the network has stopped", "failed");
+  assert.match(
+    await page.locator("#figures").evaluate((figures) => getComputedStyle(figures).filter),
+    /grayscale/,
+  );
+  assert(await page.getByRole("button", { name: "Inject fault" }).isDisabled());
+
+  network = await Network.start({ dataDir });
+  await waitForHealth("live", "passed");
+  await network.client.submitRecords([{ kind: "bet", data: "after the resume" }]);
+  await page.getByRole("button", { name: "Records" }).click();
+  await page.getByText("after the resume").waitFor();
+  assert(await page.getByRole("button", { name: "Inject fault" }).isEnabled());
+  assert.deepEqual(errors, []);
+});

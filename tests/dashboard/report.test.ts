@@ -1,0 +1,150 @@
+/** The HTML report of real runs. */
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { pathToFileURL } from "node:url";
+
+import type { Page } from "playwright-core";
+
+import { assertLayoutFits, findFigure, findLaneTitles, launchBrowser, openPage } from "./browser.js";
+
+const BINARY = process.env.WILDGATE_BINARY ?? "wildgate";
+/** Defines `write [COUNT]`, which saves one record at a time. `$0` is the binary. */
+const PRELUDE = `write() { for _ in $(seq \${1:-1}); do echo '{"kind": "bet", "data": 1}' | "$0" submit; done; }`;
+
+const rootDirectory = await mkdtemp(join(tmpdir(), "wildgate-report-"));
+const browser = await launchBrowser();
+after(() => browser.close().finally(() => rm(rootDirectory, { recursive: true })));
+
+interface Run {
+  page: Page;
+  directory: string;
+}
+
+async function runShell(directory: string, script: string): Promise<Run> {
+  await once(
+    execFile("sh", ["-c", `wildgate() { "$0" "$@"; }; ${script}`, BINARY], { cwd: directory }),
+    "close",
+  );
+  const { page } = await openPage(browser, pathToFileURL(join(directory, "report/report.html")).href);
+  return { page, directory };
+}
+
+async function runScript(
+  scenario: string,
+  script: string,
+  setup = "true",
+  options = "--scenario scenario.toml",
+): Promise<Run> {
+  const directory = await mkdtemp(join(rootDirectory, "run-"));
+  await writeFile(join(directory, "scenario.toml"), `validators = 4\n${scenario}`);
+  await writeFile(join(directory, "test.sh"), `${PRELUDE}\n${script}`);
+  const command = `sh -c '. ./test.sh' "$0"`;
+  return runShell(directory, `${setup} && wildgate run ${options} --report-dir report -- ${command}`);
+}
+
+function findSection(page: Page, name: string) {
+  return page.getByRole("region", { name, exact: true });
+}
+
+test("the reason leads, checks are sorted by severity, and a short run is legible on a phone and on paper", async () => {
+  const { page } = await runScript(
+    "hostile = 1\n[[faults]]\nat = '1h'\ntype = 'beacon_equivocation'",
+    "exit 3",
+  );
+  const reason = findSection(page, "Reason");
+  assert.match(await reason.innerText(), /^Your command failed; the network kept[^]*code 3[^]*never fired/);
+  assert(((await reason.boundingBox())?.y ?? Infinity) < 100);
+  const verdicts = await findSection(page, "Checks").locator(".badge").allTextContents();
+  assert.deepEqual(verdicts.slice(0, 3), ["failed", "inconclusive", "passed"]);
+  assert.match(
+    await findSection(page, "Hostile behaviors").locator("[data-label=Meaning]").innerText(),
+    /\w+ .*\.$/,
+  );
+
+  const ticks = await page.locator(".time-labels").first().locator("text").allTextContents();
+  assert(ticks.length >= 2 && new Set(ticks).size === ticks.length, ticks.join());
+  await assertLayoutFits(page);
+  await page.emulateMedia({ media: "print" });
+  assert.equal(
+    await page.locator("h1").evaluate((heading) => getComputedStyle(heading).color),
+    "rgb(17, 17, 17)",
+  );
+});
+
+test("a healthy run shows no missing beacon, and counts the records from before a gateway's crash", async () => {
+  const { page } = await runScript("", `sleep 4; write 3; "$0" fault gateway_crash`);
+  assert.equal(await findFigure(page, "Records saved").innerText(), "3");
+  assert.match(await findFigure(page, "Longest wait").innerText(), /\d/);
+  assert.equal(await findLaneTitles(page, "beacon missing").count(), 0);
+  assert.equal(await findLaneTitles(page, "gateway down").count(), 1);
+});
+
+test("each turn of a hostile leader is drawn with its behavior and explains a slow write", async () => {
+  const hostile = "[[faults]]\ntype = 'hostile'\nvalidators = [1]\nbehaviors = ['stall_leader']";
+  const { page } = await runScript(`epoch_length = 8\n${hostile}`, "write 60");
+  const titles = await findLaneTitles(page, "leader: stall_leader").allTextContents();
+  assert(titles.length >= 2, titles.join());
+  assert.match(titles[0] ?? "", /validator 1 \(stall_leader\) was deposed in view/);
+  await assertLayoutFits(page);
+});
+
+test("a lost quorum shows its failed writes, and its stall at the time when the write was sent", async () => {
+  const abandonWrite = `echo '{"kind": "bet", "data": 2}' | timeout 1 "$0" submit`;
+  const script = `write 3; sleep 1; "$0" fault crash --validators 0,1 --duration 6s; write & ${abandonWrite}; ${abandonWrite}; wait`;
+  const { page } = await runScript("", script);
+  assert.equal(await findFigure(page, "Failed writes").innerText(), "2");
+  assert.match(await findSection(page, "Writes without a receipt").innerText(), /disconnected\s+2/);
+  assert.match(
+    await findSection(page, "Outages and restarts").innerText(),
+    /no quorum: 2 of the 3[^]*validators 0-1 restarting/,
+  );
+  assert.match(
+    await findSection(page, "Slowest writes").locator("tbody tr").first().innerText(),
+    /no quorum/,
+  );
+
+  const stallX = await page
+    .locator('.lane[aria-label="no quorum"] rect')
+    .first()
+    .evaluate((outage: SVGRectElement) =>
+      [outage.x, outage.width].map((length) => length.baseVal.valueInSpecifiedUnits),
+    );
+  const path = (await page.locator("path[data-series=p99]").getAttribute("d")) ?? "";
+  const points = [...path.matchAll(/[ML]([\d.]+) ([\d.]+)/g)].map(([, x, y]) => ({
+    x: Number(x),
+    y: Number(y),
+  }));
+  const [peak] = points.sort((a, b) => a.y - b.y);
+  assert(peak && peak.x < stallX[0]! + stallX[1]! / 2, `${path} for an outage at ${stallX.join(" + ")}`);
+  await assertLayoutFits(page);
+});
+
+test("the repeat command of a resumed network keeps its scenario and the run's options", async () => {
+  const setup = "wildgate run --scenario scenario.toml --data-dir data -- true";
+  const first = await runScript("hostile = 1", "write 2", setup, "--data-dir data --fail-on-inconclusive");
+  const command = await first.page.locator("pre").innerText();
+  assert.match(command, /--fail-on-inconclusive.*--report-dir report/);
+  for (const preparation of ["true", "rm -r data"]) {
+    const { page } = await runShell(first.directory, `${preparation}; rm report/report.html; ${command}`);
+    assert.equal(await findFigure(page, "Hostile validators").innerText(), "1 of 4");
+    assert.equal(await findFigure(page, "Records saved").innerText(), "2");
+  }
+});
+
+test("the log of a node that died is kept beside the report", async () => {
+  const script = `echo 'last words' >> "$WILDGATE_DATA_DIR/logs/gateway-0.log"
+    kill -KILL $(grep -m 1 '"pid"' "$WILDGATE_DATA_DIR/network.json" | tr -dc 0-9)
+    for _ in $(seq 600); do "$0" status | grep -q '1 failed' && break; sleep 0.1; done`;
+  const { page } = await runScript("", script);
+  const url = await findSection(page, "Reason")
+    .getByRole("link")
+    .evaluate((link: HTMLAnchorElement) => link.href);
+  assert.match(await readFile(new URL(url), "utf8"), /last words/);
+  assert.doesNotMatch(await findSection(page, "Reason").innerText(), /logs\/gateway-0/);
+});
