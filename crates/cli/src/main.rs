@@ -9,6 +9,7 @@ mod gateway_arguments;
 mod init_process;
 mod json_lines;
 mod output;
+mod repeat_command;
 mod run_report;
 mod user_command;
 

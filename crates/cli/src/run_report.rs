@@ -1,35 +1,26 @@
 //! Gathers the input of the report of `wildgate run`.
 
-use std::ffi::OsString;
+use std::path::Path;
 
 use anyhow::Result;
 use wildgate_audit::AuditReport;
-use wildgate_control::{NetworkOptions, NetworkState, NodeState, Timeline};
+use wildgate_control::{DataDir, NetworkState, NodeState, Timeline};
 use wildgate_report::{Check, CheckKind, LateDraw, RunInput, RunReport, Verdict};
 
+use crate::repeat_command::create_repeat_command;
+
+const LOG_DIRECTORY_NAME: &str = "node-logs";
+/// Without a report directory, a check quotes this much of a log.
+const QUOTED_LOG_LINE_COUNT: usize = 5;
+
 pub struct FinishedRun<'a> {
-    pub options: &'a NetworkOptions,
-    pub command: &'a [OsString],
+    pub data_dir: &'a Path,
+    pub is_resumed: bool,
+    pub report_directory: Option<&'a Path>,
     pub command_exit_code: u8,
     pub state: &'a NetworkState,
     pub timeline: &'a Timeline,
     pub audit: &'a Result<AuditReport>,
-}
-
-/// Leaves out the port and the directories, which do not affect the run and may be in use.
-fn format_repeat_command(run: &FinishedRun) -> Result<String> {
-    let NetworkOptions { scenario, validators, hostile, .. } = run.options;
-    let options = [
-        ("--scenario", scenario.clone()),
-        ("--validators", validators.map(|count| count.to_string())),
-        ("--hostile", hostile.map(|count| count.to_string())),
-        ("--seed", Some(run.state.seed.to_string())),
-    ];
-    let mut words = vec!["wildgate".to_owned(), "run".to_owned()];
-    words.extend(options.into_iter().filter_map(|(name, value)| Some([name.to_owned(), value?])).flatten());
-    words.push("--".to_owned());
-    words.extend(run.command.iter().map(|word| word.to_string_lossy().into_owned()));
-    Ok(shlex::try_join(words.iter().map(String::as_str))?)
 }
 
 fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
@@ -49,31 +40,50 @@ fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
     }
 }
 
+/// Returns the path of the copy, relative to `report_directory`.
+fn copy_log(log_path: &Path, report_directory: &Path) -> Option<String> {
+    let relative_path = format!("{LOG_DIRECTORY_NAME}/{}", log_path.file_name()?.display());
+    std::fs::create_dir_all(report_directory.join(LOG_DIRECTORY_NAME)).ok()?;
+    std::fs::copy(log_path, report_directory.join(&relative_path)).ok().map(|_| relative_path)
+}
+
+fn quote_log(log_path: &Path) -> Option<String> {
+    let text = String::from_utf8_lossy(&std::fs::read(log_path).ok()?).into_owned();
+    let lines: Vec<_> = text.lines().collect();
+    let quote = lines[lines.len().saturating_sub(QUOTED_LOG_LINE_COUNT)..].join("\n");
+    (!quote.is_empty()).then(|| format!("; its log ends with:\n{quote}"))
+}
+
 /// The tests ran without a node that the scenario specifies, so their result is not about that scenario.
-fn list_process_checks(state: &NetworkState) -> Vec<Check> {
-    let check_node = |node: &NodeState| {
-        let detail = format!("exited without a fault: {}", node.failure.as_ref()?);
-        Some(Check::new(
-            CheckKind::Process,
-            format!("{} {}", node.role, node.index),
-            Verdict::Inconclusive,
-            detail,
-        ))
+/// The node's log may be in a temporary directory, so the check keeps it.
+fn check_process(run: &FinishedRun, node: &NodeState) -> Option<Check> {
+    let failure = node.failure.as_ref()?;
+    let log_path = DataDir::new(run.data_dir).ok()?.get_log_path(node.role.to_identity(node.index));
+    let cause = failure.strip_suffix(&format!("; see {}", log_path.display())).unwrap_or(failure);
+    let log_file = run.report_directory.and_then(|directory| copy_log(&log_path, directory));
+    let reference = match &log_file {
+        Some(log_file) => format!("; see {log_file} beside the report"),
+        None => quote_log(&log_path).unwrap_or_default(),
     };
-    state.list_nodes().filter_map(check_node).collect()
+    let (name, detail) =
+        (format!("{} {}", node.role, node.index), format!("exited without a fault: {cause}{reference}"));
+    Some(Check { log_file, ..Check::new(CheckKind::Process, name, Verdict::Inconclusive, detail) })
 }
 
 pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
     let draws = run.audit.as_ref().map(|audit| audit.draws.clone()).unwrap_or_default();
     let late_draws =
         draws.late.iter().map(|draw| LateDraw { position: draw.position.0, round: draw.round.0 });
+    let mut checks = list_promise_checks(run.audit);
+    checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
+    let resumed_data_dir = run.is_resumed.then_some(run.data_dir);
     Ok(RunReport::new(
         run.state,
         RunInput {
-            repeat_command: format_repeat_command(run)?,
+            repeat_command: create_repeat_command(run.state, resumed_data_dir, run.report_directory)?,
             command_exit_code: run.command_exit_code.into(),
             timeline: run.timeline.clone(),
-            checks: [list_promise_checks(run.audit), list_process_checks(run.state)].concat(),
+            checks,
             log_record_count: run.audit.as_ref().map_or(0, |audit| audit.record_count),
             late_draw_count: draws.late_count,
             late_draws: late_draws.collect(),

@@ -59,7 +59,7 @@ fn render_verdict(verdict: Verdict) -> Markup {
 }
 
 fn render_detail(check: &Check) -> Markup {
-    html! { (check.detail) @if let Some(path) = &check.log_file { " " a href=(path) { "Open its log" } } }
+    html! { (check.detail) @if let Some(path) = &check.log_file { " " a href=(path) { "(open it)" } } }
 }
 
 fn render_reason(report: &RunReport) -> Markup {

@@ -2,14 +2,14 @@
 
 use std::ffi::OsString;
 use std::io::IsTerminal;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_data_dir};
-use wildgate_control::{LaunchOptions, Network, NetworkOptions, NetworkSnapshot, StopSignals};
+use wildgate_control::{DataDir, LaunchOptions, Network, NetworkOptions, NetworkSnapshot, StopSignals};
 use wildgate_node::raise_descriptor_limit;
 use wildgate_report::{CheckKind, RunReport, Verdict};
 
@@ -41,9 +41,15 @@ pub struct Arguments {
     command: Vec<OsString>,
     #[command(flatten)]
     network: NetworkOptions,
+    /// Whether the data directory held a network before this run.
+    #[arg(skip)]
+    is_resumed: bool,
 }
 
-pub async fn run_with_network(arguments: Arguments) -> Result<ExitCode> {
+pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
+    if let Some(path) = &arguments.data_dir.data_dir {
+        arguments.is_resumed = DataDir::new(path)?.get_genesis_path().exists();
+    }
     if let Some(report_dir) = &arguments.report_dir {
         RunReport::prepare_directory(report_dir)
             .with_context(|| format!("cannot use --report-dir {}", report_dir.display()))?;
@@ -84,7 +90,7 @@ async fn run_and_audit(
         };
     let snapshot = network.take_snapshot().await?;
     let audit = audit_network(network, signals, &mut stop_signal).await;
-    let exit_code = report_run(arguments, command_exit_code, &snapshot, &audit)?;
+    let exit_code = report_run(arguments, network.get_data_dir(), command_exit_code, &snapshot, &audit)?;
     Ok(stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw())))
 }
 
@@ -111,6 +117,7 @@ async fn audit_network(
 /// Prints and writes the reports, and returns the exit code of the run.
 fn report_run(
     arguments: &Arguments,
+    data_dir: &Path,
     command_exit_code: u8,
     NetworkSnapshot { state, timeline }: &NetworkSnapshot,
     audit: &Result<AuditReport>,
@@ -125,8 +132,9 @@ fn report_run(
             2
         }
     };
-    let Arguments { network: options, command, .. } = arguments;
-    let run = FinishedRun { options, command, command_exit_code, state, timeline, audit };
+    let (is_resumed, report_directory) = (arguments.is_resumed, arguments.report_dir.as_deref());
+    let run =
+        FinishedRun { data_dir, is_resumed, report_directory, command_exit_code, state, timeline, audit };
     let report = create_report(&run)?;
     let exit_code = match (command_exit_code, audit_exit_code) {
         (0, 0) if arguments.fail_on_inconclusive && report.verdict != Verdict::Passed => {

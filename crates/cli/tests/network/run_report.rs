@@ -41,9 +41,10 @@ fn passed_run_reports_its_records_latency_and_hostile_actions() {
     assert!(report["hostile_validators"][0]["action_counts"]["silent"].as_u64() > Some(0), "{report}");
 
     let words = shlex::split(report["repeat_command"].as_str().unwrap()).unwrap();
+    let seed = report["seed"].to_string();
     let options =
-        ["--scenario", "my scenario.toml", "--validators", "4", "--seed", &report["seed"].to_string()];
-    assert_eq!((&words[2..8], words[11].as_str()), (&options.map(String::from)[..], script));
+        ["--scenario", "my scenario.toml", "--validators", "4", "--report-dir", "report", "--seed", &seed];
+    assert_eq!((&words[2..10], words[13].as_str()), (&options.map(String::from)[..], script));
 }
 
 #[test]

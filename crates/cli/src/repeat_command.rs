@@ -1,0 +1,60 @@
+//! The shell command that repeats a run: its own arguments, with what the run chose or resumed.
+
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use wildgate_control::{NetworkState, Scenario};
+
+const SCENARIO_FILE_NAME: &str = "repeat-scenario.toml";
+
+/// Removes `name VALUE` and `name=VALUE`, and appends the option again if it has a `value`.
+fn replace_option(options: &mut Vec<String>, name: &str, value: Option<String>) {
+    let is_option = |word: &String| word.split('=').next() == Some(name);
+    while let Some(index) = options.iter().position(is_option) {
+        let word_count = if options[index] == name { 2 } else { 1 };
+        options.drain(index..options.len().min(index + word_count));
+    }
+    options.extend(value.into_iter().flat_map(|value| [name.to_owned(), value]));
+}
+
+fn format_path(path: &Path) -> String {
+    path.to_string_lossy().into_owned()
+}
+
+/// The options of a resumed network need not name its scenario, and a CI job does not keep its directory.
+fn write_scenario(scenario: &Scenario, report_directory: &Path) -> Result<String> {
+    let path = report_directory.join(SCENARIO_FILE_NAME);
+    // The command has the seed, which can exceed the range of a TOML integer.
+    let text = toml::to_string(&Scenario { seed: None, ..scenario.clone() })?;
+    std::fs::write(&path, text).with_context(|| format!("cannot write {}", path.display()))?;
+    Ok(format_path(&path))
+}
+
+/// Leaves out a data directory that the run created, because the command would resume it.
+pub fn create_repeat_command(
+    state: &NetworkState,
+    resumed_data_dir: Option<&Path>,
+    report_directory: Option<&Path>,
+) -> Result<String> {
+    let mut options: Vec<_> =
+        std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect();
+    let command = options.split_off(options.iter().position(|word| word == "--").unwrap_or(options.len()));
+    replace_option(&mut options, "--data-dir", resumed_data_dir.map(format_path));
+    if let Some(report_directory) = resumed_data_dir.and(report_directory) {
+        replace_option(&mut options, "--scenario", Some(write_scenario(&state.scenario, report_directory)?));
+    }
+    replace_option(&mut options, "--seed", Some(state.seed.to_string()));
+    Ok(shlex::try_join(["wildgate"].into_iter().chain(options.iter().chain(&command).map(String::as_str)))?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn both_spellings_of_an_option_are_replaced() {
+        let mut options = ["run", "--seed", "1", "--seeds", "--seed=2", "--json"].map(String::from).to_vec();
+        replace_option(&mut options, "--seed", Some("3".to_owned()));
+        assert_eq!(options, ["run", "--seeds", "--json", "--seed", "3"]);
+    }
+}
