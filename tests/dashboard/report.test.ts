@@ -146,5 +146,5 @@ test("the log of a node that died is kept beside the report", async () => {
     .getByRole("link")
     .evaluate((link: HTMLAnchorElement) => link.href);
   assert.match(await readFile(new URL(url), "utf8"), /last words/);
-  assert.doesNotMatch(await findSection(page, "Reason").innerText(), /logs\/gateway-0/);
+  assert.match(await findSection(page, "Reason").innerText(), /\(SIGKILL\); see node-logs\/gateway-0.log/);
 });
