@@ -154,7 +154,12 @@ test("the list shows every fault with its time left, and the chart ends at the p
   const faultIds = [];
   for (let index = 0; index < 16; index++)
     faultIds.push(
-      await network.startFault({ type: "beacon_drift", offset: `${index + 1}ms`, duration: "10m" }),
+      await network.startFault({
+        type: "beacon_drift",
+        operators: [0],
+        offset: `${index + 1}ms`,
+        duration: "10m",
+      }),
     );
   const rows = faultRows.filter({ hasText: /beacon_drift.*[56]\d\d s left/ });
   await rows.nth(15).waitFor();

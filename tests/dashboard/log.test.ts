@@ -135,7 +135,7 @@ test("the Draws tab follows new draws, and a draw leads to its parameters and it
 });
 
 test("an unreadable log says why in a sentence", async () => {
-  await network.runWithFault({ type: "gateway_crash" }, () =>
+  await network.runWithFault({ type: "gateway_crash", gateways: [0] }, () =>
     page.getByText("The log cannot be read: no gateway is running.", { exact: true }).waitFor(),
   );
   assert.deepEqual(errors, []);

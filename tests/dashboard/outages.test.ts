@@ -46,7 +46,7 @@ test("crashed validators and a crashed gateway are not live", async () => {
     waitForHealth("no quorum: 0 of 5", "failed"),
   );
   await waitForHealth("live", "passed");
-  await network.runWithFault({ type: "gateway_crash" }, () =>
+  await network.runWithFault({ type: "gateway_crash", gateways: [0] }, () =>
     waitForHealth("gateway 0 not accepting writes", "failed"),
   );
   await waitForHealth("live", "passed");
