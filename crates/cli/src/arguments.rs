@@ -2,6 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, Result};
+use wildgate_control::access::{CONTROL_TOKEN_VARIABLE, CONTROL_URL_VARIABLE, read_token_variable};
+use wildgate_control::{AccessOptions, ControlClient, LaunchOptions, NetworkDescriptor, NetworkOptions};
+
 const DEFAULT_DATA_DIR: &str = ".wildgate";
 
 #[derive(Clone, Debug, clap::Args)]
@@ -14,5 +18,53 @@ pub struct DataDirArguments {
 impl DataDirArguments {
     pub fn get_path(&self) -> &Path {
         self.data_dir.as_deref().unwrap_or(Path::new(DEFAULT_DATA_DIR))
+    }
+}
+
+/// Selects a running network, by its directory or by its control API.
+#[derive(Clone, Debug, clap::Args)]
+pub struct TargetArguments {
+    /// The control API of a network without a shared directory; needs WILDGATE_CONTROL_TOKEN
+    /// [default: WILDGATE_CONTROL_URL, unless a data directory is set]
+    #[arg(long, value_name = "URL")]
+    control_url: Option<String>,
+    #[command(flatten)]
+    data_dir: DataDirArguments,
+}
+
+impl TargetArguments {
+    pub async fn find_network(&self) -> Result<NetworkDescriptor> {
+        let default_url = std::env::var(CONTROL_URL_VARIABLE).ok();
+        let default_url = default_url.filter(|url| !url.is_empty() && self.data_dir.data_dir.is_none());
+        let Some(url) = self.control_url.clone().or(default_url) else {
+            return NetworkDescriptor::read_running(self.data_dir.get_path());
+        };
+        let token = read_token_variable(CONTROL_TOKEN_VARIABLE)?;
+        let token =
+            token.with_context(|| format!("set {CONTROL_TOKEN_VARIABLE} to the control token of {url}"))?;
+        Ok(ControlClient::connect(&url, &token).await?.1)
+    }
+
+    pub async fn connect_control(&self) -> Result<ControlClient> {
+        ControlClient::new(&self.find_network().await?)
+    }
+}
+
+/// What `up` and `run` start.
+#[derive(Clone, Debug, clap::Args)]
+pub struct LaunchArguments {
+    /// Start a copy of the stopped network in DIR; --scenario and --hostile replace its faults
+    #[arg(long = "from", value_name = "DIR")]
+    pub from_dir: Option<PathBuf>,
+    #[command(flatten)]
+    pub network: NetworkOptions,
+    #[command(flatten)]
+    pub access: AccessOptions,
+}
+
+impl LaunchArguments {
+    pub fn create_options(&self, data_dir: Option<PathBuf>) -> LaunchOptions {
+        let Self { from_dir, network, access } = self.clone();
+        LaunchOptions { network, data_dir, from_dir, access, ..LaunchOptions::default() }
     }
 }

@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use tokio::process::{Child, Command};
+use wildgate_control::access::{CONTROL_URL_VARIABLE, WRITE_TOKEN_VARIABLE};
 use wildgate_control::{Network, StopSignals, signal_process_and_group};
 
 /// How long the command may clean up after a stop signal before it is killed.
@@ -38,6 +39,10 @@ fn spawn_command(words: &[OsString], network: &Network, has_own_group: bool) -> 
         .args(arguments)
         .env("WILDGATE_URL", &descriptor.gateway_url)
         .env("WILDGATE_DATA_DIR", network.get_data_dir());
+    // The URL of another network would misdirect the command.
+    command.env_remove(CONTROL_URL_VARIABLE);
+    command.envs(descriptor.instance_id.iter().map(|id| ("WILDGATE_INSTANCE", id)));
+    command.envs(descriptor.write_token.iter().map(|token| (WRITE_TOKEN_VARIABLE, token)));
     if has_own_group {
         command.process_group(0);
     }

@@ -1,12 +1,14 @@
 //! The addresses of a network's nodes, and the descriptor that lists them.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
-use wildgate_node::NodeAddresses;
 use wildgate_node::data_dir::FORMAT_VERSION;
-use wildgate_types::{Digest, Peer};
+use wildgate_node::process_limits::count_free_descriptors;
+use wildgate_node::{HttpAccess, NodeAddresses};
+use wildgate_types::{Digest, Peer, hash_parts};
 
-use crate::descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
+use crate::descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor, format_dashboard_url};
 use crate::placement::Ports;
 use crate::plan::LastingState;
 use crate::role::Role;
@@ -16,6 +18,8 @@ pub struct NetworkAddresses {
     pub settings: Settings,
     pub network_id: Digest,
     pub control_port: u16,
+    /// `None` on several machines, whose directories are copies by design.
+    pub directory_inode: Option<u64>,
     /// The ports that the kernel chose. Other nodes have those of the placement.
     pub bound_ports: BTreeMap<Peer, Ports>,
 }
@@ -33,7 +37,48 @@ impl NetworkAddresses {
     fn get_addresses(&self, identity: Peer, machine: usize) -> NodeAddresses {
         let ports = self.bound_ports.get(&identity).copied().unwrap_or(self.settings.get_ports(identity));
         let format_address = |port| self.settings.placement.format_address(machine, port);
-        NodeAddresses { peer: format_address(ports.peer), http: format_address(ports.http) }
+        let http = match identity {
+            Peer::Producer(_) => self.format_listen_address(machine, ports.http),
+            _ => format_address(ports.http),
+        };
+        NodeAddresses { peer: format_address(ports.peer), http }
+    }
+
+    /// How this machine reaches a gateway or a control API.
+    fn format_listen_address(&self, machine: usize, port: u16) -> String {
+        match self.settings.access.listen {
+            Some(address) if !address.is_unspecified() => SocketAddr::new(address, port).to_string(),
+            _ => self.settings.placement.format_address(machine, port),
+        }
+    }
+
+    /// The same in every launch from one directory, and different in a copy of it.
+    fn compute_instance_id(&self) -> String {
+        let (inode, copy_id) = (self.directory_inode.unwrap_or(0), self.settings.copy_id);
+        hash_parts(&[
+            b"wildgate/v1/instance",
+            &self.network_id.0,
+            &inode.to_le_bytes(),
+            &copy_id.to_le_bytes(),
+        ])
+        .to_string()[..16]
+            .to_owned()
+    }
+
+    pub fn get_http_access(&self) -> HttpAccess {
+        let Settings { scenario, placement, machine, access, .. } = &self.settings;
+        let hosts = [&placement.hosts[*machine]]
+            .into_iter()
+            .chain(&scenario.allowed_hosts)
+            .chain(&access.allowed_hosts);
+        HttpAccess {
+            instance_id: self.compute_instance_id(),
+            write_token: self.settings.get_write_token(),
+            allowed_hosts: hosts.cloned().collect(),
+            allowed_origins: scenario.allowed_origins.clone(),
+            max_connection_count: count_free_descriptors(self.settings.count_required_descriptors())
+                .min(HttpAccess::default().max_connection_count),
+        }
     }
 
     pub fn get_node_url(&self, identity: Peer, lasting: &LastingState) -> String {
@@ -41,7 +86,7 @@ impl NetworkAddresses {
     }
 
     pub fn get_control_url(&self, machine: usize) -> String {
-        format!("http://{}", self.settings.placement.format_address(machine, self.control_port))
+        format!("http://{}", self.format_listen_address(machine, self.control_port))
     }
 
     /// The descriptor without pids and data directories.
@@ -68,10 +113,13 @@ impl NetworkAddresses {
             seed: scenario.get_seed(),
             beacon_lag: scenario.get_parameters(0).beacon_lag,
             supervisor_pid: None,
-            dashboard_url: format!("{control_url}/#token={control_token}"),
+            instance_id: Some(self.compute_instance_id()),
+            data_dir: None,
+            directory_inode: self.directory_inode.map(|inode| inode.to_string()),
+            dashboard_url: format_dashboard_url(&control_url, control_token),
             control_url,
             control_token: control_token.clone(),
-            write_token: self.settings.get_http_access().write_token,
+            write_token: self.settings.get_write_token(),
             gateway_url: self.get_node_url(Role::Gateway.to_identity(0), lasting),
             gateways: describe_role(Role::Gateway),
             validators: describe_role(Role::Validator),

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
-use reqwest::{Method, Response};
+use reqwest::{Method, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::data_dir::KeyFile;
 
 use crate::descriptor::NetworkDescriptor;
@@ -30,6 +31,7 @@ pub struct ControlClient {
     /// The control URL of this machine, then those of the others.
     urls: Vec<String>,
     token: String,
+    instance_id: Option<String>,
 }
 
 impl ControlClient {
@@ -37,11 +39,23 @@ impl ControlClient {
         let mut urls: Vec<_> =
             descriptor.machines.iter().map(|machine| machine.control_url.clone()).collect();
         urls.sort_by_key(|url| *url != descriptor.control_url);
-        Ok(Self { http: create_http_client()?, urls, token: descriptor.control_token.clone() })
+        let (token, instance_id) = (descriptor.control_token.clone(), descriptor.instance_id.clone());
+        Ok(Self { http: create_http_client()?, urls, token, instance_id })
+    }
+
+    /// Reaches a network without its directory.
+    pub async fn connect(control_url: &str, token: &str) -> Result<(Self, NetworkDescriptor)> {
+        let url = reqwest::Url::parse(control_url).ok().filter(|url| url.scheme() == "http");
+        let url =
+            url.with_context(|| format!("the control URL is {control_url:?}; expected http://HOST:PORT"))?;
+        let urls = vec![url.origin().ascii_serialization()];
+        let client = Self { http: create_http_client()?, urls, token: token.to_owned(), instance_id: None };
+        let descriptor = client.request_json(Method::GET, "/v1/descriptor", None).await?;
+        Ok((Self::new(&descriptor)?, descriptor))
     }
 
     pub fn from_data_dir(data_dir: &Path) -> Result<Self> {
-        Self::new(&NetworkDescriptor::read_from(data_dir)?)
+        Self::new(&NetworkDescriptor::read_running(data_dir)?)
     }
 
     pub async fn get_state(&self) -> Result<NetworkState> {
@@ -79,7 +93,10 @@ impl ControlClient {
     pub async fn stop_machines(&self) -> Vec<String> {
         let stop_machine = async |url: &String| {
             let is_stopped = match self.send_request(url, Method::DELETE, "/v1/machine", None).await {
-                Ok(response) => response.status().is_success(),
+                // Another network may have taken the port.
+                Ok(response) => {
+                    response.status().is_success() || response.status() == StatusCode::MISDIRECTED_REQUEST
+                }
                 Err(error) => error.is_connect() && !error.is_timeout(),
             };
             (!is_stopped).then(|| url.clone())
@@ -95,6 +112,8 @@ impl ControlClient {
         body: Option<&Value>,
     ) -> reqwest::Result<Response> {
         let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
+        let request =
+            self.instance_id.iter().fold(request, |request, id| request.header(INSTANCE_HEADER, id));
         body.into_iter().fold(request, |request, body| request.json(body)).send().await
     }
 

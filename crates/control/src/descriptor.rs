@@ -6,7 +6,9 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use wildgate_node::data_dir::{DataDir, read_versioned_json};
 use wildgate_node::{AddressBook, NodeAddresses};
-use wildgate_types::{Behavior, Digest};
+use wildgate_types::{Behavior, Digest, Peer};
+
+use crate::role::Role;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NetworkDescriptor {
@@ -16,9 +18,14 @@ pub struct NetworkDescriptor {
     pub beacon_lag: u32,
     /// `None` while the network is stopped.
     pub supervisor_pid: Option<u32>,
+    /// The value for the `Wildgate-Instance` header. Release 0.1.0 wrote none of these three fields.
+    pub instance_id: Option<String>,
+    pub data_dir: Option<PathBuf>,
+    /// The inode number of `data_dir`, in decimal; `None` on several machines.
+    pub directory_inode: Option<String>,
     pub control_url: String,
     pub control_token: String,
-    /// The bearer token that gateways require for writes; `None` on loopback.
+    /// The bearer token that gateways require for writes; `None` if they need none.
     pub write_token: Option<String>,
     pub dashboard_url: String,
     pub gateway_url: String,
@@ -48,6 +55,11 @@ pub struct MachineDescriptor {
     pub control_url: String,
 }
 
+pub(crate) fn format_dashboard_url(control_url: &str, control_token: &str) -> String {
+    let token: String = form_urlencoded::byte_serialize(control_token.as_bytes()).collect();
+    format!("{control_url}/#token={token}")
+}
+
 impl NetworkDescriptor {
     pub fn read_from(data_dir: &Path) -> Result<Self> {
         let path = DataDir::new(data_dir)?.get_descriptor_path();
@@ -57,6 +69,40 @@ impl NetworkDescriptor {
             data_dir.display()
         );
         read_versioned_json(&path)
+    }
+
+    /// As `read_from`, but fails if the file shows that its addresses are not those of a network in `data_dir`.
+    pub fn read_running(data_dir: &Path) -> Result<Self> {
+        let (descriptor, directory) = (Self::read_from(data_dir)?, DataDir::new(data_dir)?);
+        // A directory for clients has no supervisor of its own.
+        if descriptor.machines.len() > 1 || !directory.get_settings_path().exists() {
+            return Ok(descriptor);
+        }
+        let problem = format!("the network in {} is not running", data_dir.display());
+        ensure!(descriptor.supervisor_pid.is_some(), "{problem}; start it with `wildgate up`");
+        let inode = directory.read_inode()?.to_string();
+        ensure!(
+            descriptor.directory_inode.as_ref().is_none_or(|stored| *stored == inode),
+            "{problem}: it is a copy of the directory of a running network; start it with `wildgate up`"
+        );
+        Ok(descriptor)
+    }
+
+    /// The descriptor for a client of another machine or container that reached the control API at
+    /// `control_url`. The gateways of a network on one machine share that host.
+    pub fn translate_addresses(mut self, control_url: &reqwest::Url) -> Result<Self> {
+        self.control_url = control_url.origin().ascii_serialization();
+        self.dashboard_url = format_dashboard_url(&self.control_url, &self.control_token);
+        if let [machine] = &mut self.machines[..] {
+            machine.control_url.clone_from(&self.control_url);
+            for url in self.gateways.iter_mut().map(|gateway| &mut gateway.url).chain([&mut self.gateway_url])
+            {
+                let mut parsed = reqwest::Url::parse(url)?;
+                parsed.set_host(control_url.host_str())?;
+                *url = parsed.origin().ascii_serialization();
+            }
+        }
+        Ok(self)
     }
 
     /// The addresses that an embedded client connects to.
@@ -69,6 +115,16 @@ impl NetworkDescriptor {
             validators: self.validators.iter().map(get_addresses).collect(),
             operators: self.operators.iter().map(get_addresses).collect(),
         }
+    }
+
+    pub fn get_node(&self, identity: Peer) -> Option<&NodeDescriptor> {
+        let (role, index) = Role::split_identity(identity);
+        let nodes = match role {
+            Role::Validator => &self.validators,
+            Role::Gateway => &self.gateways,
+            Role::Operator => &self.operators,
+        };
+        nodes.get(usize::from(index))
     }
 
     /// The supervisor and the running nodes of this machine.

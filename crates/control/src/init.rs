@@ -1,7 +1,6 @@
 //! Writes one directory per machine for a network that is spread over several.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -11,6 +10,7 @@ use wildgate_node::data_dir::{DataDir, write_json};
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
 use wildgate_types::{Digest, Tuning};
 
+use crate::access::parse_host;
 use crate::addresses::NetworkAddresses;
 use crate::network_options::NetworkOptions;
 use crate::placement::Placement;
@@ -61,15 +61,9 @@ fn normalize_hosts(hosts: &[String]) -> Result<Vec<String>> {
         (1..=MAX_VALIDATOR_COUNT).contains(&host_count),
         "--hosts has {host_count} entries; expected 1 to {MAX_VALIDATOR_COUNT}"
     );
-    let is_label = |label: &str| {
-        !label.is_empty()
-            && label.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))
-    };
     let mut seen = BTreeSet::new();
     for host in &hosts {
-        let is_valid =
-            host.parse::<IpAddr>().map_or(host.split('.').all(is_label), |address| !address.is_unspecified());
-        ensure!(is_valid, "--hosts has {host:?}; expected a host name or an IP address, without a port");
+        parse_host(host).map_err(|error| anyhow::anyhow!("--hosts has {host:?}; {error}"))?;
         ensure!(seen.insert(host), "--hosts has {host:?} twice");
     }
     Ok(hosts)
@@ -126,6 +120,7 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
             options.base_port
         )
     })?;
+    settings.apply_token_variables()?;
     settings.tuning = Some(compute_tuning(&settings, options.cores_per_machine));
     if !options.network.has_seed()? {
         // Every machine stores the scenario's seed, and must not be able to derive the others' keys.
@@ -138,6 +133,7 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
         settings,
         network_id,
         control_port: options.base_port,
+        directory_inode: None,
         bound_ports: BTreeMap::new(),
     };
     let descriptor = addresses.create_descriptor(&lasting);

@@ -17,8 +17,10 @@ use wildgate_node::data_dir::DataDir;
 use wildgate_node::node_process::encode_line;
 
 use crate::Timeline;
+use crate::access::AccessOptions;
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
+use crate::network_copy::copy_network;
 use crate::network_options::NetworkOptions;
 use crate::scenario::Scenario;
 use crate::settings::select_scenario;
@@ -35,6 +37,9 @@ pub struct LaunchOptions {
     pub network: NetworkOptions,
     /// `None` is a temporary directory, which is removed when the network stops.
     pub data_dir: Option<PathBuf>,
+    /// A stopped network to copy into `data_dir` first.
+    pub from_dir: Option<PathBuf>,
+    pub access: AccessOptions,
     /// The machine to start, of a network that `init_network` wrote.
     pub host: Option<String>,
     /// The CPUs that the network may use; empty for those of this process.
@@ -51,6 +56,7 @@ pub struct LaunchRequest {
     pub is_temporary: bool,
     pub scenario: Scenario,
     pub port: Option<u16>,
+    pub access: AccessOptions,
     pub cores: Vec<usize>,
     pub records_observations: bool,
 }
@@ -96,12 +102,20 @@ impl Network {
                 (directory.get_path().to_owned(), Some(directory))
             }
         };
-        let (data_dir, scenario) = select_scenario(&path, &options.network, options.host.as_deref())?;
+        let (data_dir, scenario) = match options.from_dir {
+            Some(source) => {
+                let (source, data_dir) = (DataDir::new(&source)?, DataDir::new(&path)?);
+                let scenario = copy_network(&source, &data_dir, &options.network, temporary_dir.is_none())?;
+                (data_dir, scenario)
+            }
+            None => select_scenario(&path, &options.network, options.host.as_deref())?,
+        };
         let request = LaunchRequest {
             data_dir: data_dir.clone(),
             is_temporary: temporary_dir.is_some(),
             scenario,
             port: options.network.port,
+            access: options.access,
             cores: options.cores,
             records_observations: options.records_observations,
         };

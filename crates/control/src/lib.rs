@@ -3,6 +3,7 @@
 //! [`Network::start`] spawns a supervisor, which binds every port, spawns one process per node and
 //! serves the control API. [`ControlClient`] calls that API.
 
+pub mod access;
 pub mod addresses;
 mod calibration;
 pub mod control_client;
@@ -13,6 +14,7 @@ mod init;
 mod input;
 pub mod launcher;
 pub mod lock;
+mod network_copy;
 mod network_options;
 pub mod placement;
 pub mod plan;
@@ -26,6 +28,7 @@ pub mod timeline;
 
 use wildgate_node::role;
 
+pub use access::AccessOptions;
 pub use control_client::ControlClient;
 pub use descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
 pub use fault::{Disk, Effect, Fault, FaultFields, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};

@@ -1,15 +1,18 @@
 //! The lock that admits one supervisor per directory, and stopping a network through it.
 //!
 //! Every node holds a duplicate of the lock's descriptor, so a free lock means that no process of the
-//! network is left, even after its supervisor was killed. The file contains the supervisor's pid.
+//! network is left, even after its supervisor was killed. The supervisor also holds a POSIX record lock on
+//! `supervisor.pid`, through which the kernel gives its pid in the PID namespace of whoever asks.
 
 use std::fs::{File, TryLockError};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
-use rustix::process::{Pid, Signal, kill_process};
+use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::{FlockOperation, fcntl_lock};
+use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
 use wildgate_node::data_dir::DataDir;
 
 use crate::control_client::ControlClient;
@@ -29,15 +32,64 @@ fn try_lock(file: &File) -> Result<bool> {
     }
 }
 
-fn read_pid(data_dir: &DataDir) -> Option<Pid> {
-    let pid: i32 = std::fs::read_to_string(data_dir.get_lock_path()).ok()?.parse().ok()?;
-    Pid::from_raw(pid.max(0))
+/// The supervisor's lock on `supervisor.pid`. The process must not open that file again, which would release it.
+pub struct PidFile(File);
+
+impl PidFile {
+    /// Requires the directory's lock.
+    pub fn create_file(data_dir: &DataDir) -> Result<Self> {
+        let path = data_dir.get_pid_path();
+        let create_locked = || -> std::io::Result<File> {
+            let mut file = File::create(&path)?;
+            fcntl_lock(&file, FlockOperation::LockExclusive)?;
+            writeln!(file, "{}", std::process::id())?;
+            Ok(file)
+        };
+        create_locked().map(Self).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    /// After that the supervisor must stop: no command could find it, or one has no other way to reach it.
+    pub fn is_removed(&self) -> Result<bool> {
+        Ok(self.0.metadata()?.nlink() == 0)
+    }
+}
+
+enum SupervisorProcess {
+    Absent,
+    Visible(Pid),
+    InOtherNamespace,
+}
+
+fn find_supervisor(data_dir: &DataDir) -> Result<SupervisorProcess> {
+    let Some(file) = open_existing(&data_dir.get_pid_path())? else { return Ok(SupervisorProcess::Absent) };
+    Ok(match fcntl_getlk(file, &FlockType::WriteLock.into())? {
+        Some(lock) => lock.pid.map_or(SupervisorProcess::InOtherNamespace, SupervisorProcess::Visible),
+        None => SupervisorProcess::Absent,
+    })
+}
+
+fn open_existing(path: &Path) -> Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).with_context(|| format!("cannot open {}", path.display())),
+    }
+}
+
+/// Keeps the network in `data_dir` from starting while the result exists. Fails if it is running.
+pub(crate) fn acquire_read_lock(data_dir: &DataDir) -> Result<Option<File>> {
+    let file = open_existing(&data_dir.get_lock_path())?;
+    ensure!(
+        file.as_ref().is_none_or(|file| file.try_lock_shared().is_ok()),
+        "the network in {} is running; stop it with `wildgate down`",
+        data_dir.get_path().display()
+    );
+    Ok(file)
 }
 
 /// The lock is held until this process and its nodes have exited.
 pub async fn acquire_lock(data_dir: &DataDir) -> Result<&'static File> {
     let directory = data_dir.get_path().display();
-    let mut file = data_dir
+    let file = data_dir
         .create_directory()
         .and_then(|()| File::options().create(true).append(true).open(data_dir.get_lock_path()))
         .with_context(|| format!("cannot use {directory} as the data directory"))?;
@@ -45,14 +97,10 @@ pub async fn acquire_lock(data_dir: &DataDir) -> Result<&'static File> {
     while !try_lock(&file)? {
         ensure!(
             Instant::now() < deadline,
-            "a network is already running in {directory} (supervisor pid {}); stop it with `wildgate down`, \
-             or use another --data-dir",
-            Pid::as_raw(read_pid(data_dir))
+            "a network is already running in {directory}; stop it with `wildgate down`, or use another --data-dir"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    file.set_len(0)?;
-    file.write_all(std::process::id().to_string().as_bytes())?;
     Ok(Box::leak(Box::new(file)))
 }
 
@@ -81,23 +129,22 @@ pub async fn stop_network(path: &Path, scope: StopScope) -> Result<Vec<String>> 
 }
 
 async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
-    let file = match File::open(data_dir.get_lock_path()) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
-        result => result.with_context(|| format!("cannot open {}", data_dir.get_lock_path().display()))?,
-    };
+    let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(()) };
     let (start_time, mut last_sent) = (Instant::now(), None);
     while !try_lock(&file)? {
         let elapsed = start_time.elapsed();
         ensure!(elapsed < STOP_TIMEOUT, "the network's processes did not exit within {STOP_TIMEOUT:?}");
         let signal = if elapsed < TERMINATE_TIMEOUT { Signal::TERM } else { Signal::KILL };
-        if let Some(pid) = read_pid(data_dir).filter(|pid| last_sent != Some((*pid, signal))) {
-            last_sent = Some((pid, signal));
-            match kill_process(pid, signal) {
-                Ok(()) | Err(rustix::io::Errno::SRCH) => {}
-                Err(error) => {
-                    return Err(error).with_context(|| format!("cannot signal supervisor pid {pid}"));
+        match find_supervisor(data_dir)? {
+            SupervisorProcess::Visible(pid) if last_sent != Some((pid, signal)) => {
+                last_sent = Some((pid, signal));
+                match kill_process(pid, signal) {
+                    Ok(()) | Err(rustix::io::Errno::SRCH) => {}
+                    Err(error) => bail!("cannot signal supervisor pid {pid}: {error}"),
                 }
             }
+            SupervisorProcess::InOtherNamespace => std::fs::remove_file(data_dir.get_pid_path())?,
+            SupervisorProcess::Visible(_) | SupervisorProcess::Absent => {}
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }

@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
-use anyhow::{Result, anyhow, bail};
-use serde_json::json;
+use anyhow::{Result, anyhow, bail, ensure};
+use serde::Deserialize;
+use serde_json::{Value, json};
 
 use crate::input::parse_name;
 use crate::plan::validate_scenario;
@@ -11,6 +12,18 @@ use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::scenario::file::ScenarioFile;
 use crate::scenario::presets::Preset;
+
+/// The scenario keys that a copy of a network can change.
+const COPY_KEYS: [&str; 8] = [
+    "seed",
+    "hostile",
+    "faults",
+    "tuning",
+    "allowed_origins",
+    "allowed_hosts",
+    "trusted_validator",
+    "findings",
+];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 #[command(next_help_heading = "Network")]
@@ -66,6 +79,44 @@ impl NetworkOptions {
             stored[key],
             requested[key],
         )
+    }
+
+    /// The scenario of a copy of the network in `source`. It keeps the keys that genesis has fixed.
+    pub(crate) fn derive_scenario(&self, stored: &Scenario, source: &Path) -> Result<Scenario> {
+        let mut requested = match &self.scenario {
+            Some(_) => self.build_scenario(stored)?,
+            None => self.override_keys(stored.clone()),
+        };
+        if self.scenario.as_deref().is_some_and(|name| parse_name::<Preset>(name).is_ok()) {
+            requested.epoch_length = None;
+        }
+        let (stored_keys, mut keys) = (json!(stored), json!(requested));
+        let default_keys = json!(Scenario::default());
+        let describe_genesis = |keys: &Value| -> Result<_> {
+            let scenario = Scenario::deserialize(keys)?;
+            Ok((
+                scenario.get_parameters(0),
+                scenario.get_node_count(Role::Validator),
+                scenario.get_writer_count(),
+            ))
+        };
+        for (key, stored_value) in stored_keys.as_object().into_iter().flatten() {
+            if COPY_KEYS.contains(&key.as_str()) {
+                continue;
+            }
+            let mut changed_keys = stored_keys.clone();
+            changed_keys[key] = std::mem::replace(&mut keys[key], stored_value.clone());
+            ensure!(
+                changed_keys[key] == default_keys[key]
+                    || describe_genesis(&changed_keys)? == describe_genesis(&stored_keys)?,
+                "the options require {key} = {}, but the genesis of the network in {} has another value",
+                changed_keys[key],
+                source.display()
+            );
+        }
+        let scenario = Scenario::deserialize(&keys)?;
+        validate_scenario(&scenario)?;
+        Ok(scenario)
     }
 
     fn override_keys(&self, scenario: Scenario) -> Scenario {

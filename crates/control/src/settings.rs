@@ -1,5 +1,6 @@
-//! The files that are written once per network: settings, genesis and keys.
+//! The files that define a network: settings, genesis and keys.
 
+use std::net::IpAddr;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -7,11 +8,12 @@ use serde::{Deserialize, Serialize};
 use wildgate_node::data_dir::{
     DataDir, FORMAT_VERSION, KeyFile, read_versioned_json, remove_directory, write_json,
 };
-use wildgate_node::process_limits::count_free_descriptors;
-use wildgate_node::{HttpAccess, get_unix_time_ms};
+use wildgate_node::get_unix_time_ms;
 use wildgate_types::{ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesis, hash_parts};
 
+use crate::access::{AccessOptions, CONTROL_TOKEN_VARIABLE, WRITE_TOKEN_VARIABLE, read_token_variable};
 use crate::calibration::measure_tuning;
+use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
@@ -19,7 +21,7 @@ use crate::role::Role;
 use crate::scenario::Scenario;
 
 /// `settings.json`
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     pub format_version: u32,
     pub scenario: Scenario,
@@ -31,6 +33,14 @@ pub struct Settings {
     /// Fixed by `init` for all machines; `None` derives it from this machine's cores at each launch.
     pub tuning: Option<Tuning>,
     pub control_token: String,
+    /// The write token, if the user chose it.
+    #[serde(default)]
+    pub write_token: Option<String>,
+    #[serde(default)]
+    pub access: AccessOptions,
+    /// Distinguishes the copies that `--from` makes, which can get the inode of a removed one.
+    #[serde(default)]
+    pub copy_id: u32,
     /// The seed of all keys. Only the process that writes the key files has it.
     #[serde(skip)]
     pub key_seed: u64,
@@ -52,7 +62,45 @@ impl Settings {
             port,
             tuning: None,
             control_token,
+            write_token: None,
+            access: AccessOptions::default(),
+            copy_id: 0,
         }
+    }
+
+    pub(crate) fn apply_token_variables(&mut self) -> Result<()> {
+        if let Some(token) = read_token_variable(CONTROL_TOKEN_VARIABLE)? {
+            self.control_token = token;
+        }
+        self.write_token = read_token_variable(WRITE_TOKEN_VARIABLE)?.or(self.write_token.take());
+        Ok(())
+    }
+
+    /// Applies the options and the environment of a launch.
+    pub fn apply_launch_options(&mut self, port: Option<u16>, access: &AccessOptions) -> Result<()> {
+        let stored = self.clone();
+        self.port = port.or(self.port);
+        self.access.override_with(access);
+        self.apply_token_variables()?;
+        let changes = [
+            ("--port", self.port != stored.port),
+            ("--listen", access.listen.is_some()),
+            ("--control-port", access.control_port.is_some()),
+            (CONTROL_TOKEN_VARIABLE, self.control_token != stored.control_token),
+            (WRITE_TOKEN_VARIABLE, self.get_write_token() != stored.get_write_token()),
+        ];
+        for (name, is_changed) in changes {
+            ensure!(
+                !(is_changed && self.is_spread()),
+                "{name} cannot change this network: `wildgate init` fixed its addresses and tokens"
+            );
+        }
+        Ok(())
+    }
+
+    /// The address of the gateways and the control API.
+    pub fn get_listen_address(&self) -> IpAddr {
+        self.access.listen.unwrap_or(self.placement.get_bind_address(self.machine))
     }
 
     /// Whether `init` wrote this directory.
@@ -77,9 +125,12 @@ impl Settings {
             .apply_to(self.tuning.unwrap_or_else(|| measure_tuning(validator_count, count_cores())))
     }
 
-    /// One-way, so that an app with the write token cannot inject faults or stop the network.
-    fn derive_write_token(&self) -> String {
-        hash_parts(&[b"wildgate/v1/write_token", self.control_token.as_bytes()]).to_string()
+    pub(crate) fn get_write_token(&self) -> Option<String> {
+        let is_exposed = !self.placement.is_loopback() || !self.get_listen_address().is_loopback();
+        // One-way, so that an app with the write token cannot inject faults or stop the network.
+        let derive_token =
+            || hash_parts(&[b"wildgate/v1/write_token", self.control_token.as_bytes()]).to_string();
+        self.write_token.clone().or_else(|| is_exposed.then(derive_token))
     }
 
     /// The file descriptors that any one process of this machine needs, besides those of HTTP clients.
@@ -94,16 +145,6 @@ impl Settings {
         supervisor_count.max(peer_count) + SPARE_DESCRIPTOR_COUNT
     }
 
-    pub fn get_http_access(&self) -> HttpAccess {
-        HttpAccess {
-            write_token: (!self.placement.is_loopback()).then(|| self.derive_write_token()),
-            allowed_hosts: vec![self.placement.hosts[self.machine].clone()],
-            allowed_origins: self.scenario.allowed_origins.clone(),
-            max_connection_count: count_free_descriptors(self.count_required_descriptors())
-                .min(HttpAccess::default().max_connection_count),
-        }
-    }
-
     /// A new genesis whose first beacon round is due now.
     pub fn generate_genesis(&self) -> Genesis {
         let scenario = &self.scenario;
@@ -112,8 +153,9 @@ impl Settings {
         generate_genesis(self.key_seed, nonce, parameters, validator_count, scenario.get_writer_count())
     }
 
-    /// Writes the genesis, this machine's keys, and last the settings, which mark the directory complete.
+    /// Writes the genesis, this machine's keys, and first the settings, which mark the other files as ours.
     pub fn write_files(&self, data_dir: &DataDir, genesis: &Genesis) -> Result<()> {
+        write_json(&data_dir.get_settings_path(), self)?;
         write_json(&data_dir.get_genesis_path(), genesis)?;
         let spare_writers = self.scenario.get_node_count(Role::Gateway)..self.scenario.get_writer_count();
         let identities =
@@ -121,8 +163,7 @@ impl Settings {
         identities
             .filter(|identity| self.placement.get_machine(*identity) == self.machine)
             .try_for_each(|identity| self.write_key(data_dir, identity))?;
-        self.write_auditor_key(data_dir)?;
-        write_json(&data_dir.get_settings_path(), self)
+        self.write_auditor_key(data_dir)
     }
 
     /// `audit` and `export` connect to validators as the last writer, so every directory has its key.
@@ -147,29 +188,25 @@ impl Settings {
         }
         let settings: Self = read_versioned_json(&data_dir.get_settings_path())?;
         let validators = settings.scenario.list_identities(Role::Validator);
+        let stored_count = validators.filter(|identity| data_dir.has_node_data(*identity)).count();
+        let is_incomplete = stored_count == 0 && !data_dir.get_history_path().exists();
         let is_resumable = settings.is_spread()
-            || validators.filter(|identity| data_dir.has_node_data(*identity)).count()
-                >= settings.get_quorum()
-            || MachineHistory::read_from(data_dir)?.was_ready;
+            || stored_count >= settings.get_quorum()
+            || (!is_incomplete && MachineHistory::read_from(data_dir)?.was_ready);
         Ok(is_resumable.then_some(settings))
     }
 
     /// Creates a network on this machine, in place of one that is not resumable.
-    pub fn create_local(data_dir: &DataDir, scenario: Scenario, port: Option<u16>) -> Result<Self> {
-        let settings_path = data_dir.get_settings_path();
-        for role in [Role::Validator, Role::Gateway, Role::Operator] {
-            let path = data_dir.get_role_dir(role);
-            ensure!(
-                settings_path.exists() || !path.exists(),
-                "{} exists, but {} does not; use an empty --data-dir",
-                path.display(),
-                settings_path.display()
-            );
-            remove_directory(&path)?;
+    pub fn create_local(data_dir: &DataDir, scenario: Scenario) -> Result<Self> {
+        if !data_dir.get_settings_path().exists() {
+            data_dir.check_unused()?;
         }
-        let settings = Self::new(scenario, Placement::create_local(), port);
-        MachineHistory::new().write_to(data_dir)?;
+        for role in [Role::Validator, Role::Gateway, Role::Operator] {
+            remove_directory(&data_dir.get_role_dir(role))?;
+        }
+        let settings = Self::new(scenario, Placement::create_local(), None);
         settings.write_files(data_dir, &settings.generate_genesis())?;
+        MachineHistory::new().write_to(data_dir)?;
         Ok(settings)
     }
 }
@@ -188,11 +225,14 @@ pub fn select_scenario(
         if let Some(host) = host {
             bail!("{directory} has no machine {host:?}; create the directories with `wildgate init --hosts`");
         }
-        let is_init_output = data_dir.get_genesis_path().exists() && data_dir.get_descriptor_path().exists();
-        ensure!(
-            !is_init_output || data_dir.get_settings_path().exists(),
-            "{directory} holds a network of several machines; start one of them with --host"
-        );
+        if !data_dir.get_settings_path().exists() {
+            ensure!(
+                NetworkDescriptor::read_from(data_dir.get_path()).is_err()
+                    || !data_dir.get_genesis_path().exists(),
+                "{directory} holds a network of several machines; start one of them with --host"
+            );
+            data_dir.check_unused()?;
+        }
         return Ok((data_dir, options.create_scenario()?));
     };
     let stored_host =
@@ -202,9 +242,6 @@ pub fn select_scenario(
             host == *stored_host,
             "--host is {host:?}, but {directory} belongs to machine {stored_host:?}"
         );
-    }
-    if let Some(port) = options.port.filter(|port| settings.is_spread() && settings.port != Some(*port)) {
-        bail!("--port is {port}, but `wildgate init` fixed the ports of the network in {directory}");
     }
     options.check_resume(&settings.scenario, data_dir.get_path())?;
     Ok((data_dir, settings.scenario))

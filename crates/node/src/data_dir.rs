@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::Write;
+use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -40,6 +41,10 @@ fn format_file_stem(identity: Peer) -> String {
 impl DataDir {
     pub fn new(path: &Path) -> Result<Self> {
         let path = std::path::absolute(path).with_context(|| format!("invalid data directory {path:?}"))?;
+        ensure!(
+            path.to_str().is_some(),
+            "the path of data directory {path:?} is not UTF-8, which network.json requires"
+        );
         Ok(Self(path))
     }
 
@@ -67,6 +72,10 @@ impl DataDir {
         self.0.join("supervisor.lock")
     }
 
+    pub fn get_pid_path(&self) -> PathBuf {
+        self.0.join("supervisor.pid")
+    }
+
     pub fn get_key_dir(&self) -> PathBuf {
         self.0.join("keys")
     }
@@ -80,8 +89,61 @@ impl DataDir {
         if self.0.is_dir() {
             return Ok(());
         }
+        let new_count = self.0.ancestors().take_while(|path| !path.exists()).count();
         fs::create_dir_all(&self.0)?;
+        // A new directory survives a power loss only once its parent is synced.
+        for parent in self.0.ancestors().skip(1).take(new_count) {
+            fs::File::open(parent)?.sync_all()?;
+        }
         fs::write(self.0.join(".gitignore"), "*\n")
+    }
+
+    /// Distinguishes this directory from its copies.
+    pub fn read_inode(&self) -> Result<u64> {
+        Ok(fs::metadata(&self.0).with_context(|| format!("cannot read {}", self.0.display()))?.ino())
+    }
+
+    /// Whether a network in this directory would write `path`, or remove it.
+    pub fn is_network_path(&self, path: &Path) -> bool {
+        let roles = [Role::Validator, Role::Gateway, Role::Operator];
+        let is_node_file = |directory: PathBuf| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            path.parent() == Some(&directory)
+                && roles.iter().any(|role| name.starts_with(&format!("{role}-")))
+        };
+        let own_paths = [
+            self.get_descriptor_path(),
+            self.get_genesis_path(),
+            self.get_settings_path(),
+            self.get_history_path(),
+            self.get_pid_path(),
+            self.get_supervisor_log_path(),
+            self.get_observation_dir(),
+        ];
+        own_paths
+            .into_iter()
+            .chain(roles.map(|role| self.get_role_dir(role)))
+            .any(|own| path.starts_with(own))
+            || is_node_file(self.get_key_dir())
+            || is_node_file(self.get_log_dir())
+    }
+
+    /// Fails if a new network in this directory would replace a file.
+    pub fn check_unused(&self) -> Result<()> {
+        let directories = [self.0.clone(), self.get_key_dir(), self.get_log_dir()];
+        for entry in directories.iter().flat_map(fs::read_dir).flatten() {
+            let path = entry?.path();
+            ensure!(
+                !self.is_network_path(&path),
+                "{} exists, and a new network would replace it; use an empty --data-dir",
+                path.display()
+            );
+        }
+        Ok(())
+    }
+
+    fn get_log_dir(&self) -> PathBuf {
+        self.0.join("logs")
     }
 
     pub fn has_node_data(&self, identity: Peer) -> bool {
@@ -110,16 +172,16 @@ impl DataDir {
     }
 
     pub fn get_log_path(&self, identity: Peer) -> PathBuf {
-        self.0.join("logs").join(format_file_stem(identity) + ".log")
+        self.get_log_dir().join(format_file_stem(identity) + ".log")
     }
 
     pub fn get_supervisor_log_path(&self) -> PathBuf {
-        self.0.join("logs").join("supervisor.log")
+        self.get_log_dir().join("supervisor.log")
     }
 
     /// Exists only after a launch by `wildgate run`.
     pub fn get_observation_dir(&self) -> PathBuf {
-        self.0.join("logs").join("observations")
+        self.get_log_dir().join("observations")
     }
 
     pub fn get_observation_path(&self, identity: Peer) -> PathBuf {
@@ -184,12 +246,15 @@ fn replace_file(path: &Path, value: &impl Serialize, is_durable: bool) -> Result
     let write_file = || -> Result<()> {
         let directory = path.parent().context("the path has no parent directory")?;
         fs::create_dir_all(directory)?;
-        let mut file = tempfile::NamedTempFile::new_in(directory)?;
+        // A fixed name, so that the next write takes over what a killed process left.
+        let partial_path = path.with_added_extension("wildgate-partial");
+        let mut file =
+            fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial_path)?;
         file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
         if is_durable {
-            file.as_file().sync_all()?;
+            file.sync_all()?;
         }
-        file.persist(path)?;
+        fs::rename(partial_path, path)?;
         if is_durable {
             fs::File::open(directory)?.sync_all()?;
         }

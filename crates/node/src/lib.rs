@@ -85,10 +85,15 @@ pub struct NodeAddresses {
     pub http: String,
 }
 
+/// Names the instance that a client expects. A server of another instance answers 421.
+pub const INSTANCE_HEADER: &str = "wildgate-instance";
+
 /// Who may use a node's HTTP port.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HttpAccess {
-    /// The bearer token that writes require; set when the port is not on loopback.
+    /// The value that `INSTANCE_HEADER` must have, if a request sends it.
+    pub instance_id: String,
+    /// The bearer token that writes require; set when the port is not on loopback, or by the user.
     pub write_token: Option<String>,
     /// Accepted `Host` names, besides `localhost` and IP literals.
     pub allowed_hosts: Vec<String>,
@@ -101,6 +106,7 @@ pub struct HttpAccess {
 impl Default for HttpAccess {
     fn default() -> Self {
         Self {
+            instance_id: String::new(),
             write_token: None,
             allowed_hosts: Vec::new(),
             allowed_origins: Vec::new(),

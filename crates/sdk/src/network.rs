@@ -35,14 +35,7 @@ impl Network {
 
     /// Uses the network that runs in `data_dir`, and leaves it running.
     pub fn attach(data_dir: &Path) -> Result<Self, Error> {
-        let descriptor = NetworkDescriptor::read_from(data_dir)?;
-        // The directory that `init` wrote for clients has no supervisor of its own.
-        let may_be_running = descriptor.supervisor_pid.is_some()
-            || descriptor.machines.len() > 1
-            || !wildgate_control::DataDir::new(data_dir)?.get_settings_path().exists();
-        may_be_running.then_some(()).with_context(|| {
-            format!("the network in {} is stopped; start it with `wildgate up`", data_dir.display())
-        })?;
+        let descriptor = NetworkDescriptor::read_running(data_dir)?;
         let mut client = Client::new(&descriptor.gateway_url)?;
         if let Some(token) = &descriptor.write_token {
             client = client.with_token(token);

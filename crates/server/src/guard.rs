@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
 use wildgate_api::Problem;
-use wildgate_node::HttpAccess;
+use wildgate_node::{HttpAccess, INSTANCE_HEADER};
 use wildgate_types::hash_parts;
 
 pub(crate) fn check_host(access: &HttpAccess, headers: &HeaderMap) -> Result<(), Problem> {
@@ -25,6 +25,19 @@ pub(crate) fn check_host(access: &HttpAccess, headers: &HeaderMap) -> Result<(),
     let value = String::from_utf8_lossy(value);
     let detail = format!("Host {value:?} is not localhost, an IP address or one of allowed_hosts");
     Err(Problem::new(StatusCode::FORBIDDEN, detail))
+}
+
+/// A port can pass to another network while a client still has its address.
+pub(crate) fn check_instance(access: &HttpAccess, headers: &HeaderMap) -> Result<(), Problem> {
+    match headers.get(INSTANCE_HEADER) {
+        Some(expected) if *expected != access.instance_id => Err(Problem::new(
+            StatusCode::MISDIRECTED_REQUEST,
+            format!(
+                "the network with instance_id {expected:?} is not running at this address; another one is"
+            ),
+        )),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<(), Problem> {

@@ -111,6 +111,8 @@ where
                 "this node already has its limit of {limit} HTTP connections"
             ))
             .into_response()
+        } else if let Err(problem) = guard::check_instance(&self.access, request.headers()) {
+            problem.into_response()
         } else if let Err(problem) = guard::check_token(&self.access, request.method(), request.headers()) {
             ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
         } else {

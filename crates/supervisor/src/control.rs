@@ -6,13 +6,14 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow};
 use axum::body::{Body, Bytes};
 use axum::extract::{DefaultBodyLimit, Path, Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 use wildgate_api::Problem;
+use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultFields, FaultId};
 use wildgate_control::{ProcessState, Timeline};
 
@@ -40,8 +41,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
         .with_state(Arc::clone(&supervisor))
         .merge(wildgate_report::create_asset_router());
     // A request has one bearer token, and `require_token` demands the control token.
-    let access =
-        wildgate_node::HttpAccess { write_token: None, ..supervisor.get_settings().get_http_access() };
+    let access = wildgate_node::HttpAccess { write_token: None, ..supervisor.addresses.get_http_access() };
     Ok(wildgate_server::serve_http(listener, router, &access).await?)
 }
 
@@ -57,6 +57,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         supervisor.adopt_gateway(key_file).await.map(|url| Json(json!({"url": url}))).map_err(convert_error)
     };
     Router::new()
+        .route("/v1/descriptor", get(get_descriptor))
         .route("/v1/machine", delete(stop_machine))
         .route("/v1/machine/gateways", post(adopt_gateway))
         .route(SYNC_PATH, post(sync_plan))
@@ -133,6 +134,19 @@ async fn get_timeline(State(supervisor): Shared) -> Json<Timeline> {
         let _ = sampler.spawn_poll().await;
     }
     Json(supervisor.get_timeline())
+}
+
+async fn get_descriptor(
+    State(supervisor): Shared,
+    headers: HeaderMap,
+) -> Result<Json<NetworkDescriptor>, Problem> {
+    let descriptor = supervisor.state.lock().stored_descriptor.clone();
+    let descriptor = descriptor.ok_or(Problem::create_unavailable("the network is not ready"))?;
+    let translate_addresses = || {
+        let host = headers.get(header::HOST).context("the request has no Host")?.to_str()?;
+        descriptor.translate_addresses(&format!("http://{host}").parse()?)
+    };
+    translate_addresses().map(Json).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))
 }
 
 async fn list_faults(State(supervisor): Shared) -> Json<Value> {

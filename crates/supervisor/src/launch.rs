@@ -17,11 +17,11 @@ use wildgate_control::control_client::create_http_client;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage, NetworkSnapshot};
-use wildgate_control::lock::acquire_lock;
+use wildgate_control::lock::{PidFile, acquire_lock};
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::{StopSignals, signal_process_and_group};
-use wildgate_node::data_dir::{DataDir, KeyFile, open_log, remove_directory};
+use wildgate_node::data_dir::{DataDir, KeyFile, open_log, remove_directory, write_json_durably};
 use wildgate_node::node_process::encode_line;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_node::role::Role;
@@ -29,7 +29,7 @@ use wildgate_types::Peer;
 
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
-use crate::sockets::{Listeners, bind_listener};
+use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::{NetworkClock, Phase, State, Supervisor, control};
 
 /// Generous, because a resumed network replays its logs first.
@@ -108,17 +108,16 @@ pub async fn run_supervisor() -> Result<()> {
 }
 
 fn load_settings(request: &LaunchRequest) -> Result<(Settings, MachineHistory)> {
-    let LaunchRequest { data_dir, scenario, port, .. } = request;
-    let mut settings = match Settings::read_resumable(data_dir)? {
+    let LaunchRequest { data_dir, scenario, .. } = request;
+    let settings = match Settings::read_resumable(data_dir)? {
         Some(settings) => settings,
-        None => Settings::create_local(data_dir, scenario.clone(), *port)?,
+        None => Settings::create_local(data_dir, scenario.clone())?,
     };
     ensure!(
         settings.scenario == *scenario,
         "another command created a network in {}",
         data_dir.get_path().display()
     );
-    settings.port = port.or(settings.port);
     let is_fresh_copy = settings.is_spread() && !data_dir.get_history_path().exists();
     let mut history =
         if is_fresh_copy { MachineHistory::new() } else { MachineHistory::read_from(data_dir)? };
@@ -135,17 +134,30 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         pin_to_cores(&request.cores)?;
     }
     let lock = acquire_lock(data_dir).await?;
+    let (stored_settings, history) = load_settings(request)?;
+    let pid_file = PidFile::create_file(data_dir)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
-    let (settings, history) = load_settings(request)?;
+    let mut settings = stored_settings.clone();
+    settings.apply_launch_options(request.port, &request.access)?;
+    let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
     remove_directory(&data_dir.get_observation_dir())?;
     let plan = FaultPlan::new(&settings.scenario, history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
-    let mut addresses =
-        NetworkAddresses { settings, network_id, control_port: 0, bound_ports: BTreeMap::new() };
+    let mut addresses = NetworkAddresses {
+        settings,
+        network_id,
+        control_port: 0,
+        directory_inode,
+        bound_ports: BTreeMap::new(),
+    };
     let is_local =
         |identity: &Peer| addresses.get_machine(*identity, &plan.lasting) == addresses.settings.machine;
     let identities: Vec<Peer> = addresses.settings.scenario.list_processes().filter(is_local).collect();
-    let (control_listener, listeners) = bind_ports(&mut addresses, &identities)?;
+    let (control_listener, listeners) = bind_ports(data_dir, &mut addresses, &identities)?;
+    // Only now, so that a port that cannot be bound does not become the default of the next launch.
+    if addresses.settings != stored_settings {
+        write_json_durably(&data_dir.get_settings_path(), &addresses.settings)?;
+    }
     let address_book = addresses.create_descriptor(&plan.lasting).build_address_book();
     let state = State {
         plan,
@@ -167,6 +179,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
             records_observations: request.records_observations,
             status_changed: Notify::new(),
         }),
+        pid_file,
         http: create_http_client()?,
         state: Mutex::new(state),
         sampler: OnceLock::new(),
@@ -180,6 +193,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
 }
 
 fn bind_ports(
+    data_dir: &DataDir,
     addresses: &mut NetworkAddresses,
     identities: &[Peer],
 ) -> Result<(TcpListener, Vec<Listeners>)> {
@@ -188,19 +202,20 @@ fn bind_ports(
         settings.count_required_descriptors(),
         settings.scenario.get_node_count(Role::Validator),
     )?;
-    // A port that the user chose is bound first, so that the kernel cannot give it to another node.
-    let mut order: Vec<Peer> = identities.to_vec();
-    order.sort_by_key(|identity| settings.get_ports(*identity).http == 0);
-    let mut listeners = BTreeMap::new();
-    for identity in order {
-        let bound = Listeners::bind_for(settings, identity)?;
-        addresses.bound_ports.insert(identity, bound.get_ports()?);
-        listeners.insert(identity, bound);
-    }
-    let address = settings.placement.get_bind_address(settings.machine);
-    let control_listener = bind_listener(address, settings.placement.base_port.unwrap_or(0))?;
+    let previous = NetworkDescriptor::read_from(data_dir.get_path()).ok();
+    let mut requests: Vec<_> = identities
+        .iter()
+        .flat_map(|identity| create_node_requests(settings, *identity, previous.as_ref()))
+        .collect();
+    requests.push(create_control_request(settings, previous.as_ref()));
+    let mut sockets = bind_listeners(&requests)?.into_iter();
+    let control_listener = sockets.next_back().expect("there is one listener per request");
+    let listeners: Vec<_> = std::iter::from_fn(|| Listeners::take_from(&mut sockets)).collect();
     addresses.control_port = control_listener.local_addr()?.port();
-    Ok((control_listener, identities.iter().filter_map(|identity| listeners.remove(identity)).collect()))
+    for (identity, listeners) in identities.iter().zip(&listeners) {
+        addresses.bound_ports.insert(*identity, listeners.get_ports()?);
+    }
+    Ok((control_listener, listeners))
 }
 
 /// Runs beside the start of the nodes, because it is slow and no receipt depends on it before ready.

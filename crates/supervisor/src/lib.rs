@@ -30,6 +30,7 @@ use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{FaultId, FaultRecord};
 use wildgate_control::history::MachineHistory;
+use wildgate_control::lock::PidFile;
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::settings::Settings;
 use wildgate_types::{Peer, Tuning};
@@ -38,6 +39,7 @@ struct Supervisor {
     addresses: NetworkAddresses,
     tuning: Tuning,
     environment: Arc<NodeEnvironment>,
+    pid_file: PidFile,
     http: reqwest::Client,
     state: Mutex<State>,
     /// Starts at ready, on the coordinator.

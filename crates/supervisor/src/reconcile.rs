@@ -1,7 +1,6 @@
 //! Advances the fault plan in time, applies it to the local nodes, and keeps the stored files current.
 
 use std::collections::BTreeMap;
-use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -91,16 +90,16 @@ impl Supervisor {
             addresses: AddressBook::default(),
             tuning: self.tuning,
             is_first_start: false,
-            http_access: self.get_settings().get_http_access(),
+            http_access: self.addresses.get_http_access(),
             trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
         };
         let handle = spawn_node(Arc::clone(&self.environment), config, listeners);
         self.state.lock().nodes.insert(identity, LocalNode { handle, crash_ids: Vec::new() });
     }
 
-    /// Runs until the data directory is removed, after which no command could find this network.
+    /// Runs until the pid file is removed, alone or with the data directory.
     pub(crate) async fn follow_plan(self: &Arc<Self>) -> Result<()> {
-        while self.environment.lock.metadata()?.nlink() > 0 {
+        while !self.pid_file.is_removed()? {
             self.advance_plan().await;
             if let Err(error) = self.send_directives() {
                 if *self.phase.borrow() == Phase::Launching {
@@ -277,6 +276,7 @@ impl Supervisor {
     pub(crate) fn store_descriptor(&self, state: &mut State) -> Result<NetworkDescriptor> {
         let data_dir = &self.environment.data_dir;
         let mut descriptor = self.addresses.create_descriptor(&state.plan.lasting);
+        descriptor.data_dir = Some(data_dir.get_path().to_owned());
         descriptor.supervisor_pid = (*self.phase.borrow() != Phase::Stopped).then(std::process::id);
         for (&identity, node) in &state.nodes {
             let (role, index) = Role::split_identity(identity);

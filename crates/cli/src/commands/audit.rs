@@ -1,7 +1,8 @@
 //! `wildgate audit`, and the exit codes that it shares with `wildgate export`.
 
 use std::fs::File;
-use std::io::BufReader;
+use std::io::{self, BufReader};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -12,13 +13,13 @@ use wildgate_types::Digest;
 use crate::arguments::DataDirArguments;
 use crate::output::{OutputArguments, print_diagnostic};
 
-const UNCHECKED_EXIT_CODE: u8 = 2;
+pub const UNCHECKED_EXIT_CODE: u8 = 2;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit code 0: valid, 1: a promise is broken, 2: could not check.")]
 pub struct Arguments {
-    /// A file from `wildgate export` [default: audit the data directory, running or stopped]
+    /// A file from `wildgate export`, or - for standard input [default: audit the data directory, running or stopped]
     file: Option<PathBuf>,
     /// Fail unless FILE is from the network with this id
     #[arg(long, value_name = "HEX", requires = "file")]
@@ -31,7 +32,14 @@ pub struct Arguments {
 
 fn audit_file(path: &Path, network_id: Option<Digest>) -> Result<AuditReport> {
     ensure!(!path.is_dir(), "FILE is the directory {0}; use `--data-dir {0}`", path.display());
-    let audit = || audit_export(BufReader::with_capacity(READ_BUFFER_BYTES, File::open(path)?), network_id);
+    let audit = || {
+        let file = if path == Path::new("-") {
+            io::stdin().as_fd().try_clone_to_owned()?.into()
+        } else {
+            File::open(path)?
+        };
+        audit_export(BufReader::with_capacity(READ_BUFFER_BYTES, file), network_id)
+    };
     audit().with_context(|| format!("cannot audit {}", path.display()))
 }
 

@@ -1,22 +1,22 @@
 //! `wildgate export`: the verified log, with its proofs, as one file.
 
-use std::fs::Permissions;
-use std::io::{BufWriter, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::io::{self, BufWriter, Write};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
+use atomic_write_file::AtomicWriteFile;
 use wildgate_audit::{AuditReport, Verdict, export_log};
+use wildgate_control::DataDir;
 
-use super::audit::print_report;
+use super::audit::{UNCHECKED_EXIT_CODE, print_report};
 use crate::arguments::DataDirArguments;
-use crate::output::OutputArguments;
+use crate::output::{OutputArguments, print_diagnostic};
 
 #[derive(clap::Args)]
 #[command(after_help = "Exit code 0: written, 1: a promise is broken, 2: could not check or write.")]
 pub struct Arguments {
-    /// The JSON Lines file to write; it is replaced only if the network passes the audit
+    /// The JSON Lines file to write, or - for standard output. A file is replaced only if the network passes the audit
     file: PathBuf,
     #[command(flatten)]
     data_dir: DataDirArguments,
@@ -24,26 +24,64 @@ pub struct Arguments {
     output: OutputArguments,
 }
 
+/// Whether `path` is among the files of any network, which need not be the exported one.
+fn is_network_file(path: &Path) -> bool {
+    let mut data_dirs = path.ancestors().skip(1).filter_map(|directory| DataDir::new(directory).ok());
+    data_dirs.any(|data_dir| data_dir.get_genesis_path().exists() && data_dir.is_network_path(path))
+}
+
+fn write_export(data_dir: &Path, output: impl Write) -> Result<AuditReport> {
+    let mut output = BufWriter::new(output);
+    let report = export_log(data_dir, &mut output)?;
+    output.flush().context("cannot write the export")?;
+    Ok(report)
+}
+
+/// Follows symbolic links, also those in the directory of a file that does not exist.
+fn resolve_path(path: &Path) -> io::Result<PathBuf> {
+    let path = std::path::absolute(path)?;
+    match (path.parent(), path.file_name()) {
+        (Some(directory), Some(name)) if !path.exists() => Ok(directory.canonicalize()?.join(name)),
+        _ => path.canonicalize(),
+    }
+}
+
 fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
     let describe_failure = || format!("cannot write {}", path.display());
     // The rename would replace a device or a pipe instead of writing to it.
     ensure!(path.is_file() || !path.exists(), "{}: it is not a regular file", describe_failure());
-    let path = &path.canonicalize().or_else(|_| std::path::absolute(path))?;
-    let directory = path.parent().with_context(describe_failure)?;
-    // An export holds no secrets, so the umask decides who may read it.
-    let file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory);
-    let file = file.with_context(describe_failure)?;
-    let mut output = BufWriter::new(file.as_file());
-    let report = export_log(data_dir, &mut output)?;
-    output.flush().with_context(describe_failure)?;
-    drop(output);
+    let path = resolve_path(path).with_context(describe_failure)?;
+    ensure!(!is_network_file(&path), "{}: the path belongs to a network's data", describe_failure());
+    // The file has no name until it is complete, so a killed export leaves nothing.
+    let mut file = AtomicWriteFile::open(path).with_context(describe_failure)?;
+    let report = write_export(data_dir, &mut file)?;
     if report.verdict == Verdict::Passed {
-        file.as_file().sync_all().with_context(describe_failure)?;
-        file.persist(path).with_context(describe_failure)?;
+        file.commit().with_context(describe_failure)?;
     }
     Ok(report)
 }
 
+/// The report goes to standard error.
+fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
+    let report = write_export(arguments.data_dir.get_path(), io::stdout().lock())?;
+    print_diagnostic(if arguments.output.json {
+        serde_json::to_string(&report)?
+    } else {
+        report.to_string()
+    });
+    Ok(report.get_exit_code())
+}
+
 pub fn run_export(arguments: &Arguments) -> ExitCode {
-    print_report(arguments.output, export_to_file(arguments.data_dir.get_path(), &arguments.file))
+    if arguments.file != Path::new("-") {
+        return print_report(
+            arguments.output,
+            export_to_file(arguments.data_dir.get_path(), &arguments.file),
+        );
+    }
+    let result = export_to_standard_output(arguments);
+    result
+        .inspect_err(|error| print_diagnostic(format_args!("error: {error:#}")))
+        .unwrap_or(UNCHECKED_EXIT_CODE)
+        .into()
 }

@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_control::{ControlClient, FaultId};
+use wildgate_control::FaultId;
 
-use crate::arguments::DataDirArguments;
+use crate::arguments::TargetArguments;
 use crate::output::OutputArguments;
 
 #[derive(clap::Args)]
@@ -14,13 +14,13 @@ pub struct Arguments {
     /// End only this fault
     id: Option<FaultId>,
     #[command(flatten)]
-    data_dir: DataDirArguments,
+    target: TargetArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-pub async fn run_heal(Arguments { id, data_dir, output }: Arguments) -> Result<ExitCode> {
-    let control = ControlClient::from_data_dir(data_dir.get_path())?;
+pub async fn run_heal(Arguments { id, target, output }: Arguments) -> Result<ExitCode> {
+    let control = target.connect_control().await?;
     match id {
         Some(id) => control.end_fault(id).await?,
         None => control.heal_network().await?,

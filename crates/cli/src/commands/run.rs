@@ -9,11 +9,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_data_dir};
-use wildgate_control::{DataDir, LaunchOptions, Network, NetworkOptions, NetworkSnapshot, StopSignals};
+use wildgate_control::{DataDir, Network, NetworkSnapshot, StopSignals};
 use wildgate_node::raise_descriptor_limit;
 use wildgate_report::{CheckKind, RunReport, Verdict};
 
-use crate::arguments::DataDirArguments;
+use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::output::print_diagnostic;
 use crate::run_report::{FinishedRun, create_report};
 use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
@@ -40,7 +40,7 @@ pub struct Arguments {
     #[arg(last = true, required = true, value_name = "COMMAND")]
     command: Vec<OsString>,
     #[command(flatten)]
-    network: NetworkOptions,
+    launch: LaunchArguments,
     /// Whether the data directory held a network before this run.
     #[arg(skip)]
     is_resumed: bool,
@@ -55,9 +55,9 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
             .with_context(|| format!("cannot use --report-dir {}", report_dir.display()))?;
     }
     let mut signals = StopSignals::new()?;
-    let (network, data_dir) = (arguments.network.clone(), arguments.data_dir.data_dir.clone());
+    let options = arguments.launch.create_options(arguments.data_dir.data_dir.clone());
     let mut network = tokio::select! {
-        result = Network::start(LaunchOptions { network, data_dir, ..Default::default() }) => result?,
+        result = Network::start(options) => result?,
         stop = signals.receive_signal() => return Ok(convert_signal(stop.signal.as_raw()).into()),
     };
     let descriptor = network.get_descriptor();

@@ -4,11 +4,9 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
-use wildgate_control::{
-    ControlClient, NetworkDescriptor, NetworkState, NodeState, ProcessState, parse_duration,
-};
+use wildgate_control::{ControlClient, NetworkState, NodeState, ProcessState, parse_duration};
 
-use crate::arguments::DataDirArguments;
+use crate::arguments::TargetArguments;
 use crate::output::OutputArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -20,14 +18,14 @@ pub struct Arguments {
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     wait: Option<Duration>,
     #[command(flatten)]
-    data_dir: DataDirArguments,
+    target: TargetArguments,
     #[command(flatten)]
     output: OutputArguments,
 }
 
-pub async fn run_status(Arguments { wait, data_dir, output }: Arguments) -> Result<ExitCode> {
+pub async fn run_status(Arguments { wait, target, output }: Arguments) -> Result<ExitCode> {
     let read_status = async || {
-        let descriptor = NetworkDescriptor::read_from(data_dir.get_path())?;
+        let descriptor = target.find_network().await?;
         let state = ControlClient::new(&descriptor)?.get_state().await?;
         if wait.is_some() && !(state.is_ready && state.pending.is_empty()) {
             bail!("the network is not ready:\n{}", list_pending(&state).join("\n"));

@@ -3,9 +3,9 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_control::{LaunchOptions, Network, NetworkDescriptor, NetworkOptions, StopSignals};
+use wildgate_control::{LaunchOptions, Network, NetworkDescriptor, StopSignals};
 
-use crate::arguments::DataDirArguments;
+use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::output::OutputArguments;
 
 #[derive(clap::Args)]
@@ -14,7 +14,7 @@ pub struct Arguments {
     #[arg(short, long)]
     pub detach: bool,
     /// Start this machine's share of a network from `wildgate init`, without waiting for the others
-    #[arg(long)]
+    #[arg(long, conflicts_with = "from_dir")]
     host: Option<String>,
     /// Stop the network when standard input ends, such as when the calling program dies
     #[arg(long, conflicts_with = "detach")]
@@ -27,11 +27,11 @@ pub struct Arguments {
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
-    network: NetworkOptions,
+    launch: LaunchArguments,
 }
 
 pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
-    let Arguments { detach, host, exit_on_stdin_close, temporary, data_dir, output, network } = arguments;
+    let Arguments { detach, host, exit_on_stdin_close, temporary, data_dir, output, launch } = arguments;
     let mut signals = StopSignals::new()?;
     let wait_for_stop = async {
         let (mut input, mut sink) = (tokio::io::stdin(), tokio::io::sink());
@@ -42,7 +42,7 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     };
     tokio::pin!(wait_for_stop);
     let data_dir = (!temporary).then(|| data_dir.get_path().into());
-    let options = LaunchOptions { network, data_dir, host, ..Default::default() };
+    let options = LaunchOptions { host, ..launch.create_options(data_dir) };
     let mut network = tokio::select! {
         result = Network::start(options) => result?,
         () = &mut wait_for_stop => anyhow::bail!("interrupted before the network was ready"),

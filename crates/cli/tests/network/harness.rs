@@ -38,7 +38,10 @@ impl Drop for NetworkPermit {
 /// The built binary with `arguments`, isolated from the caller's environment.
 pub fn create_command(arguments: &[&str]) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_wildgate"));
-    command.args(arguments).env_remove("WILDGATE_DATA_DIR").env_remove("WILDGATE_URL");
+    command.args(arguments);
+    for name in ["DATA_DIR", "URL", "CONTROL_URL", "CONTROL_TOKEN", "WRITE_TOKEN"] {
+        command.env_remove(format!("WILDGATE_{name}"));
+    }
     command
 }
 

@@ -1,10 +1,12 @@
 //! End-to-end tests with real processes: one module per topic, on a shared harness.
 
+mod access;
 mod audit;
 mod beacon;
 mod behaviors;
 mod bench;
 mod client_commands;
+mod data_directory;
 mod embedded_client;
 mod fault_control;
 mod filtered_reads;

@@ -44,6 +44,9 @@ pub struct LastingState {
     pub past_behaviors: BTreeMap<u16, BTreeSet<Behavior>>,
     /// The targets of scheduled `hostile` faults by schedule index. Repeats and resumes reuse them.
     hostile_targets: BTreeMap<usize, Vec<u16>>,
+    /// Validators that were hostile in the network that this one is a copy of. Counts choose them first.
+    #[serde(default)]
+    inherited_hostile: BTreeSet<u16>,
     pub gateway_adoptions: BTreeMap<u16, Adoption>,
 }
 
@@ -51,6 +54,17 @@ impl LastingState {
     pub fn list_behaviors(&self, identity: Peer) -> Vec<Behavior> {
         let Peer::Validator(index) = identity else { return Vec::new() };
         self.past_behaviors.get(&index.0).into_iter().flatten().copied().collect()
+    }
+
+    /// Prepares for a scenario with other faults.
+    pub(crate) fn forget_schedule(&mut self) {
+        self.hostile_targets.clear();
+        self.inherited_hostile = self.past_behaviors.keys().copied().collect();
+    }
+
+    fn is_reusable(&self, index: u16) -> bool {
+        self.inherited_hostile.contains(&index)
+            && !self.hostile_targets.values().flatten().any(|target| *target == index)
     }
 
     fn merge_from(&mut self, other: &Self) {
@@ -121,6 +135,12 @@ impl FaultPlan {
             plan.fire_entry(scenario, index, None, Moment::default());
         }
         plan
+    }
+
+    /// Fails if a fault that starts at launch was refused.
+    pub(crate) fn check_launch(&self) -> anyhow::Result<()> {
+        let unfired = self.list_unfired().into_iter().find(|unfired| unfired.fault.at.is_none());
+        unfired.map_or(Ok(()), |unfired| Err(anyhow::anyhow!("cannot start {unfired}")))
     }
 
     /// Takes over `other` if it is newer, and returns whether it was.
@@ -270,7 +290,11 @@ impl FaultPlan {
             }
             Selector::Count(count) => {
                 let mut candidates = shuffle_items(scenario.get_seed(), label, all_indexes);
-                candidates.retain(|index| self.lasting.list_behaviors(role.to_identity(*index)).is_empty());
+                let is_reused =
+                    |index: u16| fault.get_type() == FaultType::Hostile && self.lasting.is_reusable(index);
+                candidates.retain(|index| {
+                    is_reused(*index) || self.lasting.list_behaviors(role.to_identity(*index)).is_empty()
+                });
                 let honest_count = candidates.len();
                 check_field!(
                     honest_count >= usize::from(*count),
@@ -279,7 +303,7 @@ impl FaultPlan {
                 );
                 // Overlapping faults add up: nodes that already have a fault are chosen last.
                 candidates.sort_by_cached_key(|index| {
-                    self.list_records().any(|record| record.has_target(role, *index))
+                    (self.list_records().any(|record| record.has_target(role, *index)), !is_reused(*index))
                 });
                 candidates.into_iter().take((*count).into()).collect()
             }

@@ -41,6 +41,8 @@ pub struct Scenario {
     pub data_shards: Option<u16>,
     /// Web origins that may call the network, such as "http://localhost:5173"
     pub allowed_origins: Vec<String>,
+    /// Further names that requests may have as their Host, such as a container's
+    pub allowed_hosts: Vec<String>,
     /// Makes the last gateway believe this validator without verifying anything
     pub trusted_validator: Option<u16>,
     pub tuning: TuningOverrides,

@@ -22,6 +22,14 @@ impl Scenario {
             });
             check_field!(is_origin, "allowed_origins", "has {origin:?}; expected scheme://host[:port]");
         }
+        for host in &self.allowed_hosts {
+            if let Err(error) = crate::access::parse_host(host) {
+                return Err(FieldError {
+                    field: "allowed_hosts".into(),
+                    problem: format!("has {host:?}; {error}"),
+                });
+            }
+        }
         let (fault_count, limit) = (self.faults.len(), MAX_SCHEDULED_FAULT_COUNT);
         check_field!(fault_count <= limit, "faults", "has {fault_count} entries; expected at most {limit}");
         for (index, fault) in self.faults.iter().enumerate() {

@@ -1,0 +1,59 @@
+//! Where a network listens, and the names and tokens that it accepts.
+
+use std::net::IpAddr;
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+pub const CONTROL_URL_VARIABLE: &str = "WILDGATE_CONTROL_URL";
+pub const CONTROL_TOKEN_VARIABLE: &str = "WILDGATE_CONTROL_TOKEN";
+pub const WRITE_TOKEN_VARIABLE: &str = "WILDGATE_WRITE_TOKEN";
+
+/// A resumed network keeps each value that its launch does not set.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, clap::Args)]
+#[serde(default)]
+#[command(next_help_heading = "Access")]
+pub struct AccessOptions {
+    /// The IP address of the gateways and the control API; off loopback, writes need the token [default: 127.0.0.1]
+    #[arg(long, value_name = "ADDRESS")]
+    pub listen: Option<IpAddr>,
+    /// The port of the control API and the dashboard [default: any free port]
+    #[arg(long, value_name = "N")]
+    pub control_port: Option<u16>,
+    /// A further name that requests may have as their Host, such as a container's; may be repeated
+    #[arg(long = "allowed-host", value_name = "NAME", value_delimiter = ',', value_parser = parse_host)]
+    pub allowed_hosts: Vec<String>,
+}
+
+impl AccessOptions {
+    pub(crate) fn override_with(&mut self, options: &Self) {
+        self.listen = options.listen.or(self.listen);
+        self.control_port = options.control_port.or(self.control_port);
+        if !options.allowed_hosts.is_empty() {
+            self.allowed_hosts.clone_from(&options.allowed_hosts);
+        }
+    }
+}
+
+/// Accepts a DNS name or the IP address of one machine, and returns it in lower case.
+pub(crate) fn parse_host(host: &str) -> Result<String> {
+    let is_label = |label: &str| {
+        !label.is_empty()
+            && label.chars().all(|character| character.is_ascii_alphanumeric() || "-_".contains(character))
+    };
+    let is_valid =
+        host.parse::<IpAddr>().map_or(host.split('.').all(is_label), |address| !address.is_unspecified());
+    ensure!(is_valid, "expected a host name or an IP address, without a port");
+    Ok(host.to_lowercase())
+}
+
+/// The token in the environment variable `name`. An empty value, as of a missing CI secret, is none.
+pub fn read_token_variable(name: &str) -> Result<Option<String>> {
+    let value = std::env::var_os(name).unwrap_or_default();
+    let token = value.to_string_lossy().trim().to_owned();
+    ensure!(
+        token.chars().all(|character| character.is_ascii_graphic()),
+        "{name} has a space or a character that is not printable ASCII"
+    );
+    Ok((!token.is_empty()).then_some(token))
+}
