@@ -1,5 +1,6 @@
 //! Turns a seed into a cluster and its faults, and runs ranges of seeds on all cores.
 
+use std::num::NonZeroU32;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
@@ -9,9 +10,10 @@ use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use wildgate_types::{Behavior, ValidatorIndex, compute_fault_limit};
 
 use crate::chaos::Chaos;
-use crate::{Cluster, ClusterConfig, Generator, Summary};
+use crate::{Cluster, ClusterConfig, CostTable, Generator, MachineConfig, Summary};
 
 const DEFAULT_VALIDATOR_COUNTS: RangeInclusive<usize> = 4..=10;
+const MIN_VALIDATORS_PER_CORE: usize = 4;
 const CHAOS_STEP_COUNTS: RangeInclusive<usize> = 4..=24;
 /// A healed network that takes longer than this to commit has stalled.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
@@ -76,11 +78,25 @@ pub(crate) fn draw_faulty_validators(
     faulty
 }
 
+/// From idle to overloaded, at the fixed block interval of random runs.
+fn draw_machine(validator_count: usize, generator: &mut Generator) -> MachineConfig {
+    let core_count = generator.random_range(1..=validator_count.div_ceil(MIN_VALIDATORS_PER_CORE));
+    MachineConfig {
+        core_count,
+        busy_neighbor_count: generator.random_range(0..=core_count),
+        disk_operations_per_s: NonZeroU32::new(
+            [0, 0, 30, 100][generator.random_range(0..4)] * validator_count as u32,
+        ),
+        costs: CostTable::default(),
+    }
+}
+
 fn vary_config(config: &mut ClusterConfig, generator: &mut Generator) {
     config.producer_count = if generator.random_ratio(1, 4) { 2 } else { 1 };
     config.parameters.epoch_length = [2, 3, 4, 8, 32][generator.random_range(0..5)];
     config.parameters.beacon_lag = generator.random_range(1..=4);
     config.max_latency = config.tuning.block_interval / [100, 10, 10, 3, 1][generator.random_range(0..5)];
+    config.machine = generator.random_ratio(1, 4).then(|| draw_machine(config.validator_count, generator));
 }
 
 fn run_chaos(
