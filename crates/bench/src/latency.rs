@@ -74,6 +74,8 @@ pub(crate) struct Window {
 #[derive(Default)]
 pub(crate) struct WriteStatistics {
     pub total: Latencies,
+    /// From the scheduled send time until the generator started the request.
+    pub schedule_lags: Latencies,
     /// By the window of the scheduled send time.
     pub windows: Vec<Window>,
     pub in_flight_count: u64,

@@ -2,6 +2,7 @@
 
 mod chain;
 mod checks;
+mod connection;
 mod draws;
 mod host;
 mod latency;
@@ -9,14 +10,17 @@ mod ledger;
 mod load;
 mod measurement;
 mod options;
+mod readers;
 mod report;
 mod resources;
 mod run;
+mod schedule;
 mod workload;
 
 pub use chain::ChainSummary;
 pub use host::CoreList;
 pub use latency::LatencySummary;
 pub use options::{LoadOptions, Workload};
+pub use readers::ReaderSummary;
 pub use report::BenchReport;
 pub use run::run_bench;

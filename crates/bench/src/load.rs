@@ -1,29 +1,23 @@
-//! Sends requests on a fixed schedule, whatever the network does.
+//! Saves the requests of the load, with retries, and records each answer.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use wildgate_beacon::get_next_draw_round;
 use wildgate_node::get_unix_time_ms;
-use wildgate_sdk::{Client, Error, Receipt, generate_idempotency_key};
+use wildgate_sdk::{Client, Problem, Receipt, generate_idempotency_key};
 use wildgate_types::{Parameters, Round};
 
 use crate::LoadOptions;
+use crate::connection::{ConnectionPool, Target, WriteResponse};
 use crate::draws::DrawTracker;
-use crate::host::compute_request_limit;
 use crate::latency::WriteStatistics;
 use crate::ledger::Ledger;
-use crate::options::RequestSeries;
 use crate::workload::{GeneratedRequest, Generator};
 
-/// Bounds the generator's memory. Beyond it requests leave late, and their latency includes the wait.
-const MAX_IN_FLIGHT_BYTES: usize = 1 << 30;
-const TYPICAL_RECORD_BYTES: u32 = 300;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Without a backoff, the requests that pile up in an outage would keep a starting gateway busy refusing them.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -55,6 +49,7 @@ impl DrawClock {
 
 pub(crate) struct Load {
     pub options: LoadOptions,
+    pub target: Target,
     clock: DrawClock,
     /// The position after the highest one that has a receipt.
     saved_end: AtomicU64,
@@ -64,27 +59,21 @@ pub(crate) struct Load {
     pub draws: DrawTracker,
 }
 
-struct Connections {
-    /// Each has one connection, and is locked while its request is in flight.
-    clients: Vec<Arc<tokio::sync::Mutex<Client>>>,
-    /// Sends for the clients that are busy. One pool keeps the connection count near the requests in flight.
-    overflow: Client,
-    request_limit: usize,
-}
-
 #[derive(Clone, Copy)]
-struct ScheduledRequest {
-    start_time: Instant,
-    offset: Duration,
-    deadline: Instant,
-    record_count: usize,
+pub(crate) struct ScheduledRequest {
+    pub start_time: Instant,
+    pub offset: Duration,
+    pub deadline: Instant,
+    pub record_count: usize,
+    pub client_index: usize,
 }
 
 impl Load {
-    pub fn new(options: LoadOptions, clock: DrawClock) -> Self {
+    pub fn new(options: LoadOptions, target: Target, clock: DrawClock) -> Self {
         Self {
             generator: Generator::new(options.workload, options.record_size),
             options,
+            target,
             clock,
             saved_end: AtomicU64::new(0),
             statistics: Mutex::default(),
@@ -105,68 +94,13 @@ impl Load {
         Ok(())
     }
 
-    /// Returns once every request has a receipt or has timed out.
-    pub async fn offer_load(self: &Arc<Self>, client: &Client) -> Result<()> {
-        let client_count = self.options.get_client_count();
-        let clients = (0..client_count).map(|_| Ok(Arc::new(client.create_independent()?.into())));
-        let connections = Arc::new(Connections {
-            clients: clients.collect::<Result<_>>()?,
-            overflow: client.create_independent()?,
-            request_limit: compute_request_limit(client_count)?,
-        });
-        let (start_time, capacity) = (Instant::now(), Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES)));
-        let schedulers = self.options.list_series().into_iter().map(|series| {
-            tokio::spawn(self.clone().schedule_series(
-                series,
-                start_time,
-                connections.clone(),
-                capacity.clone(),
-            ))
-        });
-        futures::future::try_join_all(schedulers).await?;
-        drop(capacity.acquire_many(MAX_IN_FLIGHT_BYTES as u32).await?);
-        Ok(())
-    }
-
-    async fn schedule_series(
-        self: Arc<Self>,
-        RequestSeries { record_rate, batch_size }: RequestSeries,
-        start_time: Instant,
-        connections: Arc<Connections>,
-        capacity: Arc<Semaphore>,
-    ) {
-        let deadline = start_time + self.options.duration + self.options.drain_timeout;
-        let total_count = (record_rate * self.options.duration.as_secs_f64()).round().max(1.0) as usize;
-        let request_bytes = batch_size * self.options.record_size.unwrap_or(TYPICAL_RECORD_BYTES) as usize;
-        let permit_count = request_bytes.max(MAX_IN_FLIGHT_BYTES / connections.request_limit) as u32;
-        for (sent_count, client) in
-            (0..total_count).step_by(batch_size).zip(connections.clients.iter().cycle())
-        {
-            let record_count = batch_size.min(total_count - sent_count);
-            // A random time in the request's interval, so that the load is not in phase with any timer.
-            let offset_s = (sent_count as f64 + rand::random::<f64>() * record_count as f64) / record_rate;
-            let offset =
-                Duration::from_secs_f64(offset_s.min(self.options.duration.as_secs_f64() * 0.999_999));
-            let request = ScheduledRequest { start_time, offset, deadline, record_count };
-            if start_time + offset > Instant::now() {
-                sleep_until(start_time + offset).await;
-            }
-            self.statistics.lock().start_request(offset);
-            let permit = capacity.clone().acquire_many_owned(permit_count).await;
-            if Instant::now() >= deadline {
-                self.finish_request(request, None);
-                continue;
-            }
-            let (load, connections, own) =
-                (self.clone(), connections.clone(), client.clone().try_lock_owned());
-            tokio::spawn(async move {
-                load.save_request(own.as_deref().unwrap_or(&connections.overflow), request).await;
-                drop(permit);
-            });
+    pub async fn save_request(&self, pool: &ConnectionPool, scheduled: ScheduledRequest) {
+        let lag = scheduled.start_time.elapsed().saturating_sub(scheduled.offset);
+        self.statistics.lock().schedule_lags.add_samples(Some(lag), scheduled.record_count as u64);
+        if Instant::now() >= scheduled.deadline {
+            return self.finish_request(scheduled, None);
         }
-    }
-
-    async fn save_request(&self, client: &Client, scheduled: ScheduledRequest) {
+        let client = (pool, scheduled.client_index);
         let earlier_end = self.get_saved_end();
         let (key, request, receipt) = loop {
             let request =
@@ -175,12 +109,15 @@ impl Load {
             match timeout_at(scheduled.deadline, self.submit_with_retries(client, &key, &request)).await {
                 Ok(Ok(receipt)) => break (key, request, receipt),
                 // The draws' round fell due during the retries. An app would name a later one.
-                Ok(Err(error)) if error.get_status() == Some(422) && !request.draws.is_empty() => {
+                Ok(Err(error))
+                    if error.downcast_ref().is_some_and(|problem: &Problem| problem.status == 422)
+                        && !request.draws.is_empty() =>
+                {
                     self.statistics.lock().retry_count += 1;
                     sleep(RETRY_DELAY).await;
                     continue;
                 }
-                Ok(Err(error)) => self.ledger.report_violation(format!("a valid request failed: {error}")),
+                Ok(Err(error)) => self.ledger.report_violation(format!("a valid request failed: {error:#}")),
                 Err(_) => self.ledger.add_unconfirmed(&request.record_hashes),
             }
             return self.finish_request(scheduled, None);
@@ -206,16 +143,24 @@ impl Load {
 
     async fn submit_with_retries(
         &self,
-        client: &Client,
+        (pool, client_index): (&ConnectionPool, usize),
         key: &str,
         request: &GeneratedRequest,
-    ) -> Result<Receipt, Error> {
-        let mut delay = RETRY_DELAY;
+    ) -> Result<Receipt> {
+        let (mut delay, mut path) = (RETRY_DELAY, "/v1/records");
         loop {
-            match client.submit_body_once(key, request.body.clone()).await {
-                Err(error) if error.is_retryable() => self.statistics.lock().retry_count += 1,
-                result => return result,
+            match pool.post_body(client_index, path, key, &request.body).await {
+                Ok(WriteResponse { status: 200, body }) => return Ok(serde_json::from_slice(&body)?),
+                Ok(WriteResponse { status: 408 | 429 | 503, .. }) => {}
+                // The outcome is unknown, so the draws must keep their round.
+                Ok(WriteResponse { status: 504, .. }) | Err(_) => path = "/v1/records?allow_late=true",
+                Ok(WriteResponse { status, body }) => {
+                    let problem: Problem =
+                        serde_json::from_slice(&body).with_context(|| format!("status {status}"))?;
+                    return Err(problem.into());
+                }
             }
+            self.statistics.lock().retry_count += 1;
             sleep(delay.mul_f64(rand::random_range(1.0..3.0))).await;
             delay = MAX_RETRY_DELAY.min(delay * 2);
         }

@@ -10,10 +10,12 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use wildgate_control::{NetworkState, NodeState, Timeline};
 use wildgate_sdk::Network;
-use wildgate_types::Height;
+use wildgate_types::{Height, Position};
 
 use crate::load::Load;
+use crate::readers::{ReaderSummary, Readers};
 use crate::resources::{CpuUsage, MemoryUsage, ResourceMonitor, measure_disk_mib};
+use crate::schedule::offer_load;
 
 const SAMPLE_PERIOD: Duration = Duration::from_secs(2);
 const SAMPLES_PER_PROGRESS_LINE: u32 = 3;
@@ -28,6 +30,7 @@ pub(crate) struct Measurement {
     pub disk_mib: f64,
     pub heights: (Height, Height),
     pub timeline: Timeline,
+    pub readers: Option<ReaderSummary>,
     start_state: NetworkState,
     end_state: NetworkState,
 }
@@ -40,12 +43,17 @@ pub(crate) fn print_progress(text: impl std::fmt::Display) {
 pub(crate) async fn measure_load(network: &Network, load: &Arc<Load>) -> Result<Measurement> {
     let (client, mut monitor) = (network.get_client(), ResourceMonitor::new(network.get_data_dir()));
     let start_state = network.get_control().get_state().await?;
-    let start_height = client.get_status().await?.committed_height;
+    let status = client.get_status().await?;
+    let start_height = status.committed_height;
+    let urls: Vec<_> = network.get_descriptor().validators.iter().map(|node| node.url.as_str()).collect();
+    let start_readers = || Readers::start(&urls, load, Position(status.record_count), start_height);
+    let readers = load.options.readers.then(start_readers).transpose()?;
     let (start_cpu, mut scheduled_cpu) = (monitor.sample_processes()?, None);
     tokio::select! {
-        result = load.offer_load(client) => result?,
+        result = offer_load(load) => result?,
         result = sample_periodically(&mut monitor, load, &mut scheduled_cpu) => result?,
     }
+    let readers = readers.map(Readers::stop_readers);
     let end_cpu = monitor.sample_processes()?;
     let end_height = client.get_status().await?.committed_height;
     Ok(Measurement {
@@ -56,6 +64,7 @@ pub(crate) async fn measure_load(network: &Network, load: &Arc<Load>) -> Result<
         disk_mib: measure_disk_mib(network.get_data_dir()),
         heights: (start_height, end_height),
         timeline: network.get_control().get_timeline().await?,
+        readers,
         start_state,
         end_state: network.get_control().get_state().await?,
     })

@@ -52,6 +52,9 @@ pub struct LoadOptions {
     /// Records per request [default: rate / 400, at most 1,000]
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=20_000), value_name = "N")]
     pub batch_size: Option<u32>,
+    /// Also read from the validators: follow the log on 3, poll heights on all, and look up 200 records/s
+    #[arg(long)]
+    pub readers: bool,
     /// The length of the time windows that get their own p99 [default: duration / 12]
     #[arg(long, value_parser = parse_duration, value_name = "D")]
     pub window: Option<Duration>,

@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use crate::resources::MemoryUsage;
-use crate::{ChainSummary, LatencySummary, Workload};
+use crate::{ChainSummary, LatencySummary, ReaderSummary, Workload};
 
 /// Resource figures cover the network's processes on this machine, and never the load generator.
 #[derive(Clone, Debug, Serialize)]
@@ -20,6 +20,12 @@ pub struct BenchReport {
     pub duration_s: f64,
     /// From the scheduled send time to the receipt.
     pub latency: LatencySummary,
+    /// The part of `latency` that passed before the generator started a request.
+    pub schedule_lag: LatencySummary,
+    /// The generator's own delay is a noticeable part of `latency`.
+    pub is_behind_schedule: bool,
+    /// Null without `--readers`.
+    pub readers: Option<ReaderSummary>,
     pub window_s: f64,
     pub window_p99_ms: Vec<f64>,
     pub window_max_gap_ms: Vec<f64>,
@@ -56,6 +62,14 @@ pub struct BenchReport {
     pub audit_s: f64,
     /// Empty if every answer was right and the audit passed.
     pub violations: Vec<String>,
+}
+
+pub(crate) fn is_behind_schedule(schedule_lag: &LatencySummary, latency: &LatencySummary) -> bool {
+    const MIN_LAG_MS: f64 = 10.0;
+    const MIN_LATENCY_SHARE: f64 = 0.1;
+    // An infinite latency does not excuse a lag of seconds.
+    const MAX_TOLERATED_LAG_MS: f64 = 1_000.0;
+    schedule_lag.p99_ms > (latency.p99_ms * MIN_LATENCY_SHARE).clamp(MIN_LAG_MS, MAX_TOLERATED_LAG_MS)
 }
 
 fn format_seconds(seconds: Option<f64>) -> String {
@@ -101,6 +115,23 @@ impl BenchReport {
             ("PSS by time", format!("{} MiB, of which gateway {}", totals.join(" "), gateways.join(" "))),
             ("draws", self.draw_latency.to_string()),
         ]
+    }
+
+    fn list_optional_rows(&self) -> Vec<(&str, String)> {
+        let mut rows = Vec::new();
+        if let Some(ReaderSummary { followed_count, poll_latency, lookup_latency }) = &self.readers {
+            rows.push(("followers", format!("{followed_count} records")));
+            rows.push(("polls", poll_latency.to_string()));
+            rows.push(("lookups", lookup_latency.to_string()));
+        }
+        if self.is_behind_schedule {
+            let LatencySummary { p99_ms, max_ms, .. } = self.schedule_lag;
+            let text = format!(
+                "the generator started requests late (p99 {p99_ms:.0} ms, max {max_ms:.0} ms), and the latencies include that"
+            );
+            rows.push(("BEHIND", text));
+        }
+        rows
     }
 
     fn list_network_rows(&self) -> [(&str, String); 7] {
@@ -161,7 +192,7 @@ impl BenchReport {
     }
 
     /// Scripts parse this line: add keys at its end, and never rename one.
-    fn list_summary_pairs(&self) -> [(&str, String); 20] {
+    fn list_summary_pairs(&self) -> [(&str, String); 21] {
         [
             ("result", if self.violations.is_empty() { "pass" } else { "fail" }.to_owned()),
             ("records", self.latency.count.to_string()),
@@ -183,6 +214,7 @@ impl BenchReport {
             ("draw_p99_ms", format!("{:.1}", self.draw_latency.p99_ms)),
             ("faults_started", self.started_fault_count.to_string()),
             ("faults_unfired", self.unfired_faults.len().to_string()),
+            ("schedule_lag_p99_ms", format!("{:.1}", self.schedule_lag.p99_ms)),
         ]
     }
 }
@@ -191,7 +223,11 @@ impl fmt::Display for BenchReport {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         let violations = self.violations.iter().map(|violation| ("VIOLATION", violation.clone()));
         let unfired_faults = self.unfired_faults.iter().map(|fault| ("NOT FIRED", fault.clone()));
-        let rows = self.list_load_rows().into_iter().chain(self.list_network_rows());
+        let rows = self
+            .list_load_rows()
+            .into_iter()
+            .chain(self.list_network_rows())
+            .chain(self.list_optional_rows());
         for (label, text) in rows.chain(unfired_faults).chain(violations) {
             writeln!(output, "{label:<13}{text}")?;
         }

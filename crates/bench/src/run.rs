@@ -10,9 +10,11 @@ use wildgate_types::Committee;
 
 use crate::chain::{check_log, summarize_chain};
 use crate::checks::{list_failures, run_audit};
+use crate::connection::Target;
 use crate::ledger::LogScope;
 use crate::load::{DrawClock, Load};
 use crate::measurement::{Measurement, measure_load, print_progress};
+use crate::report::is_behind_schedule;
 use crate::{BenchReport, LoadOptions, host};
 
 const MAX_WORKER_COUNT: usize = 8;
@@ -75,8 +77,10 @@ async fn measure_network(
     let earlier_state = if launch_time.is_none() { Some(control.get_state().await?) } else { None };
     let committee = Arc::new(Committee::new(client.get_genesis().await?)?);
     let status = client.get_status().await?;
+    let descriptor = network.get_descriptor();
     let load = Arc::new(Load::new(
         options.clone(),
+        Target::new(&descriptor.gateway_url, descriptor.write_token.as_deref())?,
         DrawClock::new(*committee.get_parameters(), status.next_draw_round),
     ));
     load.save_first_record(client).await?;
@@ -159,6 +163,7 @@ async fn build_report(
     let (statistics, options) = (load.statistics.lock(), &load.options);
     let Measurement { cpu, scheduled_cpu, .. } = measurement;
     let latency = statistics.total.summarize_samples();
+    let schedule_lag = statistics.schedule_lags.summarize_samples();
     let saved_count = (latency.count - latency.missing_count) as f64;
     Ok(BenchReport {
         seed: network.get_descriptor().seed,
@@ -169,6 +174,9 @@ async fn build_report(
         offered_per_s: options.rate,
         duration_s: options.duration.as_secs_f64(),
         latency,
+        schedule_lag,
+        is_behind_schedule: is_behind_schedule(&schedule_lag, &latency),
+        readers: measurement.readers.clone(),
         window_s: options.get_window().as_secs_f64(),
         window_p99_ms: statistics
             .windows

@@ -2,11 +2,12 @@
 
 use std::io::{BufRead, BufReader, Lines};
 use std::process::{Child, ChildStderr, Stdio};
+use std::time::Duration;
 
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{TestNetwork, send_signal};
+use crate::harness::{TestNetwork, expect_success, send_signal, wait_until};
 
 /// Starts `bench --json` with the space-separated `options`, and returns once its load begins.
 fn start_bench(network: &TestNetwork, options: &str) -> (Child, Lines<BufReader<ChildStderr>>) {
@@ -62,4 +63,23 @@ fn bench_fails_if_a_process_exits_after_the_last_receipt() {
 
     let report = read_failed_report(bench);
     assert!(report["violations"][0].as_str().unwrap().starts_with("validator 3 failed"), "{report}");
+}
+
+#[test]
+fn bench_reports_its_readers_and_its_own_lag() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let (bench, _progress) = start_bench(&network, "--rate 200 --duration 4s --workload random --readers");
+    wait_until("the load has begun", || network.get_json("/v1/status")["record_count"].as_u64() > Some(1));
+    send_signal(bench.id(), Signal::STOP);
+    std::thread::sleep(Duration::from_secs(2));
+    send_signal(bench.id(), Signal::CONT);
+
+    let report: Value = serde_json::from_str(&expect_success(bench.wait_with_output().unwrap())).unwrap();
+    assert_eq!(report["is_behind_schedule"], true, "{report}");
+    let readers = &report["readers"];
+    for count in
+        [&readers["followed_count"], &readers["poll_latency"]["count"], &readers["lookup_latency"]["count"]]
+    {
+        assert!(count.as_u64() > Some(0), "{readers}");
+    }
 }
