@@ -36,11 +36,13 @@ impl LateBatches {
             let header = &batch.signed_header.header;
             let headers = ancestors.iter().copied().chain([&*block]).flat_map(Block::list_headers);
             let last_header = headers.filter(|earlier| earlier.producer == header.producer).last();
-            let is_successor =
-                last_header.is_some_and(|last| last.compute_hash(committee) == header.previous);
+            let last_hash = last_header
+                .map_or(context.replica.get_chain().get_cursor(header.producer).last_hash, |last| {
+                    last.compute_hash(committee)
+                });
             let has_capacity = block.batches.len() < MAX_BLOCK_BATCH_COUNT
                 && block.sum_payload_bytes() + get_payload_size(batch) <= MAX_BLOCK_PAYLOAD_BYTES;
-            if is_successor
+            if header.previous == last_hash
                 && has_capacity
                 && let Ok(set) = batch.verify_shards(committee)
             {

@@ -163,7 +163,10 @@ impl Attack for GrindSchedule {
     }
 
     fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
-        self.pacing.intercept_envelope(context, envelope);
+        let has_colluding_leader = context.is_colluder(Peer::Validator(context.replica.get_leader()));
+        if !(has_colluding_leader && matches!(envelope.message, Message::Timeout(_))) {
+            self.pacing.intercept_envelope(context, envelope);
+        }
     }
 
     fn advance_state(&mut self, context: &mut Context<'_>) {

@@ -10,6 +10,10 @@ use wildgate_types::{Announcement, BatchHeader, Message, Peer, Rank};
 
 use crate::attack::{Attack, Context};
 
+/// A turn's first proposals leave at once. The first measures a round, and voters allow less time for the next
+/// ones than the replica computes, since it is a block ahead of them.
+const PROMPT_PROPOSAL_COUNT: u32 = 3;
+
 #[derive(Default)]
 pub(super) struct SlowLeader {
     rank: Rank,
@@ -86,8 +90,7 @@ impl Attack for SlowLeader {
         if self.held_proposals.is_empty() {
             return;
         }
-        // The first round of a turn measures `round_time`.
-        if self.rank.step == 1 || context.poll_timer(self.compute_release_time(context)) {
+        if self.rank.step <= PROMPT_PROPOSAL_COUNT || context.poll_timer(self.compute_release_time(context)) {
             self.release_proposals(context);
         } else if !std::mem::replace(&mut self.is_parent_published, true) {
             // The commit that moved this validator's deadline must move the others' too.

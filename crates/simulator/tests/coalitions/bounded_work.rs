@@ -97,7 +97,9 @@ fn network_without_a_quorum_is_nearly_idle() {
     cluster.run_for(2 * SECOND);
     cut_power(&mut cluster, 0..34);
     cluster.run_for(30 * SECOND);
-    let read_counts = |cluster: &Cluster| [cluster.build_statistics().messages, 0, cluster.count_pairings()];
+    let read_counts = |cluster: &Cluster| {
+        [cluster.build_statistics().messages, cluster.count_signatures(), cluster.count_pairings()]
+    };
     let previous_counts = read_counts(&cluster);
     cluster.run_for(DURATION_S * SECOND);
     let counts = read_counts(&cluster);

@@ -2,6 +2,7 @@
 
 mod arbitrary_messages;
 mod bounded_work;
+mod delays;
 mod forger;
 mod hidden_block;
 mod measurement;

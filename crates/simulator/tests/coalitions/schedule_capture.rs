@@ -1,7 +1,7 @@
 //! Rounds that fell due before the run are never committed, and operators sign them for any peer. Leaders that
 //! choose among them, and that stretch their turns, must neither keep the lead nor raise the latency.
 
-use wildgate_simulator::Cluster;
+use wildgate_simulator::{Cluster, ServiceBounds};
 use wildgate_types::{Behavior, Height};
 
 use crate::measurement::*;
@@ -14,7 +14,7 @@ fn start_grinding(seed: u64, validator_count: usize, hostile_count: u16, downtim
     start_coalition(config, hostile_count, &[Behavior::GrindSchedule])
 }
 
-/// Checks each window after the first hostile turn, so that the mean hides no late growth of the timers.
+/// Checks each window after the first hostile turn, so that the percentile hides no late growth of the timers.
 fn check_latency(validator_count: usize, hostile_count: u16, downtime_s: u64) {
     check_seeds(1, |seed| {
         let mut cluster = start_grinding(seed, validator_count, hostile_count, downtime_s);
@@ -25,7 +25,8 @@ fn check_latency(validator_count: usize, hostile_count: u16, downtime_s: u64) {
             cluster.run_until(600 * SECOND, has_hostile_leader),
             "seed {seed}: no hostile validator has led"
         );
-        (0..3).for_each(|_| assert_bounded_delays(&mut cluster, 30 * SECOND));
+        let bounds = ServiceBounds { max_stall: SECOND, max_p99_latency: SECOND };
+        (0..3).for_each(|_| assert_service(&mut cluster, 30 * SECOND, bounds));
     });
 }
 
@@ -52,19 +53,24 @@ fn latency_is_bounded_with_10_of_31_grinding_after_an_hour_of_downtime() {
     check_latency(31, 10, 3_600);
 }
 
-/// The share of epochs whose first leader is one of the 10 hostile validators of 31.
-fn measure_hostile_share(cluster: &mut Cluster) -> f64 {
+/// Runs `cluster`, and returns for each epoch whether its first leader is one of the 10 hostile validators.
+fn list_hostile_turns(cluster: &mut Cluster) -> Vec<bool> {
     cluster.run_for(240 * SECOND);
     assert_live_and_safe(cluster);
-    let first_leaders: Vec<_> = cluster.get_leaders().iter().filter(|(view, _)| view.attempt == 0).collect();
-    first_leaders.iter().filter(|(_, leader)| leader.0 < 10).count() as f64 / first_leaders.len() as f64
+    let first_leaders = cluster.get_leaders().iter().filter(|(view, _)| view.attempt == 0);
+    first_leaders.map(|(_, leader)| leader.0 < 10).collect()
+}
+
+fn compute_share(turns: &[bool]) -> f64 {
+    let hostile_count = turns.iter().filter(|&&is_hostile| is_hostile).count();
+    println!("{hostile_count} of {} turns are hostile", turns.len());
+    hostile_count as f64 / turns.len() as f64
 }
 
 #[test]
 #[ignore = "fails until the beacon state takes its time from the writers"]
 fn old_rounds_give_grinding_leaders_no_more_turns() {
-    let share = measure_hostile_share(&mut start_grinding(1, 31, 10, 3_600));
-    println!("hostile share {share:.2}");
+    let share = compute_share(&list_hostile_turns(&mut start_grinding(1, 31, 10, 3_600)));
     // Choosing among four values gives 0.6, and among all old rounds 1.
     assert!(share < 0.75, "hostile validators led {share:.2} of the epochs; expected less than 0.75");
 }
@@ -82,11 +88,19 @@ fn grinding_leaders_cannot_show_an_older_round_after_a_newer_one() {
 }
 
 #[test]
-fn grind_schedule_gains_turns_with_valid_blocks() {
-    let mut cluster = start_grinding(1, 31, 10, 0);
-    let share = measure_hostile_share(&mut cluster);
-    println!("hostile share {share:.2}");
-    assert!(share > 0.4, "hostile validators led {share:.2} of the epochs; expected more than 0.4");
+fn grind_schedule_chooses_colluding_successors_with_valid_blocks() {
+    // Each turn then spans a new round, so its leader has at least two choices.
+    let mut config = build_default_config(1, 31);
+    config.parameters.beacon_period_s = 1;
+    let mut cluster = start_coalition(config, 10, &[Behavior::GrindSchedule]);
+    let turns = list_hostile_turns(&mut cluster);
+    let successors: Vec<_> = turns.windows(2).filter(|pair| pair[0]).map(|pair| pair[1]).collect();
+    // Chance gives 0.32, and two choices 0.54.
+    let share = compute_share(&successors);
+    assert!(
+        share > 0.43,
+        "{share:.2} of the hostile leaders had a hostile successor; expected more than 0.43"
+    );
     assert_eq!(cluster.build_statistics().rejected_messages, 0);
 }
 

@@ -60,7 +60,6 @@ fn forged_parent_certificates_enter_the_chain_but_prove_no_commit() {
 }
 
 #[test]
-#[ignore = "fails until slow_leader accounts for the burst deadline of voters that verified no certificate"]
 fn slow_leader_raises_latency_and_keeps_its_turn() {
     let compute_latency =
         |statistics: &Statistics| statistics.total_receipt_latency_us / statistics.saved_batches;
