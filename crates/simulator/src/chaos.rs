@@ -199,7 +199,7 @@ impl<'a> Chaos<'a> {
         for group in self.hostile.chunks(group_size) {
             let behavior_count = *[1, 1, 1, 2, 3].choose(&mut self.generator).expect("not empty");
             let behaviors: Vec<_> =
-                Behavior::MIXED.choose_multiple(&mut self.generator, behavior_count).copied().collect();
+                Behavior::VARIANTS.choose_multiple(&mut self.generator, behavior_count).copied().collect();
             self.cluster.set_behaviors(group, &behaviors);
             if self.generator.random_ratio(1, 6) {
                 group.iter().for_each(|&validator| self.cluster.mutate_messages(validator, 0.3));

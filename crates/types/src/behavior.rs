@@ -44,11 +44,6 @@ pub enum Behavior {
     HideBlock,
 }
 
-impl Behavior {
-    /// The behaviors of the even mix and of the simulator's random runs: all but `hide_block`.
-    pub const MIXED: &[Self] = <Self as strum::VariantArray>::VARIANTS.split_at(Self::HideBlock as usize).0;
-}
-
 /// What one validator does wrong at present. The default is an honest validator.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hostility {

@@ -1,6 +1,7 @@
 //! Every hostile behavior on real processes: it fires, and no receipt is wrong.
 
 use serde_json::json;
+use strum::VariantArray;
 use wildgate_types::Behavior;
 
 use crate::harness::{TestNetwork, wait_until};
@@ -21,7 +22,7 @@ fn each_behavior_fires_and_every_receipt_matches_the_log() {
     let network =
         TestNetwork::start_scenario("seed = 1\nvalidators = 4\nepoch_length = 4\nbeacon_period = \"1s\"");
     let mut receipts = Vec::new();
-    for behavior in Behavior::MIXED {
+    for behavior in Behavior::VARIANTS {
         let id = network.start_fault(json!({"type": "hostile", "validators": [0], "behaviors": [behavior]}));
         // A silent validator cannot fetch a block that it missed, and then stops counting its own turns.
         let count_turns = || match behavior {

@@ -1,5 +1,6 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
+use strum::VariantArray;
 
 use super::*;
 use crate::network_options::NetworkOptions;
@@ -32,7 +33,7 @@ fn hostile_preset_mixes_all_behaviors_and_stalls_every_minute() {
     let scenario = create_preset("hostile", 100, 7);
     let mut plan = create_ready_plan(&scenario);
     assert_eq!(plan.lasting.past_behaviors.len(), 33);
-    for behavior in Behavior::MIXED {
+    for behavior in Behavior::VARIANTS {
         let count =
             plan.lasting.past_behaviors.values().filter(|behaviors| behaviors.contains(behavior)).count();
         assert!((2..=3).contains(&count), "{behavior}: {count}");

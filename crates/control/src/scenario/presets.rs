@@ -1,5 +1,6 @@
 //! The built-in scenarios. Their counts scale with the fault limit.
 
+use strum::VariantArray;
 use wildgate_node::Delay;
 use wildgate_types::Behavior;
 
@@ -59,7 +60,7 @@ impl Preset {
 
 /// One behavior per validator. The seed chooses the behaviors that get the remainder.
 pub(super) fn generate_hostile_mix(seed: u64, hostile_count: u16) -> Vec<Fault> {
-    let behaviors = shuffle_items(seed, "behaviors", Behavior::MIXED.iter().copied());
+    let behaviors = shuffle_items(seed, "behaviors", Behavior::VARIANTS.iter().copied());
     let behavior_count = behaviors.len() as u16;
     let create_fault = |(index, behavior): (u16, Behavior)| {
         let count = (hostile_count - index).div_ceil(behavior_count);

@@ -90,7 +90,6 @@ fn flood_by_33_of_100_adds_at_most_200_checks_per_second() {
 }
 
 #[test]
-#[ignore = "fails until the simulator runs the real producer"]
 fn network_without_a_quorum_is_nearly_idle() {
     const DURATION_S: u32 = 60;
     let mut cluster = Cluster::new(build_default_config(1, 100));

@@ -36,19 +36,16 @@ fn latency_is_bounded_with_33_of_100_grinding_without_downtime() {
 }
 
 #[test]
-#[ignore = "fails until the beacon state takes its time from the writers"]
 fn latency_is_bounded_with_33_of_100_grinding_after_5_minutes_of_downtime() {
     check_latency(100, 33, 300);
 }
 
 #[test]
-#[ignore = "fails until the beacon state takes its time from the writers"]
 fn latency_is_bounded_with_3_of_100_grinding_after_an_hour_of_downtime() {
     check_latency(100, 3, 3_600);
 }
 
 #[test]
-#[ignore = "fails until the beacon state takes its time from the writers"]
 fn latency_is_bounded_with_10_of_31_grinding_after_an_hour_of_downtime() {
     check_latency(31, 10, 3_600);
 }

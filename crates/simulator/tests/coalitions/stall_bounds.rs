@@ -1,6 +1,7 @@
 //! The longest stall and the latency while `f` validators are hostile.
 
 use rayon::prelude::*;
+use strum::VariantArray;
 use wildgate_types::{Behavior, compute_fault_limit};
 
 use crate::measurement::*;
@@ -8,7 +9,7 @@ use crate::support::*;
 
 fn check_each_behavior(validator_count: usize) {
     let hostile_count = compute_fault_limit(validator_count) as u16;
-    Behavior::MIXED.par_iter().for_each(|&behavior| {
+    Behavior::VARIANTS.par_iter().for_each(|&behavior| {
         check_seeds(1, |seed| {
             let mut config = build_default_config(seed, validator_count);
             config.parameters.epoch_length = 8;
@@ -33,7 +34,9 @@ fn each_behavior_keeps_the_bounds_at_100_validators() {
 fn even_mix_keeps_the_bounds_at_100_validators() {
     check_seeds(2, |seed| {
         let mut cluster = start_coalition(build_default_config(seed, 100), 0, &[]);
-        for (validator, &behavior) in list_validators(0..33).into_iter().zip(Behavior::MIXED.iter().cycle()) {
+        for (validator, &behavior) in
+            list_validators(0..33).into_iter().zip(Behavior::VARIANTS.iter().cycle())
+        {
             cluster.set_behaviors(&[validator], &[behavior]);
         }
         assert_bounded_delays(&mut cluster, 40 * SECOND);

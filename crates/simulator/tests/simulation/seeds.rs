@@ -1,5 +1,6 @@
 //! The quick fixed set of random scenarios.
 
+use strum::VariantArray;
 use wildgate_simulator::{Profile, SimulationOptions, Summary, simulate_seed, simulate_seeds};
 use wildgate_types::Behavior;
 
@@ -15,7 +16,7 @@ fn check_seeds(validator_count: usize, seed_count: u64, profile: Profile) -> Sum
 #[test]
 fn invariants_hold_at_4_validators() {
     let statistics = check_seeds(4, 1_000, Profile::Chaos).statistics;
-    assert_eq!(statistics.behavior_actions.len(), Behavior::MIXED.len());
+    assert_eq!(statistics.behavior_actions.len(), Behavior::VARIANTS.len());
     assert!(statistics.crashes > 0 && statistics.misconduct_proofs > 0 && statistics.rejected_messages > 0);
 }
 
