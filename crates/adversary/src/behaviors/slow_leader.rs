@@ -22,6 +22,9 @@ pub(super) struct SlowLeader {
     is_parent_published: bool,
     /// When the proposal of `rank` left, until it is certified.
     release_time: Option<Duration>,
+    last_release_time: Duration,
+    /// The replica's deadline counts from its held proposal, and the voters' from the previous one.
+    deadline_offset: Duration,
     /// A decaying maximum of the time from a proposal to its certificate.
     round_time: Duration,
     held_vote: Option<(Duration, Envelope)>,
@@ -33,11 +36,13 @@ impl SlowLeader {
         let path = context.replica.find_certified_path().unwrap_or_default();
         let round_count = if path.iter().any(|block| !block.batches.is_empty()) { 2 } else { 3 };
         let (deadline, _) = context.replica.get_view_deadline();
-        deadline.saturating_sub(self.round_time * round_count + context.block_interval / 2)
+        let margin = self.round_time * round_count + self.deadline_offset.max(context.block_interval / 2);
+        deadline.saturating_sub(margin)
     }
 
     fn release_proposals(&mut self, context: &mut Context<'_>) {
         self.release_time = Some(context.now);
+        self.last_release_time = context.now;
         for (recipients, message) in std::mem::take(&mut self.held_proposals) {
             context.send_envelope(Envelope { recipients, message });
         }
@@ -59,6 +64,8 @@ impl Attack for SlowLeader {
             Message::Proposal(proposal) => {
                 if proposal.block.rank != self.rank {
                     self.rank = proposal.block.rank;
+                    self.deadline_offset =
+                        (context.now - self.last_release_time).min(context.block_interval * 5 / 4);
                     self.held_proposals.clear();
                     self.is_parent_published = false;
                 }
