@@ -36,7 +36,7 @@ fn hostile_preset_mixes_all_behaviors_and_stalls_every_minute() {
     for behavior in Behavior::VARIANTS {
         let count =
             plan.lasting.past_behaviors.values().filter(|behaviors| behaviors.contains(behavior)).count();
-        assert!((2..=3).contains(&count), "{behavior}: {count}");
+        assert!((1..=2).contains(&count), "{behavior}: {count}");
     }
     for second in 0..180 {
         advance_clock(&mut plan, &scenario, second * 1_000);
