@@ -1,4 +1,4 @@
-//! Bounds the work that each peer can cause.
+//! Bounds the work that peers and readers can cause.
 //!
 //! A valid certificate is verified only if it is news, so the budgets are for invalid ones and for requests.
 
@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use wildgate_types::{Block, Height, Peer};
 
+use crate::context::Context;
 use crate::interface::Violation;
 use crate::rate_limiter::RateLimiter;
 
@@ -16,6 +17,10 @@ const MUTE_DURATION: Duration = Duration::from_secs(1);
 const CHECK_SUSPENSION: Duration = Duration::from_secs(30);
 /// Between the checks that any validators' status requests cause.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
+/// Readers make all validators together commit at most once in this time, each after a first few commits.
+const READ_COMMIT_INTERVAL: Duration = Duration::from_millis(5);
+const READ_COMMIT_BURST_COUNT: u32 = 3;
 
 // Each peer has a budget of one second of cost per second for small replies, and another for blocks.
 const REPLY_BURST: Duration = Duration::from_millis(200);
@@ -39,6 +44,7 @@ struct PeerBudget {
 pub(crate) struct Budgets {
     peers: BTreeMap<Peer, PeerBudget>,
     status_checks: RateLimiter,
+    read_commits: RateLimiter,
 }
 
 impl Budgets {
@@ -82,6 +88,15 @@ impl Budgets {
             let is_repeated = height <= budget.served_height;
             budget.blocks.charge_cost(now, if is_repeated { REPEATED_BLOCK_COST } else { NEW_BLOCK_COST });
             budget.served_height = budget.served_height.max(height);
+        }
+    }
+
+    /// Runs `commit_blocks`, which returns whether it did any pairing check, unless readers are over their budget.
+    pub fn limit_read_commit(&mut self, context: &Context, commit_blocks: impl FnOnce() -> bool) {
+        let cost = READ_COMMIT_INTERVAL * context.committee.get_validator_count() as u32;
+        if self.read_commits.get_ready_time(cost * READ_COMMIT_BURST_COUNT) <= context.now && commit_blocks()
+        {
+            self.read_commits.charge_cost(context.now, cost);
         }
     }
 

@@ -49,6 +49,7 @@ pub enum Input {
     /// The time from `Replica::get_next_deadline` has passed.
     Timer,
     /// A reader needs the committed chain, which lags by up to an epoch while verification is deferred.
+    /// Frequent requests are ignored, which leaves a lag of up to 5 ms per validator of the network.
     ReadRequested,
     /// The network's round trip time to a quorum and to the producers, without any processing.
     RoundTripMeasured(Duration),

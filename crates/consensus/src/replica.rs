@@ -131,7 +131,10 @@ impl Replica {
             Input::Connected(peer) => self.handle_connection(peer, true),
             Input::Disconnected(peer) => self.handle_connection(peer, false),
             Input::Timer => {}
-            Input::ReadRequested => self.certificates.verify_commit(&mut self.effects),
+            Input::ReadRequested => self.budgets.limit_read_commit(&self.context, || {
+                self.certificates.verify_commit(&mut self.effects);
+                self.certificates.has_checked || !self.certificates.new_commits.is_empty()
+            }),
             Input::RoundTripMeasured(round_trip) => {
                 self.context.timing.set_round_trip(round_trip);
                 self.pools.work.is_local = self.context.timing.is_network_local();

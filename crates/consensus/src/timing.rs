@@ -79,13 +79,14 @@ const MAX_MEASURED_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_BACKOFF_ATTEMPT: u32 = 4;
 /// Each such attempt adds a quarter up to this much, so the base timeout grows with the root of an outage's length.
 const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
-/// Relays end a view within a few base timeouts, whatever a coalition does. If two view changes in a row take
-/// more than this many, the network is slow, and growth by quarters would take minutes.
+/// Relays end a view within a few base timeouts, whatever a coalition does. If several view changes in a row
+/// take more than this many, the network is slow, and growth by quarters would take minutes.
 const SLOW_VIEW_CHANGE_FACTOR: u32 = 8;
-/// A view change takes two message delays, and a block needs a base timeout of about one.
-const VIEW_CHANGE_DIVISOR: u32 = 3;
-/// Two outages in a row look like a slow network.
-const MAX_BACKOFF_JUMP_FACTOR: u32 = 16;
+/// Fewer could be separate outages.
+const SLOW_VIEW_CHANGE_COUNT: usize = 3;
+/// A view change takes at least one message delay, and the deadlines need a base timeout of two.
+const VIEW_CHANGE_TIMEOUT_FACTOR: u32 = 2;
+const MAX_BACKOFF_JUMP: Duration = Duration::from_secs(12);
 /// The backoff halves with every eight blocks.
 const BACKOFF_DECAY_PER_BLOCK: f64 = 0.917;
 
@@ -99,8 +100,8 @@ struct Backoff {
     /// The value at `height`.
     timeout: Duration,
     height: Height,
-    /// How long the previous view was overdue, if it failed and nothing has committed since.
-    last_overdue_time: Duration,
+    /// How long each of the last failed views was overdue; zeros after a commit.
+    overdue_times: [Duration; SLOW_VIEW_CHANGE_COUNT],
 }
 
 pub(crate) struct Timing {
@@ -125,7 +126,7 @@ impl Timing {
             vote_delays: Default::default(),
             next_sample_index: 0,
             round_trip: Duration::ZERO,
-            backoff: Backoff { timeout, height: committed_height, last_overdue_time: Duration::ZERO },
+            backoff: Backoff { timeout, height: committed_height, overdue_times: Default::default() },
             committed_height,
             step: 0,
             block_interval: min_block_interval,
@@ -181,7 +182,7 @@ impl Timing {
 
     pub fn record_commit(&mut self, height: Height) {
         self.committed_height = height;
-        self.backoff.last_overdue_time = Duration::ZERO;
+        self.backoff.overdue_times = Default::default();
         self.update_base_timeout();
     }
 
@@ -194,10 +195,11 @@ impl Timing {
             return;
         }
         let (timeout, backoff) = (self.base_timeout, &mut self.backoff);
-        let view_change_time = overdue_time.min(backoff.last_overdue_time);
-        backoff.last_overdue_time = overdue_time;
+        backoff.overdue_times.rotate_right(1);
+        backoff.overdue_times[0] = overdue_time;
+        let view_change_time = backoff.overdue_times.into_iter().min().unwrap_or_default();
         if view_change_time > timeout * SLOW_VIEW_CHANGE_FACTOR {
-            backoff.timeout = (view_change_time / VIEW_CHANGE_DIVISOR).min(timeout * MAX_BACKOFF_JUMP_FACTOR);
+            backoff.timeout = timeout + MAX_BACKOFF_JUMP.min(view_change_time * VIEW_CHANGE_TIMEOUT_FACTOR);
         } else if view.attempt >= FIRST_BACKOFF_ATTEMPT {
             backoff.timeout = timeout + MAX_BACKOFF_STEP.min(timeout / 4);
         }

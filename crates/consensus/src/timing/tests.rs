@@ -32,13 +32,13 @@ fn backoff_starts_at_the_fourth_attempt_and_has_no_bound() {
 }
 
 #[test]
-fn two_slow_view_changes_raise_the_backoff_at_once_and_one_outage_does_not() {
+fn three_slow_view_changes_raise_the_backoff_at_once_and_two_outages_do_not() {
     let slow = Duration::from_millis(1_500);
-    assert_eq!(fail_views(&mut create_warm_timing(), &[slow, slow]), slow / 3);
-    assert_eq!(fail_views(&mut create_warm_timing(), &[INTERVAL, HOUR, INTERVAL]), INTERVAL);
-    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR, HOUR]), 16 * INTERVAL);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR, slow, HOUR]), INTERVAL + 2 * slow);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR, HOUR, INTERVAL]), INTERVAL);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR; 3]), INTERVAL + MAX_BACKOFF_JUMP);
     let mut timing = create_warm_timing();
-    fail_views(&mut timing, &[HOUR]);
+    fail_views(&mut timing, &[HOUR; 2]);
     timing.record_commit(Height(33));
     assert_eq!(fail_views(&mut timing, &[HOUR]), INTERVAL);
 }
@@ -46,7 +46,7 @@ fn two_slow_view_changes_raise_the_backoff_at_once_and_one_outage_does_not() {
 #[test]
 fn unverified_steps_lower_the_backoff_only_in_their_own_view() {
     let mut timing = create_warm_timing();
-    let raised = fail_views(&mut timing, &[HOUR, HOUR]);
+    let raised = fail_views(&mut timing, &[INTERVAL * 10; 3]);
     timing.record_step(16);
     assert!(timing.get_base_timeout().abs_diff(raised / 4) < INTERVAL / 40);
     timing.record_commit(Height(40));

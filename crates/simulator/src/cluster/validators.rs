@@ -9,6 +9,7 @@ use wildgate_types::{
     CommittedSegment, Committee, Height, Hostility, LogRecord, Message, Peer, ValidatorIndex, VotingState,
 };
 
+use super::threads::Work;
 use super::{Cluster, START_UNIX_TIME};
 use crate::checkers::{LivenessGoal, require_condition};
 use crate::disk::Disk;
@@ -127,6 +128,9 @@ impl Cluster {
     pub(super) fn report_delay(&mut self, endpoint: Endpoint, delay: LocalDelay) {
         self.record_trace(format_args!("{endpoint} has the local delay {delay:?}"));
         self.local_delays.push(delay);
+        if let LocalDelay::Vote(delay) = delay {
+            self.queue_work(endpoint, Work::Input(Input::VoteDelayMeasured(delay)));
+        }
     }
 
     fn apply_output(&mut self, endpoint: Endpoint, output: Output) {
