@@ -1,5 +1,6 @@
 //! What every part of a replica may read. Only the replica changes it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +21,8 @@ pub(crate) struct Context {
     pub leader: ValidatorIndex,
     /// The leaders of the current epoch.
     pub schedule: Schedule,
+    /// The validators that are known to be unreachable.
+    pub disconnected: BTreeSet<ValidatorIndex>,
 }
 
 impl Context {

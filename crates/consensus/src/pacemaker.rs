@@ -1,9 +1,8 @@
 //! Decides when a validator gives up on the current leader. Nothing here affects safety.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wildgate_types::{BatchNumber, Block, ProducerId, ValidatorIndex};
+use wildgate_types::{BatchNumber, Block, ProducerId};
 
 use crate::context::Context;
 use crate::interface::TimeoutCause;
@@ -42,7 +41,6 @@ pub(crate) struct Pacemaker {
     earliest_start_time: Duration,
     progress: ViewProgress,
     last_check_time: Duration,
-    disconnected: BTreeSet<ValidatorIndex>,
 }
 
 impl Pacemaker {
@@ -52,7 +50,6 @@ impl Pacemaker {
             earliest_start_time: start_time,
             progress: ViewProgress { start_time, ..ViewProgress::default() },
             last_check_time: start_time,
-            disconnected: BTreeSet::new(),
         }
     }
 
@@ -102,18 +99,6 @@ impl Pacemaker {
         }
     }
 
-    pub fn set_connected(&mut self, validator: ValidatorIndex, is_connected: bool) {
-        if is_connected {
-            self.disconnected.remove(&validator);
-        } else {
-            self.disconnected.insert(validator);
-        }
-    }
-
-    pub fn is_disconnected(&self, validator: ValidatorIndex) -> bool {
-        self.disconnected.contains(&validator)
-    }
-
     pub fn force_timeout(&mut self, now: Duration, cause: TimeoutCause) {
         self.progress.forced_deadline.get_or_insert((now, cause));
     }
@@ -130,7 +115,7 @@ impl Pacemaker {
         }
         // Skipping more than `f` leaders in an epoch could skip every honest one forever.
         let may_skip = context.view.attempt as usize <= context.committee.get_fault_limit();
-        if may_skip && self.is_disconnected(context.leader) {
+        if may_skip && context.disconnected.contains(&context.leader) {
             return (progress.proposal_time.unwrap_or(progress.start_time), TimeoutCause::FastSkip);
         }
         let no_commit_timeout = MIN_NO_COMMIT_TIMEOUT.max(timing.scale_base_timeout(NO_COMMIT_FACTOR));

@@ -97,8 +97,10 @@ impl Relay {
             return;
         }
         let Some(aggregate) = self.aggregate_shares(context, required_count, effects) else { return };
-        let recipients =
-            context.committee.list_validators().filter(|&index| !self.collector.has_share(index));
+        let recipients = context
+            .committee
+            .list_validators()
+            .filter(|index| !self.collector.has_share(*index) && !context.disconnected.contains(index));
         let message = Message::TimeoutAggregate(TimeoutCertificate { view: context.view, aggregate });
         effects.send_after_sync(recipients, Unsynced::new(message));
         let next_time = context.now + RETRANSMISSION_INTERVAL * (1 << self.amplification_count);

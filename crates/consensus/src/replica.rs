@@ -3,6 +3,7 @@
 //! A handler only records what a message proves. A step then forms certificates, changes the view at most once,
 //! and lets each part do what has become possible or due in that view.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -101,6 +102,7 @@ impl Replica {
                 view,
                 leader,
                 schedule,
+                disconnected: BTreeSet::new(),
             },
         };
         replica.update_view(EvidenceSource::Other);
@@ -327,7 +329,8 @@ impl Replica {
     fn handle_connection(&mut self, peer: Peer, is_connected: bool) {
         self.budgets.record_connection(peer);
         match peer {
-            Peer::Validator(validator) => self.pacemaker.set_connected(validator, is_connected),
+            Peer::Validator(validator) if is_connected => _ = self.context.disconnected.remove(&validator),
+            Peer::Validator(validator) => _ = self.context.disconnected.insert(validator),
             Peer::Producer(producer) => {
                 // A new connection may be a new process, which announces its own batches.
                 self.pools.work.remove_producer(producer);
@@ -563,7 +566,7 @@ impl Replica {
         if let Some(proposal) = proposal {
             self.process_proposal(proposal);
         }
-        self.sync.advance_requests(&self.context, &self.certificates, &self.pacemaker, &mut self.effects);
+        self.sync.advance_requests(&self.context, &self.certificates, &mut self.effects);
         let is_catching_up = self.sync.is_catching_up(&self.context, &self.certificates);
         self.startup.advance_phase(&self.context, &mut self.certificates, is_catching_up, &mut self.effects);
         if self.startup.can_vote(&self.certificates) {

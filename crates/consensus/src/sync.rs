@@ -12,7 +12,6 @@ use wildgate_types::{Message, ValidatorIndex, VoteData};
 use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::effects::Effects;
-use crate::pacemaker::Pacemaker;
 use crate::timers::Timer;
 use crate::timing::{BULK_SYNC_FACTOR, RETRANSMISSION_INTERVAL};
 
@@ -80,7 +79,6 @@ impl BlockSync {
         &mut self,
         context: &Context,
         certificates: &Certificates,
-        pacemaker: &Pacemaker,
         effects: &mut Effects,
     ) {
         self.claims.retain(|_, claim| certificates.is_ahead(&claim.vote));
@@ -96,7 +94,7 @@ impl BlockSync {
             self.deadline = None;
             self.failure_count = MAX_DOUBLING_COUNT.min(self.failure_count + 1);
         }
-        let sources = self.select_sources(context, certificates, pacemaker);
+        let sources = self.select_sources(context, certificates);
         let Some(&last_source) = sources.last() else { return };
         self.last_source = last_source;
         request_blocks(certificates, sources, effects);
@@ -109,12 +107,7 @@ impl BlockSync {
     }
 
     /// The next claimants in rotation, or else any validators.
-    fn select_sources(
-        &mut self,
-        context: &Context,
-        certificates: &Certificates,
-        pacemaker: &Pacemaker,
-    ) -> Vec<ValidatorIndex> {
+    fn select_sources(&mut self, context: &Context, certificates: &Certificates) -> Vec<ValidatorIndex> {
         let validator_count = context.committee.get_validator_count() as u16;
         let mut sources: Vec<_> = (1..=validator_count)
             .map(|offset| ValidatorIndex((self.last_source.0 + offset) % validator_count))
@@ -125,7 +118,7 @@ impl BlockSync {
         if !self.is_required(context, certificates) {
             sources.retain(is_claimant);
         }
-        sources.sort_by_key(|index| (!is_claimant(index), pacemaker.is_disconnected(*index)));
+        sources.sort_by_key(|index| (!is_claimant(index), context.disconnected.contains(index)));
         sources.truncate(1 << self.failure_count);
         for source in &sources {
             if let Some(claim) = self.claims.get_mut(source) {

@@ -26,8 +26,11 @@ const RESPONSE_TIMEOUT: Duration = Duration::from_millis(1_500);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
-/// Added to `MAX_BACKOFF` between validators, until there is a message for the peer.
-const IDLE_BACKOFF: Duration = Duration::from_secs(5);
+/// Added to `MAX_BACKOFF` between validators, until there is a message for the peer. One that restarts has a
+/// message for every other.
+const IDLE_BACKOFF: Duration = Duration::from_secs(30);
+/// A leader without an operator's values costs nothing, as producers submit them too.
+const MAX_OPERATOR_BACKOFF: Duration = Duration::from_secs(4);
 /// A validator dials this many peers at once, and then one per `MESH_DIAL_INTERVAL`.
 const MESH_BURST_COUNT: usize = 64;
 const MESH_DIAL_INTERVAL: Duration = Duration::from_millis(20);
@@ -121,6 +124,10 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
     let link = &endpoint.links[&peer];
     let Some(address) = &link.address else { return };
     let is_validator = matches!(endpoint.credentials.identity, Peer::Validator(_));
+    let max_backoff = match (endpoint.credentials.identity, peer) {
+        (Peer::Operator(_), Peer::Validator(_)) => MAX_OPERATOR_BACKOFF,
+        _ => MAX_BACKOFF,
+    };
     // A connection that was just lost is not redialed at once, or a peer that accepts and then
     // closes each one would keep this node busy with handshakes.
     let mut backoff = if link.is_down() { MIN_BACKOFF } else { Duration::ZERO };
@@ -134,7 +141,7 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
         if let Err(error) = dial_peer(&endpoint, link, address).await {
             report_failure(&endpoint, link, address, &error).await;
         }
-        backoff = (backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        backoff = (backoff * 2).clamp(MIN_BACKOFF, max_backoff);
     }
 }
 
