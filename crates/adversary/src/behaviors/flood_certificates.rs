@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{
-    AggregateSignature, Block, Digest, Epoch, Evidence, Height, Message, Peer, Proposal, Rank, SignerSet,
-    TimeoutCertificate, View,
+    AggregateSignature, Block, Digest, Epoch, Evidence, Height, Message, Peer, Proposal, QuorumCertificate,
+    Rank, SignerSet, TimeoutCertificate, View,
 };
 
 use crate::attack::{Attack, Context};
@@ -70,6 +70,15 @@ fn build_future_proposal(context: &Context<'_>, block: &Block, evidence: &Eviden
     Message::Proposal(Proposal { block, shards: Vec::new(), signature, timeout_certificate })
 }
 
+/// A claim that `block` is certified already. An honest voter may pass on an invalid deferred certificate, so this
+/// is no violation, and it reaches the leader while it collects the votes for `block`.
+fn build_deferred_claim(context: &Context<'_>, block: &Block) -> Message {
+    let vote = block.build_vote_data();
+    let signature = context.sign_vote(vote).signature;
+    let aggregate = AggregateSignature { signature, ..block.parent_certificate.aggregate.clone() };
+    Message::DeferredCertificate(QuorumCertificate { vote, aggregate })
+}
+
 impl FloodCertificates {
     fn list_targets(&self, context: &Context<'_>) -> Vec<Peer> {
         let (_, honest) = context.partition_validators();
@@ -109,6 +118,10 @@ impl Attack for FloodCertificates {
             && !context.is_colluder(*sender)
             && block.get_height() > Height(1)
         {
+            if block.rank.step == 1 {
+                let message = build_deferred_claim(context, block);
+                context.send_envelope(Envelope { recipients: vec![*sender], message });
+            }
             self.latest_block = Some(block.clone());
         }
         // An idle leader publishes the certificate of its last block, which the replica may not verify.

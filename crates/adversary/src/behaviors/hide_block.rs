@@ -1,5 +1,5 @@
 //! `hide_block`: certifies a block that only the last leaders of the schedule hold, and reveals its
-//! certificate to each honest leader without the block.
+//! certificate to each honest leader, usually without the block.
 //!
 //! It sends honest validators no vote, timeout or block, so an honest leader needs every honest vote if there
 //! are `f` such validators. Colluders exchange the hidden branch as a `SyncResponse` whose last block is a
@@ -50,7 +50,12 @@ impl HideBlock {
     /// Reveals the lowest certificate above `rank`, which leaves the others for the leader's next proposals.
     fn reveal_certificate(&self, context: &mut Context<'_>, leader: Peer, rank: Rank) {
         let Some(certificate) = self.list_certificates(rank).next().cloned() else { return };
-        let message = match context.choose_index(3) {
+        let message = match context.choose_index(4) {
+            3 => {
+                // With its blocks the leader adopts the certificate, and then the voters lack the next parent.
+                let index = self.branch.iter().position(|block| block.parent_certificate == certificate);
+                build_sync_response(&self.branch[..index.unwrap_or(0)], &certificate)
+            }
             0 => Message::DeferredCertificate(certificate),
             1 => build_sync_response(&[], &certificate),
             _ => Message::Evidence(build_evidence(certificate)),

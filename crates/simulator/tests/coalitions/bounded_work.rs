@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use wildgate_consensus::Input;
 use wildgate_simulator::Cluster;
-use wildgate_types::{Behavior, Message, Peer, ValidatorIndex};
+use wildgate_types::{Behavior, Message, Peer, Rank, ValidatorIndex};
 
 use crate::measurement::*;
 use crate::support::*;
@@ -87,6 +87,32 @@ fn flood_by_33_of_100_adds_at_most_200_checks_per_second() {
         flooded_rate <= honest_rate + 200,
         "{flooded_rate} checks per second; {honest_rate} without the flood"
     );
+}
+
+/// A turn's first rounds have the shortest deadlines, and the leader does its checks one after another.
+#[test]
+#[ignore = "fails until a leader compares a deferred certificate with its block and view before checking it"]
+fn flood_adds_few_checks_to_the_first_rounds_of_an_honest_leader() {
+    let mut cluster = start_coalition(build_default_config(1, 100), 33, &[Behavior::FloodCertificates]);
+    wait_for_height(&mut cluster, 2);
+    for _ in 0..3 {
+        let view_count = cluster.get_leaders().len();
+        wait_until(&mut cluster, |cluster| {
+            cluster.get_leaders().len() > view_count && get_leader(cluster).0 >= 33
+        });
+        let leader = get_leader(&cluster);
+        let view = *cluster.get_leaders().keys().next_back().unwrap();
+        let previous_count = cluster.count_process_pairings(leader.to_usize());
+        wait_until(&mut cluster, |cluster| {
+            get_replica(cluster, leader.to_usize()).build_evidence().highest_certificate.vote.rank
+                >= Rank { view, step: 2 }
+        });
+        let pairing_count = cluster.count_process_pairings(leader.to_usize()) - previous_count;
+        assert!(
+            pairing_count <= 12,
+            "the leader of view {view} did {pairing_count} pairing checks; expected at most 12"
+        );
+    }
 }
 
 #[test]
