@@ -14,7 +14,7 @@ use wildgate_transport::Transport;
 use wildgate_types::{ByteArray, Ed25519Signer, NodeKeys, Peer, ProducerId, Round, Tuning};
 
 use crate::driver::{Clock, Driver, ShardServer, SharedQueue};
-use crate::shards::{ShardFetcher, ShardRequest};
+use crate::shards::{CopyRequest, ShardFetcher};
 use crate::{ChainObserver, ClientStatus, ProducerPhase, Receipt, WriteError};
 
 const MAX_QUEUED_ROUND_COUNT: usize = 64;
@@ -132,9 +132,9 @@ impl Client {
         &self.fetcher
     }
 
-    /// For an owner that stores payloads: passes validators' requests for their own shards to
+    /// For an owner that stores payloads: passes validators' requests for shards and payloads to
     /// `queue_request`, which must not block. Only the first call has an effect.
-    pub fn set_shard_server(&self, queue_request: impl Fn(ShardRequest) + Send + Sync + 'static) {
+    pub fn set_shard_server(&self, queue_request: impl Fn(CopyRequest) + Send + Sync + 'static) {
         _ = self.shard_server.set(Box::new(queue_request));
     }
 

@@ -15,13 +15,13 @@ use wildgate_producer::{Output, Producer, SealedWrites, WriteQueue};
 use wildgate_transport::{Event, EventReceiver, Transport};
 use wildgate_types::{Committee, Message, Peer, Round};
 
-use crate::shards::{ShardFetcher, ShardRequest};
+use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
 use crate::{ChainEvent, ClientStatus, ProducerPhase, Receipt, WriteError};
 
 /// Called on the client's task before the receipts of a commit are issued, so it must not block.
 pub type ChainObserver = Box<dyn FnMut(ChainEvent) + Send>;
 
-pub(crate) type ShardServer = Box<dyn Fn(ShardRequest) + Send + Sync>;
+pub(crate) type ShardServer = Box<dyn Fn(CopyRequest) + Send + Sync>;
 
 type Reply = oneshot::Sender<Receipt>;
 
@@ -102,17 +102,22 @@ impl Driver {
                 self.fetcher.handle_response(sender, request_id, blocks);
             }
             Event::Message(peer, Message::ShardRequest { request_id, heights }) => {
-                let request = ShardRequest { peer, request_id, heights };
-                match self.shard_server.get() {
-                    Some(queue_request) => queue_request(request),
-                    // The validator then asks its peers without waiting for a timeout.
-                    None => self.transport.send(peer, &request.build_response(Vec::new())),
-                }
+                self.queue_copy_request(CopyRequest::Shards(ShardRequest { peer, request_id, heights }));
+            }
+            Event::Message(peer, Message::PayloadRequest { request_id, height, batch_index }) => {
+                self.queue_copy_request(CopyRequest::Payload { peer, request_id, height, batch_index });
             }
             Event::Message(sender, message) => self.producer.handle_message(now, sender, message),
             Event::Connected(Peer::Validator(index)) => self.producer.handle_connected(now, index),
             Event::Disconnected(Peer::Validator(index)) => self.producer.handle_disconnected(index),
             Event::Connected(_) | Event::Disconnected(_) => {}
+        }
+    }
+
+    fn queue_copy_request(&self, request: CopyRequest) {
+        match self.shard_server.get() {
+            Some(queue_request) => queue_request(request),
+            None => self.transport.send(request.get_peer(), &request.build_empty_response()),
         }
     }
 

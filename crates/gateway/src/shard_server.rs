@@ -1,4 +1,5 @@
-//! Encodes the shards that validators have lost from the local log, on one thread of low priority.
+//! Serves validators from the local log, on one thread of low priority: their lost shards, and payloads for
+//! their readers.
 //!
 //! That thread also paces the repairs: however many validators wait for it, they get at most one core.
 
@@ -7,9 +8,9 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
-use wildgate_client::shards::{HeightShards, RequestQueue, ShardRequest};
+use wildgate_client::shards::{CopyRequest, HeightShards, PeerRequest, RequestQueue, ShardRequest};
 use wildgate_payload::SingleShardEncoder;
-use wildgate_types::{Peer, StoredPayload};
+use wildgate_types::{Message, Peer, StoredPayload};
 
 use crate::state::Gateway;
 
@@ -20,17 +21,17 @@ const MAX_UNSENT_RESPONSE_COUNT: usize = 2;
 
 #[derive(Default)]
 struct SharedRequests {
-    queue: Mutex<RequestQueue>,
+    queue: Mutex<RequestQueue<CopyRequest>>,
     arrival: Condvar,
 }
 
 impl SharedRequests {
-    fn push_request(&self, request: ShardRequest) {
+    fn push_request(&self, request: CopyRequest) {
         self.queue.lock().push_request(request);
         self.arrival.notify_one();
     }
 
-    fn wait_for_request(&self) -> Option<ShardRequest> {
+    fn wait_for_request(&self) -> Option<CopyRequest> {
         let mut queue = self.queue.lock();
         self.arrival.wait_while(&mut queue, |queue| queue.is_empty());
         queue.pop_request()
@@ -45,8 +46,8 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
         // On Linux the nice value is per thread.
         _ = rustix::process::nice(NICE_INCREMENT);
         while let Some(request) = thread_requests.wait_for_request() {
-            let response = request.build_response(encode_requested_shards(&thread_gateway, &request));
-            if response_sender.blocking_send((request.peer, response)).is_err() {
+            let response = build_response(&thread_gateway, &request);
+            if response_sender.blocking_send((request.get_peer(), response)).is_err() {
                 break;
             }
         }
@@ -56,6 +57,16 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
         // Sending locks the connection, so a preempted thread of low priority would hold up the client.
         let (peer, response) = responses.recv().await.context("the shard thread has stopped")?;
         gateway.client.get_transport().send(peer, &response);
+    }
+}
+
+fn build_response(gateway: &Gateway, request: &CopyRequest) -> Message {
+    match *request {
+        CopyRequest::Shards(ref request) => request.build_response(encode_requested_shards(gateway, request)),
+        CopyRequest::Payload { request_id, height, batch_index, .. } => {
+            let payload = gateway.log.read_payload(height, batch_index as usize).unwrap_or_default();
+            Message::PayloadResponse { request_id, payload }
+        }
     }
 }
 

@@ -90,6 +90,16 @@ pub fn decode_batch(committee: &Committee, header: &BatchHeader, payload: &[u8])
     decode_with_tree(committee, header, payload).0
 }
 
+/// For a `payload` from a gateway, which has sealed or decoded it: checks only that it gives the `shards_root`
+/// of `header`, which binds every byte. That skips the hashing and parsing of each record.
+pub fn decode_copy(committee: &Committee, header: &BatchHeader, payload: &[u8]) -> Option<DecodedBatch> {
+    if payload.len() != header.payload_size as usize {
+        return None;
+    }
+    build_shard_tree(committee, header, payload, |_, _| {})?;
+    Some(DecodedBatch::from_verified_payload(header, payload))
+}
+
 /// Like [`decode_batch`], and also returns what a local copy stores for the batch.
 pub fn verify_payload(
     committee: &Committee,

@@ -11,7 +11,8 @@ mod layout;
 mod record;
 
 pub use batch::{
-    DecodedBatch, PLACEHOLDER_RECORD, SealError, SealedPayload, decode_batch, seal_batch, verify_payload,
+    DecodedBatch, PLACEHOLDER_RECORD, SealError, SealedPayload, decode_batch, decode_copy, seal_batch,
+    verify_payload,
 };
 pub use body::parse_request_body;
 pub use erasure::{RestoreError, SingleShardEncoder, encode_shards, rebuild_shard, restore_payload};

@@ -4,7 +4,9 @@
 //! validators that should suffice, and asks more as soon as one lies, lacks a shard or is late.
 
 mod collector;
+mod copies;
 mod own_shards;
+mod producer_requests;
 mod ranking;
 mod serving;
 #[cfg(test)]
@@ -23,9 +25,10 @@ use wildgate_transport::Transport;
 use wildgate_types::{Blob, Block, BlockData, Committee, Height, Message, Peer, Shard, ValidatorIndex};
 
 use self::collector::ShardCollector;
+pub use self::copies::CopyFetcher;
 pub use self::own_shards::{OwnShardFetcher, OwnShards};
 use self::ranking::{Outcome, PeerRanking};
-pub use self::serving::{RequestQueue, ShardRequest};
+pub use self::serving::{CopyRequest, PeerRequest, RequestQueue, ShardRequest};
 
 /// A group's payloads total at most this much, unless it is a single block.
 const MAX_GROUP_PAYLOAD_BYTES: usize = 512 << 10;

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Bound;
 
 use wildgate_types::limits::MAX_SHARD_REQUEST_HEIGHT_COUNT;
-use wildgate_types::{Height, Message, Peer, Shard};
+use wildgate_types::{Blob, Height, Message, Peer, Shard};
 
 use super::HeightShards;
 
@@ -40,30 +40,84 @@ impl ShardRequest {
     }
 }
 
+/// What a validator asks of a producer that stores payloads.
+pub enum CopyRequest {
+    Shards(ShardRequest),
+    Payload { peer: Peer, request_id: u64, height: Height, batch_index: u32 },
+}
+
+impl CopyRequest {
+    /// Lets the validator ask its peers without waiting for a timeout.
+    pub fn build_empty_response(&self) -> Message {
+        match *self {
+            Self::Shards(ref request) => request.build_response(Vec::new()),
+            Self::Payload { request_id, .. } => {
+                Message::PayloadResponse { request_id, payload: Blob::default() }
+            }
+        }
+    }
+}
+
+pub trait PeerRequest {
+    fn get_peer(&self) -> Peer;
+
+    /// Drops the part that no response would cover.
+    fn truncate_request(&mut self);
+}
+
+impl PeerRequest for ShardRequest {
+    fn get_peer(&self) -> Peer {
+        self.peer
+    }
+
+    fn truncate_request(&mut self) {
+        self.heights.truncate(MAX_SHARD_REQUEST_HEIGHT_COUNT);
+        self.heights.shrink_to_fit();
+    }
+}
+
+impl PeerRequest for CopyRequest {
+    fn get_peer(&self) -> Peer {
+        match self {
+            Self::Shards(ShardRequest { peer, .. }) | Self::Payload { peer, .. } => *peer,
+        }
+    }
+
+    fn truncate_request(&mut self) {
+        if let Self::Shards(request) = self {
+            request.truncate_request();
+        }
+    }
+}
+
 /// Round-robin over the peers, so that one peer's backlog does not delay another's request.
-#[derive(Default)]
-pub struct RequestQueue {
+pub struct RequestQueue<Request = ShardRequest> {
     /// No queue is empty.
-    queues: BTreeMap<Peer, VecDeque<ShardRequest>>,
+    queues: BTreeMap<Peer, VecDeque<Request>>,
     last_served: Option<Peer>,
 }
 
-impl RequestQueue {
+impl<Request> Default for RequestQueue<Request> {
+    fn default() -> Self {
+        Self { queues: BTreeMap::new(), last_served: None }
+    }
+}
+
+impl<Request: PeerRequest> RequestQueue<Request> {
     pub fn is_empty(&self) -> bool {
         self.queues.is_empty()
     }
 
     /// Drops the request if its peer has too many queued; the peer then asks another node.
-    pub fn push_request(&mut self, mut request: ShardRequest) {
-        request.heights.truncate(MAX_SHARD_REQUEST_HEIGHT_COUNT);
-        request.heights.shrink_to_fit();
-        let queue = self.queues.entry(request.peer).or_default();
+    pub fn push_request(&mut self, mut request: Request) {
+        request.truncate_request();
+        let queue = self.queues.entry(request.get_peer()).or_default();
         if queue.len() < MAX_QUEUED_REQUEST_COUNT_PER_PEER {
             queue.push_back(request);
         }
     }
 
-    pub fn pop_request(&mut self) -> Option<ShardRequest> {
+    pub fn pop_request(&mut self) -> Option<Request> {
         let start = self.last_served.map_or(Bound::Unbounded, Bound::Excluded);
         let (&peer, _) = self.queues.range((start, Bound::Unbounded)).chain(&self.queues).next()?;
         let queue = self.queues.get_mut(&peer)?;

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::decode_bounded_list;
 use crate::limits::{MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
-    Batch, BatchNumber, BeaconAttestation, Block, BlsSignature, CommittedSegment, Height, QuorumCertificate,
-    Round, Shard, TimeoutCertificate, View, VoteData,
+    Batch, BatchNumber, BeaconAttestation, Blob, Block, BlsSignature, CommittedSegment, Height,
+    QuorumCertificate, Round, Shard, TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -62,6 +62,18 @@ pub enum Message {
         request_id: u64,
         #[borsh(deserialize_with = "decode_shards_by_height")]
         blocks: Vec<(Height, Vec<Shard>)>,
+    },
+
+    /// From a validator to a producer, for a reader of the validator.
+    PayloadRequest {
+        request_id: u64,
+        height: Height,
+        batch_index: u32,
+    },
+    /// `payload` is empty if the producer does not have it.
+    PayloadResponse {
+        request_id: u64,
+        payload: Blob,
     },
 
     // To and from beacon operators.

@@ -166,6 +166,13 @@ impl Driver {
                 }
                 return Ok(());
             }
+            TransportEvent::Message(
+                Peer::Producer(sender),
+                Message::PayloadResponse { request_id, payload },
+            ) => {
+                self.validator.copy_fetcher.handle_response(sender, request_id, payload);
+                return Ok(());
+            }
             TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {
                 return run_at_low_priority(|| self.handle_input(Input::Message(peer, message)))?;
             }

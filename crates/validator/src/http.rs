@@ -15,9 +15,9 @@ use serde::Serialize;
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_node::HttpAccess;
-use wildgate_payload::{DecodedBatch, decode_batch};
+use wildgate_payload::{DecodedBatch, decode_batch, decode_copy};
 use wildgate_server::{LogSource, ReadLimits, ResponseEditor, build_read_router, serve_http};
-use wildgate_types::{BatchHeader, Block, CommitProof, Height, History};
+use wildgate_types::{BatchHeader, Blob, Block, CommitProof, Height, History};
 
 use crate::Validator;
 use crate::evidence::EvidenceEntry;
@@ -34,7 +34,7 @@ const CACHE_LIFETIME: Duration = Duration::from_secs(3);
 type BatchKey = (Height, usize);
 type CacheEntry = (BatchKey, Arc<DecodedBatch>);
 
-/// Reads records from the peers' shards, and caches only the latest batch.
+/// Reads records from a gateway's copy or else from the peers' shards, and caches only the latest batch.
 struct ShardSource {
     validator: Arc<Validator>,
     cache: Arc<Mutex<Option<CacheEntry>>>,
@@ -93,11 +93,23 @@ impl ShardSource {
         });
     }
 
-    async fn fetch_batch(
+    async fn fetch_copy(
         &self,
-        key @ (height, batch_index): BatchKey,
+        (height, batch_index): BatchKey,
+        header: &BatchHeader,
+    ) -> Option<DecodedBatch> {
+        let verify = |payload: Blob| {
+            let (committee, header) = (self.validator.committee.clone(), header.clone());
+            run_computation(payload.len(), move || decode_copy(&committee, &header, &payload))
+        };
+        self.validator.copy_fetcher.fetch_copy(header.producer, height, batch_index as u32, verify).await
+    }
+
+    async fn fetch_shards(
+        &self,
+        (height, batch_index): BatchKey,
         header: BatchHeader,
-    ) -> Result<Arc<DecodedBatch>, Problem> {
+    ) -> Result<DecodedBatch, Problem> {
         let create_unreadable =
             || Problem::create_unavailable(format!("the block at height {height} cannot be read"));
         let block = self.read_block(height).ok_or_else(create_unreadable)?;
@@ -105,11 +117,7 @@ impl ShardSource {
             self.validator.fetcher.fetch_payloads(&[block]).await.map_err(Problem::create_unavailable)?;
         let payload = payloads.into_iter().flatten().nth(batch_index).ok_or_else(create_unreadable)?;
         let committee = self.validator.committee.clone();
-        let batch = Arc::new(
-            run_computation(payload.len(), move || decode_batch(&committee, &header, &payload)).await,
-        );
-        self.cache_batch(key, batch.clone());
-        Ok(batch)
+        Ok(run_computation(payload.len(), move || decode_batch(&committee, &header, &payload)).await)
     }
 }
 
@@ -131,10 +139,16 @@ impl LogSource for ShardSource {
         header: &'a BatchHeader,
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>> {
         Box::pin(async move {
-            match self.get_cached_batch((height, batch_index)) {
-                Some(batch) => Ok(batch),
-                None => self.fetch_batch((height, batch_index), header.clone()).await,
+            let key = (height, batch_index);
+            if let Some(batch) = self.get_cached_batch(key) {
+                return Ok(batch);
             }
+            let batch = Arc::new(match self.fetch_copy(key, header).await {
+                Some(batch) => batch,
+                None => self.fetch_shards(key, header.clone()).await?,
+            });
+            self.cache_batch(key, batch.clone());
+            Ok(batch)
         })
     }
 

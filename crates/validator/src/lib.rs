@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
 use wildgate_node::{NodeConfig, NodeContext};
 use wildgate_server::ChainIndex;
-use wildgate_shards::{LocalShards, OwnShardFetcher, ShardFetcher};
+use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Event, EventReceiver, Transport};
 use wildgate_types::{Committee, LogRecord, Peer, ValidatorIndex, VotingState};
@@ -43,6 +43,7 @@ struct Validator {
     transport: Transport,
     fetcher: ShardFetcher,
     own_shard_fetcher: OwnShardFetcher,
+    copy_fetcher: CopyFetcher,
     repair: RepairControl,
     /// An HTTP reader asks the driver to verify its deferred certificates, and waits for `chain_settled`.
     read_requested: Notify,
@@ -94,6 +95,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
             Some(LocalShards { owner: index, log: log.get_reader() }),
         ),
         own_shard_fetcher: OwnShardFetcher::new(committee.clone(), index, transport.clone()),
+        copy_fetcher: CopyFetcher::new(transport.clone()),
         log: Mutex::new(log),
         transport,
         repair: RepairControl::default(),

@@ -5,7 +5,7 @@ use std::net::TcpStream;
 
 use serde_json::{Value, json};
 
-use crate::harness::{TIMEOUT, TestNetwork, get_json, wait_until};
+use crate::harness::{TIMEOUT, TestNetwork, create_http_client, get_json, wait_until};
 
 const RECORD_COUNT: usize = 8_000;
 
@@ -49,4 +49,23 @@ fn stalled_readers_take_bounded_memory_and_block_no_other_client() {
         let growth_mib = read_peak_memory_mib(node.pid.unwrap()) - initial_mib;
         assert!(growth_mib < max_growth_mib, "{} grew by {growth_mib} MiB", node.url);
     }
+}
+
+#[test]
+fn validator_asks_its_peers_for_shards_only_without_a_gateway() {
+    let network = TestNetwork::start(&["--validators", "10"]);
+    for key in ["first", "second"] {
+        network.submit_bet(key);
+    }
+    let (url, records) =
+        (network.read_descriptor().validators.remove(0).url, network.get_json("/v1/records"));
+    let has_asked_peers = || {
+        let metrics = create_http_client().get(format!("{url}/metrics")).send().unwrap().text().unwrap();
+        metrics.contains("shard_request")
+    };
+    wait_until("the validator has the records", || get_json(&format!("{url}/v1/records")) == records);
+    assert!(!has_asked_peers());
+    network.start_fault(json!({"type": "gateway_crash"}));
+    assert_eq!(get_json(&format!("{url}/v1/records")), records);
+    assert!(has_asked_peers());
 }

@@ -145,3 +145,16 @@ proptest! {
         prop_assert_eq!(batch.list_records().count(), 4);
     }
 }
+
+#[test]
+fn a_copy_decodes_only_with_every_byte_of_the_signed_payload() {
+    let committee = create_committee(7, 2);
+    let (header, sealed) = seal_requests(&committee, &create_requests());
+    assert!(!decode_copy(&committee, &header, &sealed.payload).unwrap().is_placeholder());
+    for index in 0..sealed.payload.len() {
+        let mut altered = sealed.payload.to_vec();
+        altered[index] ^= 1;
+        assert!(decode_copy(&committee, &header, &altered).is_none(), "index {index}");
+    }
+    assert!(decode_copy(&committee, &header, &[&sealed.payload[..], &[0]].concat()).is_none());
+}

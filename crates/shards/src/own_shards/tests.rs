@@ -1,9 +1,13 @@
 //! The fetcher against two producers with scripted answers, in memory and on a paused clock.
 
+use std::time::Duration;
+
 use tokio::sync::mpsc;
-use wildgate_types::{Height, ShardSet};
+use tokio::time::Instant;
+use wildgate_types::{Height, Peer, ShardSet};
 
 use super::*;
+use crate::producer_requests::{GRACE_PERIOD, RESPONSE_TIMEOUT};
 use crate::tests::{create_block, create_committee};
 
 const OWNER: ValidatorIndex = ValidatorIndex(20);
