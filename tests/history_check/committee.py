@@ -59,7 +59,7 @@ def verify_certificate_names_block(certificate: Any, block: Any) -> None:
 
 class Committee:
     def __init__(self, genesis: Any) -> None:
-        require_equal(genesis["format_version"], 1, "format", "the genesis format_version")
+        require(genesis["format_version"] in (1, 2), "format", f"format_version is {genesis['format_version']}")
         self.genesis = genesis
         self.network_id = hash_tagged("genesis", encode_value("Genesis", genesis))
         validators = genesis["validators"]
@@ -107,6 +107,9 @@ class Committee:
     def verify_batch(self, batch: Any) -> str:
         """Returns the batch hash."""
         header = batch["header"]
+        require_equal("clock" in header, self.genesis["format_version"] >= 2, "format", "the presence of a clock")
+        may_force = self.genesis["parameters"].get("allow_forced_draws", False)
+        require(may_force or not header.get("forced_outcomes"), "draws", "genesis does not allow forced draws")
         batch_hash = self.hash_message("batch", encode_value("BatchHeader", header))
         key = self.genesis["writers"][header["producer"]]["signing_key"]
         detail = f"the signature of batch {header['number']} of producer {header['producer']} is invalid"

@@ -7,10 +7,12 @@ from typing import Any
 
 from violation import require
 
-# A type is a name in STRUCTURES, ("uint", size), ("bytes", size) or ("list", type, count).
+# A type is a name in STRUCTURES, ("uint", size), ("int", size), ("bytes", size), ("string", None),
+# ("list", type, count) or ("option", type).
 # A size or count of None is stored as a u32 prefix.
 U8, U16, U32, U64 = (("uint", size) for size in (1, 2, 4, 8))
 BYTES, BYTES32, BYTES48, BYTES64, BYTES96 = (("bytes", size) for size in (None, 32, 48, 64, 96))
+VERSION_2_FLAG = 1 << 15
 STRUCTURES: dict[str, dict[str, Any]] = {
     "Genesis": {
         "format_version": U32,
@@ -57,6 +59,9 @@ STRUCTURES: dict[str, dict[str, Any]] = {
         "shards_root": BYTES32,
         "beacon_entries": ("list", "BeaconEntry", None),
     },
+    "BatchHeaderExtension": {"clock": "Clock", "forced_outcomes": ("list", "ForcedOutcome", None)},
+    "Clock": {"round": U64, "verified_height": U64},
+    "ForcedOutcome": {"key": ("string", None), "outcome": ("list", ("int", 8), None), "record_index": ("option", U32)},
     "BatchNumber": {"generation": U64, "sequence": U64},
     "CommitProof": {"child": "Block", "certificate": "Certificate"},
     "Segment": {"blocks": ("list", "Block", None), "proof": "CommitProof"},
@@ -68,11 +73,13 @@ STRUCTURES: dict[str, dict[str, Any]] = {
 def encode_value(value_type: Any, value: Any) -> bytes:
     """Returns the Borsh bytes of a value in its JSON form."""
     if isinstance(value_type, str):
-        return b"".join(encode_value(field_type, value[name]) for name, field_type in STRUCTURES[value_type].items())
-    if value_type[0] == "uint":
-        return int.to_bytes(value, value_type[1], "little")
-    if value_type[0] == "bytes":
-        body = bytes.fromhex(value)
+        return encode_structure(value_type, value)
+    if value_type[0] in ("uint", "int"):
+        return int.to_bytes(value, value_type[1], "little", signed=value_type[0] == "int")
+    if value_type[0] == "option":
+        return b"\0" if value is None else b"\1" + encode_value(value_type[1], value)
+    if value_type[0] in ("bytes", "string"):
+        body = bytes.fromhex(value) if value_type[0] == "bytes" else value.encode()
         length = len(body)
     else:
         body = b"".join(encode_value(value_type[1], element) for element in value)
@@ -81,6 +88,26 @@ def encode_value(value_type: Any, value: Any) -> bytes:
         return encode_value(U32, length) + body
     require(length == value_type[-1], "format", f"length is {length}; expected {value_type[-1]}")
     return body
+
+
+def encode_structure(name: str, value: Any) -> bytes:
+    extension = b""
+    if name == "BatchHeader" and "clock" in value:
+        extension = encode_structure("BatchHeaderExtension", {"forced_outcomes": []} | value)
+        value = value | {"producer": value["producer"] + VERSION_2_FLAG}
+    if name == "Genesis" and value["format_version"] >= 2:
+        parameters = value["parameters"]
+        extension = bytes([parameters.get("beacon_mode") == "on_demand", parameters.get("allow_forced_draws", False)])
+    return (
+        b"".join(encode_value(field_type, value[field]) for field, field_type in STRUCTURES[name].items()) + extension
+    )
+
+
+def read_structure(name: str, stream: io.BytesIO) -> Any:
+    value = {field: read_value(field_type, stream) for field, field_type in STRUCTURES[name].items()}
+    if name == "BatchHeader" and value["producer"] >= VERSION_2_FLAG:
+        value |= {"producer": value["producer"] - VERSION_2_FLAG} | read_structure("BatchHeaderExtension", stream)
+    return value
 
 
 def decode_value(value_type: Any, data: bytes) -> Any:
@@ -93,13 +120,17 @@ def decode_value(value_type: Any, data: bytes) -> Any:
 
 def read_value(value_type: Any, stream: io.BytesIO) -> Any:
     if isinstance(value_type, str):
-        return {name: read_value(field_type, stream) for name, field_type in STRUCTURES[value_type].items()}
+        return read_structure(value_type, stream)
+    if value_type[0] == "option":
+        return read_value(value_type[1], stream) if read_value(U8, stream) else None
     length = read_value(U32, stream) if value_type[-1] is None else value_type[-1]
     if value_type[0] == "list":
         return [read_value(value_type[1], stream) for _ in range(length)]
     data = stream.read(length)
     require(len(data) == length, "format", f"the input ends after {len(data)} of {length} bytes")
-    return int.from_bytes(data, "little") if value_type[0] == "uint" else data.hex()
+    if value_type[0] in ("uint", "int"):
+        return int.from_bytes(data, "little", signed=value_type[0] == "int")
+    return data.hex() if value_type[0] == "bytes" else data.decode()
 
 
 def hash_bytes(data: bytes) -> bytes:

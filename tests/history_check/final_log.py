@@ -30,7 +30,8 @@ class FinalLog:
         header, commit_proof = next(lines), next(lines)["proof"]
         self.committee = Committee(header["genesis"])
         network_id = self.committee.network_id.hex()
-        require_equal((header["format_version"], header["network_id"]), (1, network_id), "format", "the export header")
+        expected_header = (header["genesis"]["format_version"], network_id)
+        require_equal((header["format_version"], header["network_id"]), expected_header, "format", "the export header")
         self.beacon = BeaconLedger(header["genesis"])
         self.blocks: list[Any] = []
         # Indexed by height, without signer_count.
@@ -121,7 +122,7 @@ class FinalLog:
         require_equal(line["checksum"], checksum, "integrity", f"the checksum of position {position}")
         self.records.append(record)
         if b'"draw":' in record and "draw" in json.loads(record):
-            self.draws[position] = self.beacon.compute_draw(position, height, record)
+            self.draws[position] = self.beacon.compute_draw(position, record)
         require_equal(line.get("draw"), self.draws.get(position), "draws", f"the exported draw at position {position}")
 
     def verify_record_roots(self) -> None:

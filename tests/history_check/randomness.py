@@ -1,15 +1,18 @@
 """Recomputes beacon states, leaders and draws from committed blocks."""
 
+import bisect
 import itertools
 import json
 import struct
 from collections.abc import Iterator
+from dataclasses import dataclass
 from typing import Any
 
 from committee import compute_beacon_value
 from encoding import BYTES, U16, U64, encode_value, hash_bytes, hash_tagged
 
 MISSING = {"status": "missing"}
+TAKEOVER_ROUND_COUNT = 20
 
 
 def generate_words(seed: bytes) -> Iterator[int]:
@@ -26,6 +29,9 @@ def compute_outcome(value: bytes, record: bytes) -> list[int]:
 
     if draw["type"] == "integers":
         return [draw["min"] + sample_uniform(draw["max"] - draw["min"] + 1) for _ in range(draw["count"])]
+    if draw["type"] == "weighted":
+        ends = list(itertools.accumulate(draw["weights"]))
+        return [bisect.bisect_right(ends, sample_uniform(ends[-1])) for _ in range(draw["count"])]
     deck: dict[int, int] = {}
     for index in range(draw["count"]):
         other_index = index + sample_uniform(draw["size"] - index)
@@ -33,27 +39,80 @@ def compute_outcome(value: bytes, record: bytes) -> list[int]:
     return [deck[index] for index in range(draw["count"])]
 
 
+def is_possible_outcome(draw: Any, outcome: list[int]) -> bool:
+    if len(outcome) != draw["count"]:
+        return False
+    if draw["type"] == "integers":
+        return all(draw["min"] <= value <= draw["max"] for value in outcome)
+    if draw["type"] == "weighted":
+        return all(0 <= index < len(draw["weights"]) and draw["weights"][index] for index in outcome)
+    return len(set(outcome)) == len(outcome) and all(0 <= value < draw["size"] for value in outcome)
+
+
+@dataclass
+class DrawBatch:
+    first_position: int
+    height: int
+    header: Any
+    cutoff: int | None
+
+    def is_covered_by(self, header: Any) -> bool:
+        is_abandoned = header["clock"]["round"] >= self.header["clock"]["round"] + TAKEOVER_ROUND_COUNT
+        is_eligible = header["producer"] == self.header["producer"] or is_abandoned
+        return bool(is_eligible and header["clock"]["verified_height"] >= self.height)
+
+
 class BeaconLedger:
     def __init__(self, genesis: Any) -> None:
         self.parameters = genesis["parameters"]
+        self.has_writer_clocks = genesis["format_version"] >= 2
+        self.is_on_demand = self.parameters.get("beacon_mode") == "on_demand"
         self.voting_keys = [bytes.fromhex(validator["voting_key"]) for validator in genesis["validators"]]
         # The height and the entry of each committed round.
         self.rounds: dict[int, tuple[int, Any]] = {}
         # Element h is the state that block h decides, which shows at height h + beacon_lag.
         self.decided_states: list[Any] = [MISSING]
-        self.last_timely_round: int | None = None
+        self.candidate: int | None = None
+        self.clock_round = 0
+        self.draw_batches: list[DrawBatch] = []
+        self.uncovered_batches: list[DrawBatch] = []
 
     def is_timely(self, beacon_round: int, block: Any) -> bool:
         period_ms = 1000 * self.parameters["beacon_period_s"]
         due_ms = min(1000 * self.parameters["beacon_genesis_time_s"] + (beacon_round - 1) * period_ms, 2**64 - 1)
         return bool(abs(block["proposer_time_ms"] - due_ms) <= 2 * period_ms)
 
-    def append_block(self, block: Any, new_entries: list[Any]) -> None:
-        height = len(self.decided_states)
-        self.rounds.update({entry["round"]: (height, entry) for entry in new_entries})
+    def select_round_by_leader_time(self, block: Any, new_entries: list[Any]) -> int | None:
         timely_rounds = [entry["round"] for entry in new_entries if self.is_timely(entry["round"], block)]
-        beacon_round = self.last_timely_round = max(timely_rounds, default=self.last_timely_round)
-        if beacon_round is None or not self.is_timely(beacon_round, block):
+        self.candidate = max(timely_rounds, default=self.candidate)
+        return self.candidate if self.candidate and self.is_timely(self.candidate, block) else None
+
+    def select_round_by_writer_clocks(self, headers: list[Any]) -> int | None:
+        for header in headers:
+            self.clock_round = max(header["clock"]["round"], self.clock_round if self.is_on_demand else 0)
+        self.candidate = max([self.candidate or 0, *(other for other in self.rounds if other <= self.clock_round)])
+        return self.candidate if self.candidate and abs(self.candidate - self.clock_round) <= 2 else None
+
+    def append_draws(self, height: int, position: int, headers: list[Any]) -> None:
+        for batch in self.uncovered_batches:
+            batch.cutoff = next((header["clock"]["round"] for header in headers if batch.is_covered_by(header)), None)
+        cutoff = None if self.has_writer_clocks and not self.is_on_demand else self.clock_round
+        for header in headers:
+            if header["draw_count"]:
+                self.draw_batches.append(DrawBatch(position, height, header, cutoff))
+                self.uncovered_batches.append(self.draw_batches[-1])
+            position += header["record_count"]
+        self.uncovered_batches = [batch for batch in self.uncovered_batches if batch.cutoff is None]
+
+    def append_block(self, block: Any, new_entries: list[Any]) -> None:
+        height, headers = len(self.decided_states), [batch["header"] for batch in block["batches"]]
+        self.rounds.update({entry["round"]: (height, entry) for entry in new_entries})
+        self.append_draws(height, block["first_position"], headers)
+        if self.has_writer_clocks:
+            beacon_round = self.select_round_by_writer_clocks(headers)
+        else:
+            beacon_round = self.select_round_by_leader_time(block, new_entries)
+        if beacon_round is None:
             self.decided_states.append(MISSING)
             return
         committed_height, entry = self.rounds[beacon_round]
@@ -76,13 +135,21 @@ class BeaconLedger:
             leaders.insert(0, first_leader)
         return leaders[view["attempt"] % len(indexes)], "beacon" if value else "rotation"
 
-    def compute_draw(self, position: int, height: int, record: bytes) -> Any:
-        """Returns the draw as the HTTP API shows it at the last appended height."""
-        beacon_round = json.loads(record)["draw"]["round"]
-        draw = {"position": position, "status": "pending", "round": beacon_round, "outcome": None}
-        if beacon_round not in self.rounds:
-            return draw | {"beacon_height": None, "late": False}
-        beacon_height, entry = self.rounds[beacon_round]
-        if len(self.decided_states) > beacon_height + self.parameters["beacon_lag"]:
-            draw |= {"status": "ready", "outcome": compute_outcome(compute_beacon_value(entry), record)}
-        return draw | {"beacon_height": beacon_height, "late": height >= beacon_height}
+    def compute_draw(self, position: int, record: bytes) -> Any:
+        """Returns the draw as an export shows it at the last appended height."""
+        request = json.loads(record)["draw"]
+        batch = self.draw_batches[bisect.bisect(self.draw_batches, position, key=lambda b: b.first_position) - 1]
+        forced_outcomes = batch.header.get("forced_outcomes", [])
+        uses = (use["outcome"] for use in forced_outcomes if use["record_index"] == position - batch.first_position)
+        forced_outcome: list[int] = next(uses, [])
+        draw = {"position": position, "status": "pending", "round": request["round"], "outcome": None}
+        draw |= {"beacon_height": None, "late": (batch.cutoff or 0) >= request["round"]}
+        if self.has_writer_clocks:
+            draw["forced"] = is_possible_outcome(request, forced_outcome)
+        if request["round"] not in self.rounds:
+            return draw
+        beacon_height, entry = self.rounds[request["round"]]
+        if batch.cutoff is not None and len(self.decided_states) > beacon_height + self.parameters["beacon_lag"]:
+            outcome = forced_outcome if draw.get("forced") else compute_outcome(compute_beacon_value(entry), record)
+            draw |= {"status": "ready", "outcome": outcome}
+        return draw | {"beacon_height": beacon_height, "late": draw["late"] or batch.height >= beacon_height}

@@ -93,9 +93,11 @@ class ReadChecker:
             require_equal(draw["position"], position, "draws", f"a position in {subject}")
             expected_draw = self.log.draws[position]
             if draw["status"] == "pending":
-                expected_draw = expected_draw | {"status": "pending", "outcome": None}
+                # `late` can still become true until the draw is ready.
+                is_late = draw["late"] and expected_draw["late"]
+                expected_draw = expected_draw | {"status": "pending", "outcome": None, "late": is_late}
                 if draw["beacon_height"] is None:
-                    expected_draw |= {"beacon_height": None, "late": False}
+                    expected_draw |= {"beacon_height": None}
             require_equal(draw, expected_draw, "draws", subject)
 
     def check_drand(self, read: Any, subject: str) -> None:

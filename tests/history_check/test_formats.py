@@ -27,6 +27,13 @@ def test_published_export_has_the_documented_values() -> None:
     assert outcomes == [[11, 25, 17, 35, 47], [2, 6, 2, 5, 2, 1], [4034026628555993591]]
 
 
+def test_published_export_of_version_2_has_every_kind_of_draw() -> None:
+    draws = FinalLog(read_json_lines(VECTORS_PATH.with_name("export-v2.jsonl"))).draws
+    states = [(draw["status"], draw["late"], draw["forced"]) for draw in draws.values()]
+    assert states == [("ready", False, False)] * 2 + [("ready", True, True), ("pending", False, False)]
+    assert draws[6]["outcome"] == [777]
+
+
 def get_block(lines: list[Any], height: int) -> Any:
     return lines[HEIGHT_OFFSET + height]["block"]
 

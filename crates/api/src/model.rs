@@ -123,18 +123,26 @@ pub struct Draw {
     /// The height that committed `round`; null until then.
     #[schema(value_type = Option<u64>, required = true)]
     pub beacon_height: Option<Height>,
-    /// The draw was saved at or above `beacon_height`, when its value may already have been public.
+    /// The round's value may have been public before the draw was saved. It is final once the draw is ready.
     pub late: bool,
+    /// A test chose the outcome, which is possible only if genesis has `allow_forced_draws`.
+    #[serde(default)]
+    #[schema(required = true)]
+    pub forced: bool,
 }
 
 impl Draw {
     /// `record` is the stored text of the record whose draw is `request`.
     pub fn new(position: Position, record: &[u8], request: &DrawRequest, state: DrawState) -> Self {
+        let forced_outcome = state.forced_outcome.filter(|outcome| request.permits_outcome(outcome));
         Self {
+            forced: forced_outcome.is_some(),
             position,
             status: if state.value.is_some() { DrawStatus::Ready } else { DrawStatus::Pending },
             round: request.round,
-            outcome: state.value.map(|value| compute_outcome(&value, record, request)),
+            outcome: state
+                .value
+                .map(|value| forced_outcome.unwrap_or_else(|| compute_outcome(&value, record, request))),
             beacon_height: state.beacon_height,
             late: state.is_late,
         }

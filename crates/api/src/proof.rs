@@ -77,7 +77,7 @@ impl RecordProof {
 /// Checks that `proof.record` is saved at `proof.position` and `proof.height` of the network of `genesis`.
 pub fn verify_record_proof(genesis: &Genesis, proof: &RecordProof) -> Result<(), ProofError> {
     let committee = Committee::new(genesis.clone())?;
-    genesis.verify_possession_proofs()?;
+    genesis.verify_keys()?;
     proof.verify_against(&committee)
 }
 

@@ -77,6 +77,9 @@ struct DrawRequest {
     min: Option<i64>,
     /// Required for `integers`: the inclusive upper bound.
     max: Option<i64>,
+    /// Required for `weighted`: the outcome has indexes into this list, drawn with replacement.
+    #[schema(min_items = 1, max_items = 100_000)]
+    weights: Option<Vec<u64>>,
     /// The number of values in the outcome.
     #[schema(minimum = 1, maximum = 10_000)]
     count: u32,
@@ -87,6 +90,7 @@ struct DrawRequest {
 enum DrawType {
     Shuffle,
     Integers,
+    Weighted,
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use rayon::prelude::*;
-use wildgate_api::{BeaconState, HeightSummary};
-use wildgate_beacon::BeaconLedger;
+use wildgate_api::{BeaconState, Draw, HeightSummary};
+use wildgate_beacon::{BeaconLedger, DrawRequest, get_epoch_start};
 use wildgate_consensus::{BlockError, Follower, get_schedule_seed};
 use wildgate_types::{
-    Block, CertificateError, CommitProof, Committee, Digest, Epoch, Genesis, GenesisError, Height,
-    QuorumCertificate, ValidatorIndex,
+    Block, CertificateError, CommitProof, Committee, Digest, Epoch, FormatVersion, Genesis, GenesisError,
+    Height, Position, QuorumCertificate, ValidatorIndex,
 };
 
+use crate::export::ExportedDraw;
 use crate::report::Failure;
 use crate::{AuditReport, LeaderTotals, Promise, Verdict};
 
@@ -25,7 +26,7 @@ pub fn verify_genesis(genesis: Genesis) -> Result<Arc<Committee>, Failure> {
         _ => Failure::Violation(Promise::Saved, format!("the genesis is invalid: {error}")),
     };
     let committee = Committee::new(genesis).map_err(convert_error)?;
-    committee.get_genesis().verify_possession_proofs().map_err(convert_error)?;
+    committee.get_genesis().verify_keys().map_err(convert_error)?;
     Ok(Arc::new(committee))
 }
 
@@ -95,7 +96,8 @@ impl VerifiedChain {
                 // An invalid signature was altered, unless the next certificate covers the block that carries it.
                 let previous_failure = unconfirmed_failure.take();
                 unconfirmed_failure = chain.check_certificate(child, result.err())?;
-                let summary = chain.append_block(block, &child.parent_certificate);
+                let summary =
+                    chain.append_block(block, &child.parent_certificate, unconfirmed_failure.is_some());
                 let summary = summary
                     .map_err(|failure| previous_failure.or(unconfirmed_failure.take()).unwrap_or(failure))?;
                 visit_block(block, summary, attachment)?;
@@ -118,11 +120,10 @@ impl VerifiedChain {
             Promise::Saved,
             format!("the certificate of height {height} is invalid: {error}"),
         );
-        let epoch_length = self.follower.get_chain().get_committee().get_parameters().epoch_length;
+        let parameters = self.get_committee().get_parameters();
         let vote = &child.parent_certificate.vote;
-        let is_epoch_end =
-            vote.height.0 == vote.rank.view.epoch.get_next().0.saturating_mul(epoch_length.into());
         // Voters always check the bitmap, and for the last height of an epoch the signature too.
+        let is_epoch_end = vote.height == get_epoch_start(parameters, vote.rank.view.epoch.get_next());
         if error != CertificateError::Signature || is_epoch_end {
             return Err(failure);
         }
@@ -135,6 +136,7 @@ impl VerifiedChain {
         &mut self,
         block: &Block,
         certificate: &QuorumCertificate,
+        is_forged: bool,
     ) -> Result<HeightSummary, Failure> {
         let height = self.hashes.len();
         let convert_error =
@@ -153,10 +155,33 @@ impl VerifiedChain {
         if !block.batches.is_empty() {
             self.batch_blocks.push(block.clone());
         }
-        let parameters = self.follower.get_chain().get_committee().get_parameters();
-        let summary = HeightSummary::new(parameters, self.get_ledger(), block, certificate);
+        let committee = self.get_committee();
+        let mut summary =
+            HeightSummary::new(committee.get_parameters(), self.get_ledger(), block, certificate);
+        if is_forged && committee.get_format_version() >= FormatVersion::V2 {
+            summary.signer_count = committee.get_quorum() as u32;
+        }
         self.missing_height_count += u64::from(summary.beacon == BeaconState::Missing);
         Ok(summary)
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        self.follower.get_chain().get_committee()
+    }
+
+    /// The draw of the `record` at `position`, as an export states it.
+    pub fn resolve_draw(
+        &self,
+        position: Position,
+        height: Height,
+        record: &[u8],
+        request: &DrawRequest,
+    ) -> ExportedDraw {
+        let state = self.get_ledger().get_draw_state(request.round, position, height);
+        ExportedDraw::new(
+            Draw::new(position, record, request, state),
+            self.get_committee().get_format_version(),
+        )
     }
 
     pub fn get_ledger(&self) -> &BeaconLedger {

@@ -6,10 +6,11 @@ use std::borrow::Cow;
 use std::io::{self, BufRead, Read};
 
 use serde::{Deserialize, Serialize};
-use wildgate_api::{Draw, HeightSummary};
-use wildgate_types::{Block, ByteArray, CommitProof, Digest, Genesis, Height, Position};
+use wildgate_api::{Draw, DrawStatus, HeightSummary};
+use wildgate_types::{
+    Block, ByteArray, CommitProof, Digest, FormatVersion, Genesis, Height, Position, Round,
+};
 
-pub const EXPORT_FORMAT_VERSION: u32 = 1;
 /// A record of the maximum size with every byte escaped, or the genesis of 1,000 validators, is smaller.
 const MAX_LINE_BYTES: u64 = 8 << 20;
 
@@ -19,6 +20,7 @@ const MAX_LINE_BYTES: u64 = 8 << 20;
 #[allow(clippy::large_enum_variant, reason = "one line exists at a time")]
 pub enum ChainLine<'a> {
     Header {
+        /// That of `genesis`.
         format_version: u32,
         network_id: Digest,
         genesis: Cow<'a, Genesis>,
@@ -51,11 +53,40 @@ pub struct RecordLine<'a> {
     /// The stored text as a string, since reformatting it would change its hash.
     pub record: Cow<'a, str>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub draw: Option<Draw>,
+    pub draw: Option<ExportedDraw>,
+}
+
+/// Unlike the `Draw` of the HTTP API, it has a fixed set of fields, each of which the audit verifies.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExportedDraw {
+    pub position: Position,
+    pub status: DrawStatus,
+    pub round: Round,
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub outcome: Option<Vec<i64>>,
+    #[serde(deserialize_with = "Option::deserialize")]
+    pub beacon_height: Option<Height>,
+    pub late: bool,
+    /// Present from format version 2.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub forced: Option<bool>,
+}
+
+impl ExportedDraw {
+    pub fn new(draw: Draw, format_version: FormatVersion) -> Self {
+        let Draw { position, status, round, outcome, beacon_height, late, .. } = draw;
+        let forced = (format_version >= FormatVersion::V2).then_some(draw.forced);
+        Self { position, status, round, outcome, beacon_height, late, forced }
+    }
 }
 
 pub fn get_checksum(leaf_hash: &Digest) -> ByteArray<4> {
     ByteArray(std::array::from_fn(|index| leaf_hash.0[index]))
+}
+
+pub fn convert_to_json(value: &impl Serialize) -> serde_json::Value {
+    serde_json::to_value(value).expect("the value has only string keys")
 }
 
 pub fn append_line(output: &mut Vec<u8>, line: &impl Serialize) {

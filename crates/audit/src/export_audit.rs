@@ -1,23 +1,19 @@
 //! Audits an export. Each derived field in it is a claim, which is recomputed and compared.
 
 use std::io::BufRead;
-use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use rayon::prelude::*;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
+use serde::de::Error as _;
 use serde_json::Value;
-use wildgate_api::{Draw, HeightSummary};
-use wildgate_beacon::BeaconLedger;
-use wildgate_payload::{PLACEHOLDER_RECORD, RecordFields};
-use wildgate_types::merkle::{MerkleTree, hash_leaf};
-use wildgate_types::{Block, Digest, Height, Position};
+use wildgate_api::HeightSummary;
+use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Height};
 
 use crate::chain::{VerifiedChain, verify_genesis};
-use crate::export::{ChainLine, LineReader, RecordLine, get_checksum};
-use crate::records::{LocatedBatch, RecordTotals, locate_batches, split_windows};
+use crate::export::{ChainLine, LineReader, convert_to_json};
+use crate::export_records::verify_records;
 use crate::report::Failure;
-use crate::{AuditReport, EXPORT_FORMAT_VERSION, Promise, Verdict};
+use crate::{AuditReport, Promise, Verdict};
 
 /// An export holds neither shards nor idempotency keys.
 const PROMISES: [Promise; 6] = [
@@ -28,8 +24,6 @@ const PROMISES: [Promise; 6] = [
     Promise::Integrity,
     Promise::Draws,
 ];
-/// The lines of a window are verified early once they are this large.
-const MAX_BUFFERED_BYTES: usize = 64 << 20;
 
 /// Audits the export in `input`. An export carries its own genesis, so it shows only that some network
 /// saved its records; `expected_network_id` pins that network.
@@ -38,8 +32,12 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
     let header = read_header(&mut reader)?;
     AuditReport::collect_verdicts(&PROMISES, |report| {
         let create_violation = |detail| Failure::Violation(Promise::Saved, detail);
-        let (network_id, genesis) = match serde_json::from_slice(&header) {
-            Ok(ChainLine::Header { network_id, genesis, .. }) => (network_id, genesis.into_owned()),
+        let (network_id, genesis) = match parse_chain_line(&header) {
+            Ok(ChainLine::Header { format_version, network_id, genesis })
+                if format_version == genesis.format_version =>
+            {
+                (network_id, genesis.into_owned())
+            }
             result => return Err(create_violation(describe_unexpected(1, "the header", result.err()))),
         };
         report.network_id = genesis.compute_network_id();
@@ -87,10 +85,37 @@ fn read_header(reader: &mut LineReader<impl BufRead>) -> anyhow::Result<Vec<u8>>
     let VersionLine::Header { format_version } =
         serde_json::from_slice(line).context("the first line is not the header of a Wildgate export")?;
     ensure!(
-        format_version == EXPORT_FORMAT_VERSION,
-        "the export's format_version is {format_version}; this release reads version {EXPORT_FORMAT_VERSION}"
+        FormatVersion::from_repr(format_version).is_some(),
+        "the export's format_version is {format_version}; this release reads versions 1 to {GENESIS_FORMAT_VERSION}"
     );
     Ok(line.to_vec())
+}
+
+/// A script may trust every field of an audited line, so the line must have no field that parsing drops.
+fn parse_chain_line(text: &[u8]) -> serde_json::Result<ChainLine<'static>> {
+    let line = serde_json::from_slice(text)?;
+    match find_difference(&serde_json::from_slice(text)?, &convert_to_json(&line)) {
+        Some(path) => {
+            Err(serde_json::Error::custom(format!("field {path} is unknown, absent or not canonical")))
+        }
+        None => Ok(line),
+    }
+}
+
+/// The path of the first field that differs, such as `.summary.beacon`.
+fn find_difference(actual: &Value, expected: &Value) -> Option<String> {
+    match (actual, expected) {
+        _ if actual == expected => None,
+        (Value::Object(actual), Value::Object(expected)) => {
+            actual.keys().chain(expected.keys()).find_map(|name| {
+                let fields = actual.get(name).zip(expected.get(name));
+                let rest = fields
+                    .map_or(Some(String::new()), |(actual, expected)| find_difference(actual, expected))?;
+                Some(format!(".{name}{rest}"))
+            })
+        }
+        _ => Some(String::new()),
+    }
 }
 
 fn describe_unexpected(line_number: u64, expected: &str, error: Option<serde_json::Error>) -> String {
@@ -109,8 +134,7 @@ fn read_chain_line<Content>(
     if !reader.read_line(&mut line)? {
         return Err(Failure::Violation(promise, format!("{expected} is missing: the export ends before it")));
     }
-    let content =
-        serde_json::from_slice(&line).map_err(Some).and_then(|line| select_content(line).ok_or(None));
+    let content = parse_chain_line(&line).map_err(Some).and_then(|line| select_content(line).ok_or(None));
     content.map_err(|error| {
         Failure::Violation(promise, describe_unexpected(reader.get_line_number(), expected, error))
     })
@@ -128,10 +152,6 @@ fn read_height(
     })
 }
 
-fn convert_to_json(value: &impl Serialize) -> Value {
-    serde_json::to_value(value).expect("the value has only string keys")
-}
-
 fn check_summary(_: &Block, expected: HeightSummary, actual: &HeightSummary) -> Result<(), Failure> {
     if *actual == expected {
         return Ok(());
@@ -147,117 +167,4 @@ fn check_summary(_: &Block, expected: HeightSummary, actual: &HeightSummary) -> 
     let detail =
         format!("height {height}: summary.{field} is {}; the chain gives {}", actual[field], expected[field]);
     Err(Failure::Violation(promise, detail))
-}
-
-/// The unparsed record lines of one batch. There are fewer than it has records if the export ends early.
-struct BatchLines<'a> {
-    batch: LocatedBatch<'a>,
-    text: Vec<u8>,
-    /// Each line's number and range in `text`.
-    lines: Vec<(u64, Range<usize>)>,
-}
-
-fn verify_records(
-    reader: &mut LineReader<impl BufRead>,
-    chain: &VerifiedChain,
-) -> Result<RecordTotals, Failure> {
-    let mut totals = RecordTotals::default();
-    for blocks in split_windows(chain.list_batch_blocks()) {
-        let mut batches = locate_batches(blocks).peekable();
-        while batches.peek().is_some() {
-            let (mut window, mut byte_count) = (Vec::new(), 0);
-            while let Some(batch) = batches.next_if(|_| byte_count < MAX_BUFFERED_BYTES) {
-                let lines = BatchLines::read_lines(reader, batch)?;
-                byte_count += lines.text.len();
-                window.push(lines);
-            }
-            let results: Vec<_> =
-                window.par_iter().map(|lines| lines.verify_batch(chain.get_ledger())).collect();
-            for result in results {
-                totals.append_batch(result?);
-            }
-        }
-    }
-    if reader.read_line(&mut Vec::new())? {
-        let detail = format!("line {} follows the last committed record", reader.get_line_number());
-        return Err(Failure::Violation(Promise::Integrity, detail));
-    }
-    Ok(totals)
-}
-
-fn create_record_violation(position: Position, problem: &str) -> Failure {
-    Failure::Violation(Promise::Integrity, format!("the record at position {position} {problem}"))
-}
-
-impl<'a> BatchLines<'a> {
-    /// No batch's lines are this large, even with every byte of its records escaped.
-    const MAX_TEXT_BYTES: usize = 1 << 30;
-
-    fn read_lines(reader: &mut LineReader<impl BufRead>, batch: LocatedBatch<'a>) -> Result<Self, Failure> {
-        let (mut text, mut lines, mut start) = (Vec::new(), Vec::new(), 0);
-        while lines.len() < batch.header.record_count as usize && reader.read_line(&mut text)? {
-            lines.push((reader.get_line_number(), start..text.len()));
-            start = text.len();
-            if start > Self::MAX_TEXT_BYTES {
-                let error =
-                    anyhow::anyhow!("a batch at height {} has over {start} bytes of lines", batch.height);
-                return Err(error.into());
-            }
-        }
-        Ok(Self { batch, text, lines })
-    }
-
-    /// Checks one line by itself, and returns it with its leaf hash.
-    fn parse_line(&self, index: usize) -> Result<(RecordLine<'_>, Digest), Failure> {
-        let position = self.batch.get_position(index);
-        let create_violation = |problem: &str| create_record_violation(position, problem);
-        let (number, range) =
-            self.lines.get(index).ok_or_else(|| create_violation("is missing: the export ends before it"))?;
-        let line: RecordLine = serde_json::from_slice(&self.text[range.clone()]).map_err(|error| {
-            create_violation(&format!("is missing or altered: line {number} does not parse as it: {error}"))
-        })?;
-        let leaf_hash = hash_leaf(line.record.as_bytes());
-        let problem = if line.position != position {
-            format!("is missing: line {number} has position {}", line.position)
-        } else if line.height != self.batch.height {
-            format!("is altered: its height is {}, but the chain gives {}", line.height, self.batch.height)
-        } else if line.checksum != get_checksum(&leaf_hash) {
-            format!("is altered: the text on line {number} does not match its checksum")
-        } else {
-            return Ok((line, leaf_hash));
-        };
-        Err(create_violation(&problem))
-    }
-
-    fn verify_batch(&self, ledger: &BeaconLedger) -> Result<RecordTotals, Failure> {
-        let LocatedBatch { header, height, first_position } = self.batch;
-        let parsed = (0..header.record_count as usize).map(|index| self.parse_line(index));
-        let (lines, leaf_hashes): (Vec<_>, Vec<_>) = parsed.collect::<Result<_, _>>()?;
-        let matches_root = MerkleTree::new(leaf_hashes).get_root() == header.records_root;
-        if !matches_root && lines.iter().any(|line| line.record.as_bytes() != PLACEHOLDER_RECORD) {
-            let detail = format!(
-                "a record at positions {first_position} to {} is altered: they do not give the records_root \
-                 that producer {} signed at height {height}",
-                self.batch.get_position(lines.len() - 1),
-                header.producer
-            );
-            return Err(Failure::Violation(Promise::Integrity, detail));
-        }
-        let mut totals = RecordTotals::create_for_batch(header, !matches_root && !lines.is_empty());
-        for RecordLine { position, record, draw, .. } in lines {
-            let record = record.as_bytes();
-            let request =
-                (header.draw_count > 0).then(|| RecordFields::parse_json(record).ok()?.draw).flatten();
-            let expected = request.map(|request| {
-                Draw::new(position, record, &request, ledger.get_draw_state(request.round, height))
-            });
-            if draw != expected {
-                let (draw, expected) = (convert_to_json(&draw), convert_to_json(&expected));
-                let detail = format!("the draw at position {position} is {draw}; the chain gives {expected}");
-                return Err(Failure::Violation(Promise::Draws, detail));
-            }
-            expected.inspect(|draw| totals.add_draw(draw));
-        }
-        Ok(totals)
-    }
 }

@@ -9,6 +9,8 @@
 mod chain;
 mod export;
 mod export_audit;
+mod export_records;
+mod export_writer;
 mod local_logs;
 mod log_chain;
 mod network_audit;
@@ -17,7 +19,6 @@ mod records;
 mod remote_logs;
 mod report;
 
-pub use export::EXPORT_FORMAT_VERSION;
 pub use export_audit::audit_export;
 pub use network_audit::{audit_data_dir, export_log};
 pub use report::{

@@ -7,21 +7,19 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
-use wildgate_api::Draw;
-use wildgate_beacon::BeaconLedger;
 use wildgate_control::{DataDir, NetworkDescriptor};
-use wildgate_payload::decode_batch;
-use wildgate_types::merkle::hash_leaf;
+use wildgate_payload::{DecodedBatch, decode_batch};
 use wildgate_types::{Blob, Committee, ValidatorIndex};
 
 use crate::chain::{VerifiedChain, verify_genesis};
-use crate::export::{ChainLine, RecordLine, RecordTag, append_line, get_checksum};
+use crate::export::ChainLine;
+use crate::export_writer::ExportWriter;
 use crate::local_logs::LocalLogs;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::records::{LocatedBatch, RecordTotals, locate_batches, split_windows};
 use crate::remote_logs::RemoteLogs;
 use crate::report::Failure;
-use crate::{AuditReport, EXPORT_FORMAT_VERSION, Promise, Verdict};
+use crate::{AuditReport, Promise, Verdict};
 
 const PROMISES: [Promise; 8] = [
     Promise::Saved,
@@ -37,32 +35,15 @@ const PROMISES: [Promise; 8] = [
 /// Audits the running or stopped network in `data_dir`, up to at least the last receipt that was issued
 /// before the call. Needs neither a gateway's copy nor the operators.
 pub fn audit_data_dir(data_dir: &Path) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, ExportOutput(None))
+    audit_network(data_dir, ExportWriter(None))
 }
 
 /// Like [`audit_data_dir`], and writes the export to `output`. It is incomplete if the audit fails.
 pub fn export_log(data_dir: &Path, output: &mut dyn Write) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, ExportOutput(Some(output)))
+    audit_network(data_dir, ExportWriter(Some(output)))
 }
 
-struct ExportOutput<'a>(Option<&'a mut dyn Write>);
-
-impl ExportOutput<'_> {
-    fn write_text(&mut self, text: &[u8]) -> Result<(), Failure> {
-        let result = self.0.as_mut().map_or(Ok(()), |output| output.write_all(text));
-        Ok(result.context("cannot write the export")?)
-    }
-
-    fn write_line(&mut self, line: &ChainLine) -> Result<(), Failure> {
-        let mut text = Vec::new();
-        if self.0.is_some() {
-            append_line(&mut text, line);
-        }
-        self.write_text(&text)
-    }
-}
-
-fn audit_network(data_dir: &Path, mut output: ExportOutput) -> anyhow::Result<AuditReport> {
+fn audit_network(data_dir: &Path, mut output: ExportWriter) -> anyhow::Result<AuditReport> {
     let descriptor = NetworkDescriptor::read_from(data_dir)?;
     let data_dir = DataDir::new(data_dir)?;
     let genesis = data_dir.read_genesis()?;
@@ -92,7 +73,7 @@ fn audit_network(data_dir: &Path, mut output: ExportOutput) -> anyhow::Result<Au
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
 
-        let mut totals = verify_records(&committee, logs.as_ref(), &chain, &mut output)?;
+        let mut totals = verify_records(logs.as_ref(), &chain, &mut output)?;
         totals.add_to_report(report);
         let detail = format!("{} batches were restored from the validators' shards", report.batch_count);
         report.set_verdict(Promise::Durable, Verdict::Passed, detail);
@@ -110,11 +91,11 @@ fn audit_network(data_dir: &Path, mut output: ExportOutput) -> anyhow::Result<Au
 fn verify_chain(
     committee: &Arc<Committee>,
     logs: &dyn NetworkLogs,
-    output: &mut ExportOutput,
+    output: &mut ExportWriter,
 ) -> Result<VerifiedChain, Failure> {
     let proof = logs.get_proof();
     output.write_line(&ChainLine::Header {
-        format_version: EXPORT_FORMAT_VERSION,
+        format_version: committee.get_genesis().format_version,
         network_id: committee.get_network_id(),
         genesis: Cow::Borrowed(committee.get_genesis()),
     })?;
@@ -149,52 +130,34 @@ fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, Failur
 }
 
 fn verify_records(
-    committee: &Committee,
     logs: &dyn NetworkLogs,
     chain: &VerifiedChain,
-    output: &mut ExportOutput,
+    output: &mut ExportWriter,
 ) -> Result<RecordTotals, Failure> {
-    let (mut totals, is_exporting) = (RecordTotals::default(), output.0.is_some());
+    let mut totals = RecordTotals::default();
     for blocks in split_windows(chain.list_batch_blocks()) {
-        let batches: Vec<_> = locate_batches(blocks).zip(logs.restore_payloads(blocks)?).collect();
-        let verify = |(batch, payload): (_, Blob)| {
-            verify_batch(committee, chain.get_ledger(), &batch, &payload, is_exporting)
+        let payloads: Vec<_> = locate_batches(blocks).zip(logs.restore_payloads(blocks)?).collect();
+        let verify = |(batch, payload): (LocatedBatch<'_>, Blob)| {
+            let records = decode_batch(chain.get_committee(), batch.header, &payload);
+            (total_batch(chain, &batch, &records), records)
         };
-        for (batch_totals, text) in batches.into_par_iter().with_max_len(1).map(verify).collect::<Vec<_>>() {
-            totals.append_batch(batch_totals);
-            output.write_text(&text)?;
-        }
+        let (batch_totals, records): (Vec<_>, Vec<_>) =
+            payloads.into_par_iter().with_max_len(1).map(verify).unzip();
+        batch_totals.into_iter().for_each(|batch_totals| totals.append_batch(batch_totals));
+        let batches: Vec<_> = locate_batches(blocks).zip(records).collect();
+        output.write_records(chain, &batches)?;
     }
     Ok(totals)
 }
 
-/// Also returns the batch's export lines, if `is_exporting`.
-fn verify_batch(
-    committee: &Committee,
-    ledger: &BeaconLedger,
-    batch: &LocatedBatch,
-    payload: &[u8],
-    is_exporting: bool,
-) -> (RecordTotals, Vec<u8>) {
-    let records = decode_batch(committee, batch.header, payload);
-    let mut totals = RecordTotals::create_for_batch(batch.header, records.is_placeholder());
+fn total_batch(chain: &VerifiedChain, batch: &LocatedBatch, records: &DecodedBatch) -> RecordTotals {
+    let mut totals = RecordTotals::default();
+    totals.add_batch(batch.header, records.is_placeholder());
     totals.add_requests(batch, records.list_requests());
-    let (mut draw_indexes, mut text) = (records.list_draw_indexes().peekable(), Vec::new());
-    for (index, record) in records.list_records().enumerate() {
-        let (position, height) = (batch.get_position(index), batch.height);
-        let request = draw_indexes.next_if_eq(&index).and_then(|index| records.parse_draw(index));
-        let draw = request.map(|request| {
-            Draw::new(position, record, &request, ledger.get_draw_state(request.round, height))
-        });
-        draw.iter().for_each(|draw| totals.add_draw(draw));
-        if is_exporting {
-            let checksum = get_checksum(&hash_leaf(record));
-            let record = Cow::Borrowed(str::from_utf8(record).expect("`decode_batch` parsed the record"));
-            append_line(
-                &mut text,
-                &RecordLine { r#type: RecordTag::Record, position, height, checksum, record, draw },
-            );
+    for index in records.list_draw_indexes() {
+        if let Some((record, request)) = records.get_record(index).zip(records.parse_draw(index)) {
+            totals.add_draw(&chain.resolve_draw(batch.get_position(index), batch.height, record, &request));
         }
     }
-    (totals, text)
+    totals
 }

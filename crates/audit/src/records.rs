@@ -1,10 +1,10 @@
 //! What the second pass keeps of each batch: counts, draws and idempotency keys.
 
 use rayon::prelude::*;
-use wildgate_api::Draw;
 use wildgate_payload::RequestSpan;
 use wildgate_types::{BatchHeader, Block, Digest, Height, Position, ProducerId, encode_value, hash_parts};
 
+use crate::export::ExportedDraw;
 use crate::report::Failure;
 use crate::{AuditReport, DrawTotals, LateDraw, MAX_LISTED_LATE_DRAW_COUNT, Promise, Verdict};
 
@@ -13,6 +13,11 @@ const WINDOW_BATCH_COUNT_PER_THREAD: usize = 16;
 const MAX_WINDOW_BATCH_COUNT: usize = 128;
 /// A window ends with the block that brings its compressed payloads to this size.
 const MAX_WINDOW_PAYLOAD_BYTES: usize = 16 << 20;
+
+/// A chunk of export lines, which one thread reads or writes, ends with the line that brings it to this size.
+pub const CHUNK_BYTES: usize = 256 << 10;
+/// The chunks that are in memory at one time.
+pub const WINDOW_CHUNK_COUNT: usize = 64;
 
 /// Splits `blocks` into the runs whose records are in memory at one time.
 pub fn split_windows(blocks: &[Block]) -> impl Iterator<Item = &[Block]> {
@@ -46,10 +51,11 @@ impl LocatedBatch<'_> {
 
 pub fn locate_batches(blocks: &[Block]) -> impl Iterator<Item = LocatedBatch<'_>> {
     blocks.iter().flat_map(|block| {
-        block.list_headers().scan(block.first_position, |next_position, header| {
-            let first_position = *next_position;
-            next_position.0 += u64::from(header.record_count);
-            Some(LocatedBatch { header, height: block.get_height(), first_position })
+        let height = block.get_height();
+        block.locate_headers().map(move |(first_position, header)| LocatedBatch {
+            header,
+            height,
+            first_position,
         })
     })
 }
@@ -73,14 +79,16 @@ fn extend_hash(hash: &mut Digest, bytes: &[u8]) {
 }
 
 impl RecordTotals {
-    pub fn create_for_batch(header: &BatchHeader, is_undecodable: bool) -> Self {
-        let (record_count, undecodable_batch_count) = (header.record_count.into(), is_undecodable.into());
-        Self { record_count, batch_count: 1, undecodable_batch_count, ..Self::default() }
+    pub fn add_batch(&mut self, header: &BatchHeader, is_undecodable: bool) {
+        self.record_count += u64::from(header.record_count);
+        self.batch_count += 1;
+        self.undecodable_batch_count += u64::from(is_undecodable);
     }
 
-    pub fn add_draw(&mut self, draw: &Draw) {
+    pub fn add_draw(&mut self, draw: &ExportedDraw) {
         self.draws.count += 1;
         self.draws.pending_count += u64::from(draw.outcome.is_none());
+        self.draws.forced_count += u64::from(draw.forced == Some(true));
         if draw.late {
             self.draws.late_count += 1;
             self.draws.late.push(LateDraw { position: draw.position, round: draw.round });
@@ -107,6 +115,7 @@ impl RecordTotals {
         if added.count > 0 {
             draws.count += added.count;
             draws.pending_count += added.pending_count;
+            draws.forced_count += added.forced_count;
             draws.late_count += added.late_count;
             draws.late.extend(added.late.into_iter().take(MAX_LISTED_LATE_DRAW_COUNT - draws.late.len()));
             extend_hash(&mut draws.outcomes_hash, &added.outcomes_hash.0);
@@ -136,8 +145,10 @@ impl RecordTotals {
         let detail =
             format!("{record_count} records in {batch_count} batches match their writers' signatures");
         report.set_verdict(Promise::Integrity, Verdict::Passed, detail);
-        let DrawTotals { count, pending_count, late_count, .. } = self.draws;
-        let detail = format!("{count} draws, of which {pending_count} are pending and {late_count} are late");
+        let DrawTotals { count, pending_count, late_count, forced_count, .. } = self.draws;
+        let forced = if forced_count > 0 { format!("; {forced_count} are forced") } else { String::new() };
+        let detail =
+            format!("{count} draws, of which {pending_count} are pending and {late_count} are late{forced}");
         report.set_verdict(Promise::Draws, Verdict::Passed, detail);
     }
 }

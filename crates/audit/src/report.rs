@@ -50,7 +50,7 @@ pub struct PromiseResult {
     pub detail: String,
 }
 
-/// A draw that was saved at or above the height of its round's entry. It breaks no promise.
+/// A draw whose value may have been public before it was saved. It breaks no promise.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LateDraw {
     pub position: Position,
@@ -62,6 +62,9 @@ pub struct DrawTotals {
     pub count: u64,
     pub pending_count: u64,
     pub late_count: u64,
+    /// The draws whose outcome a test chose.
+    #[serde(default)]
+    pub forced_count: u64,
     /// The first `MAX_LISTED_LATE_DRAW_COUNT` late draws.
     pub late: Vec<LateDraw>,
     /// Equal in two audits if they computed the same outcomes at the same positions.

@@ -3,6 +3,8 @@
 //! An outcome depends only on the round's value and on the record's bytes. Its position, its height
 //! and its batch do not enter, so no validator can steer it.
 
+use std::collections::BTreeSet;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wildgate_types::{Digest, Domain, Round, hash_value};
@@ -12,6 +14,7 @@ use crate::RandomStream;
 pub const MAX_DRAW_ID_BYTES: usize = 256;
 pub const MAX_DRAW_COUNT: u32 = 10_000;
 pub const MAX_SHUFFLE_SIZE: u64 = 1 << 32;
+pub const MAX_WEIGHT_COUNT: usize = 100_000;
 
 /// The `draw` field of a record.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -24,12 +27,14 @@ pub struct DrawRequest {
     pub count: u32,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DrawKind {
     /// Distinct values from 0 to `size - 1`.
     Shuffle { size: u64 },
     /// Independent values from `min` to `max`, both inclusive.
     Integers { min: i64, max: i64 },
+    /// Independent indexes into `weights`, each with a probability in proportion to its weight.
+    Weighted { weights: Vec<u64> },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -38,14 +43,30 @@ pub enum DrawError {
     OutOfRange { name: &'static str, value: u64, maximum: u64 },
     #[error("draw.min is {min}, which is above draw.max, {max}")]
     EmptyRange { min: i64, max: i64 },
-    #[error("a draw of type \"shuffle\" requires draw.size, and takes neither draw.min nor draw.max")]
+    #[error("a draw of type \"shuffle\" requires draw.size, and takes no draw.min, draw.max or draw.weights")]
     ShuffleFields,
-    #[error("a draw of type \"integers\" requires draw.min and draw.max, and takes no draw.size")]
+    #[error(
+        "a draw of type \"integers\" requires draw.min and draw.max, and takes no draw.size or draw.weights"
+    )]
     IntegersFields,
+    #[error(
+        "a draw of type \"weighted\" requires draw.weights, and takes no draw.size, draw.min or draw.max"
+    )]
+    WeightedFields,
+    #[error("the sum of draw.weights is {0}; expected 1 to {max}", max = u64::MAX)]
+    WeightSum(u128),
+    #[error("draw.type is {0:?}; expected \"shuffle\", \"integers\" or \"weighted\"")]
+    UnknownType(String),
 }
 
 fn check_range(name: &'static str, value: u64, maximum: u64) -> Result<(), DrawError> {
     (1..=maximum).contains(&value).then_some(()).ok_or(DrawError::OutOfRange { name, value, maximum })
+}
+
+fn check_weights(weights: &[u64]) -> Result<(), DrawError> {
+    check_range("the length of draw.weights", weights.len() as u64, MAX_WEIGHT_COUNT as u64)?;
+    let sum: u128 = weights.iter().copied().map(u128::from).sum();
+    (1..=u64::MAX.into()).contains(&sum).then_some(()).ok_or(DrawError::WeightSum(sum))
 }
 
 impl DrawRequest {
@@ -57,8 +78,24 @@ impl DrawRequest {
             DrawKind::Shuffle { size } => check_range("draw.size", size, MAX_SHUFFLE_SIZE).map(|()| size)?,
             DrawKind::Integers { min, max } if min > max => return Err(DrawError::EmptyRange { min, max }),
             DrawKind::Integers { .. } => u64::MAX,
+            DrawKind::Weighted { ref weights } => check_weights(weights).map(|()| u64::MAX)?,
         };
         check_range("draw.count", self.count.into(), max_count.min(MAX_DRAW_COUNT.into()))
+    }
+
+    /// Whether some value of the round could give `outcome`. Only such an outcome can be forced.
+    pub fn permits_outcome(&self, outcome: &[i64]) -> bool {
+        let is_possible = |&value: &i64| match &self.kind {
+            DrawKind::Shuffle { size } => u64::try_from(value).is_ok_and(|value| value < *size),
+            DrawKind::Integers { min, max } => (*min..=*max).contains(&value),
+            DrawKind::Weighted { weights } => {
+                usize::try_from(value).is_ok_and(|index| weights.get(index) > Some(&0))
+            }
+        };
+        let permits_repeats = !matches!(self.kind, DrawKind::Shuffle { .. });
+        outcome.len() == self.count as usize
+            && outcome.iter().all(is_possible)
+            && (permits_repeats || BTreeSet::from_iter(outcome).len() == outcome.len())
     }
 }
 
@@ -77,14 +114,39 @@ pub fn compute_outcome(value: &Digest, record_bytes: &[u8], request: &DrawReques
             let sample = |_| min.wrapping_add_unsigned(stream.sample_up_to(max.abs_diff(min)));
             (0..request.count).map(sample).collect()
         }
+        DrawKind::Weighted { ref weights } => {
+            let mut sum = 0;
+            let mut add_weight = |weight: &u64| {
+                sum += weight;
+                sum
+            };
+            let cumulative_weights: Vec<u64> = weights.iter().map(&mut add_weight).collect();
+            let samples = (0..request.count).map(|_| stream.sample_up_to(sum - 1));
+            samples.map(|sample| cumulative_weights.partition_point(|end| *end <= sample) as i64).collect()
+        }
     }
 }
 
 #[derive(Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "snake_case")]
+#[serde(rename_all = "snake_case", try_from = "String")]
+#[schemars(!try_from)]
 enum DrawType {
     Shuffle,
     Integers,
+    Weighted,
+}
+
+impl TryFrom<String> for DrawType {
+    type Error = DrawError;
+
+    fn try_from(name: String) -> Result<Self, DrawError> {
+        match name.to_ascii_lowercase().as_str() {
+            "shuffle" => Ok(Self::Shuffle),
+            "integers" => Ok(Self::Integers),
+            "weighted" => Ok(Self::Weighted),
+            _ => Err(DrawError::UnknownType(name.chars().take(MAX_DRAW_ID_BYTES).collect())),
+        }
+    }
 }
 
 /// A request for random integers that a future beacon round decides.
@@ -106,6 +168,9 @@ struct DrawFields {
     /// For `integers`: the inclusive upper bound.
     #[serde(skip_serializing_if = "Option::is_none")]
     max: Option<i64>,
+    /// For `weighted`: the outcome has indexes into this list, drawn with replacement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    weights: Option<Vec<u64>>,
     /// The number of values in the outcome.
     count: u32,
 }
@@ -114,11 +179,13 @@ impl TryFrom<DrawFields> for DrawRequest {
     type Error = DrawError;
 
     fn try_from(fields: DrawFields) -> Result<Self, DrawError> {
-        let kind = match (fields.r#type, fields.size, fields.min, fields.max) {
-            (DrawType::Shuffle, Some(size), None, None) => DrawKind::Shuffle { size },
+        let kind = match (fields.r#type, fields.size, fields.min, fields.max, fields.weights) {
+            (DrawType::Shuffle, Some(size), None, None, None) => DrawKind::Shuffle { size },
             (DrawType::Shuffle, ..) => return Err(DrawError::ShuffleFields),
-            (DrawType::Integers, None, Some(min), Some(max)) => DrawKind::Integers { min, max },
+            (DrawType::Integers, None, Some(min), Some(max), None) => DrawKind::Integers { min, max },
             (DrawType::Integers, ..) => return Err(DrawError::IntegersFields),
+            (DrawType::Weighted, None, None, None, Some(weights)) => DrawKind::Weighted { weights },
+            (DrawType::Weighted, ..) => return Err(DrawError::WeightedFields),
         };
         Ok(Self { id: fields.id, round: Round(fields.round), kind, count: fields.count })
     }
@@ -126,10 +193,11 @@ impl TryFrom<DrawFields> for DrawRequest {
 
 impl From<DrawRequest> for DrawFields {
     fn from(request: DrawRequest) -> Self {
-        let (r#type, size, min, max) = match request.kind {
-            DrawKind::Shuffle { size } => (DrawType::Shuffle, Some(size), None, None),
-            DrawKind::Integers { min, max } => (DrawType::Integers, None, Some(min), Some(max)),
+        let (r#type, size, min, max, weights) = match request.kind {
+            DrawKind::Shuffle { size } => (DrawType::Shuffle, Some(size), None, None, None),
+            DrawKind::Integers { min, max } => (DrawType::Integers, None, Some(min), Some(max), None),
+            DrawKind::Weighted { weights } => (DrawType::Weighted, None, None, None, Some(weights)),
         };
-        Self { id: request.id, round: request.round.0, r#type, size, min, max, count: request.count }
+        Self { id: request.id, round: request.round.0, r#type, size, min, max, weights, count: request.count }
     }
 }

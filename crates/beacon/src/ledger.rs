@@ -1,14 +1,19 @@
-//! The beacon state at every height, as a function of the committed chain alone.
+//! The beacon state at every height and the state of every draw, as functions of the committed chain alone.
 //!
-//! The state at height `h` is decided at block `h - beacon_lag`: take the last block up to that one
-//! with timely entries, and the highest round among those. The state is that round's value if the
-//! round is also timely for the deciding block, and missing otherwise.
+//! The state at height `h` is decided at block `h - beacon_lag`. The chain's clock is the round in the last
+//! batch header. The candidate is the highest committed round up to that clock, and never decreases. The
+//! state is the candidate's value, or missing if the two are more than `MAX_AGE_PERIOD_COUNT` rounds apart.
+
+use std::collections::BTreeMap;
 
 use wildgate_types::{
-    BeaconEntry, Block, BlsSignature, Digest, Height, OperatorIndex, Parameters, Round, compute_beacon_value,
+    BeaconEntry, Block, BlsSignature, Committee, Digest, ForcedOutcome, FormatVersion, Height, OperatorIndex,
+    Parameters, Position, ProducerId, Round, compute_beacon_value,
 };
 
-use crate::is_timely;
+use crate::cutoffs::DrawCutoffs;
+use crate::forcing::ForcedOutcomes;
+use crate::{MAX_AGE_PERIOD_COUNT, get_current_round, get_next_draw_round, is_timely};
 
 /// The value that a height shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,46 +42,138 @@ impl CommittedRound {
 
 #[derive(Clone, Debug)]
 pub struct BeaconLedger {
+    format_version: FormatVersion,
     parameters: Parameters,
     height: Height,
     /// In ascending order of round. Rounds are committed nearly in that order, so an insertion moves few.
     rounds: Vec<CommittedRound>,
-    /// The highest timely round of the last block that had one.
+    last_entry_height: Option<Height>,
+    clock_round: Round,
+    /// The round that heights show unless it is too old.
     candidate: Option<Round>,
     /// The deciding heights at which the shown round changes, in ascending order.
     transitions: Vec<(Height, Option<Round>)>,
+    cutoffs: DrawCutoffs,
+    forced: ForcedOutcomes,
 }
 
 impl BeaconLedger {
-    pub fn new(parameters: &Parameters) -> Self {
+    pub fn new(committee: &Committee) -> Self {
         Self {
-            parameters: *parameters,
+            format_version: committee.get_format_version(),
+            parameters: *committee.get_parameters(),
             height: Height(0),
             rounds: Vec::new(),
+            last_entry_height: None,
+            clock_round: Round(0),
             candidate: None,
             transitions: Vec::new(),
+            cutoffs: DrawCutoffs::default(),
+            forced: ForcedOutcomes::default(),
         }
     }
 
     /// Takes each committed block, in height order. Its entries must have been verified.
     pub fn append_block(&mut self, block: &Block) {
         self.height = block.get_height();
-        let is_timely = |round: &Round| is_timely(&self.parameters, *round, block.proposer_time_ms);
-        let mut highest_timely = None;
-        for entry in block.list_beacon_entries() {
-            if let Err(index) = self.find_round(entry.round) {
-                let BeaconEntry { round, group_signature, signers } = *entry;
+        for &BeaconEntry { round, group_signature, signers } in block.list_beacon_entries() {
+            if let Err(index) = self.find_round(round) {
                 let operators = signers.map(|signer| signer.operator);
                 self.rounds
                     .insert(index, CommittedRound { round, group_signature, operators, height: self.height });
-                highest_timely = highest_timely.max(Some(entry.round).filter(is_timely));
+                self.last_entry_height = Some(self.height);
             }
         }
-        self.candidate = highest_timely.or(self.candidate);
-        let shown = self.candidate.filter(is_timely);
+        self.append_draws(block);
+        let shown = match self.format_version {
+            FormatVersion::V1 => self.select_round_by_leader_time(block),
+            FormatVersion::V2 => self.select_round_by_writer_clocks(block),
+        };
         if shown != self.transitions.last().and_then(|(_, round)| *round) {
             self.transitions.push((self.height, shown));
         }
+    }
+
+    /// Must precede the update of `clock_round`.
+    fn append_draws(&mut self, block: &Block) {
+        for header in block.list_headers() {
+            header.clock.into_iter().for_each(|clock| self.cutoffs.cover_batches(header.producer, clock));
+        }
+        for (position, header) in block.locate_headers() {
+            self.forced.append_header(position, header);
+            if header.draw_count == 0 || header.record_count == 0 {
+                continue;
+            }
+            match header.clock.filter(|_| !self.parameters.is_on_demand()) {
+                Some(clock) => {
+                    self.cutoffs.push_uncovered_batch(position, self.height, header.producer, clock.round)
+                }
+                // On demand, only a round that an earlier block closed can be public. Version 1 has clock 0.
+                None => self.cutoffs.push_covered_batch(position, self.clock_round),
+            }
+        }
+    }
+
+    fn select_round_by_writer_clocks(&mut self, block: &Block) -> Option<Round> {
+        for clock in block.list_headers().filter_map(|header| header.clock) {
+            // A closed round stays closed, whereas a maximum of clock readings would keep one wrong reading for good.
+            let minimum = if self.parameters.is_on_demand() { self.clock_round } else { Round(0) };
+            self.clock_round = clock.round.max(minimum);
+        }
+        self.candidate =
+            self.candidate.max(self.get_latest_round(self.clock_round).map(|latest| latest.round));
+        self.candidate.filter(|round| round.0.abs_diff(self.clock_round.0) <= MAX_AGE_PERIOD_COUNT)
+    }
+
+    fn select_round_by_leader_time(&mut self, block: &Block) -> Option<Round> {
+        let is_timely = |round: &Round| is_timely(&self.parameters, *round, block.proposer_time_ms);
+        let highest_timely = self.list_first_entries(block).map(|entry| entry.round).filter(is_timely).max();
+        self.candidate = highest_timely.or(self.candidate);
+        self.candidate.filter(is_timely)
+    }
+
+    /// The entries with which the appended `block` committed a round. A batch's entry for a round that was
+    /// already in the chain has not been verified, so nothing may rely on it.
+    pub fn list_first_entries<'a>(&self, block: &'a Block) -> impl Iterator<Item = &'a BeaconEntry> {
+        block.list_beacon_entries().filter(|entry| {
+            self.get_round(entry.round).is_some_and(|first| {
+                first.height == block.get_height() && first.group_signature == entry.group_signature
+            })
+        })
+    }
+
+    /// Whether a round's entry is less than `beacon_lag` deep, so that its value waits for further blocks.
+    pub fn has_shallow_entry(&self) -> bool {
+        self.last_entry_height.is_some_and(|height| self.is_shallow(height))
+    }
+
+    fn is_shallow(&self, entry_height: Height) -> bool {
+        self.height.0 - entry_height.0 < self.parameters.beacon_lag.into()
+    }
+
+    /// The round in the last batch header or, on demand, the highest closed round; 0 in format version 1.
+    pub fn get_clock_round(&self) -> Round {
+        self.clock_round
+    }
+
+    /// The highest round that is due at `unix_ms` or, on demand, closed.
+    pub fn get_due_round(&self, unix_ms: u64) -> Round {
+        if self.parameters.is_on_demand() {
+            self.clock_round
+        } else {
+            get_current_round(&self.parameters, unix_ms)
+        }
+    }
+
+    /// The round for a new draw of a writer that refuses the rounds up to `closed_round`.
+    pub fn find_next_draw_round(&self, unix_ms: u64, closed_round: Round) -> Round {
+        let first_round = match self.parameters.is_on_demand() {
+            true => self.clock_round.get_next(),
+            false => get_next_draw_round(&self.parameters, unix_ms),
+        };
+        // Rounds are committed ahead of the clock after it has stepped back.
+        let mut rounds = (first_round.max(closed_round.get_next()).0..=u64::MAX).map(Round);
+        rounds.find(|round| !self.contains_round(*round)).unwrap_or(Round(u64::MAX))
     }
 
     /// The height of the last appended block.
@@ -116,28 +213,59 @@ impl BeaconLedger {
         self.rounds[..self.rounds.partition_point(|committed| committed.round <= last_round)].last()
     }
 
+    /// The committed rounds above `round`, ascending.
+    pub fn list_rounds_after(&self, round: Round) -> impl Iterator<Item = Round> {
+        let start = self.rounds.partition_point(|committed| committed.round <= round);
+        self.rounds[start..].iter().map(|committed| committed.round)
+    }
+
     pub fn count_rounds(&self) -> usize {
         self.rounds.len()
     }
 
-    /// The state of a draw on `round` that was saved at `draw_height`, as of the last appended block.
-    pub fn get_draw_state(&self, round: Round, draw_height: Height) -> DrawState {
-        let Some(committed) = self.get_round(round) else { return DrawState::default() };
-        let is_ready = self.height.0 - committed.height.0 >= self.parameters.beacon_lag.into();
+    /// The committed `round`, once its entry is `beacon_lag` deep.
+    pub fn get_published_round(&self, round: Round) -> Option<&CommittedRound> {
+        self.get_round(round).filter(|committed| !self.is_shallow(committed.height))
+    }
+
+    /// The highest round up to `last_round` that `get_published_round` returns.
+    pub fn get_latest_published_round(&self, last_round: Round) -> Option<&CommittedRound> {
+        let end = self.rounds.partition_point(|committed| committed.round <= last_round);
+        self.rounds[..end].iter().rfind(|committed| !self.is_shallow(committed.height))
+    }
+
+    /// The state, as of the last appended block, of the draw on `round` that was saved at `position` and `height`.
+    pub fn get_draw_state(&self, round: Round, position: Position, height: Height) -> DrawState {
+        let (cutoff, beacon_height) =
+            (self.cutoffs.get_cutoff(position), self.get_round(round).map(|committed| committed.height));
         DrawState {
-            value: is_ready.then(|| committed.compute_value()),
-            beacon_height: Some(committed.height),
-            is_late: draw_height >= committed.height,
+            value: cutoff.and(self.get_published_round(round)).map(CommittedRound::compute_value),
+            beacon_height,
+            is_late: cutoff >= Some(round)
+                || beacon_height.is_some_and(|beacon_height| beacon_height <= height),
+            forced_outcome: self.forced.by_position.get(&position).cloned(),
         }
+    }
+
+    /// The height of the last draw of `producer` that waits for a further header of that writer.
+    pub fn find_uncovered_height(&self, producer: ProducerId) -> Option<Height> {
+        self.cutoffs.find_uncovered_height(producer)
+    }
+
+    /// By record key: the committed instructions that no committed draw has used.
+    pub fn get_pending_outcomes(&self) -> &BTreeMap<String, ForcedOutcome> {
+        &self.forced.pending
     }
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct DrawState {
     /// The round's value once the draw is ready; `None` while it is pending.
     pub value: Option<Digest>,
     /// The height of the round's entry, once that is committed.
     pub beacon_height: Option<Height>,
-    /// The draw was saved at or above `beacon_height`. The outcome is the same.
+    /// The value may have been public before the draw was saved. It is final once the draw is ready.
     pub is_late: bool,
+    /// What a test has forced, whether or not the draw permits it.
+    pub forced_outcome: Option<Vec<i64>>,
 }

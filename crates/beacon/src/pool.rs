@@ -102,7 +102,13 @@ impl AttestationPool {
         now_unix_ms: u64,
         is_in_chain: impl Fn(Round) -> bool,
     ) -> Option<BeaconEntry> {
-        let current_round = get_current_round(self.committee.get_parameters(), now_unix_ms);
+        let parameters = self.committee.get_parameters();
+        // On demand, the operators may have verified a round's closure before the caller has.
+        let current_round = if parameters.is_on_demand() {
+            Round(u64::MAX)
+        } else {
+            get_current_round(parameters, now_unix_ms)
+        };
         let mut check_count = 0;
         loop {
             let round = *self.candidates.range(..=current_round).rfind(|round| !is_in_chain(**round))?;
@@ -120,8 +126,8 @@ impl AttestationPool {
         }
     }
 
-    /// Drops the round of a committed `entry`. Attestations that contradict it become evidence,
-    /// which takes no pairing check.
+    /// Drops the round of `entry`, which must be from `BeaconLedger::list_first_entries`. Attestations that
+    /// contradict it become evidence, which takes no pairing check.
     pub fn remove_committed(&mut self, entry: &BeaconEntry) {
         for slot in self.rounds.get(&entry.round).into_iter().flat_map(|slots| slots.iter().flatten()) {
             if slot.verdict != Verdict::Invalid

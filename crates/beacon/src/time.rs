@@ -2,7 +2,7 @@
 
 use wildgate_types::{Parameters, Round};
 
-/// The distance, in periods, between a round's due time and a block for which it is still timely.
+/// The distance between a round and the chain's time up to which heights show that round.
 pub const MAX_AGE_PERIOD_COUNT: u64 = 2;
 /// The time that a new draw has to reach the gateway before `get_next_draw_round` is due.
 pub const DRAW_MARGIN_MS: u64 = 2_000;
@@ -28,8 +28,8 @@ pub fn get_next_draw_round(parameters: &Parameters, unix_ms: u64) -> Round {
     get_current_round(parameters, unix_ms.saturating_add(DRAW_MARGIN_MS - 1)).get_next()
 }
 
-/// Whether `proposer_time_ms` is within the maximum age of the round's due time, on either side.
-pub fn is_timely(parameters: &Parameters, round: Round, proposer_time_ms: u64) -> bool {
+/// The rule of format version 1: `proposer_time_ms` is within the maximum age of the round's due time.
+pub(crate) fn is_timely(parameters: &Parameters, round: Round, proposer_time_ms: u64) -> bool {
     let max_age_ms = MAX_AGE_PERIOD_COUNT * get_period_ms(parameters);
     get_due_time_ms(parameters, round).abs_diff(proposer_time_ms) <= max_age_ms
 }

@@ -98,13 +98,48 @@ impl Client {
     /// Queues `request`; dropping the receiver does not withdraw it. Receipts are issued in queue order.
     /// The channel closes without one if the client is superseded or stops.
     pub fn enqueue_request(&self, request: Request) -> Result<oneshot::Receiver<Receipt>, WriteError> {
+        self.enqueue_write(request, false)
+    }
+
+    /// Like `enqueue_request`. With `allow_late`, a draw whose round is already public is saved, as late. That
+    /// is for the retry of a write that an earlier process may have sent.
+    pub fn enqueue_write(
+        &self,
+        request: Request,
+        allow_late: bool,
+    ) -> Result<oneshot::Receiver<Receipt>, WriteError> {
         let unix_ms = get_unix_time_ms();
         let (reply, receipt) = oneshot::channel();
-        let is_wakeup_due = self.queue.writes.lock().push_request(request, reply, unix_ms)?;
+        let is_wakeup_due = self.queue.writes.lock().push_write(request, allow_late, reply, unix_ms)?;
         if is_wakeup_due {
             self.queue.wakeup.notify_one();
         }
         Ok(receipt)
+    }
+
+    /// Closes the next on-demand round. Returns it, and a receipt without records for its closure.
+    pub fn advance_round(&self) -> Result<(Round, oneshot::Receiver<Receipt>), WriteError> {
+        let (reply, receipt) = oneshot::channel();
+        let round = self.queue.writes.lock().push_round_advance(reply)?;
+        self.queue.wakeup.notify_one();
+        Ok((round, receipt))
+    }
+
+    /// Gives `outcome` to the next draw on `key` that is submitted after the receipt, which has no records.
+    pub fn force_draw(
+        &self,
+        key: String,
+        outcome: Vec<i64>,
+    ) -> Result<oneshot::Receiver<Receipt>, WriteError> {
+        let (reply, receipt) = oneshot::channel();
+        self.queue.writes.lock().push_forced_outcome(key, outcome, reply)?;
+        self.queue.wakeup.notify_one();
+        Ok(receipt)
+    }
+
+    /// This client refuses a new draw on any round up to this one.
+    pub fn get_closed_round(&self) -> Round {
+        self.queue.writes.lock().get_closed_round()
     }
 
     /// Fails if the queue has no space for `byte_count` more bytes. It reserves nothing.

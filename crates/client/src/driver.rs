@@ -110,6 +110,7 @@ impl Driver {
             Event::Message(sender, message) => self.producer.handle_message(now, sender, message),
             Event::Connected(Peer::Validator(index)) => self.producer.handle_connected(now, index),
             Event::Disconnected(Peer::Validator(index)) => self.producer.handle_disconnected(index),
+            Event::Connected(Peer::Operator(_)) => self.producer.send_closure(),
             Event::Connected(_) | Event::Disconnected(_) => {}
         }
     }

@@ -24,7 +24,7 @@ pub use driver::ChainObserver;
 pub use wildgate_consensus::Follower;
 pub use wildgate_payload::{Record, Request};
 pub use wildgate_producer::{
-    ChainEvent, ClientCounters, ClientStatus, Commit, MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES,
-    ProducerPhase, Receipt, WriteError,
+    ChainEvent, ClientCounters, ClientStatus, Commit, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES,
+    MAX_QUEUED_BYTES, ProducerPhase, Receipt, WriteError,
 };
 pub use wildgate_shards as shards;

@@ -117,7 +117,8 @@ mod tests {
             payload_size: 0,
             records_root: Digest::default(),
             shards_root: shards.get_root(),
-            beacon_entries: Vec::new(),
+            clock: Some(Default::default()),
+            ..BatchHeader::default()
         };
         let signer =
             Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Producer(ProducerId(0))).ed25519);

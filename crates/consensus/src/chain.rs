@@ -66,7 +66,6 @@ pub struct ChainState {
     next_position: Position,
     cursors: Vec<ProducerCursor>,
     ledger: BeaconLedger,
-    last_beacon_entry_height: Option<Height>,
 }
 
 impl ChainState {
@@ -76,8 +75,7 @@ impl ChainState {
             hash: committee.get_network_id(),
             next_position: Position(0),
             cursors: vec![ProducerCursor::default(); committee.get_genesis().writers.len()],
-            ledger: BeaconLedger::new(committee.get_parameters()),
-            last_beacon_entry_height: None,
+            ledger: BeaconLedger::new(&committee),
             committee,
         }
     }
@@ -108,8 +106,7 @@ impl ChainState {
 
     /// Whether a committed beacon entry is less than `beacon_lag` deep.
     pub(crate) fn has_shallow_beacon_entry(&self) -> bool {
-        let lag = u64::from(self.committee.get_parameters().beacon_lag);
-        self.last_beacon_entry_height.is_some_and(|height| self.height.0 < height.0 + lag)
+        self.ledger.has_shallow_entry()
     }
 
     /// Whether the chain has reached the first height of `epoch`, which determines its leaders.
@@ -147,9 +144,6 @@ impl ChainState {
         (self.height, self.hash) = (block.get_height(), block.compute_hash());
         self.next_position = block.get_end_position();
         block.list_headers().for_each(|header| advance_cursor(&mut self.cursors, &self.committee, header));
-        if block.list_beacon_entries().next().is_some() {
-            self.last_beacon_entry_height = Some(self.height);
-        }
         self.ledger.append_block(block);
     }
 

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
 use bytes::Bytes;
 use futures::StreamExt;
 use wildgate_api::{Problem, Receipt};
@@ -38,15 +38,16 @@ pub(crate) async fn post_records(
     let start_time = Instant::now();
     check_content_encoding(&parts.headers)?;
     let key = parse_idempotency_key(&parts.headers)?;
+    let allow_late = parse_allow_late(&parts.uri)?;
     if let Some(trusted) = &gateway.trusted_validator
         && let Some(receipt) = trusted.offer_write(&parts.headers, body.clone()).await
     {
         return Ok(Json(receipt));
     }
     let admission = if body.len() <= MAX_INLINE_PARSE_BYTES {
-        admit_body(&gateway, key, &body)
+        admit_body(&gateway, key, allow_late, &body)
     } else {
-        tokio::task::block_in_place(|| admit_body(&gateway, key, &body))
+        tokio::task::block_in_place(|| admit_body(&gateway, key, allow_late, &body))
     }?;
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
@@ -155,7 +156,23 @@ fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<&str>, Problem> {
     })
 }
 
-fn admit_body(gateway: &Gateway, key: Option<&str>, body: &[u8]) -> Result<Admission, Problem> {
+/// Other query parameters are ignored.
+fn parse_allow_late(uri: &Uri) -> Result<bool, Problem> {
+    let mut parameters = uri.query().into_iter().flat_map(|query| query.split('&'));
+    let Some(value) = parameters.find_map(|parameter| parameter.strip_prefix("allow_late=")) else {
+        return Ok(false);
+    };
+    value.to_ascii_lowercase().parse().map_err(|_| {
+        Problem::new(StatusCode::BAD_REQUEST, format!("allow_late is {value:?}; expected true or false"))
+    })
+}
+
+fn admit_body(
+    gateway: &Gateway,
+    key: Option<&str>,
+    allow_late: bool,
+    body: &[u8],
+) -> Result<Admission, Problem> {
     let key_hash = key.map(ShortHash::hash_key);
     // Parsing refused requests would take the CPU from the queued ones. A parsed request is larger than
     // its body, and a retry of a known key needs no space.
@@ -179,7 +196,7 @@ fn admit_body(gateway: &Gateway, key: Option<&str>, body: &[u8]) -> Result<Admis
     gateway.writes.lock().admit_write(write, key, || {
         // Under the table's lock, which the indexer takes between making the gateway unready and ready.
         gateway.chain_index.read_readiness().check_ready()?;
-        gateway.client.enqueue_request(request).map_err(convert_write_error)
+        gateway.client.enqueue_write(request, allow_late).map_err(convert_write_error)
     })
 }
 

@@ -161,6 +161,10 @@ pub(crate) fn convert_write_error(error: WriteError) -> Problem {
     match error {
         WriteError::RequestSize { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
         WriteError::PublicRound { .. } => Problem::create_unprocessable(ProblemCode::RoundDue, None, error),
+        WriteError::DistantRound { .. }
+        | WriteError::PeriodicBeacon
+        | WriteError::ForcedDrawsDisabled
+        | WriteError::ForcedOutcomeSize { .. } => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
         WriteError::QueueFull { .. } => create_overload(error),
         WriteError::Superseded { .. } | WriteError::Stopped { .. } => Problem::create_unavailable(error),
     }

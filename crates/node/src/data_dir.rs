@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use wildgate_types::{Genesis, NodeKeys, Peer};
+use wildgate_types::{GENESIS_FORMAT_VERSION, Genesis, NodeKeys, Peer};
 
 use crate::role::Role;
 
@@ -194,7 +194,7 @@ impl DataDir {
     }
 
     pub fn read_genesis(&self) -> Result<Genesis> {
-        read_versioned_json(&self.get_genesis_path())
+        read_json_up_to_version(&self.get_genesis_path(), GENESIS_FORMAT_VERSION)
     }
 }
 
@@ -214,8 +214,12 @@ pub fn open_log(path: &Path) -> Result<fs::File> {
     open_file().with_context(|| format!("cannot open {}", path.display()))
 }
 
-/// Checks `format_version` first, so that a newer file is not reported as a malformed one.
 pub fn read_versioned_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
+    read_json_up_to_version(path, FORMAT_VERSION)
+}
+
+/// Checks `format_version` first, so that a newer file is not reported as a malformed one.
+fn read_json_up_to_version<T: DeserializeOwned>(path: &Path, max_version: u32) -> Result<T> {
     #[derive(Deserialize)]
     struct Header {
         format_version: u32,
@@ -224,8 +228,8 @@ pub fn read_versioned_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
         let bytes = fs::read(path)?;
         let Header { format_version } = serde_json::from_slice(&bytes)?;
         ensure!(
-            format_version == FORMAT_VERSION,
-            "format_version is {format_version}; this release reads version {FORMAT_VERSION}"
+            (1..=max_version).contains(&format_version),
+            "format_version is {format_version}; this release reads version {max_version} at most"
         );
         Ok(serde_json::from_slice(&bytes)?)
     };

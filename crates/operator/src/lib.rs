@@ -3,6 +3,7 @@
 //! When a round is due, each operator sends its partial signature to the other two, combines any two
 //! into the group signature, and sends every validator its attestation of the value. An operator
 //! stores nothing: it computes an old round again when a producer or an HTTP client asks for it.
+//! On demand, a round is due once a producer has proved the commit of a header that closes it.
 //!
 //! [`Operator`] has all of the logic and no IO; [`run_operator`] connects it to sockets and a clock.
 
@@ -13,6 +14,7 @@ mod operator;
 mod outbox;
 mod process;
 mod threshold;
+mod timetable;
 
 pub use operator::{MAX_BACKLOG_ROUND_COUNT, Operator};
 pub use outbox::Recipient;

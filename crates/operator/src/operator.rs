@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wildgate_beacon::{get_current_round, get_due_time_ms, sign_attestation};
+use wildgate_beacon::sign_attestation;
 use wildgate_node::BeaconFaults;
 use wildgate_types::{
-    BlsSignature, BlsSigner, Committee, Ed25519Signer, Message, NodeKeys, OperatorIndex, Peer, Round,
+    BlsSignature, BlsSigner, CommittedSegment, Committee, Ed25519Signer, Message, NodeKeys, OperatorIndex,
+    Peer, Round,
 };
 
 use crate::clock::{convert_to_real_ms, read_clock};
@@ -41,11 +42,11 @@ impl Operator {
         keys: &NodeKeys,
         unix_ms: u64,
     ) -> Option<Self> {
-        let parameters = *committee.get_parameters();
+        let outbox = Outbox::new(*committee.get_parameters(), index);
         Some(Self {
             exchange: Exchange::new(committee.clone(), index, BlsSigner::new(&keys.bls)?),
-            outbox: Outbox::new(parameters, index),
-            last_round: Round(get_current_round(&parameters, unix_ms).0.saturating_sub(1)),
+            last_round: Round(outbox.timetable.get_due_round(unix_ms).0.saturating_sub(1)),
+            outbox,
             last_retry_unix_ms: unix_ms,
             committee,
             index,
@@ -75,7 +76,7 @@ impl Operator {
         let current_round = self.get_clock_round(unix_ms);
         let skipped_round = self.last_round.0.max(current_round.0.saturating_sub(MAX_BACKLOG_ROUND_COUNT));
         for round in (skipped_round..current_round.0).map(|previous| Round(previous + 1)) {
-            if round > get_current_round(self.committee.get_parameters(), unix_ms) {
+            if round > self.get_due_round(unix_ms) {
                 self.increment_counter("early_rounds");
             }
             let validators = self.committee.list_validators().map(Peer::Validator).map(Recipient::Peer);
@@ -104,8 +105,26 @@ impl Operator {
                     }
                 }
             }
+            (Peer::Producer(_), Message::RoundClosure(segment)) => self.handle_closure(unix_ms, segment),
             _ => {}
         }
+    }
+
+    /// The commit proof shows that the draws on the closed rounds can no longer be withdrawn.
+    fn handle_closure(&mut self, unix_ms: u64, segment: &CommittedSegment) {
+        let (round, previous_round) = (segment.find_closed_round(), self.outbox.timetable.get_closed_round());
+        if !self.committee.get_parameters().is_on_demand() || round <= previous_round {
+            return;
+        }
+        if segment.verify_commit(&self.committee).is_err() {
+            return self.increment_counter("invalid_closures");
+        }
+        if previous_round == Round(0) {
+            // As after a start in periodic mode, older rounds are served only on request.
+            self.last_round = Round(round.0 - 1);
+        }
+        self.outbox.timetable.close_round(round, unix_ms);
+        self.handle_timer(unix_ms);
     }
 
     /// Another operator receives a partial signature, and anyone else an attestation. A round that is
@@ -149,7 +168,7 @@ impl Operator {
         if self.faults.stall.is_some() {
             return RETRY_INTERVAL_MS;
         }
-        let due_time_ms = get_due_time_ms(self.committee.get_parameters(), self.last_round.get_next());
+        let due_time_ms = self.outbox.timetable.get_due_time_ms(self.last_round.get_next());
         let next_time_ms = due_time_ms.min(self.outbox.get_next_release_time_ms().unwrap_or(u64::MAX));
         let clock_delay_ms = next_time_ms.saturating_sub(read_clock(&self.faults.drifts, unix_ms));
         let retry_delay_ms = (self.last_retry_unix_ms + RETRY_INTERVAL_MS).saturating_sub(unix_ms);
@@ -174,8 +193,14 @@ impl Operator {
         self.counters.iter().map(|(name, count)| (format!("operator.{name}"), *count)).collect()
     }
 
+    /// The highest round that is due by a correct clock.
+    pub fn get_due_round(&self, unix_ms: u64) -> Round {
+        self.outbox.timetable.get_due_round(unix_ms)
+    }
+
+    /// The highest round that this operator signs, in either beacon mode.
     fn get_clock_round(&self, unix_ms: u64) -> Round {
-        get_current_round(self.committee.get_parameters(), read_clock(&self.faults.drifts, unix_ms))
+        self.get_due_round(read_clock(&self.faults.drifts, unix_ms))
     }
 
     fn is_released_over_http(&self, unix_ms: u64, round: Round) -> bool {

@@ -5,9 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_beacon::{RandomStream, get_due_time_ms};
+use wildgate_beacon::RandomStream;
 use wildgate_node::Delay;
 use wildgate_types::{OperatorIndex, Parameters, Peer, Round, encode_value, hash_parts};
+
+use crate::timetable::Timetable;
 
 /// 128 rounds for 1,000 validators. Beyond it a delivery is dropped, and producers request the round.
 const MAX_DELIVERY_COUNT: usize = 1 << 17;
@@ -20,7 +22,7 @@ pub enum Recipient {
 }
 
 pub struct Outbox {
-    parameters: Parameters,
+    pub timetable: Timetable,
     operator: OperatorIndex,
     delay: Option<Delay>,
     /// Ordered by release time on the operator's clock.
@@ -29,11 +31,11 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(parameters: Parameters, operator: OperatorIndex) -> Self {
-        Self { parameters, operator, delay: None, deliveries: BTreeSet::new() }
+        Self { timetable: Timetable::new(parameters), operator, delay: None, deliveries: BTreeSet::new() }
     }
 
     pub fn compute_release_time_ms(&self, round: Round, recipient: Recipient) -> u64 {
-        let due_time_ms = get_due_time_ms(&self.parameters, round);
+        let due_time_ms = self.timetable.get_due_time_ms(round);
         let Some(Delay { delay, jitter }) = self.delay else { return due_time_ms };
         let peer = if let Recipient::Peer(peer) = recipient { Some(peer) } else { None };
         let seed = hash_parts(&[&encode_value(&(self.operator, round, peer))]);

@@ -30,7 +30,7 @@ impl SealedPayload {
         StoredPayload { bytes: self.payload.clone(), shard_tree: self.shards.get_tree().clone() }
     }
 
-    /// The header of this payload, without beacon entries.
+    /// The header of this payload, without beacon entries, a clock or forced outcomes.
     pub fn build_header(&self, producer: ProducerId, number: BatchNumber, previous: Digest) -> BatchHeader {
         BatchHeader {
             producer,
@@ -41,7 +41,7 @@ impl SealedPayload {
             payload_size: self.payload.len() as u32,
             records_root: self.records_root,
             shards_root: self.shards.get_root(),
-            beacon_entries: Vec::new(),
+            ..BatchHeader::default()
         }
     }
 }

@@ -8,6 +8,9 @@
 //!
 //! `Reply` is the driver's handle for one request. It is returned with the request's [`Receipt`].
 
+mod clock;
+mod draw_gate;
+mod forcing;
 mod model;
 mod pacer;
 mod poller;
@@ -17,6 +20,8 @@ mod rounds;
 mod sealing;
 mod stream;
 
+pub use draw_gate::MAX_ROUND_ADVANCE;
+pub use forcing::MAX_PENDING_OUTCOME_BYTES;
 pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
 pub use producer::{Output, Producer, ProducerConfig};
 pub use queue::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, WriteQueue};

@@ -3,7 +3,9 @@
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
 use wildgate_types::{CommittedSegment, Height, Position, Round, StoredPayload, ValidatorIndex, View};
 
-use crate::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, ProducerPhase};
+use crate::{
+    MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES, MAX_QUEUED_BYTES, MAX_ROUND_ADVANCE, ProducerPhase,
+};
 
 /// States that a request's records are in a block whose commit proof this client has verified.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,9 +25,23 @@ pub enum WriteError {
     RequestSize { record_count: usize, text_bytes: usize, key_bytes: usize },
     #[error(
         "records[{record_index}]: field `draw.round` is {round}, which is already due or committed (the \
-         current round is {current_round}); a new draw must name a future round, such as `next_draw_round`"
+         current round is {current_round}); a new draw must name a future round, such as `next_draw_round`. If \
+         this is the retry of a write whose outcome is unknown, do not draw again: send it with `allow_late=true`"
     )]
     PublicRound { record_index: usize, round: Round, current_round: Round },
+    #[error(
+        "records[{record_index}]: field `draw.round` is {round}; on demand, expected at most {MAX_ROUND_ADVANCE} \
+         above the current round, {current_round}"
+    )]
+    DistantRound { record_index: usize, round: Round, current_round: Round },
+    #[error("the network's beacon_mode is \"periodic\"; advancing a round requires \"on_demand\"")]
+    PeriodicBeacon,
+    #[error("the network's allow_forced_draws is false; only a new network can set it")]
+    ForcedDrawsDisabled,
+    #[error(
+        "the forced outcomes that wait for a draw would have {byte_count} bytes; the limit is {MAX_PENDING_OUTCOME_BYTES}"
+    )]
+    ForcedOutcomeSize { byte_count: usize },
     #[error("the write queue holds {queued_bytes} bytes; the limit is {MAX_QUEUED_BYTES}")]
     QueueFull { queued_bytes: usize },
     #[error(

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use wildgate_beacon::BeaconLedger;
 use wildgate_consensus::{Envelope, FollowError, Follower, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::OPERATOR_COUNT;
@@ -13,9 +14,12 @@ use wildgate_types::{
     Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
 };
 
+use crate::clock::HeaderClock;
+use crate::forcing::assign_outcomes;
 use crate::pacer::SealPacer;
 use crate::poller::ProgressPoller;
 use crate::rounds::{ROUND_POLL_INTERVAL, RoundTracker};
+use crate::sealing::BatchDraws;
 use crate::stream::BatchStream;
 use crate::{
     ChainEvent, ClientCounters, ClientStatus, Commit, HeaderSigner, ProducerPhase, Receipt, SealJob,
@@ -90,6 +94,7 @@ pub struct Producer<Reply> {
     /// When the next seal job is due, unless that takes an input.
     seal_time: Option<Duration>,
     next_beacon_poll_time: Duration,
+    clock: HeaderClock,
     rounds: RoundTracker,
     waiting_entries: VecDeque<BeaconEntry>,
     next_entry_time: Duration,
@@ -121,6 +126,7 @@ impl<Reply> Producer<Reply> {
             sealed_batches: VecDeque::new(),
             seal_time: None,
             next_beacon_poll_time: now.elapsed,
+            clock: HeaderClock::new(&committee, producer),
             rounds: RoundTracker::new(committee.clone()),
             committee,
             producer,
@@ -143,10 +149,11 @@ impl<Reply> Producer<Reply> {
 
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
     pub fn poll_output(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> Output<Reply> {
+        queue.gate.close_round(self.get_ledger().get_due_round(now.unix_ms));
         for event in &self.output.events {
             if let ChainEvent::Committed(commit) = event {
                 for entry in commit.segment.blocks.iter().flat_map(Block::list_beacon_entries) {
-                    queue.record_committed_round(entry.round, now.unix_ms);
+                    queue.gate.record_committed_round(entry.round);
                 }
             }
         }
@@ -157,8 +164,7 @@ impl<Reply> Producer<Reply> {
             && let Some(writes) = self.sealed_batches.pop_front()
         {
             queue.record_compression(writes.queued_bytes, writes.sealed.payload.len());
-            writes.draw_rounds.into_iter().for_each(|round| self.request_round(round));
-            self.send_batch(now, writes.sealed, writes.replies);
+            self.send_batch(now, writes.sealed, writes.replies, writes.draws);
         }
         self.seal_time = self.start_seal_jobs(now, queue);
         std::mem::take(&mut self.output)
@@ -168,9 +174,11 @@ impl<Reply> Producer<Reply> {
     fn start_seal_jobs(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> Option<Duration> {
         while self.stream.is_window_open() && self.running_job_count < MAX_SEALING_BATCH_COUNT {
             let is_sealing = self.running_job_count > 0;
-            let needs_empty_batch = !self.waiting_entries.is_empty() && !is_sealing;
-            if queue.is_empty() && !needs_empty_batch {
-                break;
+            if queue.is_empty() {
+                let delay = self.compute_empty_batch_delay(now).filter(|_| !is_sealing)?;
+                if !delay.is_zero() {
+                    return Some(now.elapsed + delay.min(ROUND_POLL_INTERVAL));
+                }
             }
             if self.is_leader_stalled() && !queue.has_full_batch() {
                 break;
@@ -182,9 +190,29 @@ impl<Reply> Producer<Reply> {
             }
             self.pacer.record_seal(now.elapsed);
             self.running_job_count += 1;
-            self.output.seal_jobs.push(SealJob { writes: queue.take_batch(), start_time: now.elapsed });
+            self.output.seal_jobs.push(SealJob {
+                writes: queue.take_batch(),
+                releasable_round: queue.gate.get_releasable_round(),
+                allow_forced_draws: self.committee.get_parameters().allow_forced_draws,
+                start_time: now.elapsed,
+            });
         }
         None
+    }
+
+    /// The time until a beacon entry or the clock needs a header, even without records.
+    fn compute_empty_batch_delay(&self, now: Now) -> Option<Duration> {
+        if !self.waiting_entries.is_empty() || self.clock.has_uncovered_draw(self.get_ledger()) {
+            return Some(Duration::ZERO);
+        }
+        // Without a quorum, further clock readings would only form a backlog.
+        self.clock
+            .compute_header_delay(self.get_ledger(), now.unix_ms)
+            .filter(|_| !self.has_uncommitted_batch())
+    }
+
+    fn get_ledger(&self) -> &BeaconLedger {
+        self.follower.get_chain().get_ledger()
     }
 
     /// `writes` must be the result of the oldest seal job that has none yet.
@@ -243,7 +271,9 @@ impl<Reply> Producer<Reply> {
             (Peer::Operator(sender), Message::Attestation(attestation))
                 if attestation.signer.operator == sender =>
             {
-                self.rounds.insert_attestation(attestation);
+                if self.rounds.insert_attestation(attestation) {
+                    self.next_beacon_poll_time = now.elapsed;
+                }
             }
             _ => {}
         }
@@ -283,6 +313,9 @@ impl<Reply> Producer<Reply> {
         let previous_count = self.stream.list_in_flight().count();
         let payloads = segment.blocks.iter().map(|block| self.apply_block(now, block)).collect();
         self.acknowledge_batches(previous_count - self.stream.list_in_flight().count());
+        if self.rounds.record_closure(&segment, self.producer) {
+            self.next_beacon_poll_time = now.elapsed;
+        }
         self.output.events.push(ChainEvent::Committed(Box::new(Commit { segment, payloads })));
         self.poller.record_progress(now.elapsed);
         true
@@ -306,7 +339,7 @@ impl<Reply> Producer<Reply> {
 
     /// Issues the receipts of `block`, and returns the payloads of the batches that this producer sent.
     fn apply_block(&mut self, now: Now, block: &Block) -> Vec<Option<StoredPayload>> {
-        for entry in block.list_beacon_entries() {
+        for entry in self.follower.get_chain().get_ledger().list_first_entries(block) {
             self.rounds.record_committed_entry(entry);
             self.waiting_entries.retain(|waiting| waiting.round != entry.round);
         }
@@ -344,12 +377,13 @@ impl<Reply> Producer<Reply> {
         if self.stream.is_fence_due() {
             let sealed = wildgate_payload::seal_batch(&self.committee, &[])
                 .expect("an empty batch is within every limit");
-            self.send_batch(now, sealed, Vec::new());
+            self.send_batch(now, sealed, Vec::new(), BatchDraws::default());
         }
     }
 
     /// Requires an open window.
-    fn send_batch(&mut self, now: Now, sealed: SealedPayload, replies: Vec<(u32, Reply)>) {
+    fn send_batch(&mut self, now: Now, sealed: SealedPayload, replies: Vec<(u32, Reply)>, draws: BatchDraws) {
+        draws.rounds.into_iter().for_each(|round| self.request_round(round));
         if !self.has_uncommitted_batch() {
             self.resend_start = now.elapsed;
         }
@@ -365,7 +399,14 @@ impl<Reply> Producer<Reply> {
         self.counters.batches_sent += 1;
         self.counters.beacon_entries_submitted += u64::from(entry.is_some());
         let attachment = Attachment { payload: sealed.build_stored_payload(), replies };
-        let batch = self.stream.sign_batch(now.elapsed, sealed, entry, attachment).batch.clone();
+        let (ledger, in_flight) = (self.follower.get_chain().get_ledger(), self.stream.list_in_flight());
+        let forced_outcomes = assign_outcomes(ledger, in_flight.map(|sent| sent.get_header()), &draws.keys);
+        let complete_header = |header: &mut BatchHeader| {
+            header.beacon_entries.extend(entry);
+            header.clock = self.clock.read_clock(ledger, now.unix_ms, draws.releasable_round);
+            header.forced_outcomes.extend(forced_outcomes.into_iter().chain(draws.instruction));
+        };
+        let batch = self.stream.sign_batch(now.elapsed, sealed, complete_header, attachment).batch.clone();
         self.unanswered_batch_count += 1;
         let leader = self.follower.get_leader().map(Peer::Validator);
         self.output
@@ -470,7 +511,7 @@ impl<Reply> Producer<Reply> {
 
     /// Makes sure that `round`, which a draw names, gets committed once it is due.
     pub fn request_round(&mut self, round: Round) {
-        if !self.follower.get_chain().get_ledger().contains_round(round) {
+        if !self.get_ledger().contains_round(round) {
             self.rounds.insert_draw_round(round);
         }
     }
@@ -482,13 +523,24 @@ impl<Reply> Producer<Reply> {
         let ledger = self.follower.get_chain().get_ledger();
         let actions = self.rounds.poll_rounds(unix_ms, |round| ledger.contains_round(round));
         self.waiting_entries.extend(actions.entries);
-        for round in actions.requests {
-            let operators = (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator);
-            self.output.messages.push(Envelope {
-                recipients: operators.collect(),
-                message: Message::AttestationRequest { round },
-            });
+        if !actions.requests.is_empty() {
+            self.send_closure();
         }
+        for round in actions.requests {
+            self.send_to_operators(Message::AttestationRequest { round });
+        }
+    }
+
+    /// Call when an operator connects: it stores nothing, so it has to learn which on-demand rounds are closed.
+    pub fn send_closure(&mut self) {
+        if let Some(segment) = self.rounds.get_closure() {
+            self.send_to_operators(Message::RoundClosure(segment.clone()));
+        }
+    }
+
+    fn send_to_operators(&mut self, message: Message) {
+        let recipients = (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator).collect();
+        self.output.messages.push(Envelope { recipients, message });
     }
 }
 

@@ -1,14 +1,14 @@
 //! The requests that wait for a batch, and the rules for admitting them.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 
-use wildgate_beacon::get_current_round;
 use wildgate_consensus::ChainState;
-use wildgate_payload::{Record, Request};
+use wildgate_payload::Request;
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
-use wildgate_types::{Parameters, Round};
+use wildgate_types::{ForcedOutcome, Parameters, Round};
 
-use crate::WriteError;
+use crate::draw_gate::DrawGate;
+use crate::{MAX_PENDING_OUTCOME_BYTES, WriteError};
 
 const MIB: usize = 1 << 20;
 /// Holds 30 s of 20,000 single-record requests per second, at 400 bytes a record.
@@ -22,7 +22,9 @@ const TARGET_PAYLOAD_BYTES: usize = MIB;
 const MAX_BATCH_BYTES: usize = 4 * MIB;
 
 pub(crate) struct QueuedWrite<Reply> {
+    /// It has no records if the write only advances a round or forces a draw.
     pub request: Request,
+    pub instruction: Option<Box<ForcedOutcome>>,
     pub reply: Reply,
     pub byte_count: usize,
 }
@@ -34,32 +36,19 @@ pub struct WriteQueue<Reply> {
     byte_count: usize,
     /// The uncompressed size that is expected to give `TARGET_PAYLOAD_BYTES`.
     batch_bytes: usize,
-    /// Rounds that were committed before they were due.
-    early_rounds: BTreeSet<Round>,
+    pub(crate) gate: DrawGate,
     closing_error: Option<WriteError>,
 }
 
 impl<Reply> WriteQueue<Reply> {
     pub fn new(chain: &ChainState, unix_ms: u64) -> Self {
-        let mut queue = Self::create_empty(*chain.get_committee().get_parameters());
-        let current_round = get_current_round(&queue.parameters, unix_ms);
-        let mut last_round = Round(u64::MAX);
-        while let Some(committed) = chain.get_ledger().get_latest_round(last_round)
-            && committed.round > current_round
-        {
-            queue.record_committed_round(committed.round, unix_ms);
-            last_round = Round(committed.round.0 - 1);
-        }
-        queue
-    }
-
-    fn create_empty(parameters: Parameters) -> Self {
+        let parameters = *chain.get_committee().get_parameters();
         Self {
             parameters,
             writes: VecDeque::new(),
             byte_count: 0,
             batch_bytes: TARGET_PAYLOAD_BYTES,
-            early_rounds: BTreeSet::new(),
+            gate: DrawGate::new(parameters, chain.get_ledger(), unix_ms),
             closing_error: None,
         }
     }
@@ -78,6 +67,17 @@ impl<Reply> WriteQueue<Reply> {
 
     /// Returns whether the request can change the output of `Producer::poll_output`.
     pub fn push_request(&mut self, request: Request, reply: Reply, unix_ms: u64) -> Result<bool, WriteError> {
+        self.push_write(request, false, reply, unix_ms)
+    }
+
+    /// Like `push_request`. With `allow_late`, a draw may name a round that is already public.
+    pub fn push_write(
+        &mut self,
+        request: Request,
+        allow_late: bool,
+        reply: Reply,
+        unix_ms: u64,
+    ) -> Result<bool, WriteError> {
         self.get_closing_error().map_or(Ok(()), Err)?;
         let record_count = request.records.len();
         let text_bytes: usize = request.records.iter().map(|record| record.as_bytes().len()).sum();
@@ -88,12 +88,13 @@ impl<Reply> WriteQueue<Reply> {
         {
             return Err(WriteError::RequestSize { record_count, text_bytes, key_bytes });
         }
-        self.check_draws(&request.records, unix_ms)?;
+        self.gate.check_draws(&request.records, allow_late, unix_ms)?;
         let byte_count = request.count_bytes() + size_of_val(&request.records[..]) + REQUEST_OVERHEAD_BYTES;
         self.check_capacity(byte_count)?;
         let (was_empty, was_full) = (self.is_empty(), self.has_full_batch());
         self.byte_count += byte_count;
-        self.writes.push_back(QueuedWrite { request, reply, byte_count });
+        self.gate.add_queued_draws(&request.records);
+        self.writes.push_back(QueuedWrite { request, instruction: None, reply, byte_count });
         Ok(was_empty || was_full != self.has_full_batch())
     }
 
@@ -104,32 +105,60 @@ impl<Reply> WriteQueue<Reply> {
         Ok(())
     }
 
-    /// A round's value is public once it is due or committed, so it must not decide a new draw.
-    fn check_draws(&self, records: &[Record], unix_ms: u64) -> Result<(), WriteError> {
-        let current_round = get_current_round(&self.parameters, unix_ms);
-        for (record_index, record) in records.iter().enumerate() {
-            if let Some(round) = record.get_draw_round()
-                && (round <= current_round || self.early_rounds.contains(&round))
-            {
-                return Err(WriteError::PublicRound { record_index, round, current_round });
-            }
+    /// The highest round that a new draw must not name, apart from the clock and from rounds that were committed early.
+    pub fn get_closed_round(&self) -> Round {
+        self.gate.get_closed_round()
+    }
+
+    /// Closes the next on-demand round and returns it. `reply` gets a receipt without records.
+    pub fn push_round_advance(&mut self, reply: Reply) -> Result<Round, WriteError> {
+        self.parameters.is_on_demand().then_some(()).ok_or(WriteError::PeriodicBeacon)?;
+        self.push_control_write(None, reply)?;
+        self.gate.close_round(self.get_closed_round().get_next());
+        Ok(self.get_closed_round())
+    }
+
+    /// Forces the next draw on `key` that is sealed after `reply` has its receipt, which has no records.
+    pub fn push_forced_outcome(
+        &mut self,
+        key: String,
+        outcome: Vec<i64>,
+        reply: Reply,
+    ) -> Result<(), WriteError> {
+        self.parameters.allow_forced_draws.then_some(()).ok_or(WriteError::ForcedDrawsDisabled)?;
+        let instruction = ForcedOutcome { key, outcome, record_index: None };
+        let byte_count = instruction.count_bytes();
+        if byte_count > MAX_PENDING_OUTCOME_BYTES {
+            return Err(WriteError::ForcedOutcomeSize { byte_count });
         }
+        self.push_control_write(Some(Box::new(instruction)), reply)
+    }
+
+    fn push_control_write(
+        &mut self,
+        instruction: Option<Box<ForcedOutcome>>,
+        reply: Reply,
+    ) -> Result<(), WriteError> {
+        self.get_closing_error().map_or(Ok(()), Err)?;
+        let byte_count =
+            instruction.as_deref().map_or(0, ForcedOutcome::count_bytes) + REQUEST_OVERHEAD_BYTES;
+        self.check_capacity(byte_count)?;
+        self.byte_count += byte_count;
+        let request = Request { idempotency_key: None, records: Vec::new() };
+        self.writes.push_back(QueuedWrite { request, instruction, reply, byte_count });
         Ok(())
     }
 
-    pub(crate) fn record_committed_round(&mut self, round: Round, unix_ms: u64) {
-        self.early_rounds.insert(round);
-        self.early_rounds = self.early_rounds.split_off(&get_current_round(&self.parameters, unix_ms));
-    }
-
-    /// Removes the oldest requests, up to one batch. A request is never split.
+    /// Removes the oldest requests, up to one batch with one instruction. A request is never split.
     pub(crate) fn take_batch(&mut self) -> Vec<QueuedWrite<Reply>> {
-        let (mut writes, mut byte_count) = (Vec::new(), 0);
-        while let Some(write) = self
-            .writes
-            .pop_front_if(|write| byte_count == 0 || byte_count + write.byte_count <= self.batch_bytes)
+        let (mut writes, mut byte_count): (Vec<QueuedWrite<Reply>>, _) = (Vec::new(), 0);
+        while writes.last().is_none_or(|write| write.instruction.is_none())
+            && let Some(write) = self
+                .writes
+                .pop_front_if(|write| byte_count == 0 || byte_count + write.byte_count <= self.batch_bytes)
         {
             byte_count += write.byte_count;
+            self.gate.remove_queued_draws(&write.request.records);
             writes.push(write);
         }
         self.byte_count -= byte_count;
@@ -155,13 +184,22 @@ impl<Reply> WriteQueue<Reply> {
 
 #[cfg(test)]
 mod tests {
+    use wildgate_payload::Record;
+    use wildgate_types::{BeaconMode, Committee, Digest, generate_genesis};
+
     use super::*;
 
     /// Round 2 is due, and round 3 is not.
     const UNIX_MS: u64 = 4_000;
 
     fn create_queue() -> WriteQueue<()> {
-        WriteQueue::create_empty(Parameters::new(4, 0))
+        create_queue_in_mode(BeaconMode::Periodic)
+    }
+
+    fn create_queue_in_mode(beacon_mode: BeaconMode) -> WriteQueue<()> {
+        let genesis =
+            generate_genesis(1, Digest::default(), Parameters { beacon_mode, ..Parameters::new(4, 0) }, 4, 1);
+        WriteQueue::new(&ChainState::new(Committee::new(genesis).unwrap().into()), UNIX_MS)
     }
 
     fn create_request(record_bytes: usize) -> Request {
@@ -211,9 +249,39 @@ mod tests {
     #[test]
     fn refuses_a_draw_whose_round_is_due_or_committed() {
         let mut queue = create_queue();
-        queue.record_committed_round(Round(9), UNIX_MS);
+        queue.gate.record_committed_round(Round(9));
         let results = [2, 3, 9].map(|round| queue.push_request(create_draw(round), (), UNIX_MS).is_ok());
         assert_eq!(results, [false, true, false]);
+        assert!([2, 9].iter().all(|&round| queue.push_write(create_draw(round), true, (), UNIX_MS).is_ok()));
+    }
+
+    #[test]
+    fn refuses_a_due_round_after_the_clock_steps_back() {
+        assert!(matches!(
+            create_queue().push_request(create_draw(2), (), 0),
+            Err(WriteError::PublicRound { .. })
+        ));
+    }
+
+    #[test]
+    fn releases_an_on_demand_round_only_with_its_last_queued_draw() {
+        let mut queue = create_queue_in_mode(BeaconMode::OnDemand);
+        for request in [create_draw(1), create_request(MIB), create_draw(1)] {
+            queue.push_request(request, (), UNIX_MS).unwrap();
+        }
+        let take_batch =
+            |queue: &mut WriteQueue<()>| (queue.take_batch().len(), queue.gate.get_releasable_round().0);
+        assert_eq!(take_batch(&mut queue), (1, 0));
+        assert!(matches!(
+            queue.push_request(create_draw(1), (), UNIX_MS),
+            Err(WriteError::PublicRound { .. })
+        ));
+        assert_eq!([take_batch(&mut queue), take_batch(&mut queue)], [(1, 0), (1, 1)]);
+        assert_eq!(queue.push_round_advance(()), Ok(Round(2)));
+        assert!(matches!(
+            queue.push_request(create_draw(u64::MAX), (), UNIX_MS),
+            Err(WriteError::DistantRound { .. })
+        ));
     }
 
     #[test]

@@ -2,13 +2,14 @@
 //!
 //! The producer submits such an entry in a batch header, which the work deadline then protects. While
 //! leaders are honest, every round is committed before it is overdue and nothing is requested.
+//! On demand, it also holds the proof on which the operators release a round.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_beacon::{AttestationPool, get_current_round};
-use wildgate_types::{BeaconAttestation, BeaconEntry, Committee, Round};
+use wildgate_types::{BeaconAttestation, BeaconEntry, Block, CommittedSegment, Committee, ProducerId, Round};
 
 /// The time between calls of `RoundTracker::poll_rounds`. Attestations wait this long before they are
 /// submitted, so that an honest leader that has just received them too goes first.
@@ -39,6 +40,8 @@ pub(crate) struct RoundTracker {
     submitted_rounds: BTreeSet<Round>,
     /// The Unix time of the last request, and the latest overdue round at that time.
     last_request: (u64, Round),
+    /// On demand: the highest closed round, and a commit of a header that closes it.
+    closure: Option<(Round, CommittedSegment)>,
 }
 
 impl RoundTracker {
@@ -49,6 +52,7 @@ impl RoundTracker {
             draw_rounds: BTreeSet::new(),
             submitted_rounds: BTreeSet::new(),
             last_request: (0, Round(0)),
+            closure: None,
         }
     }
 
@@ -60,8 +64,36 @@ impl RoundTracker {
         }
     }
 
-    pub fn insert_attestation(&mut self, attestation: BeaconAttestation) {
+    /// Returns whether to poll at once, because a draw waits for the round on demand.
+    pub fn insert_attestation(&mut self, attestation: BeaconAttestation) -> bool {
         self.pool.insert(attestation);
+        self.closure.is_some() && self.draw_rounds.contains(&attestation.round)
+    }
+
+    /// Takes each verified segment. Returns whether to poll at once, because `producer` has closed a round.
+    pub fn record_closure(&mut self, segment: &CommittedSegment, producer: ProducerId) -> bool {
+        if !self.committee.get_parameters().is_on_demand() {
+            return false;
+        }
+        let (round, previous_round) = (segment.find_closed_round(), self.get_closed_round());
+        if round <= previous_round {
+            return false;
+        }
+        let index = segment.blocks.iter().rposition(|block| block.find_closed_round() == round);
+        let blocks = segment.blocks[index.unwrap_or(0)..].to_vec();
+        self.closure = Some((round, CommittedSegment { blocks, proof: segment.proof.clone() }));
+        let mut headers = segment.blocks.iter().flat_map(Block::list_headers);
+        headers.any(|header| {
+            header.producer == producer && header.clock.is_some_and(|clock| clock.round > previous_round)
+        })
+    }
+
+    fn get_closed_round(&self) -> Round {
+        self.closure.as_ref().map_or(Round(0), |(round, _)| *round)
+    }
+
+    pub fn get_closure(&self) -> Option<&CommittedSegment> {
+        self.closure.as_ref().map(|(_, segment)| segment)
     }
 
     pub fn record_committed_entry(&mut self, entry: &BeaconEntry) {
@@ -80,8 +112,11 @@ impl RoundTracker {
             self.submitted_rounds.insert(entry.round);
             actions.entries.push(entry);
         }
-        let latest =
-            get_current_round(self.committee.get_parameters(), unix_ms.saturating_sub(OVERDUE_AGE_MS));
+        let parameters = self.committee.get_parameters();
+        let latest = match parameters.is_on_demand() {
+            true => self.get_closed_round(),
+            false => get_current_round(parameters, unix_ms.saturating_sub(OVERDUE_AGE_MS)),
+        };
         let (last_request_ms, last_round) = self.last_request;
         if latest != last_round || unix_ms.abs_diff(last_request_ms) >= REQUEST_INTERVAL_MS {
             self.last_request = (unix_ms, latest);

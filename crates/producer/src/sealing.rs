@@ -3,21 +3,35 @@
 use std::time::Duration;
 
 use wildgate_payload::{Record, Request, SealError, SealedPayload, seal_batch};
-use wildgate_types::{Committee, Round};
+use wildgate_types::{Committee, ForcedOutcome, Round};
 
+use crate::forcing::list_draw_keys;
 use crate::queue::QueuedWrite;
 
 /// The requests of one batch. Results must reach the producer in the order of the jobs.
 pub struct SealJob<Reply> {
     pub(crate) writes: Vec<QueuedWrite<Reply>>,
+    pub(crate) releasable_round: Round,
+    pub(crate) allow_forced_draws: bool,
     pub(crate) start_time: Duration,
+}
+
+/// What a batch's header needs to know about its draws.
+#[derive(Default)]
+pub(crate) struct BatchDraws {
+    pub rounds: Vec<Round>,
+    /// The highest round that the batch may close on demand.
+    pub releasable_round: Round,
+    /// By record index; empty unless draws can be forced.
+    pub keys: Vec<(u32, String)>,
+    pub instruction: Option<ForcedOutcome>,
 }
 
 /// A sealed batch with the record count and the reply handle of each request.
 pub struct SealedWrites<Reply> {
     pub(crate) sealed: SealedPayload,
     pub(crate) replies: Vec<(u32, Reply)>,
-    pub(crate) draw_rounds: Vec<Round>,
+    pub(crate) draws: BatchDraws,
     /// The size of the requests in the queue.
     pub(crate) queued_bytes: usize,
     pub(crate) start_time: Duration,
@@ -30,18 +44,25 @@ impl<Reply> SealJob<Reply> {
 
     /// `seal_requests` replaces `seal_batch`, for a driver that models its cost and does not read payloads.
     pub fn seal_writes_with(
-        self,
+        mut self,
         seal_requests: impl FnOnce(&[Request]) -> Result<SealedPayload, SealError>,
     ) -> Result<SealedWrites<Reply>, SealError> {
         let queued_bytes = self.writes.iter().map(|write| write.byte_count).sum();
+        let instruction = self.writes.last_mut().and_then(|write| write.instruction.take());
         let split_write = |QueuedWrite { request, reply, .. }| {
             let record_count = request.records.len() as u32;
             (request, (record_count, reply))
         };
-        let (requests, replies): (Vec<_>, _) = self.writes.into_iter().map(split_write).unzip();
-        let records = requests.iter().flat_map(|request| &request.records);
-        let draw_rounds = records.filter_map(Record::get_draw_round).collect();
+        let (mut requests, replies): (Vec<_>, _) = self.writes.into_iter().map(split_write).unzip();
+        requests.retain(|request| !request.records.is_empty());
+        let list_records = || requests.iter().flat_map(|request| &request.records);
+        let draws = BatchDraws {
+            rounds: list_records().filter_map(Record::get_draw_round).collect(),
+            releasable_round: self.releasable_round,
+            keys: if self.allow_forced_draws { list_draw_keys(list_records()) } else { Vec::new() },
+            instruction: instruction.map(|instruction| *instruction),
+        };
         let sealed = seal_requests(&requests)?;
-        Ok(SealedWrites { sealed, replies, draw_rounds, queued_bytes, start_time: self.start_time })
+        Ok(SealedWrites { sealed, replies, draws, queued_bytes, start_time: self.start_time })
     }
 }

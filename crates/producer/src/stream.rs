@@ -10,8 +10,8 @@ use std::time::Duration;
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::{MAX_IN_FLIGHT_BATCH_COUNT, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 use wildgate_types::{
-    Announcement, Batch, BatchHeader, BatchNumber, BeaconEntry, Committee, Digest, Ed25519Signature,
-    ProducerId, SignedBatchHeader,
+    Announcement, Batch, BatchHeader, BatchNumber, Committee, Digest, Ed25519Signature, ProducerId,
+    SignedBatchHeader,
 };
 
 /// Signs the hash of a batch header with the writer's key.
@@ -101,11 +101,11 @@ impl<Attachment> BatchStream<Attachment> {
         &mut self,
         now: Duration,
         sealed: SealedPayload,
-        beacon_entry: Option<BeaconEntry>,
+        complete_header: impl FnOnce(&mut BatchHeader),
         attachment: Attachment,
     ) -> &InFlightBatch<Attachment> {
         let mut header = sealed.build_header(self.producer, self.next_number, self.previous);
-        header.beacon_entries.extend(beacon_entry);
+        complete_header(&mut header);
         let hash = header.compute_hash(&self.committee);
         self.previous = hash;
         self.next_number.sequence += 1;
@@ -162,7 +162,7 @@ mod tests {
     fn sign_header(stream: &mut BatchStream<u32>, payload_size: u32) -> BatchHeader {
         let mut sealed = wildgate_payload::seal_batch(&stream.committee, &[]).unwrap();
         sealed.payload = vec![0; payload_size as usize].into();
-        stream.sign_batch(Duration::ZERO, sealed, None, payload_size).get_header().clone()
+        stream.sign_batch(Duration::ZERO, sealed, |_| {}, payload_size).get_header().clone()
     }
 
     fn create_active_stream() -> (BatchStream<u32>, BatchHeader) {

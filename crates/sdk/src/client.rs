@@ -123,7 +123,7 @@ impl Client {
         let (mut records, mut round_count) = ([record], 0);
         loop {
             let round = self.get_status().await?.next_draw_round;
-            records[0].draw = Some(DrawRequest { id: id.to_owned(), round, kind, count });
+            records[0].draw = Some(DrawRequest { id: id.to_owned(), round, kind: kind.clone(), count });
             round_count += 1;
             match self.submit_records(&records).await {
                 // After 422 no attempt with this key is saved, so another round is not a second chance.

@@ -44,7 +44,7 @@ impl ChainIndex {
         let state = IndexState {
             committed_height: Height(0),
             totals: vec![Totals::default()],
-            ledger: BeaconLedger::new(committee.get_parameters()),
+            ledger: BeaconLedger::new(&committee),
             view: View::default(),
             leader: None,
         };

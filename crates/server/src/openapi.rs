@@ -33,6 +33,8 @@ struct RootApi;
 #[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequest, params(
     ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
      description = "The same key and records always give the same receipt. Keys are scoped to a gateway."),
+    ("allow_late" = Option<bool>, Query, nullable = false,
+     description = "Saves a draw whose round is already due, as late. Set it only to retry a write whose result is unknown."),
 ), security((), ("write_token" = [])), responses(
     (status = 200, description = "The records are saved", body = Receipt),
     (status = 401, description = "The gateway is not on loopback, and the token is absent or wrong",

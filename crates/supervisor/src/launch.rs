@@ -221,7 +221,7 @@ fn bind_ports(
 /// Runs beside the start of the nodes, because it is slow and no receipt depends on it before ready.
 fn check_and_flush_files(data_dir: &DataDir, is_generated: bool) -> Result<()> {
     if !is_generated {
-        data_dir.read_genesis()?.verify_possession_proofs()?;
+        data_dir.read_genesis()?.verify_keys()?;
     }
     data_dir.flush_static_files()
 }

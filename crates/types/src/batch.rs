@@ -1,14 +1,20 @@
 //! A producer's signed batches and their shards.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_bounded_list;
 use crate::limits::{
-    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT, MAX_VALIDATOR_COUNT,
+    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT, MAX_FORCED_OUTCOME_BYTES,
+    MAX_VALIDATOR_COUNT,
 };
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
-use crate::{BeaconEntry, Blob, Committee, Digest, Domain, Ed25519Signature, ProducerId, ValidatorIndex};
+use crate::{
+    BeaconEntry, Blob, Committee, Digest, Domain, Ed25519Signature, FormatVersion, Height, ProducerId, Round,
+    ValidatorIndex,
+};
 
 /// A batch's index in its producer's stream. Generations start at 1.
 #[derive(
@@ -34,7 +40,43 @@ pub struct BatchNumber {
     pub sequence: u64,
 }
 
+/// A writer's statement of the time, which the chain uses instead of any validator's clock.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct WriterClock {
+    /// The latest round that is due by the writer's clock or, on demand, that this header closes.
+    pub round: Round,
+    /// The highest height whose commit the writer had verified before it read its clock.
+    pub verified_height: Height,
+}
+
+impl WriterClock {
+    /// The lowest clock, or `None` if the network's headers have none.
+    pub fn create_initial(committee: &Committee) -> Option<Self> {
+        (committee.get_format_version() >= FormatVersion::V2).then(Self::default)
+    }
+}
+
+/// An outcome that a test has chosen for the next draw on `key`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ForcedOutcome {
+    pub key: String,
+    pub outcome: Vec<i64>,
+    /// `None` in the instruction. The batch with that draw repeats the instruction with the draw's index.
+    pub record_index: Option<u32>,
+}
+
+impl ForcedOutcome {
+    /// An upper bound of the encoded size.
+    pub fn count_bytes(&self) -> usize {
+        self.key.len() + size_of_val(&self.outcome[..]) + 16
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct BatchHeader {
     pub producer: ProducerId,
@@ -50,12 +92,74 @@ pub struct BatchHeader {
     pub shards_root: Digest,
     /// Rounds that the producer submits. An entry whose round is already in the chain has no effect.
     pub beacon_entries: Vec<BeaconEntry>,
+    /// Present from format version 2.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock: Option<WriterClock>,
+    /// Empty unless genesis allows forced draws.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forced_outcomes: Vec<ForcedOutcome>,
+}
+
+/// Set in the encoded `producer` if the fields of version 2 follow, so that decoding needs no genesis.
+const VERSION_2_FLAG: u16 = 1 << 15;
+
+impl BorshSerialize for BatchHeader {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let producer = self.producer.0 | self.clock.map_or(0, |_| VERSION_2_FLAG);
+        let Self { number, previous, record_count, draw_count, payload_size, .. } = self;
+        borsh::to_writer(
+            &mut *writer,
+            &(producer, number, previous, record_count, draw_count, payload_size),
+        )?;
+        borsh::to_writer(&mut *writer, &(self.records_root, self.shards_root, &self.beacon_entries))?;
+        self.clock.map_or(Ok(()), |clock| borsh::to_writer(writer, &(clock, &self.forced_outcomes)))
+    }
+}
+
+impl BorshDeserialize for BatchHeader {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let flagged_producer = u16::deserialize_reader(reader)?;
+        let (number, previous, record_count, draw_count, payload_size) = <_>::deserialize_reader(reader)?;
+        let (records_root, shards_root, beacon_entries) = <_>::deserialize_reader(reader)?;
+        let has_clock = flagged_producer & VERSION_2_FLAG != 0;
+        let (clock, forced_outcomes) =
+            has_clock.then(|| <(_, _)>::deserialize_reader(reader)).transpose()?.unzip();
+        Ok(Self {
+            producer: ProducerId(flagged_producer & !VERSION_2_FLAG),
+            number,
+            previous,
+            record_count,
+            draw_count,
+            payload_size,
+            records_root,
+            shards_root,
+            beacon_entries,
+            clock,
+            forced_outcomes: forced_outcomes.unwrap_or_default(),
+        })
+    }
 }
 
 impl BatchHeader {
     /// The batch's identity, and the digest that its writer signs.
     pub fn compute_hash(&self, committee: &Committee) -> Digest {
         committee.hash_message(Domain::Batch, self)
+    }
+
+    /// Checks the limits, and that the header has the fields that genesis selects.
+    pub fn check_fields(&self, committee: &Committee) -> Result<(), BatchError> {
+        let &Self { producer, number, .. } = self;
+        if self.payload_size as usize > MAX_BATCH_PAYLOAD_BYTES
+            || self.record_count > MAX_BATCH_RECORD_COUNT
+            || self.beacon_entries.len() > MAX_BATCH_BEACON_ENTRY_COUNT
+            || self.forced_outcomes.iter().map(ForcedOutcome::count_bytes).sum::<usize>()
+                > MAX_FORCED_OUTCOME_BYTES
+        {
+            return Err(BatchError::Limit { producer, number });
+        }
+        let has_expected_fields = self.clock.is_some() == WriterClock::create_initial(committee).is_some()
+            && (self.forced_outcomes.is_empty() || committee.get_parameters().allow_forced_draws);
+        has_expected_fields.then_some(()).ok_or(BatchError::Fields { producer, number })
     }
 
     /// The length of each shard: even, as the erasure code has 16-bit symbols, and never 0.
@@ -78,8 +182,14 @@ pub struct SignedBatchHeader {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
-    #[error("batch {number} of producer {producer} exceeds a limit on its size, records or beacon entries")]
+    #[error(
+        "batch {number} of producer {producer} exceeds a limit on its size, records, beacon entries or forced outcomes"
+    )]
     Limit { producer: ProducerId, number: BatchNumber },
+    #[error(
+        "batch {number} of producer {producer} lacks the clock that genesis requires, or has a field that it excludes"
+    )]
+    Fields { producer: ProducerId, number: BatchNumber },
     #[error("batch {number} of producer {producer} has an invalid writer signature")]
     Signature { producer: ProducerId, number: BatchNumber },
     #[error("the shards of batch {number} of producer {producer} do not match its header")]
@@ -87,16 +197,10 @@ pub enum BatchError {
 }
 
 impl SignedBatchHeader {
-    /// Checks the limits and the writer's signature, but not the beacon entries.
+    /// Checks the fields and the writer's signature, but not the beacon entries.
     pub fn verify_signature(&self, committee: &Committee) -> Result<(), BatchError> {
-        let header @ BatchHeader { producer, number, .. } = &self.header;
-        let (producer, number) = (*producer, *number);
-        if header.payload_size as usize > MAX_BATCH_PAYLOAD_BYTES
-            || header.record_count > MAX_BATCH_RECORD_COUNT
-            || header.beacon_entries.len() > MAX_BATCH_BEACON_ENTRY_COUNT
-        {
-            return Err(BatchError::Limit { producer, number });
-        }
+        let header @ &BatchHeader { producer, number, .. } = &self.header;
+        header.check_fields(committee)?;
         let is_valid =
             committee.get_scheme().verify_writer(producer, &header.compute_hash(committee), &self.signature);
         is_valid.then_some(()).ok_or(BatchError::Signature { producer, number })

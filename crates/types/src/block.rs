@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchHeader, BeaconEntry, CertificateError, Committee, Digest, Domain, Height, Position,
-    QuorumCertificate, Rank, SignedBatchHeader, ValidatorIndex, VoteData, hash_value,
+    QuorumCertificate, Rank, Round, SignedBatchHeader, ValidatorIndex, VoteData, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -13,7 +13,7 @@ use crate::{
 pub struct Block {
     pub rank: Rank,
     pub proposer: ValidatorIndex,
-    /// The leader's unchecked claim of the Unix time.
+    /// The leader's unchecked claim of the Unix time. Only format version 1 has a rule that reads it.
     pub proposer_time_ms: u64,
     pub first_position: Position,
     /// Also determines the block's parent and height. Voters may not have verified its
@@ -50,6 +50,14 @@ impl Block {
         self.batches.iter().map(|batch| &batch.header)
     }
 
+    /// Each header with the position of its batch's first record.
+    pub fn locate_headers(&self) -> impl Iterator<Item = (Position, &BatchHeader)> {
+        self.list_headers().scan(self.first_position, |next_position, header| {
+            let end_position = Position(next_position.0.saturating_add(header.record_count.into()));
+            Some((std::mem::replace(next_position, end_position), header))
+        })
+    }
+
     pub fn count_records(&self) -> u64 {
         self.list_headers().map(|header| u64::from(header.record_count)).sum()
     }
@@ -61,6 +69,11 @@ impl Block {
     /// The position after the block's last record.
     pub fn get_end_position(&self) -> Position {
         Position(self.first_position.0.saturating_add(self.count_records()))
+    }
+
+    /// The highest round in the headers' clocks, or 0. On demand, the block closes the rounds up to it.
+    pub fn find_closed_round(&self) -> Round {
+        self.list_headers().filter_map(|header| Some(header.clock?.round)).max().unwrap_or_default()
     }
 
     /// The leader's entries, then those of the batches. Only a round's first entry in the chain counts.
@@ -123,6 +136,11 @@ impl CommittedSegment {
     pub fn list_certified_blocks(&self) -> impl Iterator<Item = (&Block, &QuorumCertificate)> {
         let children = self.blocks.iter().skip(1).chain([&self.proof.child]);
         self.blocks.iter().zip(children.map(|child| &child.parent_certificate))
+    }
+
+    /// See [`Block::find_closed_round`].
+    pub fn find_closed_round(&self) -> Round {
+        self.blocks.iter().map(Block::find_closed_round).max().unwrap_or_default()
     }
 
     /// Verifies that every block is committed: two certificates, and hashes for the rest.

@@ -3,12 +3,13 @@
 use borsh::BorshSerialize;
 
 use crate::{
-    Digest, Domain, Genesis, GenesisError, GenesisKeys, Parameters, SignatureScheme, ValidatorIndex,
-    compute_fault_limit, hash_value,
+    Digest, Domain, FormatVersion, Genesis, GenesisError, GenesisKeys, Parameters, SignatureScheme,
+    ValidatorIndex, compute_fault_limit, hash_value,
 };
 
 pub struct Committee {
     genesis: Genesis,
+    format_version: FormatVersion,
     network_id: Digest,
     scheme: Box<dyn SignatureScheme>,
 }
@@ -20,12 +21,16 @@ impl Committee {
     }
 
     pub fn with_scheme(genesis: Genesis, scheme: Box<dyn SignatureScheme>) -> Result<Self, GenesisError> {
-        genesis.check_structure()?;
-        Ok(Self { network_id: genesis.compute_network_id(), genesis, scheme })
+        let format_version = genesis.check_structure()?;
+        Ok(Self { format_version, network_id: genesis.compute_network_id(), genesis, scheme })
     }
 
     pub fn get_genesis(&self) -> &Genesis {
         &self.genesis
+    }
+
+    pub fn get_format_version(&self) -> FormatVersion {
+        self.format_version
     }
 
     pub fn get_parameters(&self) -> &Parameters {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use borsh::{BorshDeserialize, BorshSerialize};
+use blstrs::G2Projective;
+use borsh::BorshSerialize;
+use group::Group as _;
 use serde::{Deserialize, Serialize};
 
 use crate::limits::{
@@ -13,12 +15,23 @@ use crate::{
     hash_value, verify_bls,
 };
 
-pub const GENESIS_FORMAT_VERSION: u32 = 1;
+/// Selects every rule and encoding that differs between networks. It is fixed at genesis.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
+#[repr(u32)]
+pub enum FormatVersion {
+    /// Time in the chain is the leaders' claim.
+    V1 = 1,
+    /// Time in the chain comes from the writers.
+    V2 = 2,
+}
+
+/// The version of a new network.
+pub const GENESIS_FORMAT_VERSION: u32 = FormatVersion::V2 as u32;
 
 /// An X25519 public key that authenticates connections.
 pub type TransportKey = ByteArray<32>;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Genesis {
     pub format_version: u32,
@@ -31,7 +44,7 @@ pub struct Genesis {
     pub operators: [GenesisOperator; OPERATOR_COUNT],
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     pub epoch_length: u32,
@@ -41,9 +54,48 @@ pub struct Parameters {
     pub beacon_period_s: u32,
     /// The Unix time at which round 1 is due.
     pub beacon_genesis_time_s: u64,
+    /// From version 2, in which it follows the other fields of the genesis in Borsh.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub beacon_mode: BeaconMode,
+    /// Encoded like `beacon_mode`.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub allow_forced_draws: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// What makes a beacon round due.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    Serialize,
+    Deserialize,
+    schemars::JsonSchema,
+    strum::Display,
+    strum::EnumString,
+    strum::VariantArray,
+    strum::IntoStaticStr,
+)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+pub enum BeaconMode {
+    /// The clock: one round per `beacon_period`.
+    #[default]
+    Periodic,
+    /// A saved draw that names the round, or a request to the control API.
+    OnDemand,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisValidator {
     pub voting_key: BlsPublicKey,
@@ -51,14 +103,14 @@ pub struct GenesisValidator {
     pub transport_key: TransportKey,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisWriter {
     pub signing_key: Ed25519PublicKey,
     pub transport_key: TransportKey,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GenesisOperator {
     pub signing_key: Ed25519PublicKey,
@@ -69,8 +121,10 @@ pub struct GenesisOperator {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum GenesisError {
-    #[error("genesis format_version is {0}; this release reads version {GENESIS_FORMAT_VERSION}")]
+    #[error("genesis format_version is {0}; this release reads versions 1 to {GENESIS_FORMAT_VERSION}")]
     FormatVersion(u32),
+    #[error("beacon_mode and allow_forced_draws require format_version 2")]
+    VersionParameters,
     #[error("{name} is {value}; expected {minimum} to {maximum}")]
     OutOfRange { name: &'static str, value: usize, minimum: usize, maximum: usize },
     #[error("public key {0} is not a valid point")]
@@ -79,6 +133,8 @@ pub enum GenesisError {
     RepeatedKey(usize),
     #[error("the possession_proof of validator {0} is invalid")]
     PossessionProof(usize),
+    #[error("the operators' public_share values are not shares of beacon_public_key")]
+    BeaconShares,
 }
 
 /// The `f` of `validator_count` validators.
@@ -95,7 +151,19 @@ impl Parameters {
     /// The defaults for `validator_count` validators.
     pub fn new(validator_count: usize, beacon_genesis_time_s: u64) -> Self {
         let data_shards = (validator_count / 4).max(1) as u16;
-        Self { epoch_length: 32, data_shards, beacon_lag: 4, beacon_period_s: 3, beacon_genesis_time_s }
+        Self {
+            epoch_length: 32,
+            data_shards,
+            beacon_lag: 4,
+            beacon_period_s: 3,
+            beacon_genesis_time_s,
+            beacon_mode: BeaconMode::Periodic,
+            allow_forced_draws: false,
+        }
+    }
+
+    pub fn is_on_demand(&self) -> bool {
+        self.beacon_mode == BeaconMode::OnDemand
     }
 
     pub fn check_ranges(&self, validator_count: usize, writer_count: usize) -> Result<(), GenesisError> {
@@ -116,7 +184,10 @@ impl Parameters {
 
 impl Genesis {
     pub fn compute_network_id(&self) -> Digest {
-        hash_value(Domain::Genesis, self)
+        if self.format_version == FormatVersion::V1 as u32 {
+            return hash_value(Domain::Genesis, self);
+        }
+        hash_value(Domain::Genesis, &(self, self.parameters.beacon_mode, self.parameters.allow_forced_draws))
     }
 
     pub fn get_transport_key(&self, peer: Peer) -> Option<TransportKey> {
@@ -127,23 +198,47 @@ impl Genesis {
         }
     }
 
-    pub(crate) fn check_structure(&self) -> Result<(), GenesisError> {
-        if self.format_version != GENESIS_FORMAT_VERSION {
-            return Err(GenesisError::FormatVersion(self.format_version));
+    pub(crate) fn check_structure(&self) -> Result<FormatVersion, GenesisError> {
+        let version = FormatVersion::from_repr(self.format_version)
+            .ok_or(GenesisError::FormatVersion(self.format_version))?;
+        if version == FormatVersion::V1
+            && (self.parameters.is_on_demand() || self.parameters.allow_forced_draws)
+        {
+            return Err(GenesisError::VersionParameters);
         }
         self.parameters.check_ranges(self.validators.len(), self.writers.len())?;
         let mut keys = BTreeSet::new();
         let repeated = self.validators.iter().position(|validator| !keys.insert(validator.voting_key));
-        repeated.map_or(Ok(()), |index| Err(GenesisError::RepeatedKey(index)))
+        repeated.map_or(Ok(version), |index| Err(GenesisError::RepeatedKey(index)))
     }
 
-    /// Rules out rogue keys, at one pairing check per validator. Whoever accepts a genesis from a
-    /// file or a peer calls this once; the nodes receive a checked genesis from their supervisor.
-    pub fn verify_possession_proofs(&self) -> Result<(), GenesisError> {
+    /// Rules out rogue voting keys, at one pairing check per validator, and invalid beacon keys. Whoever accepts
+    /// a genesis from a file or a peer calls this once; the nodes receive a checked genesis from their supervisor.
+    pub fn verify_keys(&self) -> Result<(), GenesisError> {
+        self.verify_beacon_keys()?;
         let invalid =
             self.validators.iter().position(|GenesisValidator { voting_key, possession_proof, .. }| {
                 !verify_bls(voting_key, &voting_key.0, POSSESSION_DST, possession_proof)
             });
         invalid.map_or(Ok(()), |index| Err(GenesisError::PossessionProof(index)))
+    }
+
+    /// The group key and the three shares are the values of one line at `x` = 0 to 3. A slope of 0 would give
+    /// each operator the group's secret.
+    fn verify_beacon_keys(&self) -> Result<(), GenesisError> {
+        let decode_key = |key: &BlsPublicKey| {
+            let point = G2Projective::from_compressed(&key.0).into_option();
+            point
+                .filter(|point| *point != G2Projective::identity())
+                .ok_or(GenesisError::MalformedKey(key.to_string()))
+        };
+        let keys = [&self.beacon_public_key]
+            .into_iter()
+            .chain(self.operators.iter().map(|operator| &operator.public_share));
+        let points = keys.map(decode_key).collect::<Result<Vec<_>, _>>()?;
+        let slope = points[1] - points[0];
+        let is_line =
+            slope != G2Projective::identity() && points.windows(2).all(|pair| pair[1] - pair[0] == slope);
+        is_line.then_some(()).ok_or(GenesisError::BeaconShares)
     }
 }

@@ -13,6 +13,8 @@ pub const MAX_REQUEST_BYTES: usize = 16 * MIB;
 pub const MAX_BATCH_PAYLOAD_BYTES: usize = 17 * MIB;
 pub const MAX_BATCH_RECORD_COUNT: u32 = 1 << 20;
 pub const MAX_BATCH_BEACON_ENTRY_COUNT: usize = 1;
+/// The encoded size of a header's forced outcomes, which every validator receives and stores.
+pub const MAX_FORCED_OUTCOME_BYTES: usize = 256 << 10;
 
 /// The total payload of a block with several batches. A single batch may be larger.
 pub const MAX_BLOCK_PAYLOAD_BYTES: usize = 8 * MIB;

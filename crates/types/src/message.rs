@@ -85,6 +85,8 @@ pub enum Message {
         round: Round,
     },
     Attestation(BeaconAttestation),
+    /// From a producer to the operators: releases the on-demand rounds that the segment's headers close.
+    RoundClosure(CommittedSegment),
 }
 
 fn decode_block_shards(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {

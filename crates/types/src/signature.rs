@@ -79,7 +79,8 @@ impl GenesisKeys {
             min_sig::PublicKey::uncompress(&key.0).map_err(|_| GenesisError::MalformedKey(key.to_string()))
         };
         let decode_ed25519 = |key: &Ed25519PublicKey| {
-            VerifyingKey::from_bytes(&key.0).map_err(|_| GenesisError::MalformedKey(key.to_string()))
+            let decoded = VerifyingKey::from_bytes(&key.0).ok().filter(|decoded| !decoded.is_weak());
+            decoded.ok_or_else(|| GenesisError::MalformedKey(key.to_string()))
         };
         let Genesis { validators, writers, operators, .. } = genesis;
         Ok(Self {

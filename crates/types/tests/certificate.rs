@@ -83,20 +83,20 @@ fn identity_signature_is_refused_even_for_identity_keys() {
     let mut genesis = create_genesis(0);
     (genesis.validators[3].voting_key, genesis.validators[3].possession_proof) =
         (create_identity(), create_identity());
-    assert_eq!(genesis.verify_possession_proofs(), Err(GenesisError::PossessionProof(3)));
+    assert_eq!(genesis.verify_keys(), Err(GenesisError::PossessionProof(3)));
 }
 
 #[test]
 fn key_without_a_proof_of_possession_is_refused() {
     const SIGN_BIT: u8 = 0x20;
     let mut genesis = create_genesis(0);
-    genesis.verify_possession_proofs().unwrap();
+    genesis.verify_keys().unwrap();
     // The negation of another validator's key cancels it, and its owner knows no secret key for it.
     genesis.validators[1] = genesis.validators[0].clone();
     assert_eq!(Committee::new(genesis.clone()).err(), Some(GenesisError::RepeatedKey(1)));
     genesis.validators[1].voting_key.0[0] ^= SIGN_BIT;
     genesis.validators[1].possession_proof.0[0] ^= SIGN_BIT;
-    assert_eq!(genesis.verify_possession_proofs(), Err(GenesisError::PossessionProof(1)));
+    assert_eq!(genesis.verify_keys(), Err(GenesisError::PossessionProof(1)));
 }
 
 #[test]

@@ -4,7 +4,7 @@
 use wildgate_consensus::{Envelope, Input};
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    Batch, BatchHeader, Block, Message, Peer, ProducerId, ShardSet, SignedBatchHeader, View,
+    Batch, BatchHeader, Block, Message, Peer, ProducerId, ShardSet, SignedBatchHeader, View, WriterClock,
 };
 
 use crate::attack::{Attack, Context};
@@ -33,7 +33,8 @@ fn forge_batch(context: &Context<'_>) -> Batch {
     let sealed = seal_batch(context.get_committee(), &[Request { idempotency_key: None, records }])
         .expect("one small record is within the limits");
     let cursor = context.replica.get_chain().get_cursor(ProducerId(0));
-    let header = sealed.build_header(ProducerId(0), cursor.get_fence_number(), cursor.last_hash);
+    let mut header = sealed.build_header(ProducerId(0), cursor.get_fence_number(), cursor.last_hash);
+    header.clock = WriterClock::create_initial(context.get_committee());
     let signed_header = SignedBatchHeader { header, signature: Default::default() };
     Batch { signed_header, shards: sealed.shards.into_shards() }
 }

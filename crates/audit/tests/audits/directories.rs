@@ -6,7 +6,7 @@ use std::path::Path;
 use wildgate_audit::{LateDraw, Promise, Verdict, audit_data_dir, audit_export};
 use wildgate_payload::seal_batch;
 use wildgate_storage::LOG_FILE_NAME;
-use wildgate_types::{Digest, Height, Peer, Position, ProducerId, Round, ValidatorIndex};
+use wildgate_types::{Digest, Height, Peer, Position, ProducerId, Round, SignerSet, ValidatorIndex};
 
 use crate::fixture::{TestChain, VALIDATOR_COUNT, build_request, expect_violation, get_validator};
 
@@ -29,9 +29,9 @@ fn expect_broken_chain(extend_chain: impl FnOnce(&mut TestChain), promise: Promi
 fn a_valid_network_passes_without_operators_or_a_gateway() {
     let report = TestChain::create_sample().run_audit();
     assert_eq!((report.get_exit_code(), report.promises.len()), (0, 8), "{report}");
-    assert_eq!((report.committed_height, report.record_count, report.batch_count), (Height(14), 8, 3));
+    assert_eq!((report.committed_height, report.record_count, report.batch_count), (Height(14), 8, 7));
     assert_eq!((report.beacon_round_count, report.missing_height_count), (2, 7));
-    assert_eq!((report.draws.count, report.draws.pending_count), (4, 1));
+    assert_eq!((report.draws.count, report.draws.pending_count, report.draws.forced_count), (4, 1, 1));
     assert_eq!(report.draws.late, [LateDraw { position: Position(6), round: Round(1) }]);
     let leaders = report.leaders;
     assert_eq!((leaders.epoch_count, leaders.rotation_epoch_count, leaders.turn_count), (4, 2, 5));
@@ -59,7 +59,7 @@ fn wiped_lagging_and_corrupt_validators_break_no_promise() {
     let directory = chain.write_data_dir();
     let expected_draws = audit_data_dir(directory.path()).unwrap().draws;
     wipe_validator(directory.path(), 0);
-    chain.write_log(directory.path(), get_validator(2), 6);
+    chain.write_log(directory.path(), get_validator(2), 10);
     let path = directory.path().join("validators/1").join(LOG_FILE_NAME);
     let original = fs::read(&path).unwrap();
     for offset in (16..6_000).step_by(397) {
@@ -161,6 +161,36 @@ fn a_committed_invalid_signature_is_accepted_only_where_validators_defer_its_che
 }
 
 #[test]
+fn the_signer_count_of_a_forged_certificate_is_not_its_claim() {
+    let mut chain = TestChain::new();
+    (0..2).for_each(|_| chain.certify_block(chain.propose_block(), Vec::new(), 4));
+    chain.append_empty_blocks(1);
+    chain.append_block(|block| block.parent_certificate.aggregate.signers = SignerSet(vec![0x0f]));
+    chain.append_empty_blocks(4);
+    let export = chain.build_export();
+    let counts: Vec<_> = export.split(r#""signer_count":"#).skip(1).map(|text| &text[..1]).collect();
+    assert_eq!(counts[..3], ["4", "4", "3"]);
+    assert_eq!(audit_export(export.as_bytes(), None).unwrap().verdict, Verdict::Passed);
+}
+
+#[test]
+fn a_batch_of_many_chunks_has_the_same_outcomes_in_its_export() {
+    let build_draw = |id| {
+        format!(
+            r#"{{"kind":"d","data":0,"draw":{{"id":"{id}","round":2,"type":"shuffle","size":4294967296,"count":10000}}}}"#
+        )
+    };
+    let (mut chain, draws) = (TestChain::new(), Vec::from_iter((0..200).map(build_draw)));
+    chain.append_records(&[build_request("a", &Vec::from_iter(draws.iter().map(String::as_str)))]);
+    chain.append_round(2);
+    chain.append_empty_blocks(5);
+    let (expected, actual) =
+        (chain.run_audit(), audit_export(chain.build_export().as_bytes(), None).unwrap());
+    assert_eq!((actual.verdict, actual.draws.count, actual.draws.pending_count), (Verdict::Passed, 200, 0));
+    assert_eq!(actual.draws, expected.draws);
+}
+
+#[test]
 fn a_block_from_another_leader_is_named() {
     let change_leader = |chain: &mut TestChain| {
         chain.append_block(|block| block.proposer = ValidatorIndex((block.proposer.0 + 1) % VALIDATOR_COUNT));
@@ -196,6 +226,9 @@ fn a_forged_or_replayed_batch_is_named() {
         chain.append_payload(seal_bet(chain), |batch| batch.header.number.sequence -= 1)
     };
     expect_broken_chain(replay, Promise::Integrity, "does not continue the stream");
+    let remove_clock =
+        |chain: &mut TestChain| chain.append_payload(seal_bet(chain), |batch| batch.header.clock = None);
+    expect_broken_chain(remove_clock, Promise::Integrity, "lacks the clock");
 }
 
 #[test]

@@ -1,13 +1,14 @@
 //! Every alteration of an export is refused and named, and no input makes the audit panic.
 
+use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use proptest::prelude::*;
 use proptest::sample::Index;
 use serde_json::{Value, json};
 use wildgate_audit::{AuditReport, Promise, Verdict, audit_export};
-use wildgate_types::Digest;
 use wildgate_types::merkle::hash_leaf;
+use wildgate_types::{Digest, Genesis};
 
 use crate::fixture::{TestChain, expect_violation};
 
@@ -97,7 +98,7 @@ fn a_byte_order_mark_crlf_blank_lines_and_reordered_fields_change_nothing() {
 #[test]
 fn every_altered_value_is_refused_and_named() {
     // These lines cover each kind: a batch, a beacon entry, a view change, the last height, and records.
-    for index in [0, 1, 2, 3, 7].into_iter().chain(FIRST_RECORD_INDEX - 1..parse_lines().len()) {
+    for index in [0, 1, 2, 3, 6, 7].into_iter().chain(FIRST_RECORD_INDEX - 1..parse_lines().len()) {
         for pointer in list_scalar_pointers(&parse_lines()[index]) {
             let mut lines = parse_lines();
             alter_scalar(lines[index].pointer_mut(&pointer).unwrap());
@@ -105,6 +106,47 @@ fn every_altered_value_is_refused_and_named() {
                 Ok(report) => expect_named_line(&report, index, &pointer),
                 Err(_) => assert!(index == 0 && ["/type", "/format_version"].contains(&pointer.as_str())),
             }
+        }
+    }
+}
+
+#[test]
+fn an_invented_or_removed_field_in_any_object_is_refused_and_named() {
+    for (index, line) in parse_lines().iter().enumerate() {
+        let fields = list_scalar_pointers(line);
+        let split_pointer = |pointer: &'_ str| {
+            pointer.rsplit_once('/').map(|(parent, name)| (parent.to_owned(), name.to_owned()))
+        };
+        let fields: BTreeMap<_, _> = fields.iter().filter_map(|pointer| split_pointer(pointer)).collect();
+        for (parent, name) in fields.iter().filter(|(parent, _)| line.pointer(parent).unwrap().is_object()) {
+            if index > 3 && parent.starts_with("/block") {
+                continue;
+            }
+            let report =
+                audit_edited(|lines| lines[index].pointer_mut(parent).unwrap()["invented"] = json!(7));
+            expect_named_line(&report, index, &format!("{parent}/invented"));
+            if !parent.is_empty() {
+                let remove_field = |object: &mut Value| object.as_object_mut().unwrap().remove(name);
+                let report =
+                    audit_edited(|lines| _ = remove_field(lines[index].pointer_mut(parent).unwrap()));
+                expect_named_line(&report, index, &format!("{parent} without {name}"));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_genesis_with_an_invalid_beacon_key_is_refused() {
+    let identity = json!(format!("c0{}", "00".repeat(95)));
+    let other_key = parse_lines()[0]["genesis"]["validators"][0]["voting_key"].clone();
+    for pointer in ["/beacon_public_key", "/operators/2/public_share"] {
+        for key in [&identity, &other_key] {
+            let report = audit_edited(|lines| {
+                *lines[0]["genesis"].pointer_mut(pointer).unwrap() = key.clone();
+                let genesis: Genesis = serde_json::from_value(lines[0]["genesis"].clone()).unwrap();
+                lines[0]["network_id"] = json!(genesis.compute_network_id());
+            });
+            expect_violation(&report, Promise::Saved, "the genesis is invalid");
         }
     }
 }
@@ -161,7 +203,7 @@ fn other_files_newer_versions_and_overlong_lines_cannot_be_checked() {
     for (text, expected) in [
         (String::new(), "not the header"),
         (r#"{"kind":"bet","data":1}"#.to_owned(), "not the header"),
-        (r#"{"type":"header","format_version":2,"new":[]}"#.to_owned(), "format_version is 2"),
+        (r#"{"type":"header","format_version":3,"new":[]}"#.to_owned(), "format_version is 3"),
         ("[".repeat(9 << 20), "line 1 is longer than"),
     ] {
         let message = audit_export(text.as_bytes(), None).unwrap_err().to_string();

@@ -41,8 +41,10 @@ pub struct TestChain {
     follower: Follower,
     /// From height 1, each with its certificate and its batches' shards.
     blocks: Vec<(Block, QuorumCertificate, Vec<ShardSet>)>,
-    /// The next block is proposed at the due time of this round.
+    /// The writer's clock.
     pub current_round: u64,
+    /// For the next batch.
+    pub forced_outcomes: Vec<ForcedOutcome>,
     /// Logs get no commit records, as when a validator has deferred its certificate checks.
     pub defers_commits: bool,
 }
@@ -51,7 +53,13 @@ impl TestChain {
     /// Epochs have 4 heights, `beacon_lag` is 2, and any 2 of the 4 shards restore a batch.
     pub fn new() -> Self {
         let defaults = Parameters::new(VALIDATOR_COUNT.into(), 1_700_000_000);
-        let parameters = Parameters { epoch_length: 4, data_shards: 2, beacon_lag: 2, ..defaults };
+        let parameters = Parameters {
+            epoch_length: 4,
+            data_shards: 2,
+            beacon_lag: 2,
+            allow_forced_draws: true,
+            ..defaults
+        };
         let genesis = generate_genesis(SEED, Digest::default(), parameters, VALIDATOR_COUNT, 1);
         let committee = Arc::new(Committee::new(genesis).unwrap());
         Self {
@@ -59,32 +67,38 @@ impl TestChain {
             committee,
             blocks: Vec::new(),
             current_round: 1,
+            forced_outcomes: Vec::new(),
             defers_commits: false,
         }
     }
 
     /// Commits 14 heights and 8 records: epoch 0 and the last are led by rotation, and there are two
-    /// ready draws, a late one and a pending one.
+    /// ready draws, a late and forced one, and a pending one.
     pub fn create_sample() -> Self {
         let mut chain = Self::new();
         chain.append_records(&[build_request("a", &[
             r#"{"kind":"bet","key":"table/7","data":{"amount":9223372036854775807}}"#,
             r#"{"kind":"card_draw","data":{},"draw":{"id":"hand-81","round":2,"type":"shuffle","size":52,"count":5}}"#,
-            r#"{"kind":"roll","data":{},"draw":{"id":"roll-9","round":2,"type":"integers","min":1,"max":6,"count":6}}"#,
+            r#"{"kind":"roll","data":{},"draw":{"id":"roll-9","round":2,"type":"weighted","weights":[1,0,2,5],"count":6}}"#,
         ])]);
         chain.append_round(1);
         chain.append_records(&[
             build_request("b", &["{\"kind\":\"bet\",\"data\":{\n  \"player\": \"é\"\r\n}}"]),
             build_request("c", &[r#"{"kind":"bet","data":1}"#, r#"{"kind":"bet","data":2}"#]),
         ]);
+        let instruction = ForcedOutcome { key: "jackpot".to_owned(), outcome: vec![777], record_index: None };
+        chain.forced_outcomes.push(instruction.clone());
         chain.append_round(2);
+        chain.forced_outcomes.push(ForcedOutcome { record_index: Some(0), ..instruction });
         chain.append_records(&[build_request("d", &[
-            r#"{"kind":"late","data":{},"draw":{"id":"x","round":1,"type":"integers","min":-9223372036854775808,"max":9223372036854775807,"count":1}}"#,
+            r#"{"kind":"late","key":"jackpot","data":{},"draw":{"id":"x","round":1,"type":"integers","min":-9223372036854775808,"max":9223372036854775807,"count":1}}"#,
             r#"{"kind":"pending","data":{},"draw":{"id":"y","round":99,"type":"shuffle","size":3,"count":3}}"#,
         ])]);
-        chain.append_empty_blocks(3);
+        chain.append_records(&[]);
+        chain.append_empty_blocks(2);
         chain.current_round = 9;
-        chain.append_empty_blocks(7);
+        chain.append_records(&[]);
+        chain.append_empty_blocks(6);
         chain
     }
 
@@ -149,8 +163,8 @@ impl TestChain {
 
     pub fn append_round(&mut self, round: u64) {
         self.current_round = round;
-        let entry = self.build_entry(round);
-        self.append_block(|block| block.beacon_entries.push(entry));
+        let block = Block { beacon_entries: vec![self.build_entry(round)], ..self.propose_block() };
+        self.append_to_block(block, seal_batch(&self.committee, &[]).unwrap(), |_| {});
     }
 
     pub fn append_records(&mut self, requests: &[Request]) {
@@ -163,10 +177,22 @@ impl TestChain {
         payload: SealedPayload,
         edit_batch: impl FnOnce(&mut SignedBatchHeader),
     ) {
-        let (producer, mut block) = (ProducerId(0), self.propose_block());
+        self.append_to_block(self.propose_block(), payload, edit_batch);
+    }
+
+    fn append_to_block(
+        &mut self,
+        mut block: Block,
+        payload: SealedPayload,
+        edit_batch: impl FnOnce(&mut SignedBatchHeader),
+    ) {
+        let (producer, verified_height) = (ProducerId(0), self.follower.get_chain().get_height());
         let cursor = self.follower.get_chain().get_cursor(producer);
-        let header =
-            payload.build_header(producer, BatchNumber { generation: 1, ..cursor.next }, cursor.last_hash);
+        let header = BatchHeader {
+            clock: Some(WriterClock { round: Round(self.current_round), verified_height }),
+            forced_outcomes: std::mem::take(&mut self.forced_outcomes),
+            ..payload.build_header(producer, BatchNumber { generation: 1, ..cursor.next }, cursor.last_hash)
+        };
         let signature = create_ed25519_signer(Peer::Producer(producer))
             .sign_digest(&header.compute_hash(&self.committee));
         block.batches.push(SignedBatchHeader { header, signature });

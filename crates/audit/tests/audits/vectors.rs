@@ -10,6 +10,8 @@ use wildgate_consensus::Schedule;
 use wildgate_types::merkle::{MerkleTree, hash_leaf};
 use wildgate_types::*;
 
+use crate::fixture::TestChain;
+
 const DOCUMENT: &str = include_str!("../../../../docs/formats.md");
 const EXPORT: &str = include_str!("../../../../docs/vectors/export.jsonl");
 
@@ -30,6 +32,17 @@ fn the_published_export_is_valid() {
         (report.verdict, report.committed_height, report.record_count),
         (Verdict::Passed, Height(14), 8)
     );
+}
+
+/// Set `UPDATE_VECTORS=1` to write the file after an intended change of format version 2.
+#[test]
+fn the_published_export_of_version_2_is_the_sample_chain() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/vectors/export-v2.jsonl");
+    let expected = TestChain::create_sample().build_export();
+    if std::env::var_os("UPDATE_VECTORS").is_some() {
+        std::fs::write(path, &expected).unwrap();
+    }
+    assert!(std::fs::read_to_string(path).unwrap() == expected, "{path} differs from the sample's export");
 }
 
 #[test]

@@ -60,9 +60,47 @@ fn the_largest_shuffle_does_not_allocate_its_deck() {
 }
 
 #[test]
+fn weighted_indexes_follow_their_weights() {
+    let outcome = draw_outcome(0, DrawKind::Weighted { weights: vec![0, 1, 0, 3, 0] }, 10_000);
+    let count_index = |index| outcome.iter().filter(|value| **value == index).count();
+    assert_eq!(count_index(1) + count_index(3), 10_000);
+    // 3.3 standard deviations.
+    assert!(count_index(1).abs_diff(2_500) < 143, "index 1 occurs {} times", count_index(1));
+}
+
+#[test]
+fn equal_weights_give_the_outcome_of_integers_even_at_the_largest_sum() {
+    let expected = draw_outcome(0, DrawKind::Integers { min: 0, max: 6 }, 100);
+    assert_eq!(draw_outcome(0, DrawKind::Weighted { weights: vec![1; 7] }, 100), expected);
+    let outcome = draw_outcome(0, DrawKind::Weighted { weights: vec![u64::MAX / 3; 3] }, 9_000);
+    assert!(compute_chi_squared(outcome.into_iter(), 3) < 13.8);
+}
+
+#[test]
+fn a_draw_permits_exactly_its_possible_outcomes() {
+    for (kind, possible, impossible) in [
+        (DrawKind::Shuffle { size: 3 }, [2, 0], [[1, 1], [0, 3], [-1, 0]]),
+        (DrawKind::Integers { min: -1, max: 1 }, [-1, -1], [[-2, 0], [0, 2], [i64::MAX, 0]]),
+        (DrawKind::Weighted { weights: vec![1, 0, 1] }, [2, 2], [[0, 1], [0, 3], [-1, 0]]),
+    ] {
+        let request = DrawRequest { id: "id".to_owned(), round: Round(1), kind, count: 2 };
+        assert!(request.permits_outcome(&possible) && !request.permits_outcome(&possible[..1]));
+        assert!(!impossible.iter().any(|outcome| request.permits_outcome(outcome)), "{request:?}");
+    }
+}
+
+#[test]
+fn the_type_may_have_any_letter_case() {
+    let json = r#"{"id":"a","round":1,"type":"SHUFFLE","size":2,"count":1}"#;
+    let request: DrawRequest = serde_json::from_str(json).unwrap();
+    assert_eq!(serde_json::to_string(&request).unwrap(), json.to_lowercase());
+}
+
+#[test]
 fn requests_keep_their_json_form() {
     for json in [
         r#"{"id":"hand-81","round":12,"type":"shuffle","size":52,"count":5}"#,
+        r#"{"id":"w","round":1,"type":"weighted","weights":[0,18446744073709551615],"count":3}"#,
         r#"{"id":"r","round":1,"type":"integers","min":-9223372036854775808,"max":9223372036854775807,"count":2}"#,
     ] {
         let request: DrawRequest = serde_json::from_str(json).unwrap();
@@ -84,7 +122,14 @@ fn an_invalid_request_names_its_field() {
         (r#""id":"a","round":1,"type":"integers","min":2,"max":1,"count":1"#, "draw.min is 2"),
         (r#""id":"a","round":1,"type":"integers","min":1,"max":2,"count":10001"#, "draw.count is 10001"),
         (r#""id":"a","round":1,"type":"integers","min":1,"max":2,"size":2,"count":1"#, "takes no draw.size"),
-        (r#""id":"a","round":1,"type":"dice","count":1"#, "unknown variant `dice`"),
+        (r#""id":"a","round":1,"type":"dice","count":1"#, "draw.type is \"dice\""),
+        (r#""id":"a","round":1,"type":"weighted","count":1"#, "requires draw.weights"),
+        (r#""id":"a","round":1,"type":"weighted","weights":[],"count":1"#, "length of draw.weights is 0"),
+        (r#""id":"a","round":1,"type":"weighted","weights":[0,0],"count":1"#, "sum of draw.weights is 0"),
+        (
+            r#""id":"a","round":1,"type":"weighted","weights":[18446744073709551615,1],"count":1"#,
+            "sum of draw.weights",
+        ),
     ] {
         let message = match serde_json::from_str::<DrawRequest>(&format!("{{{fields}}}")) {
             Ok(request) => {

@@ -1,14 +1,10 @@
 //! A network whose operators' keys the tests hold.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use proptest::test_runner::{Config, RngSeed};
 use wildgate_beacon::{BeaconLedger, get_due_time_ms, sign_attestation};
-use wildgate_types::{
-    BEACON_DST, BeaconAttestation, BeaconEntry, Block, BlsSignature, BlsSigner, ByteArray, Committee, Digest,
-    Ed25519Signer, NodeKeys, OperatorIndex, OperatorSignature, Parameters, Peer, QuorumCertificate, Round,
-    VoteData, generate_genesis, hash_round,
-};
+use wildgate_types::*;
 
 const SEED: u64 = 3;
 
@@ -70,15 +66,28 @@ pub fn build_unsigned_entry(round: u64) -> BeaconEntry {
     BeaconEntry { round: Round(round), group_signature, signers }
 }
 
-pub fn append_block(ledger: &mut BeaconLedger, proposer_time_ms: u64, rounds: &[u64]) {
+pub fn compute_value(round: u64) -> Digest {
+    compute_beacon_value(&build_unsigned_entry(round).group_signature)
+}
+
+pub fn create_ledger(format_version: u32, parameters: Parameters) -> BeaconLedger {
+    static GENESIS: LazyLock<Genesis> = LazyLock::new(|| create_committee().get_genesis().clone());
+    BeaconLedger::new(&Committee::new(Genesis { format_version, parameters, ..GENESIS.clone() }).unwrap())
+}
+
+/// The next block of `ledger`. Its first position is 100 times its height.
+pub fn build_block(ledger: &BeaconLedger, rounds: &[u64], headers: Vec<BatchHeader>) -> Block {
     let vote = VoteData { height: ledger.get_height(), ..VoteData::default() };
-    ledger.append_block(&Block {
+    Block {
         rank: Default::default(),
         proposer: Default::default(),
-        proposer_time_ms,
-        first_position: Default::default(),
+        proposer_time_ms: 0,
+        first_position: Position(100 * ledger.get_height().get_next().0),
         parent_certificate: QuorumCertificate { vote, aggregate: Default::default() },
         beacon_entries: rounds.iter().copied().map(build_unsigned_entry).collect(),
-        batches: Vec::new(),
-    });
+        batches: headers
+            .into_iter()
+            .map(|header| SignedBatchHeader { header, signature: Default::default() })
+            .collect(),
+    }
 }

@@ -1,141 +1,241 @@
-//! The state at each height, and when draws become ready.
-
-use std::collections::BTreeSet;
+//! The state at each height and the state of draws, with time from the writers.
 
 use proptest::prelude::*;
-use wildgate_beacon::{BeaconLedger, BeaconValue, DrawState};
-use wildgate_types::{Digest, Height, OperatorIndex, Round, compute_beacon_value};
+use wildgate_beacon::{BeaconLedger, DrawState, TAKEOVER_ROUND_COUNT};
+use wildgate_types::*;
 
 use crate::fixture::{
-    append_block, build_proptest_config, build_unsigned_entry, get_parameters, get_time_ms,
+    build_block, build_proptest_config, build_unsigned_entry, compute_value, create_ledger, get_parameters,
+    get_time_ms,
 };
 
-const LAG: usize = 4;
-const MAX_AGE_MS: u64 = 6_000;
+const LAG: u64 = 4;
 
-/// Each block's `proposer_time_ms` and rounds, from height 1.
-type Blocks = [(u64, Vec<u64>)];
+struct TestChain(BeaconLedger);
 
-fn build_ledger(blocks: &Blocks) -> BeaconLedger {
-    let mut ledger = BeaconLedger::new(&get_parameters());
-    blocks.iter().for_each(|(time_ms, rounds)| append_block(&mut ledger, *time_ms, rounds));
-    ledger
+fn build_header(producer: u16, round: u64, verified_height: u64) -> BatchHeader {
+    let clock = Some(WriterClock { round: Round(round), verified_height: Height(verified_height) });
+    BatchHeader { producer: ProducerId(producer), clock, ..BatchHeader::default() }
 }
 
-/// The round that each block decides, which is shown `LAG` heights later.
-fn list_decided_rounds(blocks: &Blocks) -> Vec<Option<u64>> {
-    let ledger = build_ledger(blocks);
-    let get_round = |height| ledger.get_state(Height((height + LAG) as u64)).map(|state| state.round.0);
-    (1..=blocks.len()).map(get_round).collect()
+fn build_draw_header(producer: u16, round: u64, verified_height: u64) -> BatchHeader {
+    BatchHeader { record_count: 1, draw_count: 1, ..build_header(producer, round, verified_height) }
 }
 
-fn compute_value(round: u64) -> Digest {
-    compute_beacon_value(&build_unsigned_entry(round).group_signature)
-}
+impl TestChain {
+    fn new(beacon_mode: BeaconMode) -> Self {
+        Self(create_ledger(2, Parameters { beacon_mode, ..get_parameters() }))
+    }
 
-#[test]
-fn a_value_shows_beacon_lag_heights_after_its_entry() {
-    let ledger = build_ledger(&[(get_time_ms(1), vec![]), (get_time_ms(1), vec![1])]);
-    assert!((0..6).all(|height| ledger.get_state(Height(height)).is_none()));
-    let expected = BeaconValue {
-        round: Round(1),
-        value: compute_value(1),
-        committed_height: Height(2),
-        operators: [0, 2].map(OperatorIndex),
-    };
-    assert_eq!(ledger.get_state(Height(6)), Some(expected));
-}
+    /// Returns the round that the block decides, which shows `LAG` heights later.
+    fn append_block(
+        &mut self,
+        rounds: &[u64],
+        headers: impl IntoIterator<Item = BatchHeader>,
+    ) -> Option<u64> {
+        self.0.append_block(&build_block(&self.0, rounds, headers.into_iter().collect()));
+        self.0.get_state(Height(self.0.get_height().0 + LAG)).map(|state| state.round.0)
+    }
 
-#[test]
-fn a_value_ages_out_after_two_periods_and_a_backlog_does_not_show() {
-    let blocks = [
-        (get_time_ms(1), vec![1]),
-        (get_time_ms(1) + MAX_AGE_MS, vec![]),
-        (get_time_ms(1) + MAX_AGE_MS + 1, vec![]),
-        (get_time_ms(20), vec![2]),
-        (get_time_ms(20), vec![20]),
-        (get_time_ms(20), vec![3]),
-    ];
-    assert_eq!(list_decided_rounds(&blocks), [Some(1), Some(1), None, None, Some(20), Some(20)]);
-}
+    fn append_clock(&mut self, rounds: &[u64], clock_round: u64) -> Option<u64> {
+        self.append_block(rounds, [build_header(0, clock_round, 0)])
+    }
 
-#[test]
-fn a_far_future_round_does_not_hide_the_next_value() {
-    let far_round = 1 << 40;
-    let blocks = [
-        (get_time_ms(far_round), vec![far_round]),
-        (get_time_ms(5), vec![]),
-        (get_time_ms(6), vec![6]),
-        (u64::MAX, vec![u64::MAX]),
-        (get_time_ms(7), vec![7]),
-    ];
-    assert_eq!(list_decided_rounds(&blocks), [Some(far_round), None, Some(6), Some(u64::MAX), Some(7)]);
-    assert_eq!(build_ledger(&blocks).get_latest_round(Round(9)).unwrap().round, Round(7));
+    fn publish_round(&mut self, round: u64) {
+        self.append_block(&[round], []);
+        (0..LAG).for_each(|_| _ = self.append_block(&[], []));
+    }
+
+    /// The state of a draw on `round` in the first record at `height`.
+    fn get_draw_state(&self, round: u64, height: u64) -> DrawState {
+        self.0.get_draw_state(Round(round), Position(100 * height), Height(height))
+    }
+
+    /// Whether that draw is late; `None` while it is pending.
+    fn get_lateness(&self, round: u64, height: u64) -> Option<bool> {
+        let state = self.get_draw_state(round, height);
+        state.value.map(|_| state.is_late)
+    }
 }
 
 #[test]
-fn a_repeated_round_has_no_effect() {
-    let blocks = [1, 2, 1].map(|round| (get_time_ms(2), vec![round]));
-    assert_eq!(list_decided_rounds(&blocks), [Some(1), Some(2), Some(2)]);
-    assert_eq!(build_ledger(&blocks).get_round(Round(1)).unwrap().height, Height(1));
+fn a_value_ages_out_after_two_rounds_and_a_backlog_does_not_show() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    let blocks = [(&[1][..], 1), (&[], 3), (&[], 4), (&[2], 20), (&[17], 20), (&[20], 20), (&[19], 20)];
+    let decided = blocks.map(|(rounds, clock_round)| chain.append_clock(rounds, clock_round));
+    assert_eq!(decided, [Some(1), Some(1), None, None, None, Some(20), Some(20)]);
+}
+
+#[test]
+fn a_leader_cannot_select_an_old_round_or_missing_with_its_time() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    chain.append_clock(&[100], 100);
+    for (old_round, proposer_time_ms) in [(7, get_time_ms(7)), (99, get_time_ms(99)), (8, 0), (9, u64::MAX)] {
+        chain.0.append_block(&Block { proposer_time_ms, ..build_block(&chain.0, &[old_round], Vec::new()) });
+        assert_eq!(chain.append_block(&[], []), Some(100));
+    }
+}
+
+#[test]
+fn neither_a_far_future_round_nor_one_wrong_clock_reading_hides_later_values() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    let blocks = [(&[5][..], 5), (&[], 1 << 30), (&[1 << 40], 5), (&[7], 6), (&[], 7)];
+    let decided = blocks.map(|(rounds, clock_round)| chain.append_clock(rounds, clock_round));
+    assert_eq!(decided, [Some(5), None, Some(5), Some(5), Some(7)]);
+}
+
+#[test]
+fn a_draw_is_pending_until_its_writer_has_read_the_clock_after_the_commit() {
+    for (covering_round, expected) in [(4, false), (5, true), (6, true)] {
+        let mut chain = TestChain::new(BeaconMode::Periodic);
+        chain.append_block(&[], [build_draw_header(0, 4, 0)]);
+        chain.append_block(&[], [build_header(0, 4, 0), build_header(1, 4, 1)]);
+        chain.publish_round(5);
+        assert_eq!(
+            (chain.get_lateness(5, 1), chain.0.find_uncovered_height(ProducerId(0))),
+            (None, Some(Height(1)))
+        );
+        chain.append_block(&[], [build_header(0, covering_round, 1), build_header(0, 9, 2)]);
+        assert_eq!(
+            (chain.get_lateness(5, 1), chain.0.find_uncovered_height(ProducerId(0))),
+            (Some(expected), None)
+        );
+    }
+}
+
+#[test]
+fn another_writer_covers_the_draws_of_a_silent_one_only_much_later() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    chain.append_block(&[], [build_draw_header(0, 4, 0)]);
+    [5, 900].into_iter().for_each(|round| chain.publish_round(round));
+    chain.append_block(&[], [build_header(1, 3 + TAKEOVER_ROUND_COUNT, 1), build_header(1, 99, 0)]);
+    assert_eq!(chain.get_lateness(5, 1), None);
+    chain.append_block(&[], [build_header(1, 4 + TAKEOVER_ROUND_COUNT, 1)]);
+    assert_eq!([chain.get_lateness(5, 1), chain.get_lateness(900, 1)], [Some(true), Some(false)]);
 }
 
 #[test]
 fn withholding_a_round_at_any_height_never_changes_the_value_of_a_draw() {
     const BLOCK_COUNT: u64 = 20;
-    let (draw_round, draw_height) = (1_000, Height(3));
+    let (draw_round, draw_height) = (1_000, 3);
     for entry_height in 1..=BLOCK_COUNT + 1 {
-        let mut ledger = BeaconLedger::new(&get_parameters());
+        let mut chain = TestChain::new(BeaconMode::Periodic);
         for height in 1..=BLOCK_COUNT {
             let round = if height == entry_height { draw_round } else { draw_round + height };
-            append_block(&mut ledger, get_time_ms(draw_round + height), &[round]);
+            chain.append_block(&[round], [build_draw_header(0, 1, height - 1)]);
             let expected = DrawState {
-                value: (height >= entry_height + LAG as u64).then(|| compute_value(draw_round)),
+                value: (height >= entry_height + LAG).then(|| compute_value(draw_round)),
                 beacon_height: (height >= entry_height).then_some(Height(entry_height)),
-                is_late: height >= entry_height && entry_height <= draw_height.0,
+                is_late: height >= entry_height && entry_height <= draw_height,
+                forced_outcome: None,
             };
-            assert_eq!(ledger.get_draw_state(Round(draw_round), draw_height), expected);
+            assert_eq!(chain.get_draw_state(draw_round, draw_height), expected);
+            assert_eq!(chain.0.get_published_round(Round(draw_round)).is_some(), expected.value.is_some());
         }
     }
 }
 
 #[test]
 fn a_later_round_does_not_strand_draws_on_earlier_ones() {
-    let entries = (1..=50).rev().map(|round| vec![round]).chain(vec![vec![]; LAG]);
-    let ledger = build_ledger(&entries.map(|rounds| (get_time_ms(50), rounds)).collect::<Vec<_>>());
-    for round in 1..=50 {
-        assert_eq!(ledger.get_draw_state(Round(round), Height(0)).value, Some(compute_value(round)));
+    let mut chain = TestChain::new(BeaconMode::OnDemand);
+    chain.append_block(&[], [build_draw_header(0, 50, 0)]);
+    (1..=50).rev().for_each(|round| chain.publish_round(round));
+    assert!((1..=50).all(|round| chain.get_draw_state(round, 1).value == Some(compute_value(round))));
+}
+
+#[test]
+fn an_on_demand_draw_is_late_only_after_the_block_that_closes_its_round() {
+    let mut chain = TestChain::new(BeaconMode::OnDemand);
+    for (producer, closed_round) in [(1, 0), (0, 1), (1, 0), (1, 0)] {
+        chain.append_block(&[], [build_draw_header(producer, closed_round, 0)]);
+    }
+    chain.publish_round(1);
+    assert_eq!(
+        [1, 2, 3, 4].map(|height| chain.get_lateness(1, height)),
+        [false, false, true, true].map(Some)
+    );
+    assert_eq!(
+        [0, 7].map(|closed_round| chain.0.find_next_draw_round(u64::MAX, Round(closed_round)).0),
+        [2, 8]
+    );
+}
+
+#[test]
+fn the_next_draw_round_skips_what_is_committed_ahead_of_the_clock() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    chain.append_block(&[2, 3, 5], []);
+    assert_eq!(
+        [0, 4].map(|closed_round| chain.0.find_next_draw_round(get_time_ms(1), Round(closed_round)).0),
+        [4, 6]
+    );
+}
+
+#[test]
+fn an_unverified_repetition_of_a_round_is_not_a_first_entry() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    let false_entry = BeaconEntry { round: Round(1), ..build_unsigned_entry(2) };
+    for rounds in [&[1][..], &[]] {
+        let header = BatchHeader { beacon_entries: vec![false_entry], ..build_header(0, 1, 0) };
+        let block = build_block(&chain.0, rounds, vec![header]);
+        chain.0.append_block(&block);
+        assert!(chain.0.list_first_entries(&block).eq(&block.beacon_entries));
     }
 }
 
-/// The rule as `docs/formats.md` states it, searching the whole chain.
-fn decide_round_by_definition(blocks: &Blocks) -> Option<u64> {
-    let is_timely = |round: u64, time_ms: u64| get_time_ms(round).abs_diff(time_ms) <= MAX_AGE_MS;
-    let mut seen_rounds = BTreeSet::new();
-    let candidates: Vec<_> = blocks
-        .iter()
-        .filter_map(|(time_ms, rounds)| {
-            rounds
-                .iter()
-                .copied()
-                .filter(|round| seen_rounds.insert(*round) && is_timely(*round, *time_ms))
-                .max()
-        })
-        .collect();
-    let (deciding_time_ms, _) = blocks.last()?;
-    candidates.last().copied().filter(|round| is_timely(*round, *deciding_time_ms))
+#[test]
+fn an_instruction_waits_until_a_header_assigns_it_to_a_draw() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    let build_forcing_header = |value, record_index| BatchHeader {
+        forced_outcomes: vec![ForcedOutcome { key: "table".to_owned(), outcome: vec![value], record_index }],
+        ..build_draw_header(0, 1, 0)
+    };
+    chain.append_block(&[], [build_forcing_header(1, None), build_forcing_header(2, None)]);
+    assert_eq!(chain.0.get_pending_outcomes()["table"].outcome, [2]);
+    chain.append_block(&[], [build_forcing_header(2, Some(0))]);
+    assert!(chain.0.get_pending_outcomes().is_empty());
+    // An index beyond its own batch must not reach the draw of another.
+    chain.append_block(&[], [build_forcing_header(3, Some(100))]);
+    assert_eq!(
+        [1, 2, 4].map(|height| chain.get_draw_state(2, height).forced_outcome),
+        [None, Some(vec![2]), None]
+    );
+}
+
+/// The entries of a block, and its header's producer, round and distance to the verified height.
+type TestBlock = (Vec<u64>, (u16, u64, u64));
+
+/// The cutoff of the draw at `height` as `docs/formats.md` states it, searching the whole chain.
+fn find_cutoff_by_definition(blocks: &[TestBlock], height: u64) -> Option<u64> {
+    let (_, (draw_producer, draw_round, _)) = blocks[height as usize - 1];
+    (1..).zip(blocks).skip(height as usize).find_map(|(header_height, &(_, (producer, round, distance)))| {
+        let is_eligible = producer == draw_producer || round >= draw_round + TAKEOVER_ROUND_COUNT;
+        (is_eligible && header_height >= height + distance).then_some(round)
+    })
 }
 
 proptest! {
     #![proptest_config(build_proptest_config())]
 
     #[test]
-    fn the_state_at_every_height_matches_its_definition(
+    fn states_and_cutoffs_match_their_definitions(
         blocks in prop::collection::vec(
-            (get_time_ms(1)..get_time_ms(12), prop::collection::vec(1..12_u64, 0..3)), 1..20,
+            (prop::collection::vec(1..30_u64, 0..3), (0..3_u16, prop_oneof![1..4_u64, 1..30_u64], 1..4_u64)), 1..30,
         ),
     ) {
-        let expected: Vec<_> = (1..=blocks.len()).map(|end| decide_round_by_definition(&blocks[..end])).collect();
-        prop_assert_eq!(list_decided_rounds(&blocks), expected);
+        let (mut chain, mut committed, mut candidate) = (TestChain::new(BeaconMode::Periodic), Vec::new(), None);
+        for (height, &(ref rounds, (producer, round, distance))) in (1_u64..).zip(&blocks) {
+            committed.extend(rounds.iter().copied());
+            candidate = candidate.max(committed.iter().copied().filter(|other| *other <= round).max());
+            let decided = chain.append_block(rounds, [build_draw_header(producer, round, height.saturating_sub(distance))]);
+            prop_assert_eq!(decided, candidate.filter(|shown: &u64| shown.abs_diff(round) <= 2));
+        }
+        chain.publish_round(1_000);
+        for height in 1..=blocks.len() as u64 {
+            let cutoff = find_cutoff_by_definition(&blocks, height);
+            prop_assert_eq!(chain.get_lateness(1_000, height).is_some(), cutoff.is_some());
+            for round in (1..31).filter(|round| !committed.contains(round)) {
+                prop_assert_eq!(chain.get_draw_state(round, height).is_late, cutoff >= Some(round));
+            }
+        }
     }
 }

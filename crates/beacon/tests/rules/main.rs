@@ -5,4 +5,5 @@ mod draws;
 mod entries;
 mod fixture;
 mod ledger;
+mod ledger_version_1;
 mod pool;

@@ -113,7 +113,7 @@ impl Fixture {
             seal_batch(&self.committee, &record_counts.iter().map(create_request).collect::<Vec<_>>())
                 .unwrap();
         let replies = record_counts.iter().map(|&count| (count, ())).collect();
-        self.producer.send_batch(self.now, sealed, replies);
+        self.producer.send_batch(self.now, sealed, replies, BatchDraws::default());
         let output = self.poll_output();
         assert_eq!(list_message_kinds(&output), ["batch"]);
         list_sent_batches(output).remove(0).1

@@ -17,7 +17,9 @@ const MAX_PAGE_DRAW_COUNT: usize = 5_000;
 /// The draw of the record at `index`, if it has one.
 fn resolve_draw(reader: &LogReader, batch: &LoadedBatch, index: usize) -> Option<Draw> {
     let (record, request) = (batch.records.get_record(index)?, batch.records.parse_draw(index)?);
-    let state = reader.index.read_ledger(|ledger| ledger.get_draw_state(request.round, batch.height));
+    let state = reader
+        .index
+        .read_ledger(|ledger| ledger.get_draw_state(request.round, batch.get_position(index), batch.height));
     let mut draw = Draw::new(batch.get_position(index), record, &request, state);
     reader.source.get_editor().inspect(|editor| editor.edit_draw(&mut draw));
     Some(draw)
@@ -44,8 +46,9 @@ pub(super) async fn get_draw(
         return reader.encode_response(&draw);
     }
     // The batch is loaded again afterwards, so that waiting requests do not pin batches in memory.
-    let is_ready =
-        || reader.index.read_ledger(|ledger| ledger.get_draw_state(draw.round, height).value.is_some());
+    let is_ready = || {
+        reader.index.read_ledger(|ledger| ledger.get_draw_state(draw.round, position, height).value.is_some())
+    };
     reader.index.wait_until(is_ready, wait).await;
     reader.encode_response(&load_draw(&reader, position).await?.0)
 }

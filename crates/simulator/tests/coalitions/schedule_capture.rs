@@ -65,7 +65,6 @@ fn compute_share(turns: &[bool]) -> f64 {
 }
 
 #[test]
-#[ignore = "fails until the beacon state takes its time from the writers"]
 fn old_rounds_give_grinding_leaders_no_more_turns() {
     let share = compute_share(&list_hostile_turns(&mut start_grinding(1, 31, 10, 3_600)));
     // Choosing among four values gives 0.6, and among all old rounds 1.
@@ -73,7 +72,6 @@ fn old_rounds_give_grinding_leaders_no_more_turns() {
 }
 
 #[test]
-#[ignore = "fails until the beacon state takes its time from the writers"]
 fn grinding_leaders_cannot_show_an_older_round_after_a_newer_one() {
     let mut cluster = start_grinding(1, 31, 10, 3_600);
     cluster.run_for(60 * SECOND);

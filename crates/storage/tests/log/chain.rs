@@ -27,7 +27,7 @@ fn create_batch() -> SignedBatchHeader {
         payload_size: 1,
         records_root: Digest::default(),
         shards_root: Digest::default(),
-        beacon_entries: Vec::new(),
+        ..BatchHeader::default()
     };
     SignedBatchHeader { header, signature: ByteArray::default() }
 }

@@ -1,0 +1,74 @@
+//! For each saved draw, the latest round that may have been public when it was saved: its *cutoff*.
+//!
+//! A draw whose round is at or below its cutoff is late. With a periodic beacon the cutoff is the round of
+//! a clock that a writer read after it had verified the draw's commit. No validator's claim enters it.
+
+use wildgate_types::{Height, Position, ProducerId, Round, WriterClock};
+
+/// After this many rounds, any writer's clock gives the cutoff of a draw whose own writer is silent.
+pub const TAKEOVER_ROUND_COUNT: u64 = 20;
+
+/// A batch with draws that no header covers yet.
+#[derive(Clone, Copy, Debug)]
+struct UncoveredBatch {
+    first_position: Position,
+    height: Height,
+    producer: ProducerId,
+    round: Round,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct DrawCutoffs {
+    /// The first position of each run of draws with one cutoff, ascending. A run usually spans a round.
+    runs: Vec<(Position, Option<Round>)>,
+    /// Each has a run of its own, without a cutoff.
+    uncovered: Vec<UncoveredBatch>,
+}
+
+impl DrawCutoffs {
+    /// Adds a batch whose cutoff is known at its commit.
+    pub fn push_covered_batch(&mut self, first_position: Position, cutoff: Round) {
+        if self.runs.last().is_none_or(|(_, last_cutoff)| *last_cutoff != Some(cutoff)) {
+            self.runs.push((first_position, Some(cutoff)));
+        }
+    }
+
+    /// `round` is that of the batch's own clock.
+    pub fn push_uncovered_batch(
+        &mut self,
+        first_position: Position,
+        height: Height,
+        producer: ProducerId,
+        round: Round,
+    ) {
+        self.runs.push((first_position, None));
+        self.uncovered.push(UncoveredBatch { first_position, height, producer, round });
+    }
+
+    /// Takes the clock of a header whose block is above those of all pushed batches.
+    pub fn cover_batches(&mut self, producer: ProducerId, clock: WriterClock) {
+        let is_covered = |batch: &mut UncoveredBatch| {
+            let is_abandoned = clock.round.0.saturating_sub(batch.round.0) >= TAKEOVER_ROUND_COUNT;
+            batch.height <= clock.verified_height && (batch.producer == producer || is_abandoned)
+        };
+        for batch in self.uncovered.extract_if(.., is_covered) {
+            let index = self.runs.partition_point(|(position, _)| *position < batch.first_position);
+            self.runs[index].1 = Some(clock.round);
+            for index in [index + 1, index] {
+                if (1..self.runs.len()).contains(&index) && self.runs[index].1 == self.runs[index - 1].1 {
+                    self.runs.remove(index);
+                }
+            }
+        }
+    }
+
+    /// `None` until a header covers the draw at `position`.
+    pub fn get_cutoff(&self, position: Position) -> Option<Round> {
+        self.runs[..self.runs.partition_point(|(first_position, _)| *first_position <= position)].last()?.1
+    }
+
+    /// The height of the last draw of `producer` that no header covers.
+    pub fn find_uncovered_height(&self, producer: ProducerId) -> Option<Height> {
+        self.uncovered.iter().rfind(|batch| batch.producer == producer).map(|batch| batch.height)
+    }
+}
