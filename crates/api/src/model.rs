@@ -34,7 +34,7 @@ pub struct Status {
     /// The leader of `view`; null until the node has entered a view.
     #[schema(value_type = Option<u16>, required = true)]
     pub leader: Option<ValidatorIndex>,
-    /// The first beacon round that is due at least 2 s from now.
+    /// The round for a new draw: the first that is due at least 2 s from now or, on demand, not yet closed.
     #[schema(value_type = u64)]
     pub next_draw_round: Round,
     pub beacon_period_s: u32,
@@ -53,6 +53,7 @@ pub struct HeightSummary {
     #[schema(value_type = u16)]
     pub leader: ValidatorIndex,
     pub leader_source: LeaderSource,
+    /// The signers of the block's certificate, or the quorum if its leader forged that certificate.
     pub signer_count: u32,
     #[schema(value_type = u64)]
     pub first_position: Position,

@@ -103,6 +103,10 @@ impl LogSource for Gateway {
         Box::pin(self.skipped_rounds.fetch_signature(round))
     }
 
+    fn get_closed_round(&self) -> Round {
+        self.client.get_closed_round()
+    }
+
     fn list_counters(&self) -> BTreeMap<String, u64> {
         let totals = self.client.get_status().counters.list_totals().into_iter();
         let totals = totals.chain([("blocks_fetched", self.payloads.count_fetched_blocks())]);

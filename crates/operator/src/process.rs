@@ -34,6 +34,10 @@ impl RoundSource for SharedState {
         self.operator.lock().get_latest_round(get_unix_time_ms())
     }
 
+    fn get_due_round(&self) -> Round {
+        self.operator.lock().get_due_round(get_unix_time_ms())
+    }
+
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let mut progress = self.progress.notified();

@@ -271,7 +271,8 @@ impl<Reply> Producer<Reply> {
             (Peer::Operator(sender), Message::Attestation(attestation))
                 if attestation.signer.operator == sender =>
             {
-                if self.rounds.insert_attestation(attestation) {
+                let is_awaited = self.rounds.insert_attestation(attestation);
+                if is_awaited {
                     self.next_beacon_poll_time = now.elapsed;
                 }
             }

@@ -11,8 +11,7 @@ use futures::future::BoxFuture;
 use tokio::time::timeout;
 use utoipa::OpenApi;
 use wildgate_api::{Problem, schema};
-use wildgate_beacon::{ChainInfo, DrandHealth, DrandRound, get_current_round, get_period_ms};
-use wildgate_node::get_unix_time_ms;
+use wildgate_beacon::{ChainInfo, DrandHealth, DrandRound, get_period_ms};
 use wildgate_types::{BlsSignature, Committee, Digest, Round};
 
 use crate::query::parse_integer;
@@ -26,6 +25,9 @@ pub trait RoundSource: Send + Sync + 'static {
 
     /// The highest published round.
     fn get_latest_round(&self) -> Option<Round>;
+
+    /// The highest round that should be published by now.
+    fn get_due_round(&self) -> Round;
 
     /// Fails while the source's rounds may be stale.
     fn check_readable(&self) -> Result<(), Problem> {
@@ -53,16 +55,12 @@ struct DrandState {
 }
 
 impl DrandState {
-    fn get_due_round(&self) -> Round {
-        get_current_round(self.committee.get_parameters(), get_unix_time_ms())
-    }
-
     async fn obtain_signature(&self, round: Round, latest_round: Option<Round>) -> Option<BlsSignature> {
         let hold_ms = MAX_HOLD_PERIOD_COUNT * get_period_ms(self.committee.get_parameters());
         let hold = Duration::from_millis(hold_ms);
         if Some(round) < latest_round {
             timeout(hold, self.source.fetch_past_round(round)).await.ok()?
-        } else if round <= self.get_due_round().get_next() {
+        } else if round <= self.source.get_due_round().get_next() {
             timeout(hold, wait_for_signature(&*self.source, round)).await.ok()?
         } else {
             None
@@ -79,7 +77,8 @@ impl DrandState {
             None => self.obtain_signature(round, latest_round).await,
         };
         let signature = signature.ok_or_else(|| {
-            let detail = format!("round {round} is not published; round {} is due", self.get_due_round());
+            let detail =
+                format!("round {round} is not published; round {} is due", self.source.get_due_round());
             Problem::new(StatusCode::NOT_FOUND, detail)
         })?;
         Ok(Json(DrandRound::new(round, signature)))
@@ -157,7 +156,8 @@ async fn get_drand_round(
 async fn get_drand_health(State(state): State<DrandState>) -> Result<Json<DrandHealth>, Problem> {
     state.source.check_readable()?;
     let current = state.source.get_latest_round().unwrap_or_default();
-    let health @ DrandHealth { expected, .. } = DrandHealth { current, expected: state.get_due_round() };
+    let health @ DrandHealth { expected, .. } =
+        DrandHealth { current, expected: state.source.get_due_round() };
     if !health.is_healthy() {
         return Err(Problem::create_unavailable(format!(
             "the latest round is {current}; round {expected} is due"

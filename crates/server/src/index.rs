@@ -9,6 +9,7 @@ use tokio::sync::watch;
 use wildgate_beacon::BeaconLedger;
 use wildgate_types::{Block, Committee, Height, Position, ValidatorIndex, View};
 
+use crate::signer_counts::SignerCounts;
 use crate::{Readiness, Store};
 
 /// The index has one entry per this many heights, and readers search the blocks in between.
@@ -27,6 +28,7 @@ pub struct ChainIndex {
     state: RwLock<IndexState>,
     readiness: RwLock<Readiness>,
     committed_height: watch::Sender<Height>,
+    pub(crate) signer_counts: SignerCounts,
 }
 
 pub(crate) struct IndexState {
@@ -53,6 +55,7 @@ impl ChainIndex {
             state: RwLock::new(state),
             readiness: RwLock::new(Readiness::CatchingUp("starting".to_owned())),
             committed_height: watch::Sender::new(Height(0)),
+            signer_counts: SignerCounts::default(),
         }
     }
 

@@ -16,6 +16,7 @@ mod routes;
 mod scan;
 mod scheduler;
 mod server;
+mod signer_counts;
 mod source;
 
 pub use drand::{RoundSource, build_drand_router};

@@ -33,6 +33,11 @@ pub trait LogSource: History + Send + Sync + 'static {
         Box::pin(std::future::ready(None))
     }
 
+    /// The node refuses a new draw on any round up to this one, whatever its clock and its log show.
+    fn get_closed_round(&self) -> Round {
+        Round(0)
+    }
+
     /// Totals for `/metrics`. `behavior.censor` is rendered as `wildgate_behavior_total{name="censor"}`.
     fn list_counters(&self) -> BTreeMap<String, u64>;
 

@@ -4,10 +4,12 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, GENESIS_FORMAT_VERSION, Genesis,
-    GenesisOperator, GenesisValidator, GenesisWriter, OperatorIndex, Parameters, Peer, ProducerId, Round,
-    ShareSigner, SignatureScheme, SignerSet, ValidatorIndex, hash_parts, hash_round,
+    BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, Genesis, GenesisOperator, GenesisValidator,
+    GenesisWriter, OperatorIndex, Peer, ProducerId, Round, ShareSigner, SignatureScheme, SignerSet,
+    ValidatorIndex, hash_parts, hash_round,
 };
+
+use crate::ClusterConfig;
 
 use crate::Operation;
 use crate::costs::OperationCounter;
@@ -116,12 +118,8 @@ impl SignatureScheme for CheapScheme {
 }
 
 /// A committee on the cheap scheme, and the counter of its operations.
-pub(crate) fn create_committee(
-    seed: u64,
-    parameters: Parameters,
-    validator_count: usize,
-    writer_count: usize,
-) -> (Committee, Arc<OperationCounter>) {
+pub(crate) fn create_committee(config: &ClusterConfig) -> (Committee, Arc<OperationCounter>) {
+    let &ClusterConfig { seed, format_version, parameters, validator_count, producer_count, .. } = config;
     let create_validator = |index: usize| GenesisValidator {
         voting_key: encode_tag(mix_bits(mix_bits(seed) ^ index as u64)),
         possession_proof: Default::default(),
@@ -129,12 +127,12 @@ pub(crate) fn create_committee(
     };
     let writer = GenesisWriter { signing_key: Default::default(), transport_key: Default::default() };
     let genesis = Genesis {
-        format_version: GENESIS_FORMAT_VERSION,
+        format_version: format_version as u32,
         nonce: hash_parts(&[&seed.to_le_bytes()]),
         parameters,
         beacon_public_key: Default::default(),
         validators: (0..validator_count).map(create_validator).collect(),
-        writers: vec![writer; writer_count],
+        writers: vec![writer; producer_count],
         operators: std::array::from_fn(|_| GenesisOperator {
             signing_key: Default::default(),
             public_share: Default::default(),

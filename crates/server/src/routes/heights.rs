@@ -59,7 +59,9 @@ fn summarize_height(reader: &LogReader, height: Height) -> Result<HeightSummary,
     }
     let block = reader.read_block(height)?;
     let certificate = reader.source.read_certificate(height).ok_or_else(|| create_unreadable(height))?;
-    Ok(reader
+    let summary = reader
         .index
-        .read_ledger(|ledger| HeightSummary::new(committee.get_parameters(), ledger, &block, &certificate)))
+        .read_ledger(|ledger| HeightSummary::new(committee.get_parameters(), ledger, &block, &certificate));
+    let signer_count = reader.index.signer_counts.count_verified_signers(committee, &certificate);
+    Ok(HeightSummary { signer_count, ..summary })
 }

@@ -1,10 +1,9 @@
-//! Publishes the committed beacon entries to the `/drand` routes.
+//! Publishes the committed beacon entries to the `/drand` routes, once they are `beacon_lag` deep.
 
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use wildgate_api::Problem;
-use wildgate_beacon::get_current_round;
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::{BlsSignature, Round};
 
@@ -14,14 +13,18 @@ use crate::reader::LogReader;
 impl RoundSource for LogReader {
     fn get_signature(&self, round: Round) -> Option<BlsSignature> {
         let mut signature =
-            self.index.read_ledger(|ledger| Some(ledger.get_round(round)?.group_signature))?;
+            self.index.read_ledger(|ledger| Some(ledger.get_published_round(round)?.group_signature))?;
         self.source.get_editor().inspect(|editor| editor.edit_round(round, &mut signature));
         Some(signature)
     }
 
     fn get_latest_round(&self) -> Option<Round> {
-        let due_round = get_current_round(self.index.get_committee().get_parameters(), get_unix_time_ms());
-        self.index.read_ledger(|ledger| Some(ledger.get_latest_round(due_round)?.round))
+        let due_round = self.get_due_round();
+        self.index.read_ledger(|ledger| Some(ledger.get_latest_published_round(due_round)?.round))
+    }
+
+    fn get_due_round(&self) -> Round {
+        self.index.read_ledger(|ledger| ledger.get_due_round(get_unix_time_ms()))
     }
 
     fn check_readable(&self) -> Result<(), Problem> {
@@ -39,9 +42,10 @@ impl RoundSource for LogReader {
     }
 
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
-        let is_committed = move || self.index.read_ledger(|ledger| ledger.contains_round(round));
+        let is_published =
+            move || self.index.read_ledger(|ledger| ledger.get_published_round(round).is_some());
         Box::pin(async move {
-            self.index.wait_until(is_committed, Duration::MAX).await;
+            self.index.wait_until(is_published, Duration::MAX).await;
         })
     }
 }

@@ -5,7 +5,6 @@ use axum::extract::State;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use wildgate_api::{Problem, Status};
-use wildgate_beacon::get_next_draw_round;
 use wildgate_node::get_unix_time_ms;
 
 use crate::build_openapi_document;
@@ -14,6 +13,7 @@ use crate::reader::LogReader;
 
 fn read_status(reader: &LogReader) -> Status {
     let ready = reader.index.read_readiness().get_cause().is_none();
+    let closed_round = reader.source.get_closed_round();
     let (committee, state) = (reader.index.get_committee(), reader.index.read_state());
     Status {
         network_id: committee.get_network_id(),
@@ -22,7 +22,7 @@ fn read_status(reader: &LogReader) -> Status {
         record_count: state.get_record_count(),
         view: state.view,
         leader: state.leader,
-        next_draw_round: get_next_draw_round(committee.get_parameters(), get_unix_time_ms()),
+        next_draw_round: state.ledger.find_next_draw_round(get_unix_time_ms(), closed_round),
         beacon_period_s: committee.get_parameters().beacon_period_s,
     }
 }

@@ -20,8 +20,8 @@ use wildgate_adversary::Participant;
 use wildgate_consensus::{Input, Now};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    Block, Committee, Height, Message, OperatorIndex, Parameters, Peer, ProducerId, Tuning, ValidatorIndex,
-    View,
+    Block, Committee, FormatVersion, Height, Message, OperatorIndex, Parameters, Peer, ProducerId, Tuning,
+    ValidatorIndex, View,
 };
 
 use self::producers::ProducerProcess;
@@ -58,6 +58,7 @@ pub struct ClusterConfig {
     pub seed: u64,
     pub validator_count: usize,
     pub producer_count: usize,
+    pub format_version: FormatVersion,
     pub parameters: Parameters,
     pub tuning: Tuning,
     /// Each of these validators runs a second process with the same key and its own disk.
@@ -80,6 +81,7 @@ impl ClusterConfig {
             seed,
             validator_count,
             producer_count: 1,
+            format_version: FormatVersion::V2,
             parameters: Parameters { epoch_length: 8, beacon_period_s: 1, ..parameters },
             tuning: Tuning { block_interval: Duration::from_millis(40) },
             twins: Vec::new(),
@@ -134,8 +136,7 @@ pub struct Cluster {
 impl Cluster {
     /// Starts all processes, under a load of about one batch per block.
     pub fn new(config: ClusterConfig) -> Self {
-        let (committee, operations) =
-            create_committee(config.seed, config.parameters, config.validator_count, config.producer_count);
+        let (committee, operations) = create_committee(&config);
         let mut generator = Generator::seed_from_u64(config.seed);
         let validators: Vec<_> = committee.list_validators().chain(config.twins.iter().copied()).collect();
         let identities: Vec<_> = (validators.iter().copied().map(Peer::Validator))
