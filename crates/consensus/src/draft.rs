@@ -1,7 +1,7 @@
 //! Selects what a leader's next block would hold.
 
 use wildgate_beacon::AttestationPool;
-use wildgate_types::{BeaconEntry, Block, CommittedSegment, Position};
+use wildgate_types::{BeaconEntry, CommittedSegment, Position};
 
 use crate::batch_pool::{BatchPool, PooledBatch};
 use crate::certificates::Certificates;
@@ -35,7 +35,7 @@ pub(crate) struct Draft<'a> {
 impl Pools {
     /// `chain` includes `segment`.
     pub fn remove_committed(&mut self, chain: &ChainState, segment: &CommittedSegment) {
-        for entry in segment.blocks.iter().flat_map(Block::list_beacon_entries) {
+        for entry in segment.blocks.iter().flat_map(|block| chain.get_ledger().list_first_entries(block)) {
             self.attestations.remove_committed(entry);
         }
         self.batches.prune_batches(chain);

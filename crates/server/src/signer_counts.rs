@@ -57,7 +57,10 @@ mod tests {
                 vote,
                 aggregate: AggregateSignature { signers, signature: signature.unwrap() },
             };
-            assert_eq!(counts.count_verified_signers(&committee, &certificate), signer_count.max(3).into());
+            assert_eq!(
+                counts.count_verified_signers(&committee, &certificate),
+                u32::from(signer_count.max(3))
+            );
         }
     }
 }
