@@ -63,6 +63,32 @@ test("the page shows every validator, the leader, the operators and the plots", 
   await page.getByRole("status").getByText("live").waitFor();
 });
 
+test("the list shows every fault with its time left, and the chart ends at the present", async () => {
+  const faultIds = [];
+  for (let index = 0; index < 16; index++)
+    faultIds.push(
+      await network.startFault({
+        type: "beacon_drift",
+        operators: [0],
+        offset: `${index + 1}ms`,
+        duration: "10m",
+      }),
+    );
+  const rows = faultRows.filter({ hasText: /beacon_drift.*[56]\d\d s left/ });
+  await rows.nth(15).waitFor();
+  assert(
+    await page
+      .locator("#fault-list")
+      .evaluate((list) => list.closest("fieldset")!.scrollHeight <= list.closest("fieldset")!.offsetHeight),
+  );
+  await faultRows.filter({ hasText: /beacon_stall.*in \d+ s\s*scheduled/ }).waitFor();
+  const title = await findLaneTitles(page, "beacon_drift").last().textContent();
+  const upTimeS = Number(/up (\d+) s/.exec(await page.locator("#network").innerText())?.[1]);
+  assert(Number(/ to ([\d.]+) s/.exec(title ?? "")?.[1]) <= upTimeS + 1, `${title} at ${upTimeS} s`);
+  await assertLayoutFits(page);
+  for (const faultId of faultIds) await network.endFault(faultId);
+});
+
 test("the grid is one tab stop, and the arrow keys select a validator whose behavior is explained", async () => {
   await findValidator(0).focus();
   for (let index = 0; index < hostileIndex; index++) await page.keyboard.press("ArrowRight");
@@ -137,7 +163,7 @@ test("the form takes every spelling of a selector, and a refusal is a sentence",
   for (const [validators, targets] of Object.entries(cases)) {
     await injectFault("delay", { validators, delay: "1ms" });
     assert.match(
-      await faultRows.first().locator("td").first().innerText(),
+      await faultRows.filter({ hasText: "delay (1ms)" }).locator("td").first().innerText(),
       new RegExp(`validators? ${targets}$`),
     );
     await healFault("delay (1ms)");
@@ -148,32 +174,6 @@ test("the form takes every spelling of a selector, and a refusal is a sentence",
   assert.match(await page.getByRole("alert").innerText(), /index 99/);
   await injectFault("pause", { validators: "some" });
   assert.match(await page.getByRole("alert").innerText(), /^validators: invalid selector "some".*`$/);
-});
-
-test("the list shows every fault with its time left, and the chart ends at the present", async () => {
-  const faultIds = [];
-  for (let index = 0; index < 16; index++)
-    faultIds.push(
-      await network.startFault({
-        type: "beacon_drift",
-        operators: [0],
-        offset: `${index + 1}ms`,
-        duration: "10m",
-      }),
-    );
-  const rows = faultRows.filter({ hasText: /beacon_drift.*[56]\d\d s left/ });
-  await rows.nth(15).waitFor();
-  assert(
-    await page
-      .locator("#fault-list")
-      .evaluate((list) => list.closest("fieldset")!.scrollHeight <= list.closest("fieldset")!.offsetHeight),
-  );
-  await faultRows.filter({ hasText: /beacon_stall.*in \d+ s\s*scheduled/ }).waitFor();
-  const title = await findLaneTitles(page, "beacon_drift").last().textContent();
-  const upTimeS = Number(/up (\d+) s/.exec(await page.locator("#network").innerText())?.[1]);
-  assert(Number(/ to ([\d.]+) s/.exec(title ?? "")?.[1]) <= upTimeS + 1, `${title} at ${upTimeS} s`);
-  await assertLayoutFits(page);
-  for (const faultId of faultIds) await network.endFault(faultId);
 });
 
 test("a stalled beacon shows as missing, and Heal all asks before it ends hostility and the schedule", async () => {

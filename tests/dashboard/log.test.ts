@@ -81,7 +81,7 @@ test("a long record is marked as cut, and the keyboard opens all of it and its h
   await assertLayoutFits(page);
 });
 
-void test.skip("records are paged by position, and found by key and kind", async () => {
+test("records are paged by position, and found by key and kind", async () => {
   const createBet = (_: unknown, index: number) => ({
     kind: index === 2_400 ? "payout" : "bet",
     key: index % 200 === 0 ? "table/ü&1" : "table/2",

@@ -52,7 +52,7 @@ test("crashed validators and a crashed gateway are not live", async () => {
   await waitForHealth("live", "passed");
 });
 
-void test.skip("an open page says that the network stopped, and comes back when it resumes", async () => {
+test("an open page says that the network stopped, and comes back when it resumes", async () => {
   await network.close();
   await waitForHealth("the network has stopped", "failed");
   assert.match(

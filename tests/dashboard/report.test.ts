@@ -81,13 +81,16 @@ test("a healthy run shows no missing beacon, and counts the records from before 
   const { page } = await runScript("", `sleep 4; write 3; "$0" fault gateway_crash`);
   assert.equal(await findFigure(page, "Records saved").innerText(), "3");
   assert.match(await findFigure(page, "Longest wait").innerText(), /\d/);
-  assert.equal(await findLaneTitles(page, "beacon missing").count(), 0);
-  assert.equal(await findLaneTitles(page, "gateway down").count(), 1);
+  const laneNames = await page.locator(".lane-name").allTextContents();
+  assert.deepEqual(
+    laneNames.filter((name) => !/^leader|beacon value/.test(name)),
+    ["gateway down", "gateway_crash"],
+  );
 });
 
-test("each turn of a hostile leader is drawn with its behavior and explains a slow write", async () => {
+test("each turn of a hostile leader is drawn with its behavior", async () => {
   const hostile = "[[faults]]\ntype = 'hostile'\nvalidators = [1]\nbehaviors = ['stall_leader']";
-  const { page } = await runScript(`epoch_length = 8\n${hostile}`, "write 60");
+  const { page } = await runScript(`epoch_length = 4\n${hostile}`, "write 120");
   const titles = await findLaneTitles(page, "leader: stall_leader").allTextContents();
   assert(titles.length >= 2, titles.join());
   assert.match(titles[0] ?? "", /validator 1 \(stall_leader\) was deposed in view/);
@@ -95,10 +98,16 @@ test("each turn of a hostile leader is drawn with its behavior and explains a sl
 });
 
 test("a lost quorum shows its failed writes, and its stall at the time when the write was sent", async () => {
-  const abandonWrite = `echo '{"kind": "bet", "data": 2}' | timeout 1 "$0" submit`;
-  const script = `write 3; sleep 1; "$0" fault crash --validators 0,1 --duration 6s; write & ${abandonWrite}; ${abandonWrite}; wait`;
+  const script = `abandon() { echo '{"kind": "bet", "data": 2}' | timeout 4 "$0" submit; }
+    write 3; sleep 1; "$0" fault crash --validators 0,1
+    write &
+    (abandon & abandon; wait); "$0" heal; wait`;
   const { page } = await runScript("", script);
   assert.equal(await findFigure(page, "Failed writes").innerText(), "2");
+  assert.match(
+    await findSection(page, "Reason").innerText(),
+    /no quorum for [\d.]+ s\.\s+2 writes got no receipt/,
+  );
   assert.match(await findSection(page, "Writes without a receipt").innerText(), /disconnected\s+2/);
   assert.match(
     await findSection(page, "Outages and restarts").innerText(),

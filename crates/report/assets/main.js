@@ -22,10 +22,10 @@ function renderFigures(snapshot) {
   const { recent, validators, voter_count: voterCount, quorum, failed_write_count: failedCount } = snapshot;
   const hostileCount = validators.filter((validator) => validator.behaviors.length > 0).length;
   const figures = [
-    ["Committed height", formatNumber(snapshot.committed_height)],
-    [`Leader of view ${formatView(snapshot.view)}`, formatNumber(snapshot.leader)],
-    [`Voting (quorum ${quorum})`, `${voterCount} of ${validators.length}`, voterCount < quorum],
-    ["Hostile validators", `${hostileCount} of ${validators.length}`],
+    ["Height", formatNumber(snapshot.committed_height)],
+    [`View ${formatView(snapshot.view)}`, `leader ${formatNumber(snapshot.leader)}`],
+    [`Voters (need ${quorum})`, `${voterCount} of ${validators.length}`, voterCount < quorum],
+    ["Hostile", `${hostileCount} of ${validators.length}`],
     ["Records/s", formatNumber(recent.records_per_second)],
     ["Latency p50", formatNumber(recent.latency_p50_ms, " ms")],
     ["Latency p99", formatNumber(recent.latency_p99_ms, " ms")],

@@ -10,14 +10,13 @@ const STATE_MARKS = { down: "×", paused: "‖", partitioned: "÷", recovering: 
 let selectedIndex = null;
 let latestSnapshot = null;
 
-function listStates({ process, report, fault_types: faultTypes, behaviors }) {
+function listStates({ process, is_restarting: isRestarting, fault_types: faultTypes }) {
   const isUp = process === "running" || process === "paused";
   const conditions = {
     down: !isUp,
     paused: process === "paused",
     partitioned: faultTypes.includes("partition"),
-    // A hostile validator need not report that it is ready.
-    recovering: isUp && behaviors.length === 0 && (!report.is_ready || report.pending !== null),
+    recovering: isUp && isRestarting,
     delayed: faultTypes.includes("delay"),
   };
   const states = Object.keys(STATE_MARKS).filter((state) => conditions[state]);
@@ -34,9 +33,9 @@ function describeValidator(validator) {
 
 function listDetailLines(validator) {
   if (!validator) return ["Select a validator to see its state."];
-  const { committed_height: height, view, pending, counters } = validator.report;
+  const { committed_height: height, view, pending } = validator;
   const describeBehavior = (name) =>
-    `${name} (actions: ${counters[`behavior.${name}`] ?? 0}): ${latestSnapshot.behaviors[name]}`;
+    `${name} (actions: ${validator.action_counts[name]}): ${latestSnapshot.behaviors[name]}`;
   return [
     `${describeValidator(validator)}; height ${height}, view ${formatView(view)}`,
     pending,
@@ -74,7 +73,7 @@ function createServiceCard(role, node) {
   const state = nodeState === "ready" && faultNames.length > 0 ? "faulted" : nodeState;
   return createElement(
     "div",
-    { className: "service", title: node.failure ?? node.report.pending ?? "", dataset: { state } },
+    { className: "service", title: node.failure ?? node.pending ?? "", dataset: { state } },
     `${role} ${node.index}`,
     createElement("span", {}, state === "faulted" ? [...new Set(faultNames)].join(", ") : state),
   );

@@ -1,7 +1,19 @@
-//! Explains each hostile behavior in one sentence. `docs/faults.md` has the details.
+//! What the pages say about hostile behaviors.
 
+use std::collections::BTreeMap;
+
+use wildgate_control::NodeState;
 use wildgate_types::Behavior;
 
+/// How often the validator acted on each behavior that it has had.
+pub(crate) fn count_actions(validator: &NodeState) -> BTreeMap<Behavior, u64> {
+    let get_count = |behavior: &Behavior| {
+        (*behavior, validator.report.counters.get(&format!("behavior.{behavior}")).copied().unwrap_or(0))
+    };
+    validator.past_behaviors.iter().map(get_count).collect()
+}
+
+/// `docs/faults.md` has the details.
 pub(crate) fn describe_behavior(behavior: Behavior) -> &'static str {
     match behavior {
         Behavior::Silent => "Sends nothing, but keeps its connections open.",

@@ -13,12 +13,12 @@ use wildgate_control::{FaultFields, FaultRecord, FaultType, NetworkState, NodeSt
 use wildgate_types::Behavior;
 
 use crate::Sampler;
-use crate::behaviors::describe_behavior;
+use crate::behaviors::{count_actions, describe_behavior};
 use crate::chart::{compute_records_per_second, render_chart};
 use crate::events::{classify_beacon, list_events};
 use crate::health::assess_health;
 use crate::history::History;
-use crate::sampler::outages::{compute_quorum, count_voters};
+use crate::sampler::outages::{compute_quorum, count_voters, is_restarting};
 use crate::sampler::series::sum_samples;
 
 pub(crate) const THEME_CSS: &str = include_str!("../assets/theme.css");
@@ -78,9 +78,18 @@ pub fn describe_fault_types() -> Value {
 fn describe_nodes(nodes: &[NodeState], faults: &[FaultRecord]) -> Vec<Value> {
     let describe_node = |node: &NodeState| {
         let own_faults = faults.iter().filter(|record| record.has_target(node.role, node.index));
-        let mut description = json!(node);
-        description["fault_types"] = own_faults.map(|record| json!(record.fault.get_type())).collect();
-        description
+        json!({
+            "index": node.index,
+            "process": node.process,
+            "is_restarting": is_restarting(node),
+            "pending": node.report.pending,
+            "failure": node.failure,
+            "committed_height": node.report.committed_height,
+            "view": node.report.view,
+            "behaviors": node.behaviors,
+            "action_counts": count_actions(node),
+            "fault_types": Vec::from_iter(own_faults.map(|record| record.fault.get_type())),
+        })
     };
     nodes.iter().map(describe_node).collect()
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
-use wildgate_control::timeline::Sample;
+use wildgate_control::timeline::{OutageCause, Sample};
 
 use crate::behaviors::describe_behavior;
 use crate::chart::render_chart;
@@ -62,7 +62,23 @@ fn render_detail(check: &Check) -> Markup {
     html! { (check.detail) @if let Some(path) = &check.log_file { " " a href=(path) { "(open it)" } } }
 }
 
-fn render_reason(report: &RunReport) -> Markup {
+/// What disturbed the app without failing a check.
+fn list_disruptions(report: &RunReport, total: &Sample) -> Vec<String> {
+    let outages =
+        report.history.outages.iter().filter(|outage| matches!(outage.cause, OutageCause::NoQuorum { .. }));
+    let no_quorum_ms: u64 = outages
+        .map(|outage| outage.end_ms.unwrap_or(report.duration_ms).saturating_sub(outage.start_ms))
+        .sum();
+    let write_count = total.failed_write_counts.values().sum::<u64>() + total.unanswered_write_count;
+    let sentences = [
+        (no_quorum_ms > 0)
+            .then(|| format!("The network had no quorum for {}.", format_seconds(no_quorum_ms))),
+        (write_count > 0).then(|| format!("{} got no receipt.", format_count(write_count, "write"))),
+    ];
+    sentences.into_iter().flatten().collect()
+}
+
+fn render_reason(report: &RunReport, total: &Sample) -> Markup {
     let mut checks = sort_by_severity(&report.checks);
     checks.retain(|check| check.verdict != Verdict::Passed);
     html! {
@@ -74,6 +90,7 @@ fn render_reason(report: &RunReport) -> Markup {
             @if checks.len() > MAX_LEADING_CHECK_COUNT {
                 p { (checks.len() - MAX_LEADING_CHECK_COUNT) " more are in the table of checks." }
             }
+            @for sentence in list_disruptions(report, total) { p { (sentence) } }
             p.note { "Repeat this run with:" }
             pre { (report.repeat_command) }
         }
@@ -230,7 +247,7 @@ fn render_body(report: &RunReport) -> Markup {
             (render_verdict(report.verdict))
             span.muted { "network " (report.network_id) ", seed " (report.seed) }
         }
-        (render_reason(report))
+        (render_reason(report, &total))
         (render_findings(report))
         (render_figures(report, &total))
         section.panel aria-label="Timeline" { (render_chart(samples, &events, 0..report.duration_ms)) }

@@ -18,12 +18,12 @@ pub(crate) use self::checks::sort_by_severity;
 pub use self::checks::{Check, CheckKind, Verdict};
 use self::checks::{check_command, check_fault, explain_verdict};
 pub use self::finding::Finding;
+use crate::behaviors::count_actions;
 use crate::history::History;
 use crate::{html, junit};
 
 const REPORT_FORMAT_VERSION: u32 = 1;
 const FILE_NAMES: [&str; 3] = ["report.json", "junit.xml", "report.html"];
-const BEHAVIOR_COUNTER_PREFIX: &str = "behavior.";
 
 /// A draw whose outcome may have been known before it was saved.
 #[derive(Clone, Debug, Serialize)]
@@ -84,11 +84,7 @@ pub struct RunReport {
 }
 
 fn summarize_hostility(validator: &NodeState) -> Option<HostileValidator> {
-    let get_count = |behavior: &Behavior| {
-        let count = validator.report.counters.get(&format!("{BEHAVIOR_COUNTER_PREFIX}{behavior}"));
-        (*behavior, count.copied().unwrap_or(0))
-    };
-    let action_counts: BTreeMap<_, _> = validator.past_behaviors.iter().map(get_count).collect();
+    let action_counts = count_actions(validator);
     (!action_counts.is_empty()).then_some(HostileValidator { index: validator.index, action_counts })
 }
 

@@ -8,15 +8,15 @@ use wildgate_types::{Behavior, compute_fault_limit};
 
 const MAX_OUTAGE_COUNT: usize = 4_000;
 
-pub(crate) fn is_serving(node: &NodeState) -> bool {
+fn is_serving(node: &NodeState) -> bool {
     node.process == ProcessState::Running && node.report.is_ready
 }
 
 /// A hostile validator need not report that it is ready.
-fn is_restarting(validator: &NodeState) -> bool {
-    matches!(validator.process, ProcessState::Starting | ProcessState::Running)
-        && (validator.report.pending.is_some() || !validator.report.is_ready)
-        && validator.behaviors.is_empty()
+pub(crate) fn is_restarting(node: &NodeState) -> bool {
+    matches!(node.process, ProcessState::Starting | ProcessState::Running)
+        && (node.report.pending.is_some() || !node.report.is_ready)
+        && node.behaviors.is_empty()
 }
 
 fn can_vote(validator: &NodeState) -> bool {
