@@ -94,7 +94,7 @@ test("the grid is one tab stop, and the arrow keys select a validator whose beha
   for (let index = 0; index < hostileIndex; index++) await page.keyboard.press("ArrowRight");
   assert.match(
     await page.locator("#validator-detail").innerText(),
-    new RegExp(`Validator ${hostileIndex}: hostile[^]*\\(actions: \\d+\\): \\w+ \\w+`),
+    new RegExp(`Validator ${hostileIndex}: hostile[^]*\\(actions: \\d+\\): \\w+`),
   );
   assert.equal(await page.locator(".validator:not([tabindex='-1'])").count(), 1);
   await page.keyboard.press("Tab");

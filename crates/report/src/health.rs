@@ -8,7 +8,7 @@ use crate::Verdict;
 use crate::events::describe_outage;
 use crate::sampler::outages::list_outage_causes;
 
-/// Validators report their height once a second, so a shorter silence means nothing.
+/// Nodes report their height once a second, so a shorter silence means nothing.
 const STALL_THRESHOLD_MS: u64 = 3_000;
 
 #[derive(Debug, PartialEq, Serialize)]

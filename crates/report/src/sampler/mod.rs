@@ -92,8 +92,14 @@ impl Sampler {
             state.gateways.iter().filter(|node| node.process == ProcessState::Running).collect();
         gateways.sort_by_key(|gateway| !gateway.report.is_ready);
         observations.gateways = gateways.iter().map(|gateway| (gateway.index, gateway.url.clone())).collect();
-        if state.committed_height > observations.committed_height {
-            (observations.committed_height, observations.last_commit_ms) = (state.committed_height, now_ms);
+        // A validator verifies commits lazily, so a gateway's height is more recent.
+        let height = state
+            .gateways
+            .iter()
+            .map(|node| node.report.committed_height)
+            .fold(state.committed_height, Height::max);
+        if height > observations.committed_height {
+            (observations.committed_height, observations.last_commit_ms) = (height, now_ms);
         }
     }
 
