@@ -77,9 +77,11 @@ fn seed_reproduces_a_run_on_a_machine() {
 }
 
 #[test]
-fn unknown_operation_is_refused_with_the_known_names() {
+fn unknown_operation_or_behavior_is_refused_with_the_known_names() {
     let error = parse_options("--load healthy --costs vote=3").unwrap_err().to_string();
     assert!(error.contains("signature, pairing"), "{error}");
+    let error = parse_options("--load healthy --behaviors lazy").unwrap_err().to_string();
+    assert!(error.contains("silent, stall_leader"), "{error}");
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
 use clap::value_parser;
 use strum::VariantArray;
 use wildgate_types::Behavior;
@@ -22,7 +23,7 @@ pub struct LoadOptions {
     #[arg(long, value_name = "PRESET")]
     pub load: Option<LoadScenario>,
     /// Give each of f validators all of these behaviors, in place of the preset's
-    #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "load")]
+    #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = create_behavior_parser(), ignore_case = true, requires = "load")]
     pub behaviors: Vec<Behavior>,
     /// The number of simulated cores
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(1..), requires = "load")]
@@ -42,6 +43,11 @@ pub struct LoadOptions {
     /// Replace the CPU time of operations, in microseconds, such as signature=80,pairing=800
     #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = parse_cost, requires = "load")]
     pub costs: Vec<(Operation, Duration)>,
+}
+
+fn create_behavior_parser() -> impl TypedValueParser<Value = Behavior> {
+    PossibleValuesParser::new(Behavior::VARIANTS.iter().map(<&str>::from))
+        .try_map(|name| name.parse::<Behavior>())
 }
 
 fn parse_cost(text: &str) -> Result<(Operation, Duration), String> {
