@@ -1,0 +1,72 @@
+# Attacking the liveness rules
+
+## Problem
+
+The simulator's tests passed while a hidden block stopped commits for good, leaders captured the schedule, and one peer
+could cause a pairing check per message. Its `live` invariant needed one receipt in 60 s after all faults had ended,
+and no behavior chose its recipients or its timing from the schedule.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Scripts that stop the hostile replicas and sign with all their keys | The first reproductions. They run only in the simulator, and repeat the leader's logic. |
+| Behaviors around each hostile replica, with messages between colluders | Chosen. The same code runs on real processes, and a test is a few lines. |
+| A stateful fuzzer that sees all traffic | Kept beside them, for safety. It forms every certificate that the signed votes allow, which no single process can. |
+
+`hide_block` needs no new message type: colluders share the branch as a `SyncResponse` whose last block is the child of
+the certified one. `grind_schedule` evaluates each choice on a clone of the production ledger, so it needs no change
+when the rule for the beacon state changes.
+
+## Results
+
+Simulator without a CPU model, 100 validators, seeds 1 and 2. "Before" is the replica of 0.1.0, with the simulator's
+earlier model of the producer; "after" is the rebuilt replica with the real producer.
+
+| Attack | Before | After |
+|---|---|---|
+| `hide_block`, 33 hostile: longest stall | 18 s of a 30 s run | 0.9 s |
+| The same, 10 hostile | 17 s | 0.3 s |
+| The same, 1 hostile | 3 and 21 s | 0.2 s |
+| `flood_certificates`, 33 hostile: pairing checks per second, 204 without it | 1,229 | 238 |
+| 2,000 copies of one valid proposal: pairing checks | 2,000 | under 50 |
+| No quorum: messages per second | 9,718 | at most 1,000 |
+| `grind_schedule`, 33 hostile, genesis 5 minutes in the past | Mean latency 204, 395, 854 ms in successive 30 s | p99 214 ms in each |
+
+While the beacon state followed `proposer_time_ms`, 10 grinders of 31 led 200 of 200 epochs after an hour of downtime.
+Without downtime, and with a beacon period of 1 s, 58 to 72% of their turns had a hostile successor; chance gives 32%.
+
+The longest gap between receipts on real processes, at 2,000 records/s on a shared 32-core machine:
+
+| Behavior | Before, 10 of 31 | After, 33 of 100, load average 70 | Again, load average 45 |
+|---|---|---|---|
+| `hide_block` | 10.3 s | 1.4 s | 0.49 s |
+| `grind_schedule` | 0.07 s | 2.5 s | 0.18 s |
+| `flood_certificates` | 0.08 s | 0.56 s | |
+
+The fuzzer passed 4,000 seeds on the rebuilt replica. They certified 519,317 commit proofs, 2,926 blocks on a forged
+certificate, and 16,391 batches and 5,625 beacon entries of hostile leaders. With `f + 1` hostile validators it fails.
+
+## Adapting to the rebuilt replica
+
+The adversary's author did not write the replica, and read it for these attempts.
+
+| Attempt | Outcome |
+|---|---|
+| Lock one honest voter on the hidden block, and withhold all hostile votes | No lasting stall: the refusal carries the blocks. |
+| Reveal the hidden certificates one at a time, with and without their blocks | No lasting stall. It is the costliest of the three: on the 4-core model its p99 is 428 to 651 ms, against 206 to 260 ms for `stall_leader`. |
+| Give restarting validators the hidden certificate as a status | They vote again. |
+| Answer each new leader's first proposal with a forged `DeferredCertificate` for that block | It worked. An honest voter may pass on an invalid one, so it had no penalty: 33 checks in a turn's first rounds, and 3 view changes in 48 turns on the 4-core model. `bounded_work` now has a test for it. |
+| Delay all of 4 validators by 5 s | It worked: 221 s to the first receipt, and 297 s after a first change to the backoff, which still grew by quarters through 33 attempts. `delays` has the test. |
+
+## Wrong guesses
+
+- Holding the replica's proposals, as `slow_leader` does, did not stretch the old timers. A held block lacks the batches
+  that arrive meanwhile, so the work deadline forced short gaps. `grind_schedule` adds those batches when it releases
+  the block.
+- A hostile replica's deadline is not the voters'. It counts from the held proposal and is a block ahead, so slow
+  leaders lost their turns on the third or fourth block. They now release three blocks at once, and subtract the offset.
+- The first test of repeated messages passed on the faulty replica, because it replayed no costly message: the flooders
+  had not yet seen an honest leader. It now waits for one, and a second test requires each kind of message.
+- 3 grinders of 100 did not keep the schedule in these runs, though a script with all their keys had. They were deposed
+  before the deciding block, and that was not measured again after the deadlines were corrected.
