@@ -1,95 +1,107 @@
-//! One HTTP server: its connections, its token, and the retry policy.
+//! HTTP requests to one server.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use reqwest::{Method, RequestBuilder, Response};
+use bytes::Bytes;
+use reqwest::{Method, RequestBuilder, Response, header, redirect};
 use serde::de::DeserializeOwned;
-use tokio::time::Instant;
 use wildgate_api::Problem;
+use wildgate_node::INSTANCE_HEADER;
 
 use crate::Error;
+use crate::retry::{DEFAULT_RETRY_TIMEOUT, Deadline, retry_request};
 
-const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(120);
-const FIRST_RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// Above the longest silence of a working server: a draw's `wait`, or a write before its 504.
-const READ_TIMEOUT: Duration = Duration::from_secs(90);
+/// Above the longest silence of a working server: an idle stream's 15 s, or a write before its 504.
+const READ_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     http: reqwest::Client,
     pub url: Arc<str>,
     pub token: Option<Arc<str>>,
+    pub instance_id: Option<Arc<str>>,
     pub retry_timeout: Duration,
+}
+
+fn create_http_client() -> reqwest::Result<reqwest::Client> {
+    // A CI runner's HTTP_PROXY cannot reach the runner's own loopback ports. A redirect may turn POST into GET.
+    let builder = reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none());
+    builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT).build()
 }
 
 impl Endpoint {
     pub fn new(url: &str) -> Result<Self, Error> {
-        // A CI runner's HTTP_PROXY cannot reach the runner's own loopback ports.
-        let builder = reqwest::Client::builder().no_proxy().connect_timeout(CONNECT_TIMEOUT);
-        let http = builder.read_timeout(READ_TIMEOUT).build()?;
+        if !reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http" || url.scheme() == "https") {
+            return Err(Error::Url(url.to_owned()));
+        }
         Ok(Self {
-            http,
+            http: create_http_client()?,
             url: url.trim_end_matches('/').into(),
             token: None,
+            instance_id: None,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
         })
     }
 
+    pub fn create_independent(&self) -> Result<Self, Error> {
+        Ok(Self { http: create_http_client()?, ..self.clone() })
+    }
+
+    pub fn create_deadline(&self) -> Deadline {
+        Deadline::new(self.retry_timeout)
+    }
+
     pub fn build_request(&self, method: Method, path: &str) -> RequestBuilder {
-        let request = self.http.request(method, format!("{}{path}", self.url));
-        match &self.token {
-            Some(token) => request.bearer_auth(token),
-            None => request,
+        let mut request = self.http.request(method, format!("{}{path}", self.url));
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token.trim());
         }
+        if let Some(instance_id) = &self.instance_id {
+            request = request.header(INSTANCE_HEADER, &**instance_id);
+        }
+        request
     }
 
-    /// Repeats `attempt`, which must be idempotent, until it succeeds or fails permanently.
-    pub async fn retry_request<T, F>(&self, mut attempt: impl FnMut() -> F) -> Result<T, Error>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        let (start_time, mut delay) = (Instant::now(), FIRST_RETRY_DELAY);
-        loop {
-            match attempt().await {
-                Err(error) if error.is_retryable() && start_time.elapsed() >= self.retry_timeout => {
-                    let (url, timeout) = (self.url.to_string(), self.retry_timeout);
-                    return Err(Error::RetryTimeout { url, timeout, source: error.into() });
-                }
-                // Jitter keeps the clients of a restarted gateway from returning all at once.
-                Err(error) if error.is_retryable() => {
-                    tokio::time::sleep(delay.mul_f64(rand::random_range(0.5..=1.0))).await;
-                    delay = MAX_RETRY_DELAY.min(delay * 2);
-                }
-                result => return result,
-            }
-        }
-    }
-
-    pub async fn get_bytes(&self, path: &str) -> Result<bytes::Bytes, Error> {
-        self.retry_request(|| async {
+    pub async fn get_bytes(&self, path: &str, deadline: Deadline) -> Result<Bytes, Error> {
+        retry_request(&self.url, deadline, || async {
             Ok(send_request(self.build_request(Method::GET, path)).await?.bytes().await?)
         })
         .await
     }
 
-    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        Ok(serde_json::from_slice(&self.get_bytes(path).await?)?)
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str, deadline: Deadline) -> Result<T, Error> {
+        Ok(serde_json::from_slice(&self.get_bytes(path, deadline).await?)?)
     }
 }
 
 /// One attempt. An error status becomes `Error::Problem`.
 pub(crate) async fn send_request(request: RequestBuilder) -> Result<Response, Error> {
     let response = request.send().await?;
-    let status = response.status();
-    if status.is_success() {
+    if response.status().is_success() {
         return Ok(response);
     }
-    // A proxy between the app and the gateway answers with its own kind of body.
+    Err(read_problem(response).await?.into())
+}
+
+/// A proxy answers with its own kind of body, and may give `Retry-After` as a date.
+async fn read_problem(response: Response) -> reqwest::Result<Problem> {
+    let status = response.status();
+    let get_header = |name| response.headers().get(name).and_then(|value| value.to_str().ok());
+    let retry_after_s = get_header(header::RETRY_AFTER).and_then(parse_retry_after);
+    let location = get_header(header::LOCATION).map(str::to_owned);
     let text = response.text().await?;
-    Err(serde_json::from_str(&text).unwrap_or_else(|_| Problem::new(status, text)).into())
+    let problem: Problem =
+        serde_json::from_str(&text).unwrap_or_else(|_| Problem::new(status, location.unwrap_or(text)));
+    Ok(retry_after_s.into_iter().fold(problem, Problem::with_retry_after))
+}
+
+fn parse_retry_after(text: &str) -> Option<u32> {
+    text.parse().ok().or_else(|| {
+        let delay = httpdate::parse_http_date(text).ok()?.duration_since(SystemTime::now()).ok()?;
+        Some(delay.as_secs_f64().ceil() as u32)
+    })
 }
 
 pub(crate) async fn fetch_json<T: DeserializeOwned>(request: RequestBuilder) -> Result<T, Error> {

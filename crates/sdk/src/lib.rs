@@ -6,18 +6,21 @@ mod endpoint;
 mod error;
 mod network;
 mod record;
+mod retry;
 mod stream;
+mod write;
 
 pub use batcher::{Batcher, PendingReceipt};
-pub use client::{Client, generate_idempotency_key};
+pub use client::{Client, RecordFilter};
 pub use error::Error;
 pub use network::{FaultGuard, Network};
 pub use record::{Record, SavedRecord, build_request_body};
 pub use stream::RecordStream;
 pub use wildgate_api::{
-    BeaconState, Draw, DrawStatus, HeightSummary, LeaderSource, Problem, ProofError, Receipt, RecordProof,
-    Status, verify_record_proof,
+    BeaconState, Draw, DrawStatus, HeightSummary, LeaderSource, Problem, ProblemCode, ProofError, Receipt,
+    RecordProof, Status, verify_record_proof,
 };
 pub use wildgate_beacon::{DrandRound, DrawKind, DrawRequest};
-pub use wildgate_control::{Fault, LaunchOptions, NetworkOptions};
+pub use wildgate_control::{Fault, FaultId, FaultRecord, LaunchOptions, NetworkOptions};
 pub use wildgate_types::{Genesis, Height, Position, Round};
+pub use write::{WriteIdentity, generate_idempotency_key};

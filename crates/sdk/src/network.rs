@@ -1,23 +1,57 @@
-//! Starts or attaches to a network, and injects faults into it.
+//! Starts, attaches or connects to a network, and controls its faults.
 
 use std::env;
+use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
-use wildgate_control::{ControlClient, Fault, FaultId, LaunchOptions, NetworkDescriptor, NetworkOptions};
+use anyhow::{Context, anyhow};
+use wildgate_control::{
+    ControlClient, Fault, FaultId, FaultRecord, LaunchOptions, NetworkDescriptor, NetworkOptions,
+};
 
+use crate::endpoint::Endpoint;
 use crate::{Client, Error};
 
 /// A running network. One that this handle started stops when the handle is dropped or the process exits.
 pub struct Network {
     client: Client,
     control: ControlClient,
-    data_dir: PathBuf,
+    /// `None` after `connect`.
+    data_dir: Option<PathBuf>,
     descriptor: NetworkDescriptor,
+    executable: PathBuf,
     started: Option<wildgate_control::Network>,
 }
 
+fn read_variable(name: &str) -> Option<String> {
+    env::var(name).ok().filter(|value| !value.is_empty())
+}
+
+fn get_default_executable() -> PathBuf {
+    env::var_os("WILDGATE_BINARY").filter(|path| !path.is_empty()).unwrap_or("wildgate".into()).into()
+}
+
 impl Network {
+    fn new(descriptor: NetworkDescriptor, data_dir: Option<PathBuf>) -> Result<Self, Error> {
+        let mut client = Client::new(&descriptor.gateway_url)?;
+        if let Some(token) = descriptor.write_token.clone().or_else(|| read_variable("WILDGATE_WRITE_TOKEN"))
+        {
+            client = client.with_token(&token);
+        }
+        if let Some(instance_id) = &descriptor.instance_id {
+            client = client.with_instance_id(instance_id);
+        }
+        let control = ControlClient::new(&descriptor)?;
+        Ok(Self {
+            client,
+            control,
+            data_dir,
+            descriptor,
+            executable: get_default_executable(),
+            started: None,
+        })
+    }
+
     /// Starts a network in a temporary directory, and returns once it is ready.
     pub async fn start(network: NetworkOptions) -> Result<Self, Error> {
         Self::launch(LaunchOptions { network, ..LaunchOptions::default() }).await
@@ -25,23 +59,35 @@ impl Network {
 
     /// The default for `options.executable` is `WILDGATE_BINARY`, or else `wildgate` on `PATH`.
     pub async fn launch(mut options: LaunchOptions) -> Result<Self, Error> {
-        options
-            .executable
-            .get_or_insert_with(|| env::var_os("WILDGATE_BINARY").unwrap_or("wildgate".into()).into());
+        let executable = options.executable.get_or_insert_with(get_default_executable).clone();
         let started = wildgate_control::Network::start(options).await?;
         let attached = Self::attach(started.get_data_dir())?;
-        Ok(Self { started: Some(started), ..attached })
+        Ok(Self { executable, started: Some(started), ..attached })
     }
 
     /// Uses the network that runs in `data_dir`, and leaves it running.
     pub fn attach(data_dir: &Path) -> Result<Self, Error> {
-        let descriptor = NetworkDescriptor::read_running(data_dir)?;
-        let mut client = Client::new(&descriptor.gateway_url)?;
-        if let Some(token) = &descriptor.write_token {
-            client = client.with_token(token);
+        Self::new(NetworkDescriptor::read_running(data_dir)?, Some(data_dir.to_owned()))
+    }
+
+    /// Uses a network with no shared directory, waiting for it to start, and leaves it running.
+    pub async fn connect(control_url: &str, token: &str) -> Result<Self, Error> {
+        let mut control = Endpoint::new(control_url)?;
+        control.token = Some(token.into());
+        Self::new(control.get_json("/v1/descriptor", control.create_deadline()).await?, None)
+    }
+
+    /// The network of the enclosing `wildgate run` or of `WILDGATE_CONTROL_URL`, or else a new one.
+    pub async fn attach_or_start(options: NetworkOptions) -> Result<Self, Error> {
+        if env::var_os("WILDGATE_URL").is_some() && env::var_os("WILDGATE_DATA_DIR").is_some() {
+            return Self::attach_from_environment();
         }
-        let control = ControlClient::new(&descriptor)?;
-        Ok(Self { client, control, data_dir: data_dir.to_owned(), descriptor, started: None })
+        let Some(control_url) = read_variable("WILDGATE_CONTROL_URL") else {
+            return Self::start(options).await;
+        };
+        let token = read_variable("WILDGATE_CONTROL_TOKEN")
+            .context("WILDGATE_CONTROL_URL is set, but WILDGATE_CONTROL_TOKEN is not")?;
+        Self::connect(&control_url, &token).await
     }
 
     /// Uses the network of the enclosing `wildgate run`.
@@ -60,8 +106,11 @@ impl Network {
         &self.control
     }
 
+    /// # Panics
+    ///
+    /// After `connect`, which has no directory.
     pub fn get_data_dir(&self) -> &Path {
-        &self.data_dir
+        self.data_dir.as_deref().expect("a connected network has no data directory on this machine")
     }
 
     /// `network.json` as it was when this handle was created.
@@ -69,9 +118,32 @@ impl Network {
         &self.descriptor
     }
 
+    /// Returns the fault's id once it is in force.
+    pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId, Error> {
+        Ok(self.control.start_fault(fault).await?)
+    }
+
+    /// Does nothing if the fault has already ended.
+    pub async fn end_fault(&self, id: FaultId) -> Result<(), Error> {
+        Ok(self.control.end_fault(id).await?)
+    }
+
+    /// Ends all faults and cancels the scheduled ones.
+    pub async fn heal_faults(&self) -> Result<(), Error> {
+        Ok(self.control.heal_network().await?)
+    }
+
+    /// The faults in force, and those that ended at or after `since_unix_ms`.
+    pub async fn list_faults(&self, since_unix_ms: Option<u64>) -> Result<Vec<FaultRecord>, Error> {
+        let Some(since_unix_ms) = since_unix_ms else { return Ok(self.control.get_state().await?.faults) };
+        let mut faults = self.control.get_timeline().await?.faults;
+        faults.retain(|record| record.end_unix_ms.is_none_or(|end_unix_ms| end_unix_ms >= since_unix_ms));
+        Ok(faults)
+    }
+
     /// Returns once `fault` is in force. It ends when the guard is ended or dropped.
     pub async fn inject_fault(&self, fault: &Fault) -> Result<FaultGuard, Error> {
-        let id = self.control.start_fault(fault).await?;
+        let id = self.start_fault(fault).await?;
         Ok(FaultGuard { control: self.control.clone(), id: Some(id) })
     }
 
@@ -81,6 +153,33 @@ impl Network {
         let value = body().await;
         guard.end_fault().await?;
         Ok(value)
+    }
+
+    pub async fn export_log(&self, path: &Path) -> Result<(), Error> {
+        self.run_command("export", &["--".as_ref(), path.as_os_str()]).await
+    }
+
+    /// Fails, with the findings, unless the network has kept every promise.
+    pub async fn audit_log(&self) -> Result<(), Error> {
+        self.run_command("audit", &[]).await
+    }
+
+    async fn run_command(&self, name: &str, arguments: &[&OsStr]) -> Result<(), Error> {
+        let data_dir =
+            self.data_dir.as_ref().context("a connected network has no data directory on this machine")?;
+        let mut command = tokio::process::Command::new(&self.executable);
+        let output = command.args([name, "--data-dir"]).arg(data_dir).args(arguments).output().await;
+        let output = output.with_context(|| format!("cannot run {}", self.executable.display()))?;
+        if output.status.success() {
+            return Ok(());
+        }
+        let text = [output.stdout, output.stderr].concat();
+        Err(anyhow!(
+            "wildgate {name} ended with {}: {}",
+            output.status,
+            String::from_utf8_lossy(&text).trim()
+        )
+        .into())
     }
 
     /// Returns once a network that this handle started has stopped. An attached one keeps running.

@@ -1,28 +1,34 @@
 //! Follows the log over server-sent events.
 
-use bytes::BytesMut;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use bytes::Bytes;
 use reqwest::{Method, Response};
+use sse_core::{SseDecoder, SseEvent};
 use wildgate_types::Position;
 use wildgate_types::limits::MAX_RECORD_BYTES;
 
 use crate::endpoint::{Endpoint, send_request};
+use crate::retry::{FIRST_RETRY_DELAY, retry_request};
 use crate::{Error, SavedRecord};
 
-/// Each line break in a record becomes seven bytes of its event.
-const MAX_EVENT_BYTES: usize = 8 * MAX_RECORD_BYTES;
-/// Keeps a server that ends every stream at once from causing a busy loop.
-const RECONNECT_DELAY: std::time::Duration = std::time::Duration::from_millis(100);
+/// A record with its position and height.
+const MAX_EVENT_BYTES: NonZeroUsize = NonZeroUsize::new(2 * MAX_RECORD_BYTES).unwrap();
 
 pub struct RecordStream {
     endpoint: Endpoint,
     next_position: Position,
+    filter_query: Arc<str>,
     response: Option<Response>,
-    buffer: BytesMut,
+    decoder: SseDecoder,
+    chunk: Bytes,
 }
 
 impl RecordStream {
-    pub(crate) fn new(endpoint: Endpoint, from: Position) -> Self {
-        Self { endpoint, next_position: from, response: None, buffer: BytesMut::new() }
+    pub(crate) fn new(endpoint: Endpoint, from: Position, filter_query: Arc<str>) -> Self {
+        let decoder = SseDecoder::with_limit(MAX_EVENT_BYTES);
+        Self { endpoint, next_position: from, filter_query, response: None, decoder, chunk: Bytes::new() }
     }
 
     /// Where a later `follow_records` continues.
@@ -42,19 +48,12 @@ impl RecordStream {
 
     /// The next record, if it has already arrived.
     pub fn take_buffered_record(&mut self) -> Result<Option<SavedRecord>, Error> {
-        while let Some(end) = memchr::memmem::find(&self.buffer, b"\n\n") {
-            let event = self.buffer.split_to(end + 2);
-            let mut data = Vec::with_capacity(end);
-            let mut start = 0;
-            for line_end in memchr::memchr_iter(b'\n', &event) {
-                data.extend_from_slice(event[start..=line_end].strip_prefix(b"data: ").unwrap_or_default());
-                start = line_end + 1;
-            }
-            if data.is_empty() {
-                continue;
-            }
-            let record: SavedRecord = serde_json::from_slice(&data)?;
-            if record.position != self.next_position {
+        while let Some(event) = self.decoder.next(&mut self.chunk) {
+            let event = event.map_err(|_| Error::EventSize(MAX_EVENT_BYTES.get()))?;
+            let SseEvent::Message(message) = event else { continue };
+            let record: SavedRecord = serde_json::from_str(&message.data)?;
+            let has_gap = self.filter_query.is_empty() && record.position > self.next_position;
+            if has_gap || record.position < self.next_position {
                 return Err(Error::StreamGap { actual: record.position, expected: self.next_position });
             }
             self.next_position = record.position.get_next();
@@ -64,22 +63,22 @@ impl RecordStream {
     }
 
     async fn receive_chunk(&mut self) -> Result<(), Error> {
-        if self.buffer.len() > MAX_EVENT_BYTES {
-            return Err(Error::EventSize(MAX_EVENT_BYTES));
-        }
         let Some(response) = &mut self.response else {
-            let (endpoint, path) =
-                (&self.endpoint, format!("/v1/records/stream?from={}", self.next_position));
+            let (endpoint, path) = (
+                &self.endpoint,
+                format!("/v1/records/stream?from={}{}", self.next_position, self.filter_query),
+            );
             let connect = || send_request(endpoint.build_request(Method::GET, &path));
-            self.response = Some(endpoint.retry_request(connect).await?);
+            self.response = Some(retry_request(&endpoint.url, endpoint.create_deadline(), connect).await?);
             return Ok(());
         };
         if let Ok(Some(chunk)) = response.chunk().await {
-            self.buffer.extend_from_slice(&chunk);
+            self.chunk = chunk;
         } else {
             self.response = None;
-            self.buffer.clear();
-            tokio::time::sleep(RECONNECT_DELAY).await;
+            self.decoder.clear();
+            // A server that ends every stream at once must not cause a busy loop.
+            tokio::time::sleep(FIRST_RETRY_DELAY).await;
         }
         Ok(())
     }

@@ -4,7 +4,6 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from wildgate import ApiError, Client, Network, Record, UnknownOutcomeError
-from wildgate.client import parse_events
 
 BET: Record = {"kind": "bet", "key": "table/1", "data": {"amount": 5}}
 
@@ -75,8 +74,26 @@ def test_heights_cover_every_record(wildgate_client: Client) -> None:
     assert sum(height["record_count"] for height in wildgate_client.read_heights()) == receipt["first_position"] + 1
 
 
-@pytest.mark.parametrize("chunk_size", [1, 2, 7, 1000])
-def test_events_are_parsed_at_any_chunk_boundary(chunk_size: int) -> None:
-    stream = ':\n\nid: 0\ndata: ["é",\ndata: 1]\n\nid: 1\ndata: 2\n\nid: 2\ndata: 3'.encode()
-    chunks = (stream[start : start + chunk_size] for start in range(0, len(stream), chunk_size))
-    assert list(parse_events(chunks)) == [["é", 1], 2]
+def test_long_integer_and_unpaired_surrogate_survive(wildgate_client: Client) -> None:
+    data = [-(7**20_000), "\ud800"]
+    position = wildgate_client.submit_records([{"kind": "bet", "data": data}])["first_position"]
+    assert next(wildgate_client.read_records(position))["data"] == data
+    assert next(wildgate_client.follow_records(position))["data"] == data
+
+
+@pytest.mark.parametrize("key", ["café-1", "🂡 à"])
+def test_idempotency_key_is_sent_as_utf8(wildgate_client: Client, key: str) -> None:
+    wildgate_client.submit_records([BET], idempotency_key=key)
+    with pytest.raises(ApiError, match=key):
+        wildgate_client.submit_records([BET, BET], idempotency_key=key)
+
+
+def test_filters_select_records_and_draws(wildgate_client: Client) -> None:
+    key = "table/é &kind=+%"
+    first_position = wildgate_client.submit_records([BET, {**BET, "key": key}])["first_position"]
+    for draw_key in ("other", key):
+        deal: Record = {"kind": "deal", "key": draw_key, "data": 1}
+        wildgate_client.submit_draw(deal, draw_key, {"type": "shuffle", "size": 2, "count": 1})
+    assert [record["position"] - first_position for record in wildgate_client.read_records(key=key)] == [1, 3]
+    assert [draw["position"] - first_position for draw in wildgate_client.read_draws(key=key)] == [3]
+    assert next(wildgate_client.follow_records(key=key, kind="deal"))["position"] - first_position == 3

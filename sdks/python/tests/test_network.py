@@ -1,3 +1,5 @@
+import json
+import shutil
 import subprocess
 import sys
 import time
@@ -29,18 +31,54 @@ def test_close_stops_the_processes_and_removes_the_data() -> None:
     assert not network.data_dir.exists()
 
 
-def test_network_ends_when_its_owner_is_killed(tmp_path: Path) -> None:
-    script = "import sys, wildgate; network = wildgate.Network.start(validators=4, data_dir=sys.argv[1]); input('\\n')"
-    command = [sys.executable, "-c", script, str(tmp_path)]
-    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as owner:
+def test_network_and_its_data_end_when_its_owner_is_killed() -> None:
+    script = "import wildgate; network = wildgate.Network.start(validators=4); input(f'{network.data_dir}\\n')"
+    command = [sys.executable, "-c", script]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as owner:
         assert owner.stdout is not None
-        owner.stdout.readline()
-        pids = list_pids(Network.attach(tmp_path))
+        data_dir = Path(owner.stdout.readline().strip())
+        pids = list_pids(Network.attach(data_dir))
         owner.kill()
     deadline = time.monotonic() + 30
-    while any(map(is_running, pids)):
+    while any(map(is_running, pids)) or data_dir.exists():
         assert time.monotonic() < deadline
         time.sleep(0.05)
+
+
+def test_stopped_network_and_a_copy_cannot_be_attached(tmp_path: Path) -> None:
+    with Network.start(validators=4, data_dir=tmp_path / "original") as network:
+        (tmp_path / "copy").mkdir()
+        for path in network.data_dir.glob("*.json"):
+            shutil.copy(path, tmp_path / "copy")
+        with pytest.raises(WildgateError, match="is a copy"):
+            Network.attach(tmp_path / "copy")
+    with pytest.raises(WildgateError, match="is stopped"):
+        Network.attach(tmp_path / "original")
+
+
+def test_other_network_at_the_same_url_refuses_the_client(wildgate_network: Network, tmp_path: Path) -> None:
+    (tmp_path / "network.json").write_text(json.dumps({**wildgate_network.read_descriptor(), "instance_id": "other"}))
+    with Network.attach(tmp_path) as network:
+        with pytest.raises(ApiError, match="HTTP 421"):
+            network.client.submit_records([{"kind": "bet", "data": 1}])
+        with pytest.raises(ApiError, match="HTTP 421"):
+            network.heal_faults()
+
+
+def test_connected_network_writes_and_injects_faults(
+    wildgate_network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    descriptor = wildgate_network.read_descriptor()
+    with pytest.raises(ApiError, match="HTTP 401"):
+        Network.connect(descriptor["control_url"], "wrong")
+    monkeypatch.setenv("WILDGATE_CONTROL_URL", descriptor["control_url"])
+    monkeypatch.setenv("WILDGATE_CONTROL_TOKEN", descriptor["control_token"])
+    with Network.attach_or_start() as network, network.inject_fault("beacon_stall", operators=[2]):
+        assert network.client.submit_records([{"kind": "bet", "data": 1}])["record_count"] == 1
+        assert [record["targets"] for record in wildgate_network.list_faults()] == [[2]]
+        assert network.read_descriptor()["network_id"] == descriptor["network_id"]
+        with pytest.raises(WildgateError, match="no data directory"):
+            network.audit_log()
 
 
 def test_data_directory_is_resumed(tmp_path: Path) -> None:
@@ -90,3 +128,24 @@ def test_fixture_starts_a_network_and_a_failure_shows_its_seed(pytester: pytest.
     result = pytester.runpytest_subprocess("--wildgate-validators=4", "--wildgate-seed=11")
     result.assert_outcomes(failed=1)
     result.stdout.fnmatch_lines(["*assert 0 == 1*", "seed 11, 4 validators"])
+
+
+def test_fresh_networks_are_separate_and_a_failure_shows_its_faults(pytester: pytest.Pytester) -> None:
+    pytester.makepyfile("""
+        import pytest
+
+        pytestmark = pytest.mark.wildgate(validators=4, seed=1)
+
+        @pytest.mark.parametrize("index", range(2))
+        def test_first_position(wildgate_fresh_network, index):
+            assert wildgate_fresh_network.client.submit_records([{"kind": "bet", "data": 1}])["first_position"] == 0
+
+        @pytest.mark.wildgate(seed=12)
+        def test_failure(wildgate_fresh_network):
+            wildgate_fresh_network.start_fault("beacon_stall", operators=[1])
+            with wildgate_fresh_network.inject_fault("pause", validators=[3]):
+                assert False
+    """)
+    result = pytester.runpytest_subprocess("--strict-markers")
+    result.assert_outcomes(passed=2, failed=1)
+    result.stdout.fnmatch_lines(["seed 12, 4 validators", "fault in force: *beacon_stall*", "fault ended *pause*"])

@@ -1,3 +1,5 @@
+import type { Receipt } from "./model.js";
+
 /** The base class; also thrown when the `wildgate` binary fails. */
 export class WildgateError extends Error {
   override name = this.constructor.name;
@@ -5,11 +7,29 @@ export class WildgateError extends Error {
 
 /** The server refused the request. A refused write is not saved. */
 export class ApiError extends WildgateError {
+  retryAfterMs = 0;
+
   constructor(
     readonly status: number,
     readonly detail: string,
+    /** Tells the causes of a 422 apart. */
+    readonly code?: string,
+    /** With `idempotency_key_reused`, the receipt of the key's first request, once it is saved. */
+    readonly receipt?: Receipt,
   ) {
     super(`HTTP ${status}: ${detail}`);
+  }
+}
+
+/** An attempt got no complete response. */
+export class ConnectionError extends WildgateError {
+  constructor(
+    cause: Error,
+    /** Whether the request may have reached the server. */
+    readonly wasConnected: boolean,
+  ) {
+    // An `AggregateError`, from a name with several addresses, has no message.
+    super(cause.message || (cause as NodeJS.ErrnoException).code, { cause });
   }
 }
 
@@ -17,15 +37,16 @@ export class TimeoutError extends WildgateError {}
 
 /**
  * A write got no receipt before its timeout, and may still be saved.
- * Submitting the same records with `idempotencyKey` saves them at most once.
+ * Repeating the call with `idempotencyKey`, and for `submitDraw` with `round`, saves it at most once.
  */
 export class UnknownOutcomeError extends TimeoutError {
   constructor(
     readonly idempotencyKey: string,
-    cause: TimeoutError,
+    cause: Error,
+    /** Undefined unless an attempt of `submitDraw` may have been admitted. */
+    readonly round?: number,
   ) {
-    super(`${cause.message}; the write may still be saved, so retry with idempotencyKey ${idempotencyKey}`, {
-      cause,
-    });
+    const options = JSON.stringify({ idempotencyKey, round });
+    super(`${cause.message}; the write may still be saved, so repeat the call with ${options}`, { cause });
   }
 }

@@ -1,91 +1,118 @@
-/** HTTP requests with a bearer token, and retries up to a deadline. */
+/**
+ * HTTP requests to one server. It uses `node:http`, because `fetch` refuses ports such as 6000 and 10080,
+ * repeats a redirected POST as a GET, and does not tell whether a failed request was sent.
+ */
 
-import { setTimeout as sleep } from "node:timers/promises";
+import http, { type IncomingMessage } from "node:http";
+import https from "node:https";
+import { text as readText } from "node:stream/consumers";
 
-import { ApiError, TimeoutError } from "./errors.js";
+import { ApiError, ConnectionError, TimeoutError, WildgateError } from "./errors.js";
 import { parseJson } from "./json.js";
-
-export const DEFAULT_TIMEOUT_MS = 120_000;
-export const RETRY_DELAY_MS = 100;
-const RETRYABLE_STATUSES = new Set([429, 503, 504]);
+import { type Deadline, retryRequest } from "./retry.js";
 
 export interface RequestOptions {
   method?: "GET" | "POST" | "DELETE";
   body?: string;
   headers?: Record<string, string>;
+  signal?: AbortSignal;
 }
 
-export async function readJson(response: Response): Promise<unknown> {
-  return parseJson(await response.text());
+async function readBody(response: IncomingMessage): Promise<string> {
+  try {
+    return await readText(response);
+  } catch (error) {
+    throw new ConnectionError(error as Error, true);
+  }
 }
 
-async function readProblem(response: Response): Promise<ApiError> {
-  const text = await response.text();
-  const isProblem = response.headers.get("content-type")?.startsWith("application/problem+json");
-  return new ApiError(
-    response.status,
-    isProblem ? (parseJson(text) as { detail: string }).detail : response.statusText,
-  );
+/** A proxy answers with its own kind of body, and may give `Retry-After` as a date. */
+async function readProblem(response: IncomingMessage): Promise<ApiError> {
+  const { statusCode = 0, statusMessage, headers } = response;
+  const text = await readBody(response);
+  let problem: Partial<ApiError> | null;
+  try {
+    problem = parseJson(text) as Partial<ApiError> | null;
+  } catch {
+    problem = null;
+  }
+  const detail = problem?.detail ?? [statusMessage, headers.location].join(" ").trim();
+  const error = new ApiError(statusCode, detail, problem?.code, problem?.receipt);
+  const retryAfter = headers["retry-after"] ?? "";
+  const delayMs = /^\d+$/.test(retryAfter) ? Number(retryAfter) * 1000 : Date.parse(retryAfter) - Date.now();
+  error.retryAfterMs = delayMs || 0;
+  return error;
 }
 
-/** One server. */
 export class Endpoint {
-  readonly #url: string;
+  readonly url: string;
+  readonly #transport: typeof http | typeof https;
+  /** Its own, so that no proxy setting of the global agent applies. */
+  readonly #agent: http.Agent;
   readonly #headers: Record<string, string>;
 
-  constructor(url: string, token: string | null | undefined) {
-    this.#url = url.replace(/\/+$/, "");
+  constructor(url: string, token?: string | null, instanceId?: string) {
+    if (!/^https?:\/\//i.test(url) || !URL.canParse(url))
+      throw new TypeError(`url ${JSON.stringify(url)} is not an http or https URL`);
+    this.url = url.replace(/\/+$/, "");
+    this.#transport = new URL(url).protocol === "https:" ? https : http;
+    this.#agent = new this.#transport.Agent({ keepAlive: true });
     this.#headers = {
       "content-type": "application/json",
-      ...(token && { authorization: `Bearer ${token}` }),
+      ...(token && { authorization: `Bearer ${token.trim()}` }),
+      ...(instanceId && { "wildgate-instance": instanceId }),
     };
   }
 
-  /** Throws at once on an invalid URL or header, which `fetch` would report like a lost connection. */
-  #createRequest(path: string, options: RequestOptions): Request {
-    return new Request(this.#url + path, { ...options, headers: { ...this.#headers, ...options.headers } });
+  close(): void {
+    this.#agent.destroy();
   }
 
-  async sendOnce(path: string, options: RequestOptions): Promise<string> {
-    const signal = AbortSignal.timeout(DEFAULT_TIMEOUT_MS);
-    const response = await fetch(this.#createRequest(path, options), { signal });
-    if (!response.ok) throw await readProblem(response);
-    return response.text();
+  /** One attempt. `timeoutMs` limits each wait for the server. */
+  async sendRequest(path: string, timeoutMs: number, options: RequestOptions = {}): Promise<IncomingMessage> {
+    const { method, body, signal } = options;
+    const request = this.#transport.request(this.url + path, {
+      method,
+      signal,
+      agent: this.#agent,
+      timeout: timeoutMs,
+    });
+    const response = await new Promise<IncomingMessage>((resolve, reject) => {
+      let wasConnected = false;
+      request.on("socket", (socket) => {
+        wasConnected = !socket.connecting;
+        if (!wasConnected) socket.once("connect", () => (wasConnected = true));
+      });
+      request.on("timeout", () => request.destroy(new TimeoutError(`no response within ${timeoutMs} ms`)));
+      request.on("error", (error) => reject(new ConnectionError(error, wasConnected)));
+      request.on("response", resolve);
+      // Headers are written as Latin-1 before a binary body, so these characters become the UTF-8 bytes.
+      for (const [name, value] of Object.entries({ ...this.#headers, ...options.headers }))
+        request.setHeader(name, Buffer.from(value).toString("latin1"));
+      request.end(body === undefined ? undefined : Buffer.from(body));
+    });
+    if (Math.floor((response.statusCode ?? 0) / 100) !== 2) throw await readProblem(response);
+    return response;
   }
 
-  /** Repeats an idempotent request until `readResponse` succeeds, the server refuses, or the timeout. */
-  async sendWithRetries<T>(
-    path: string,
-    options: RequestOptions,
-    timeoutMs: number,
-    readResponse: (response: Response) => T | Promise<T>,
-    signal?: AbortSignal,
-  ): Promise<T> {
-    const timeout = new AbortController();
-    const timer = setTimeout(() => timeout.abort(), timeoutMs);
-    const stopSignal = signal ? AbortSignal.any([signal, timeout.signal]) : timeout.signal;
-    let cause: unknown = "no response";
+  /** One attempt. */
+  async requestJson<T>(path: string, timeoutMs: number, options: RequestOptions = {}): Promise<T> {
+    const text = await readBody(await this.sendRequest(path, timeoutMs, options));
     try {
-      while (!stopSignal.aborted) {
-        const request = this.#createRequest(path, options);
-        let delayMs = RETRY_DELAY_MS;
-        try {
-          const response = await fetch(request, { signal: stopSignal });
-          if (response.ok) return await readResponse(response);
-          delayMs = Number(response.headers.get("retry-after")) * 1000 || RETRY_DELAY_MS;
-          throw await readProblem(response);
-        } catch (error) {
-          if (error instanceof SyntaxError) throw error;
-          if (error instanceof ApiError && !RETRYABLE_STATUSES.has(error.status)) throw error;
-          if (!stopSignal.aborted) cause = (error as Error).cause ?? error;
-        }
-        await sleep(delayMs, null, { signal: stopSignal }).catch(() => null);
-      }
-    } finally {
-      clearTimeout(timer);
+      return parseJson(text) as T;
+    } catch (cause) {
+      const target = `${options.method ?? "GET"} ${this.url}${path}`;
+      throw new WildgateError(`${target} returned ${JSON.stringify(text.slice(0, 80))}; expected JSON`, {
+        cause,
+      });
     }
-    signal?.throwIfAborted();
-    const target = `${options.method ?? "GET"} ${this.#url}${path}`;
-    throw new TimeoutError(`${target} did not succeed within ${timeoutMs} ms: ${String(cause)}`);
+  }
+
+  getJson<T>(path: string, deadline: Deadline): Promise<T> {
+    return retryRequest(
+      (timeoutMs) => this.requestJson<T>(path, timeoutMs),
+      deadline,
+      `GET ${this.url}${path}`,
+    );
   }
 }

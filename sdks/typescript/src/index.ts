@@ -1,7 +1,10 @@
 /** A thin, typed client for Wildgate, a local BFT test network with a randomness beacon. */
 
-export { Client, type ClientOptions } from "./client.js";
+export { Client, type ClientOptions, type RecordFilter } from "./client.js";
+export type { NetworkDescriptor } from "./descriptor.js";
 export { ApiError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
 export type * from "./faults.js";
 export type * from "./model.js";
-export { Network, type NetworkDescriptor, type NetworkOptions } from "./network.js";
+export { Network, type NetworkOptions } from "./network.js";
+export { runWithDiagnostics, runWithFreshNetwork } from "./testing.js";
+export type { DrawOptions, WriteOptions } from "./writer.js";

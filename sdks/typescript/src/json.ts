@@ -1,6 +1,12 @@
 /** JSON that keeps 64-bit integers, which `JSON.parse` rounds. */
 
-import { isInteger, parse, stringify } from "lossless-json";
+import { randomUUID } from "node:crypto";
+
+import { isInteger, parse } from "lossless-json";
+
+/** Marks the strings that stand for a `bigint`, because Node.js 20 has no `JSON.rawJSON`. */
+const BIGINT_MARKER = randomUUID();
+const MARKED_BIGINT = new RegExp(`"${BIGINT_MARKER}(-?\\d+)"`, "g");
 
 function parseNumber(text: string): number | bigint {
   const value = Number(text);
@@ -8,10 +14,19 @@ function parseNumber(text: string): number | bigint {
 }
 
 export function parseJson(text: string): unknown {
+  // The native parser is faster, and exact up to 15 digits.
+  if (!/\d{16}/.test(text)) return JSON.parse(text);
   // The log keeps `data` byte for byte, repeated keys included.
   return parse(text, null, { parseNumber, onDuplicateKey: ({ newValue }) => newValue });
 }
 
+function replaceNumber(key: string, value: unknown): unknown {
+  // `JSON.stringify` would save it as null.
+  if (typeof value === "number" && !Number.isFinite(value))
+    throw new TypeError(`${JSON.stringify(key)} is ${value}, which JSON cannot represent`);
+  return typeof value === "bigint" ? BIGINT_MARKER + value : value;
+}
+
 export function encodeJson(value: object): string {
-  return stringify(value) as string;
+  return JSON.stringify(value, replaceNumber).replace(MARKED_BIGINT, "$1");
 }

@@ -66,4 +66,24 @@ export interface Status {
   view: View;
   leader: number | null;
   next_draw_round: number;
+  beacon_period_s: number;
+}
+
+export interface BeaconRound {
+  round: number;
+  randomness: string;
+  signature: string;
+}
+
+/** The network's public keys and parameters. */
+export type Genesis = Record<string, unknown>;
+
+export interface Proof {
+  format_version: number;
+  network_id: string;
+  position: number;
+  height: number;
+  record: string;
+  path: string[];
+  segment: string;
 }

@@ -1,17 +1,16 @@
-/** Starts or attaches to a network, and controls its faults. */
+/** Starts, attaches or connects to a network, and controls its faults. */
 
-import { existsSync, readFileSync } from "node:fs";
-import { mkdtemp, rm } from "node:fs/promises";
-import { tmpdir } from "node:os";
-import { join, resolve } from "node:path";
+import { resolve } from "node:path";
 
 import { Client } from "./client.js";
+import { type NetworkDescriptor, readDescriptor, readRunningDescriptor } from "./descriptor.js";
 import { ApiError, WildgateError } from "./errors.js";
-import type { Behavior, Fault } from "./faults.js";
-import { DEFAULT_TIMEOUT_MS, Endpoint } from "./http.js";
-import { encodeJson, parseJson } from "./json.js";
+import type { Fault, FaultRecord } from "./faults.js";
+import { Endpoint, type RequestOptions } from "./http.js";
+import { encodeJson } from "./json.js";
 import type { Integer } from "./model.js";
 import { runCommand, Supervisor } from "./process.js";
+import { Deadline, DEFAULT_TIMEOUT_MS } from "./retry.js";
 
 export interface NetworkOptions {
   /** A scenario file or preset. */
@@ -19,96 +18,115 @@ export interface NetworkOptions {
   validators?: number;
   hostile?: number;
   seed?: Integer;
-  /** Without it, the data is in a temporary directory that `close` removes. */
+  /** Without it, the data is in a temporary directory that is removed when the network ends. */
   dataDir?: string;
   timeoutMs?: number;
 }
 
-interface NodeDescriptor {
-  index: number;
-  url: string;
-  pid: number | null;
-}
+const OPTION_FLAGS = {
+  scenario: "--scenario",
+  validators: "--validators",
+  hostile: "--hostile",
+  seed: "--seed",
+  dataDir: "--data-dir",
+} as const;
 
-/** The content of `network.json`. */
-export interface NetworkDescriptor {
-  network_id: string;
-  seed: Integer;
-  beacon_lag: number;
-  supervisor_pid: number;
-  control_url: string;
-  control_token: string;
-  dashboard_url: string;
-  gateway_url: string;
-  write_token?: string | null;
-  gateways: NodeDescriptor[];
-  validators: (NodeDescriptor & { behaviors: Behavior[] })[];
-  operators: NodeDescriptor[];
+function formatArguments(options: NetworkOptions): string[] {
+  const upArguments = Object.entries(OPTION_FLAGS).flatMap(([name, flag]) => {
+    const value = options[name as keyof typeof OPTION_FLAGS];
+    return value === undefined ? [] : [`${flag}=${value}`];
+  });
+  return options.dataDir === undefined ? ["--temporary", ...upArguments] : upArguments;
 }
 
 export class Network {
   readonly client: Client;
   readonly #control: Endpoint;
+  readonly #descriptor: NetworkDescriptor;
+  readonly #dataDir: string | undefined;
+  readonly #supervisor: Supervisor | undefined;
 
-  private constructor(
-    readonly dataDir: string,
-    /** Stops a network that `start` created. Leaves an attached one running. */
-    readonly close: () => Promise<void>,
-  ) {
-    const descriptor = this.readDescriptor();
-    this.client = new Client(descriptor.gateway_url, { token: descriptor.write_token });
-    this.#control = new Endpoint(descriptor.control_url, descriptor.control_token);
+  private constructor(descriptor: NetworkDescriptor, dataDir?: string, supervisor?: Supervisor) {
+    const token = descriptor.write_token ?? process.env.WILDGATE_WRITE_TOKEN;
+    this.client = new Client(descriptor.gateway_url, { token, instanceId: descriptor.instance_id });
+    this.#control = new Endpoint(descriptor.control_url, descriptor.control_token, descriptor.instance_id);
+    this.#descriptor = descriptor;
+    this.#dataDir = dataDir && resolve(dataDir);
+    this.#supervisor = supervisor;
   }
 
   /** Starts a network that ends with `close` or with this process, whichever comes first. */
   static async start(options: NetworkOptions = {}): Promise<Network> {
-    const networkArguments = (["scenario", "validators", "hostile", "seed"] as const).flatMap((name) =>
-      options[name] === undefined ? [] : [`--${name}=${options[name]}`],
-    );
-    const dataDir = resolve(options.dataDir ?? (await mkdtemp(join(tmpdir(), "wildgate-"))));
-    const supervisor = new Supervisor(dataDir, networkArguments);
-    const close = async () => {
-      await supervisor.stop();
-      if (options.dataDir === undefined) await rm(dataDir, { recursive: true, force: true });
-    };
+    const supervisor = new Supervisor(formatArguments(options));
     try {
-      await supervisor.waitUntilReady(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
-      return new Network(dataDir, close);
+      const descriptor = await supervisor.waitUntilReady(options.timeoutMs ?? DEFAULT_TIMEOUT_MS);
+      return new Network(descriptor, options.dataDir ?? descriptor.data_dir, supervisor);
     } catch (error) {
-      await close();
+      await supervisor.stop();
       throw error;
     }
   }
 
   /** Attaches to the network in `dataDir`, `WILDGATE_DATA_DIR` or `.wildgate`, and never stops it. */
   static attach(dataDir = process.env.WILDGATE_DATA_DIR || ".wildgate"): Network {
-    return new Network(resolve(dataDir), () => Promise.resolve());
+    return new Network(readRunningDescriptor(resolve(dataDir)), resolve(dataDir));
   }
 
-  /** Attaches to the network of the enclosing `wildgate run`, or else starts one with `options`. */
+  /** Connects to a network with no shared directory, waiting for it to start, and never stops it. */
+  static async connect(
+    controlUrl = process.env.WILDGATE_CONTROL_URL,
+    token = process.env.WILDGATE_CONTROL_TOKEN,
+    { timeoutMs = DEFAULT_TIMEOUT_MS } = {},
+  ): Promise<Network> {
+    if (!controlUrl || !token)
+      throw new WildgateError(
+        "pass controlUrl and token, or set WILDGATE_CONTROL_URL and WILDGATE_CONTROL_TOKEN",
+      );
+    const control = new Endpoint(controlUrl, token);
+    const descriptor = await control
+      .getJson<NetworkDescriptor>("/v1/descriptor", new Deadline(timeoutMs))
+      .finally(() => control.close());
+    return new Network(descriptor);
+  }
+
+  /** The network of the enclosing `wildgate run` or of `WILDGATE_CONTROL_URL`, or else a new one. */
   static async attachOrStart(options: NetworkOptions = {}): Promise<Network> {
-    return process.env.WILDGATE_URL && process.env.WILDGATE_DATA_DIR
-      ? Network.attach()
-      : Network.start(options);
+    if (process.env.WILDGATE_URL && process.env.WILDGATE_DATA_DIR) return Network.attach();
+    return process.env.WILDGATE_CONTROL_URL ? Network.connect() : Network.start(options);
   }
 
+  /** Stops a network that `start` created, and leaves any other running. It may be passed as a callback. */
+  readonly close = async (): Promise<void> => {
+    this.client.close();
+    this.#control.close();
+    await this.#supervisor?.stop();
+  };
+
+  get dataDir(): string {
+    if (this.#dataDir === undefined)
+      throw new WildgateError(`the network at ${this.#control.url} has no data directory on this machine`);
+    return this.#dataDir;
+  }
+
+  /** After `connect`, it is the descriptor at that time. */
   readDescriptor(): NetworkDescriptor {
-    const path = join(this.dataDir, "network.json");
-    if (!existsSync(path))
-      throw new WildgateError(`${path} does not exist; start a network with \`wildgate up\``);
-    return parseJson(readFileSync(path, "utf8")) as NetworkDescriptor;
+    return this.#dataDir === undefined ? this.#descriptor : readDescriptor(this.#dataDir);
   }
 
-  /** Returns the fault's id once it is in force. Not retried, because it is not idempotent. */
+  /** Not retried, because starting a fault is not idempotent. */
+  #callControl<T>(method: RequestOptions["method"], path: string, body?: object): Promise<T> {
+    return this.#control.requestJson(path, DEFAULT_TIMEOUT_MS, { method, body: body && encodeJson(body) });
+  }
+
+  /** Returns the fault's id once it is in force. */
   async startFault(fault: Fault): Promise<number> {
-    const text = await this.#control.sendOnce("/v1/faults", { method: "POST", body: encodeJson(fault) });
-    return (parseJson(text) as { id: number }).id;
+    return (await this.#callControl<{ id: number }>("POST", "/v1/faults", fault)).id;
   }
 
   /** Does nothing if the fault has already ended. */
   async endFault(faultId: number): Promise<void> {
     try {
-      await this.#control.sendOnce(`/v1/faults/${faultId}`, { method: "DELETE" });
+      await this.#callControl("DELETE", `/v1/faults/${faultId}`);
     } catch (error) {
       if (!(error instanceof ApiError && error.status === 404)) throw error;
     }
@@ -116,7 +134,7 @@ export class Network {
 
   /** Ends all faults and cancels the scheduled ones. */
   async healFaults(): Promise<void> {
-    await this.#control.sendOnce("/v1/faults", { method: "DELETE" });
+    await this.#callControl("DELETE", "/v1/faults");
   }
 
   /** Keeps `fault` in force while `callback` runs. */
@@ -129,12 +147,19 @@ export class Network {
     }
   }
 
-  exportLog(path: string): Promise<void> {
-    return runCommand("export", resolve(path), "--data-dir", this.dataDir);
+  /** The faults in force, and those that ended at or after `sinceUnixMs`. */
+  async listFaults(sinceUnixMs = Infinity): Promise<FaultRecord[]> {
+    const path = sinceUnixMs === Infinity ? "/v1/faults" : "/v1/timeline";
+    const { faults } = await this.#callControl<{ faults: FaultRecord[] }>("GET", path);
+    return faults.filter((record) => (record.end_unix_ms ?? Infinity) >= sinceUnixMs);
+  }
+
+  async exportLog(path: string): Promise<void> {
+    await runCommand(["export", resolve(path), "--data-dir", this.dataDir]);
   }
 
   /** Throws `WildgateError`, with the findings, unless the network has kept every promise. */
-  auditLog(): Promise<void> {
-    return runCommand("audit", "--data-dir", this.dataDir);
+  async auditLog(): Promise<void> {
+    await runCommand(["audit", "--data-dir", this.dataDir]);
   }
 }

@@ -1,23 +1,52 @@
 /** Runs the `wildgate` binary. */
 
-import { execFile, spawn, type ChildProcessWithoutNullStreams } from "node:child_process";
+import { spawn, type ChildProcessWithoutNullStreams } from "node:child_process";
+import { once } from "node:events";
+import { existsSync } from "node:fs";
 import type { Socket } from "node:net";
+import { createInterface } from "node:readline";
+import { text as readText } from "node:stream/consumers";
+import { fileURLToPath } from "node:url";
 
+import type { NetworkDescriptor } from "./descriptor.js";
 import { TimeoutError, WildgateError } from "./errors.js";
+import { parseJson } from "./json.js";
 
 const STOP_TIMEOUT_MS = 30_000;
 const MAX_ERROR_OUTPUT_LENGTH = 16_384;
+/** `setTimeout` fires at once above this. */
+const MAX_TIMER_MS = 2 ** 31 - 1;
 
+/** The package's own binary is on `PATH` only under `npm run` and `npx`. */
 function getBinary(): string {
-  return process.env.WILDGATE_BINARY || "wildgate";
+  const packagedBinary = fileURLToPath(new URL("../bin/wildgate", import.meta.url));
+  return process.env.WILDGATE_BINARY || (existsSync(packagedBinary) ? packagedBinary : "wildgate");
 }
 
-export function runCommand(...commandArguments: string[]): Promise<void> {
-  return new Promise((resolve, reject) => {
-    execFile(getBinary(), commandArguments, (error, stdout) =>
-      error ? reject(new WildgateError(`${error.message}${stdout}`.trim(), { cause: error })) : resolve(),
-    );
+function createSpawnError(cause: Error): WildgateError {
+  return new WildgateError(`cannot run ${getBinary()}: ${cause.message}; check PATH or WILDGATE_BINARY`, {
+    cause,
   });
+}
+
+function createExitError(
+  command: string | undefined,
+  child: ChildProcessWithoutNullStreams,
+  output: string,
+): WildgateError {
+  const status = child.signalCode ?? `code ${child.exitCode}`;
+  return new WildgateError(`wildgate ${command} exited with ${status}: ${output.trim()}`);
+}
+
+/** Returns the command's standard output. */
+export async function runCommand(commandArguments: string[], input = ""): Promise<string> {
+  const child = spawn(getBinary(), commandArguments);
+  // The exit code reports a command that ends before it has read its input.
+  child.stdin.on("error", () => null).end(input);
+  const exit = once(child, "close").catch((error: Error) => Promise.reject(createSpawnError(error)));
+  const [output, errorOutput] = await Promise.all([readText(child.stdout), readText(child.stderr), exit]);
+  if (child.exitCode !== 0) throw createExitError(commandArguments[0], child, output + errorOutput);
+  return output;
 }
 
 /** A `wildgate up` that stops when its standard input closes, as it does when this process dies. */
@@ -26,15 +55,8 @@ export class Supervisor {
   readonly #exit: Promise<unknown>;
   #errorOutput = "";
 
-  constructor(dataDir: string, networkArguments: string[]) {
-    const child = spawn(getBinary(), [
-      "up",
-      "--json",
-      "--exit-on-stdin-close",
-      "--data-dir",
-      dataDir,
-      ...networkArguments,
-    ]);
+  constructor(upArguments: string[]) {
+    const child = spawn(getBinary(), ["up", "--json", "--exit-on-stdin-close", ...upArguments]);
     this.#child = child;
     this.#exit = new Promise((resolve) => child.on("exit", resolve).on("error", resolve));
     child.stderr.setEncoding("utf8").on("data", (text: string) => {
@@ -45,28 +67,17 @@ export class Supervisor {
     for (const pipe of [child.stdin, child.stdout, child.stderr]) (pipe as Socket).unref();
   }
 
-  /** `up --json` prints nothing until the network is ready. */
-  waitUntilReady(timeoutMs: number): Promise<void> {
+  /** Returns the descriptor, which `up --json` prints as one line when the network is ready. */
+  async waitUntilReady(timeoutMs: number): Promise<NetworkDescriptor & { data_dir: string }> {
     let timer: NodeJS.Timeout;
-    return new Promise<void>((resolve, reject) => {
-      timer = setTimeout(
-        () => reject(new TimeoutError(`the network was not ready within ${timeoutMs} ms`)),
-        timeoutMs,
-      );
-      this.#child.stdout.on("data", () => resolve());
-      this.#child.on("error", (error) => {
-        reject(
-          new WildgateError(`cannot run ${getBinary()}: ${error.message}; check PATH or WILDGATE_BINARY`),
-        );
-      });
-      this.#child.on("close", (exitCode, signal) => {
-        reject(
-          new WildgateError(
-            `wildgate up exited with ${signal ?? `code ${exitCode}`}: ${this.#errorOutput.trim()}`,
-          ),
-        );
-      });
+    const line = await new Promise<string>((resolve, reject) => {
+      const message = `the network was not ready within ${timeoutMs} ms`;
+      timer = setTimeout(() => reject(new TimeoutError(message)), Math.min(timeoutMs, MAX_TIMER_MS));
+      createInterface(this.#child.stdout).on("line", resolve);
+      this.#child.on("error", (error) => reject(createSpawnError(error)));
+      this.#child.on("close", () => reject(createExitError("up", this.#child, this.#errorOutput)));
     }).finally(() => clearTimeout(timer));
+    return parseJson(line) as NetworkDescriptor & { data_dir: string };
   }
 
   async stop(): Promise<void> {

@@ -19,6 +19,8 @@ test("64-bit integers and text survive", async () => {
     integers: [2n ** 64n - 1n, -(2n ** 63n), 2n ** 53n + 1n, 7],
     text: 'é🂡\n\ndata: "x"',
     float: 1e30,
+    long: -(7n ** 20_000n),
+    object: { isLosslessNumber: true, ["__proto__"]: "\ud800" },
   };
   const position = (await client.submitRecords([{ kind: "bet", data }])).first_position;
   for (const records of [client.readRecords(position), client.followRecords(position)]) {
@@ -27,9 +29,13 @@ test("64-bit integers and text survive", async () => {
 });
 
 test("a repeated key gives the same receipt and refuses other records", async () => {
-  const options = { idempotencyKey: "repeated" };
+  const options = { idempotencyKey: "café 🂡 à" };
   assert.deepEqual(await client.submitRecords([BET], options), await client.submitRecords([BET], options));
-  await assert.rejects(client.submitRecords([BET, BET], options), { name: "ApiError", status: 422 });
+  await assert.rejects(client.submitRecords([BET, BET], options), {
+    name: "ApiError",
+    status: 422,
+    message: /café 🂡 à/,
+  });
 });
 
 test("invalid input is refused without retries", async () => {
@@ -112,4 +118,20 @@ test("heights cover every record", async () => {
     heights.reduce((total, height) => total + height.record_count, 0),
     receipt.first_position + 1,
   );
+});
+
+test("filters select records and draws", async () => {
+  const key = "table/é &kind=+%";
+  const { first_position: firstPosition } = await client.submitRecords([BET, { ...BET, key }]);
+  for (const drawKey of ["other", key])
+    await client.submitDraw({ kind: "deal", key: drawKey, data: 1 }, drawKey, {
+      type: "shuffle",
+      size: 2,
+      count: 1,
+    });
+  const listOffsets = async (items: AsyncIterable<{ position: number }>, limit?: number) =>
+    (await collectItems(items, limit)).map(({ position }) => position - firstPosition);
+  assert.deepEqual(await listOffsets(client.readRecords(0, { key })), [1, 3]);
+  assert.deepEqual(await listOffsets(client.readDraws(0, { key })), [3]);
+  assert.deepEqual(await listOffsets(client.followRecords(0, { key, kind: "deal" }), 1), [3]);
 });

@@ -2,13 +2,13 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { Network } from "wildgate";
+import { Network, runWithFreshNetwork } from "wildgate";
 
 function listPids(network: Network): number[] {
   const { supervisor_pid, validators, operators, gateways } = network.readDescriptor();
@@ -36,20 +36,17 @@ test("close stops a started network and removes its data, but leaves an attached
 });
 
 for (const ending of ["is killed", "exits without close"]) {
-  test(`the network ends when its owner ${ending}`, async (context) => {
-    const dataDir = await mkdtemp(join(tmpdir(), "wildgate-owner-"));
-    context.after(() => rm(dataDir, { recursive: true }));
+  test(`the network and its data end when its owner ${ending}`, async () => {
     const script = `import { Network } from "wildgate";
-      await Network.start({ validators: 4, dataDir: process.argv[1] });
-      console.log("ready");
+      console.log((await Network.start({ validators: 4 })).dataDir);
       process.stdin.resume();`;
-    const owner = spawn(process.execPath, ["--input-type=module", "--eval", script, dataDir]);
-    await once(owner.stdout, "data");
+    const owner = spawn(process.execPath, ["--input-type=module", "--eval", script]);
+    const dataDir = String(await once(owner.stdout, "data")).trim();
     const pids = listPids(Network.attach(dataDir));
     if (ending === "is killed") owner.kill("SIGKILL");
     else owner.stdin.end();
     const deadline = performance.now() + 30_000;
-    while ((await countRunningProcesses(pids)) > 0) {
+    while ((await countRunningProcesses(pids)) > 0 || existsSync(dataDir)) {
       assert(performance.now() < deadline);
       await sleep(50);
     }
@@ -65,4 +62,50 @@ test("a missing binary names the variable", async (context) => {
   context.after(() => (process.env = environment));
   process.env = { ...environment, WILDGATE_BINARY: join(import.meta.dirname, "missing") };
   await assert.rejects(Network.start(), /WILDGATE_BINARY/);
+});
+
+test("a stopped network, a copy and another network at the same URL are refused", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "sdk-test-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const dataDir = join(directory, "original");
+  await runWithFreshNetwork({ validators: 4, dataDir }, async (network) => {
+    for (const name of ["network.json", "settings.json"])
+      await cp(join(dataDir, name), join(directory, "copy", name));
+    assert.throws(() => Network.attach(join(directory, "copy")), /is a copy/);
+    await writeFile(
+      join(directory, "network.json"),
+      JSON.stringify({ ...network.readDescriptor(), instance_id: "other" }),
+    );
+    await assert.rejects(
+      Network.attach(directory).client.submitRecords([{ kind: "bet", data: 1 }]),
+      /HTTP 421/,
+    );
+    await assert.rejects(Network.attach(directory).healFaults(), /HTTP 421/);
+  });
+  assert.throws(() => Network.attach(dataDir), /is stopped/);
+});
+
+test("a connected network writes and injects faults", () =>
+  runWithFreshNetwork({ validators: 4 }, async (started) => {
+    const { control_url, control_token } = started.readDescriptor();
+    await assert.rejects(Network.connect(control_url, "wrong"), /HTTP 401/);
+    const network = await Network.connect(control_url, control_token);
+    await network.startFault({ type: "beacon_stall", operators: [2] });
+    assert.equal((await network.client.submitRecords([{ kind: "bet", data: 1 }])).first_position, 0);
+    await assert.rejects(network.auditLog(), /no data directory/);
+    await network.close();
+    assert.deepEqual(
+      (await started.listFaults()).map(({ targets }) => targets),
+      [[2]],
+    );
+  }));
+
+test("a failure with a fresh network shows its seed and faults", async () => {
+  const result = runWithFreshNetwork({ validators: 4, seed: 12 }, async (network) => {
+    await network.startFault({ type: "beacon_stall", operators: [1] });
+    await network.runWithFault({ type: "pause", validators: [3] }, () => assert.fail("wrong payout"));
+  });
+  const message =
+    /wrong payout\n.*seed 12, 4 validators\nfault in force: .*beacon_stall.*\nfault ended .*pause/;
+  await assert.rejects(result, { name: "AssertionError", message, stack: message });
 });

@@ -44,3 +44,18 @@ fn a_replayed_draw_has_the_same_outcome() {
     assert_eq!(network.run_successfully(&["draw", "0", "--json"]), output);
     expect_failure(network.run_command(&["draw", "--shuffle", "4", "--count", "5"]), "draw.count is 5");
 }
+
+#[test]
+fn a_draw_without_a_receipt_is_repeated_as_its_error_says() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    network.run_successfully(&["fault", "pause", "--validators", "0,1"]);
+    let output = network.run_command(&["draw", "--shuffle", "52", "--wait", "0s"]);
+    let error = String::from_utf8(output.stderr).unwrap();
+    let retry_arguments: Vec<_> = error.split('`').nth(1).expect(&error).split(' ').collect();
+    assert_eq!(retry_arguments[1], "--round", "{error}");
+    network.run_successfully(&["heal"]);
+
+    let output = network.run_successfully(&[&["draw", "--shuffle", "52"], &retry_arguments[..]].concat());
+    assert!(output.contains(&format!("(position 0, round {}", retry_arguments[2])), "{output}");
+    assert_eq!(network.run_successfully(&["draw", "--shuffle", "52", retry_arguments[0]]), output);
+}

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde_json::json;
 use serde_json::value::RawValue;
 use wildgate_sdk::{
-    Batcher, DrawKind, DrawRequest, Error, Fault, LaunchOptions, Network, NetworkOptions, Position, Record,
-    Round,
+    Batcher, Client, DrawKind, DrawRequest, Error, Fault, LaunchOptions, Network, NetworkOptions, Position,
+    Record, RecordFilter, Round, WriteIdentity,
 };
 
 use crate::harness::{TIMEOUT, acquire_permit};
@@ -98,4 +98,100 @@ async fn a_draw_stays_pending_until_the_guard_of_a_beacon_stall_is_dropped() {
     assert_eq!(draw.outcome, Some(vec![i64::MAX; 2]));
     assert_eq!(client.read_draws(Position(0), 10).await.unwrap(), [draw]);
     network.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_lost_draw_keeps_its_round_and_a_repeated_key_gives_the_first_draw() {
+    let _permit = acquire_permit();
+    let network = start_network().await;
+    let client = network.get_client();
+    let submit_draw = async |client: &Client, id: &str, identity: &WriteIdentity| {
+        let record = Record::new("card_draw", &json!({})).unwrap();
+        client.submit_draw(record, id, DrawKind::Shuffle { size: 52 }, 5, identity).await
+    };
+    let guard =
+        network.inject_fault(&parse_fault(json!({"type": "crash", "validators": "all"}))).await.unwrap();
+    let first_client = Client::new(client.get_url()).unwrap().with_retry_timeout(Duration::from_secs(2));
+    let error = submit_draw(&first_client, "hand-1", &WriteIdentity::new("hand-1")).await.unwrap_err();
+    let identity = error.get_unresolved_write().unwrap();
+    let round = identity.round.unwrap();
+    let round_url = format!("{}/public/{round}", network.get_descriptor().operators[0].url);
+    while !reqwest::get(&round_url).await.unwrap().status().is_success() {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    let crash = parse_fault(json!({"type": "gateway_crash", "gateways": [0]}));
+    network.run_with_fault(&crash, async || ()).await.unwrap();
+    guard.end_fault().await.unwrap();
+
+    let position = submit_draw(client, "hand-1", identity).await.unwrap();
+    let draw = client.wait_for_draw(position, TIMEOUT).await.unwrap();
+    assert_eq!((draw.round, draw.late), (round, true));
+    assert_eq!(submit_draw(client, "hand-1", &WriteIdentity::new("hand-1")).await.unwrap(), position);
+    let error = submit_draw(client, "hand-2", &WriteIdentity::new("hand-1")).await.unwrap_err();
+    assert_eq!(error.get_status(), Some(422));
+    assert_eq!(client.get_status().await.unwrap().record_count, 1);
+    network.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn input_above_the_request_limit_is_saved_in_order() {
+    let _permit = acquire_permit();
+    let network = start_network().await;
+    let client = network.get_client();
+    let records = (0..20_000).map(|index| Record::new("bet", &(index, "x".repeat(1_000))).unwrap());
+    assert_eq!(client.submit_in_batches(records).await.unwrap().len(), 5);
+    let mut stream = client.follow_records(Position(0));
+    for index in 0..20_000 {
+        assert_eq!(stream.read_record().await.unwrap().parse_data::<(u32, &str)>().unwrap().0, index);
+    }
+    network.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_filter_selects_records_and_draws() {
+    const KEY: &str = "table/é &kind=+%";
+    let _permit = acquire_permit();
+    let network = start_network().await;
+    let client = network.get_client();
+    let create_record = |kind, key| Record::new(kind, &1).unwrap().with_key(key);
+    let records = [create_record("bet", "other"), create_record("bet", KEY)];
+    client.submit_records(&records).await.unwrap();
+    for key in ["other", KEY] {
+        client.request_draw(create_record("deal", key), key, DrawKind::Shuffle { size: 2 }, 1).await.unwrap();
+    }
+    let table = client.select_records(RecordFilter { key: Some(KEY), kind: None });
+    let records = table.read_records(Position(0), 10).await.unwrap();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| record.position.0)), [1, 3]);
+    assert_eq!(table.read_draws(Position(0), 10).await.unwrap()[0].position, Position(3));
+    let deals = client.select_records(RecordFilter { key: Some(KEY), kind: Some("deal") });
+    assert_eq!(deals.follow_records(Position(0)).read_record().await.unwrap().position, Position(3));
+    network.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_connected_network_writes_and_injects_faults() {
+    let _permit = acquire_permit();
+    let started = start_network().await;
+    let descriptor = started.get_descriptor();
+    let refusal = Network::connect(&descriptor.control_url, "wrong").await.err().unwrap();
+    assert_eq!(refusal.get_status(), Some(401));
+    let network = Network::connect(&descriptor.control_url, &descriptor.control_token).await.unwrap();
+    let fault = parse_fault(json!({"type": "beacon_stall", "operators": [2]}));
+    let id = network.start_fault(&fault).await.unwrap();
+    assert_eq!(started.list_faults(None).await.unwrap()[0].targets, [2]);
+    network.heal_faults().await.unwrap();
+    network.end_fault(id).await.unwrap();
+    assert_eq!(started.list_faults(None).await.unwrap(), []);
+    assert_eq!(started.list_faults(Some(0)).await.unwrap()[0].id, id);
+
+    let records = [Record::new("bet", &1).unwrap()];
+    let other_client = network.get_client().clone().with_instance_id("other");
+    assert_eq!(other_client.submit_records(&records).await.unwrap_err().get_status(), Some(421));
+    assert_eq!(network.get_client().submit_records(&records).await.unwrap().first_position, Position(0));
+    assert!(network.audit_log().await.unwrap_err().to_string().contains("no data directory"));
+    started.audit_log().await.unwrap();
+    let directory = tempfile::tempdir().unwrap();
+    started.export_log(&directory.path().join("log.jsonl")).await.unwrap();
+    assert!(std::fs::read_to_string(directory.path().join("log.jsonl")).unwrap().contains("bet"));
+    started.stop().await.unwrap();
 }

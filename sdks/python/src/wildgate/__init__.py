@@ -1,23 +1,42 @@
 """A thin, typed client for Wildgate, a local BFT test network with a randomness beacon."""
 
 from wildgate.client import Client
+from wildgate.descriptor import NetworkDescriptor
 from wildgate.errors import ApiError, UnknownOutcomeError, WildgateError
-from wildgate.faults import Behavior, FaultOptions, FaultType
-from wildgate.model import Draw, DrawParameters, DrawRequest, Height, ReadyDraw, Receipt, Record, SavedRecord, Status
-from wildgate.network import Network, NetworkDescriptor
+from wildgate.faults import Behavior, FaultOptions, FaultRecord, FaultType
+from wildgate.model import (
+    BeaconRound,
+    Draw,
+    DrawParameters,
+    DrawRequest,
+    Genesis,
+    Height,
+    Proof,
+    ReadyDraw,
+    Receipt,
+    Record,
+    SavedRecord,
+    Status,
+)
+from wildgate.network import Network, NetworkOptions
 
 __all__ = [
     "ApiError",
+    "BeaconRound",
     "Behavior",
     "Client",
     "Draw",
     "DrawParameters",
     "DrawRequest",
     "FaultOptions",
+    "FaultRecord",
     "FaultType",
+    "Genesis",
     "Height",
     "Network",
     "NetworkDescriptor",
+    "NetworkOptions",
+    "Proof",
     "ReadyDraw",
     "Receipt",
     "Record",

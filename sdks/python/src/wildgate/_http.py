@@ -1,45 +1,48 @@
-"""HTTP requests with a bearer token, and retries up to a deadline."""
+"""HTTP requests to one server."""
 
-import json
-import time
 from collections.abc import Mapping
-from http import HTTPStatus
+from contextlib import suppress
 from typing import Any
 
 import urllib3
 
-from wildgate.errors import ApiError
+from wildgate._json import parse_json
+from wildgate._retry import Deadline, retry_request
+from wildgate.errors import ApiError, WildgateError
 
-RETRYABLE_STATUSES = {HTTPStatus.TOO_MANY_REQUESTS, HTTPStatus.SERVICE_UNAVAILABLE, HTTPStatus.GATEWAY_TIMEOUT}
-RETRY_DELAY_S = 0.1
 MAX_IDLE_CONNECTION_COUNT = 512
-
-_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"))
-
-
-def encode_json(value: object) -> bytes:
-    return _ENCODER.encode(value).encode()
 
 
 def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
-    is_problem = response.headers.get("Content-Type", "").startswith("application/problem+json")
-    return ApiError(response.status, response.json()["detail"] if is_problem else str(response.reason))
+    """A proxy answers with its own kind of body, and may give `Retry-After` as a date."""
+    error = ApiError(response.status, " ".join(filter(None, [response.reason, response.headers.get("Location")])))
+    with suppress(ValueError, KeyError, TypeError):
+        problem = parse_json(response.data)
+        error = ApiError(response.status, problem["detail"], problem.get("code"), problem.get("receipt"))
+    with suppress(urllib3.exceptions.InvalidHeader):
+        error.retry_after_s = urllib3.Retry().get_retry_after(response) or 0
+    return error
 
 
 class Endpoint:
-    """One server. Safe to share between threads."""
+    """Safe to share between threads."""
 
-    def __init__(self, url: str, token: str | None) -> None:
+    def __init__(self, url: str, token: str | None, instance_id: str | None) -> None:
+        parts = urllib3.util.parse_url(url)
+        if parts.scheme not in ("http", "https") or not parts.host:
+            raise ValueError(f"{url=} is not an http or https URL")
         self.url = url.rstrip("/")
         self._headers = {"Content-Type": "application/json"}
         if token:
-            self._headers["Authorization"] = f"Bearer {token}"
+            self._headers["Authorization"] = f"Bearer {token.strip()}"
+        if instance_id:
+            self._headers["Wildgate-Instance"] = instance_id
         self._pool = urllib3.PoolManager(maxsize=MAX_IDLE_CONNECTION_COUNT, retries=False)
 
     def close(self) -> None:
         self._pool.clear()
 
-    def send_once(
+    def send_request(
         self,
         method: str,
         path: str,
@@ -48,43 +51,33 @@ class Endpoint:
         headers: Mapping[str, str] | None = None,
         is_stream: bool = False,
     ) -> urllib3.BaseHTTPResponse:
-        return self._pool.request(
-            method,
-            self.url + path,
-            body=body,
-            headers={**self._headers, **(headers or {})},
-            timeout=timeout_s,
-            preload_content=not is_stream,
+        """One attempt. `timeout_s` limits each wait for the server."""
+        # `http.client` encodes a header as Latin-1, so these characters become the value's UTF-8 bytes.
+        utf8_headers = {
+            name: value.encode().decode("latin-1") for name, value in {**self._headers, **(headers or {})}.items()
+        }
+        response = self._pool.request(
+            method, self.url + path, body=body, headers=utf8_headers, timeout=timeout_s, preload_content=not is_stream
         )
+        if not 200 <= response.status < 300:
+            raise read_problem(response)
+        return response
 
-    def send_with_retries(
+    def request_json(
         self,
         method: str,
         path: str,
         timeout_s: float,
         body: bytes | None = None,
         headers: Mapping[str, str] | None = None,
-        is_stream: bool = False,
-    ) -> urllib3.BaseHTTPResponse:
-        """Repeats an idempotent request until it succeeds, is refused, or `timeout_s` has passed."""
-        deadline = time.monotonic() + timeout_s
-        cause: Exception | None = None
-        while (remaining_s := deadline - time.monotonic()) > 0:
-            delay_s = RETRY_DELAY_S
-            try:
-                response = self.send_once(method, path, remaining_s, body, headers, is_stream)
-                if response.status == HTTPStatus.OK:
-                    return response
-                cause = read_problem(response)
-                if response.status not in RETRYABLE_STATUSES:
-                    raise cause
-                delay_s = float(response.headers.get("Retry-After", RETRY_DELAY_S))
-            except urllib3.exceptions.LocationValueError:
-                raise
-            except urllib3.exceptions.HTTPError as error:
-                cause = error
-            time.sleep(max(0, min(delay_s, deadline - time.monotonic())))
-        raise TimeoutError(f"{method} {self.url}{path} did not succeed within {timeout_s=:g}: {cause}")
+    ) -> Any:
+        """One attempt."""
+        text = self.send_request(method, path, timeout_s, body, headers).data
+        try:
+            return parse_json(text)
+        except ValueError:
+            raise WildgateError(f"{method} {self.url}{path} returned {text[:80]!r}; expected JSON") from None
 
-    def get_json(self, path: str, timeout_s: float) -> Any:
-        return self.send_with_retries("GET", path, timeout_s).json()
+    def get_json(self, path: str, deadline: Deadline) -> Any:
+        description = f"GET {self.url}{path}"
+        return retry_request(lambda timeout_s: self.request_json("GET", path, timeout_s), deadline, description)

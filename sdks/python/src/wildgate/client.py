@@ -1,21 +1,25 @@
 """Writes, reads and draws through a gateway's HTTP API."""
 
-import json
-import secrets
 import time
-from collections.abc import Iterable, Iterator, Sequence
-from http import HTTPStatus
-from typing import Any, cast
+from collections.abc import Iterable, Iterator
+from contextlib import closing, suppress
+from typing import Any, BinaryIO, cast
+from urllib.parse import urlencode
 
 import urllib3
 
-from wildgate._http import RETRY_DELAY_S, Endpoint, encode_json
-from wildgate.errors import ApiError, UnknownOutcomeError
+from wildgate._events import read_event_data
+from wildgate._http import Endpoint
+from wildgate._json import encode_json, parse_json
+from wildgate._retry import DEFAULT_TIMEOUT_S, FIRST_RETRY_DELAY_S, Deadline, retry_request
+from wildgate._writer import Writer, select_idempotency_key, split_batches
 from wildgate.model import (
+    BeaconRound,
     Draw,
     DrawParameters,
-    DrawRequest,
+    Genesis,
     Height,
+    Proof,
     ReadyDraw,
     Receipt,
     Record,
@@ -23,133 +27,149 @@ from wildgate.model import (
     Status,
 )
 
-DEFAULT_TIMEOUT_S = 120.0
 PAGE_LIMIT = 10_000
-MAX_BATCH_BYTES = 4 << 20
-MAX_DRAW_WAIT_S = 10.0
-MAX_DRAW_ATTEMPT_COUNT = 10
+# Below the timeout of an attempt.
+MAX_DRAW_WAIT_S = 5.0
+# An idle stream has a comment every 15 s.
+STREAM_IDLE_TIMEOUT_S = 40.0
 
 
-def parse_events(chunks: Iterable[bytes]) -> Iterator[Any]:
-    """Yields the JSON `data` of each complete server-sent event."""
-    pending = b""
-    for chunk in chunks:
-        *events, pending = (pending + chunk).split(b"\n\n")
-        for event in events:
-            lines = [line.removeprefix(b"data:") for line in event.split(b"\n") if line.startswith(b"data:")]
-            if lines:
-                yield json.loads(b"\n".join(lines))
-
-
-def split_batches(records: Iterable[Record]) -> Iterator[list[bytes]]:
-    batch: list[bytes] = []
-    byte_count = 0
-    for encoded in map(encode_json, records):
-        if batch and byte_count + len(encoded) > MAX_BATCH_BYTES:
-            yield batch
-            batch, byte_count = [], 0
-        batch.append(encoded)
-        byte_count += len(encoded)
-    if batch:
-        yield batch
+def format_path(route: str, **parameters: object) -> str:
+    """Omits the parameters that are `None`."""
+    return f"{route}?{urlencode({name.rstrip('_'): value for name, value in parameters.items() if value is not None})}"
 
 
 class Client:
     """A client of one gateway, or of one validator's read routes. Safe to share between threads.
 
     Every call retries through overload, restarts and lost connections for up to `timeout_s`.
-    `token` is the write token of a gateway that is not on loopback.
+    `token` is the write token of a gateway that is not on loopback. With the `instance_id` of `network.json`,
+    any other network at `url` refuses the client.
     """
 
-    def __init__(self, url: str, *, token: str | None = None, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
-        self._endpoint = Endpoint(url, token)
+    def __init__(
+        self,
+        url: str,
+        *,
+        token: str | None = None,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
+        instance_id: str | None = None,
+    ) -> None:
+        self._endpoint = Endpoint(url, token, instance_id)
+        self._writer = Writer(self._endpoint)
         self.timeout_s = timeout_s
 
     def close(self) -> None:
         self._endpoint.close()
 
-    def get_status(self) -> Status:
-        return cast(Status, self._endpoint.get_json("/v1/status", self.timeout_s))
+    def _get_json(self, path: str) -> Any:
+        return self._endpoint.get_json(path, Deadline(self.timeout_s))
 
-    def submit_records(self, records: Iterable[Record], *, idempotency_key: str | None = None) -> Receipt:
+    def get_status(self) -> Status:
+        return cast(Status, self._get_json("/v1/status"))
+
+    def submit_records(
+        self, records: Iterable[Record], *, idempotency_key: str | None = None, allow_late: bool = False
+    ) -> Receipt:
         """Saves `records` at consecutive positions, all or none, exactly once.
 
         Pass `idempotency_key` if the call itself may be repeated, such as after a crash of the caller.
+        Pass `allow_late` if another client has already sent these records, with a draw, and got no result.
         """
-        return self._submit_encoded([encode_json(record) for record in records], idempotency_key)
+        key = select_idempotency_key(idempotency_key)
+        return self._writer.submit_request(list(map(encode_json, records)), key, Deadline(self.timeout_s), allow_late)
 
     def submit_in_batches(self, records: Iterable[Record]) -> list[Receipt]:
         """Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts."""
-        return [self._submit_encoded(batch, None) for batch in split_batches(records)]
+        return [
+            self._writer.submit_request(batch, select_idempotency_key(None), Deadline(self.timeout_s), False)
+            for batch in split_batches(records)
+        ]
 
-    def _submit_encoded(self, records: Sequence[bytes], idempotency_key: str | None) -> Receipt:
-        key = secrets.token_hex(16) if idempotency_key is None else idempotency_key
-        body = b'{"records":[' + b",".join(records) + b"]}"
-        headers = {"Idempotency-Key": key}
-        try:
-            response = self._endpoint.send_with_retries("POST", "/v1/records", self.timeout_s, body, headers)
-        except TimeoutError as error:
-            raise UnknownOutcomeError(key, error) from error
-        return cast(Receipt, response.json())
+    def submit_draw(
+        self,
+        record: Record,
+        draw_id: str,
+        parameters: DrawParameters,
+        *,
+        idempotency_key: str | None = None,
+        round: int | None = None,
+    ) -> int:
+        """Saves `record` as a draw on the next beacon round that is not due. Returns its position.
 
-    def _read_pages(self, name: str, index_field: str, start: int) -> Iterator[Any]:
-        path = f"/v1/{name}?limit={PAGE_LIMIT}&from="
-        while page := self._endpoint.get_json(f"{path}{start}", self.timeout_s)[name]:
-            start = page[-1][index_field] + 1
-            yield from page
+        A repeated call with the same `idempotency_key` returns the position of the first draw. After an
+        `UnknownOutcomeError`, also pass its `round`: the draw then keeps its outcome even if the first attempt
+        was lost, and is saved as `late` if that round is due.
+        """
+        key = select_idempotency_key(idempotency_key)
+        return self._writer.submit_draw(record, draw_id, parameters, key, round, Deadline(self.timeout_s))
 
-    def read_records(self, from_position: int = 0) -> Iterator[SavedRecord]:
-        """Yields the records from `from_position` to the present end of the log."""
-        return self._read_pages("records", "position", from_position)
+    def _read_pages(self, name: str, index_field: str, start: int, **filters: str | None) -> Iterator[Any]:
+        while (page := self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters)))[name]:
+            start = page.get("next_position", page[name][-1][index_field] + 1)
+            yield from page[name]
+
+    def read_records(
+        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None
+    ) -> Iterator[SavedRecord]:
+        """Yields the records from `from_position` to the present end of the log, or those with `key` and `kind`."""
+        return self._read_pages("records", "position", from_position, key=key, kind=kind)
 
     def read_heights(self, from_height: int = 0) -> Iterator[Height]:
         return self._read_pages("heights", "height", from_height)
 
-    def read_draws(self, from_position: int = 0) -> Iterator[Draw]:
-        """Yields the draws, pending or ready, whose records are at or after `from_position`."""
-        return self._read_pages("draws", "position", from_position)
+    def read_draws(self, from_position: int = 0, *, key: str | None = None, kind: str | None = None) -> Iterator[Draw]:
+        """Yields the draws, pending or ready, of the records that `read_records` yields."""
+        return self._read_pages("draws", "position", from_position, key=key, kind=kind)
 
-    def follow_records(self, from_position: int = 0) -> Iterator[SavedRecord]:
+    def follow_records(
+        self, from_position: int = 0, *, key: str | None = None, kind: str | None = None
+    ) -> Iterator[SavedRecord]:
         """Yields records without end. After a lost connection it resumes with no gap and no repeat."""
         while True:
-            path = f"/v1/records/stream?from={from_position}"
-            response = self._endpoint.send_with_retries("GET", path, self.timeout_s, is_stream=True)
-            try:
-                for record in parse_events(response.stream()):
+            response = self._open_stream(format_path("/v1/records/stream", from_=from_position, key=key, kind=kind))
+            # A stream may end inside a character.
+            with closing(response), suppress(urllib3.exceptions.HTTPError, UnicodeDecodeError):
+                for record in map(parse_json, read_event_data(cast(BinaryIO, response))):
                     from_position = record["position"] + 1
                     yield record
-            except urllib3.exceptions.HTTPError:
-                pass  # The next connection resumes at `from_position`.
-            finally:
-                response.close()
-            time.sleep(RETRY_DELAY_S)
+            time.sleep(FIRST_RETRY_DELAY_S)
 
-    def submit_draw(self, record: Record, draw_id: str, parameters: DrawParameters) -> int:
-        """Saves `record` as a draw on the next beacon round that is not due. Returns its position."""
-        attempt_count = 0
-        while True:
-            attempt_count += 1
-            request = {"id": draw_id, "round": self.get_status()["next_draw_round"], **parameters}
-            try:
-                return self.submit_records([{**record, "draw": cast(DrawRequest, request)}])["first_position"]
-            except ApiError as error:
-                # The round fell due before the gateway took the record. Nothing was saved, so
-                # naming a later round does not repeat a draw.
-                if error.status != HTTPStatus.UNPROCESSABLE_ENTITY or attempt_count == MAX_DRAW_ATTEMPT_COUNT:
-                    raise
+    def _open_stream(self, path: str) -> urllib3.BaseHTTPResponse:
+        def send_attempt(timeout_s: float) -> urllib3.BaseHTTPResponse:
+            response = cast(urllib3.HTTPResponse, self._endpoint.send_request("GET", path, timeout_s, is_stream=True))
+            response.auto_close = False
+            if response.connection and response.connection.sock:
+                response.connection.sock.settimeout(STREAM_IDLE_TIMEOUT_S)
+            return response
+
+        return retry_request(send_attempt, Deadline(self.timeout_s), f"GET {self._endpoint.url}{path}")
+
+    def get_draw(self, position: int) -> Draw:
+        return cast(Draw, self._get_json(f"/v1/draws/{position}"))
 
     def wait_for_draw(self, position: int, *, timeout_s: float | None = None) -> ReadyDraw:
         """Waits for the draw's outcome. After a `TimeoutError`, wait again: never submit another draw."""
-        timeout_s = self.timeout_s if timeout_s is None else timeout_s
-        deadline = time.monotonic() + timeout_s
+        deadline = Deadline(self.timeout_s if timeout_s is None else timeout_s)
         while True:
-            remaining_s = max(0, deadline - time.monotonic())
-            wait_ms = round(min(remaining_s, MAX_DRAW_WAIT_S) * 1000)
-            path = f"/v1/draws/{position}?wait={wait_ms}ms"
-            draw = self._endpoint.get_json(path, remaining_s + MAX_DRAW_WAIT_S)
+            remaining_s = deadline.get_remaining_s()
+            path = f"/v1/draws/{position}?wait={round(min(remaining_s, MAX_DRAW_WAIT_S) * 1000)}ms"
+            draw = self._endpoint.get_json(path, Deadline(remaining_s + MAX_DRAW_WAIT_S))
             if draw["status"] == "ready":
                 return cast(ReadyDraw, draw)
-            if time.monotonic() >= deadline:
+            if not deadline.get_remaining_s():
                 raise TimeoutError(
-                    f"the draw at {position=} still waits for beacon round {draw['round']} after {timeout_s=:g}"
+                    f"the draw at {position=} still waits for beacon round {draw['round']} "
+                    f"after timeout_s={deadline.timeout_s:g}"
                 )
+
+    def get_beacon_round(self, round: int) -> BeaconRound:
+        """A committed beacon round in drand's format."""
+        return cast(BeaconRound, self._get_json(f"/drand/public/{round}"))
+
+    def get_genesis(self) -> Genesis:
+        return cast(Genesis, self._get_json("/v1/genesis"))
+
+    def get_proof(self, position: int) -> Proof:
+        """Check the result with `verify_proof`."""
+        return cast(Proof, self._get_json(f"/v1/proofs/{position}"))

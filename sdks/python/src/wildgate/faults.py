@@ -1,7 +1,7 @@
 """The fault vocabulary that scenario files, the command line and the control API share."""
 
 from collections.abc import Sequence
-from typing import Literal, TypedDict
+from typing import Any, Literal, TypedDict
 
 FaultType = Literal[
     "hostile",
@@ -14,6 +14,12 @@ FaultType = Literal[
     "beacon_delay",
     "beacon_drift",
     "beacon_equivocation",
+    "lose_response",
+    "refuse_write",
+    "hold_write",
+    "break_stream",
+    "withhold_round",
+    "leak_round",
 ]
 
 Behavior = Literal[
@@ -60,3 +66,23 @@ class FaultOptions(TypedDict, total=False):
     offset: str
     drift_ms_per_s: float
     colluding: bool
+    kind: str
+    key: str
+    count: int
+    probability: float
+    once_per_kind: bool
+    optional: bool
+    mode: Literal["reset", "504", "hang"]
+    retry_window: str
+    status: Literal[429, 503]
+    after_events: int
+
+
+class FaultRecord(TypedDict):
+    """A fault that has started. `targets` are the indexes that its selector chose."""
+
+    id: int
+    fault: dict[str, Any]
+    targets: list[int]
+    start_unix_ms: int
+    end_unix_ms: int | None

@@ -107,3 +107,24 @@ class Status(TypedDict):
     view: View
     leader: int | None
     next_draw_round: int
+    beacon_period_s: int
+
+
+class BeaconRound(TypedDict):
+    round: int
+    randomness: str
+    signature: str
+
+
+Genesis = dict[str, Any]
+"""The network's public keys and parameters."""
+
+
+class Proof(TypedDict):
+    format_version: int
+    network_id: str
+    position: int
+    height: int
+    record: str
+    path: list[str]
+    segment: str

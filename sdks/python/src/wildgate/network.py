@@ -1,88 +1,109 @@
-"""Starts or attaches to a network, and controls its faults."""
+"""Starts, attaches or connects to a network, and controls its faults."""
 
-import json
 import os
-import tempfile
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from http import HTTPStatus
 from pathlib import Path
-from typing import NotRequired, Self, TypedDict, Unpack, cast
+from typing import Any, Self, TypedDict, Unpack, cast
 
-from wildgate._http import Endpoint, encode_json, read_problem
+import urllib3
+
+from wildgate._http import Endpoint
+from wildgate._json import encode_json
 from wildgate._process import Supervisor, run_command
-from wildgate.client import DEFAULT_TIMEOUT_S, Client
-from wildgate.errors import WildgateError
-from wildgate.faults import Behavior, FaultOptions, FaultType
+from wildgate._retry import DEFAULT_TIMEOUT_S, Deadline
+from wildgate.client import Client
+from wildgate.descriptor import NetworkDescriptor, read_descriptor, read_running_descriptor
+from wildgate.errors import ApiError, WildgateError
+from wildgate.faults import FaultOptions, FaultRecord, FaultType
 
 
-class NodeDescriptor(TypedDict):
-    index: int
-    url: str
-    pid: int | None
+class NetworkOptions(TypedDict, total=False):
+    """The options of `wildgate up` with the same names. `scenario` is a file or a preset."""
+
+    scenario: str | Path | None
+    validators: int | None
+    hostile: int | None
+    seed: int | None
 
 
-class ValidatorDescriptor(NodeDescriptor):
-    behaviors: list[Behavior]
+def format_arguments(options: NetworkOptions) -> Iterator[str]:
+    for name, value in options.items():
+        if name not in NetworkOptions.__annotations__:
+            raise TypeError(f"{name!r} is not a network option; expected one of {list(NetworkOptions.__annotations__)}")
+        if value is not None:
+            yield f"--{name.replace('_', '-')}={value}"
 
 
-class NetworkDescriptor(TypedDict):
-    """The content of `network.json`."""
+def is_inside_run() -> bool:
+    return bool(os.environ.get("WILDGATE_URL") and os.environ.get("WILDGATE_DATA_DIR"))
 
-    network_id: str
-    seed: int
-    beacon_lag: int
-    supervisor_pid: int
-    control_url: str
-    control_token: str
-    dashboard_url: str
-    gateway_url: str
-    write_token: NotRequired[str | None]
-    gateways: list[NodeDescriptor]
-    validators: list[ValidatorDescriptor]
-    operators: list[NodeDescriptor]
+
+def has_enclosing_network() -> bool:
+    return is_inside_run() or bool(os.environ.get("WILDGATE_CONTROL_URL"))
 
 
 class Network:
-    """A running network. Use `start` or `attach`, as a context manager or with `close`."""
+    """A running network. Use `start`, `attach` or `connect`, as a context manager or with `close`."""
 
-    def __init__(self, data_dir: Path) -> None:
-        self.data_dir = data_dir
-        descriptor = self.read_descriptor()
-        self.client = Client(descriptor["gateway_url"], token=descriptor.get("write_token"))
-        self._control = Endpoint(descriptor["control_url"], descriptor["control_token"])
+    def __init__(self, descriptor: NetworkDescriptor, data_dir: Path | None) -> None:
+        self._data_dir = data_dir
+        instance_id = descriptor.get("instance_id")
+        write_token = descriptor.get("write_token") or os.environ.get("WILDGATE_WRITE_TOKEN")
+        self.client = Client(descriptor["gateway_url"], token=write_token, instance_id=instance_id)
+        self._control = Endpoint(descriptor["control_url"], descriptor["control_token"], instance_id)
         self._resources = ExitStack()
 
     @classmethod
     def start(
         cls,
         *,
-        scenario: str | Path | None = None,
-        validators: int | None = None,
-        hostile: int | None = None,
-        seed: int | None = None,
         data_dir: str | Path | None = None,
         timeout_s: float = DEFAULT_TIMEOUT_S,
+        **options: Unpack[NetworkOptions],
     ) -> Self:
         """Starts a network that ends with `close` or with this process, whichever comes first.
 
-        Without `data_dir`, its data is in a temporary directory that `close` removes.
+        Without `data_dir`, its data is in a temporary directory that is removed when it ends.
         """
-        options = {"scenario": scenario, "validators": validators, "hostile": hostile, "seed": seed}
-        arguments = [f"--{name}={value}" for name, value in options.items() if value is not None]
         with ExitStack() as resources:
-            path = Path(data_dir or resources.enter_context(tempfile.TemporaryDirectory(prefix="wildgate-")))
-            supervisor = Supervisor(path, arguments)
+            supervisor = Supervisor(
+                [f"--data-dir={data_dir}" if data_dir else "--temporary", *format_arguments(options)]
+            )
             resources.callback(supervisor.stop)
-            supervisor.wait_until_ready(timeout_s)
-            network = cls(path.absolute())
+            descriptor = supervisor.wait_until_ready(timeout_s)
+            network = cls(descriptor, Path(data_dir or descriptor["data_dir"]).absolute())
             network._resources = resources.pop_all()
             return network
 
     @classmethod
     def attach(cls, data_dir: str | Path | None = None) -> Self:
         """Attaches to the network in `data_dir`, `WILDGATE_DATA_DIR` or `.wildgate`, and never stops it."""
-        return cls(Path(data_dir or os.environ.get("WILDGATE_DATA_DIR") or ".wildgate").absolute())
+        path = Path(data_dir or os.environ.get("WILDGATE_DATA_DIR") or ".wildgate").absolute()
+        return cls(read_running_descriptor(path), path)
+
+    @classmethod
+    def connect(
+        cls, control_url: str | None = None, token: str | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S
+    ) -> Self:
+        """Connects to a network with no shared directory, waiting for it to start, and never stops it.
+
+        The defaults are `WILDGATE_CONTROL_URL` and `WILDGATE_CONTROL_TOKEN`.
+        """
+        control_url = control_url or os.environ.get("WILDGATE_CONTROL_URL")
+        token = token or os.environ.get("WILDGATE_CONTROL_TOKEN")
+        if not control_url or not token:
+            raise WildgateError("pass control_url and token, or set WILDGATE_CONTROL_URL and WILDGATE_CONTROL_TOKEN")
+        with closing(Endpoint(control_url, token, None)) as control:
+            return cls(control.get_json("/v1/descriptor", Deadline(timeout_s)), None)
+
+    @classmethod
+    def attach_or_start(cls, **options: Unpack[NetworkOptions]) -> Self:
+        """The network of the enclosing `wildgate run` or of `WILDGATE_CONTROL_URL`, or else a new one."""
+        if is_inside_run():
+            return cls.attach()
+        return cls.connect() if has_enclosing_network() else cls.start(**options)
 
     def __enter__(self) -> Self:
         return self
@@ -95,33 +116,41 @@ class Network:
         self._control.close()
         self._resources.close()
 
+    @property
+    def data_dir(self) -> Path:
+        if self._data_dir is None:
+            raise WildgateError(f"the network at {self._control.url} has no data directory on this machine")
+        return self._data_dir
+
     def read_descriptor(self) -> NetworkDescriptor:
-        path = self.data_dir / "network.json"
+        if self._data_dir is None:
+            return cast(NetworkDescriptor, self._call_control("GET", "/v1/descriptor"))
+        return read_descriptor(self._data_dir)
+
+    def _call_control(self, method: str, path: str, body: object = None) -> Any:
+        """Not retried, because starting a fault is not idempotent."""
         try:
-            return cast(NetworkDescriptor, json.loads(path.read_bytes()))
-        except FileNotFoundError:
-            raise WildgateError(f"{path} does not exist; start a network with `wildgate up`") from None
+            return self._control.request_json(
+                method, path, DEFAULT_TIMEOUT_S, None if body is None else encode_json(body)
+            )
+        except urllib3.exceptions.HTTPError as error:
+            raise WildgateError(f"{method} {self._control.url}{path} got no response: {error}") from error
 
     def start_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> int:
-        """Returns the fault's id once it is in force. Not retried, because it is not idempotent."""
-        body = encode_json({"type": fault_type, **options})
-        response = self._control.send_once("POST", "/v1/faults", DEFAULT_TIMEOUT_S, body)
-        if response.status >= HTTPStatus.BAD_REQUEST:
-            raise read_problem(response)
-        return int(response.json()["id"])
-
-    def _delete_faults(self, path: str) -> None:
-        response = self._control.send_once("DELETE", path, DEFAULT_TIMEOUT_S)
-        if response.status >= HTTPStatus.BAD_REQUEST and response.status != HTTPStatus.NOT_FOUND:
-            raise read_problem(response)
+        """Returns the fault's id once it is in force."""
+        return int(self._call_control("POST", "/v1/faults", {"type": fault_type, **options})["id"])
 
     def end_fault(self, fault_id: int) -> None:
         """Does nothing if the fault has already ended."""
-        self._delete_faults(f"/v1/faults/{fault_id}")
+        try:
+            self._call_control("DELETE", f"/v1/faults/{fault_id}")
+        except ApiError as error:
+            if error.status != HTTPStatus.NOT_FOUND:
+                raise
 
     def heal_faults(self) -> None:
         """Ends all faults and cancels the scheduled ones."""
-        self._delete_faults("/v1/faults")
+        self._call_control("DELETE", "/v1/faults")
 
     @contextmanager
     def inject_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> Iterator[None]:
@@ -131,6 +160,13 @@ class Network:
             yield
         finally:
             self.end_fault(fault_id)
+
+    def list_faults(self, since_unix_ms: float | None = None) -> list[FaultRecord]:
+        """The faults in force, and those that ended at or after `since_unix_ms`."""
+        if since_unix_ms is None:
+            return list(self._call_control("GET", "/v1/faults")["faults"])
+        records = self._call_control("GET", "/v1/timeline")["faults"]
+        return [record for record in records if (record["end_unix_ms"] or since_unix_ms) >= since_unix_ms]
 
     def export_log(self, path: str | Path) -> None:
         run_command("export", Path(path).absolute(), "--data-dir", self.data_dir)

@@ -1,12 +1,14 @@
-"""The `wildgate_network` and `wildgate_client` fixtures; pytest loads them once the SDK is installed."""
+"""The `wildgate_*` fixtures; pytest loads them once the SDK is installed."""
 
-import os
+import json
 from collections.abc import Generator, Iterator
+from typing import Any
 
 import pytest
 
 from wildgate.client import Client
-from wildgate.network import Network
+from wildgate.errors import WildgateError
+from wildgate.network import Network, has_enclosing_network
 
 NETWORK_OPTIONS = {
     "scenario": (str, "scenario file or preset"),
@@ -14,25 +16,33 @@ NETWORK_OPTIONS = {
     "hostile": (int, "number of hostile validators"),
     "seed": (int, "seed of the keys, the beacon values and the faults"),
 }
-NETWORK_SUMMARY = pytest.StashKey[str]()
+TEST_START_UNIX_MS = pytest.StashKey[float]()
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
-    group = parser.getgroup("wildgate", "the network that the wildgate_network fixture starts")
+    group = parser.getgroup("wildgate", "the networks that the wildgate fixtures start")
     for name, (value_type, description) in NETWORK_OPTIONS.items():
-        group.addoption(f"--wildgate-{name}", type=value_type, metavar=name.upper(), help=description)
+        group.addoption(f"--wildgate-{name.replace('_', '-')}", type=value_type, metavar=name.upper(), help=description)
+
+
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "wildgate(**options): arguments of Network.start for wildgate_fresh_network")
+
+
+def read_options(config: pytest.Config) -> dict[str, Any]:
+    return {name: value for name in NETWORK_OPTIONS if (value := config.getoption(f"wildgate_{name}")) is not None}
 
 
 @pytest.fixture(scope="session")
 def wildgate_network(pytestconfig: pytest.Config) -> Iterator[Network]:
-    """The network of the enclosing `wildgate run`, or else one that lasts for the test session."""
-    options = {name: pytestconfig.getoption(f"wildgate_{name}") for name in NETWORK_OPTIONS}
-    is_inside_run = "WILDGATE_URL" in os.environ and "WILDGATE_DATA_DIR" in os.environ
-    if is_inside_run and any(value is not None for value in options.values()):
-        raise pytest.UsageError("--wildgate-* options have no effect inside `wildgate run`; pass them to it instead")
-    with Network.attach() if is_inside_run else Network.start(**options) as network:
-        descriptor = network.read_descriptor()
-        pytestconfig.stash[NETWORK_SUMMARY] = f"seed {descriptor['seed']}, {len(descriptor['validators'])} validators"
+    """The network of the enclosing `wildgate run` or of `WILDGATE_CONTROL_URL`, or else one for the test session."""
+    options = read_options(pytestconfig)
+    if options and has_enclosing_network():
+        raise pytest.UsageError(
+            "--wildgate-* options have no effect inside `wildgate run` or with WILDGATE_CONTROL_URL; "
+            "pass them to the command that starts the network"
+        )
+    with Network.attach_or_start(**options) as network:
         yield network
 
 
@@ -42,10 +52,34 @@ def wildgate_client(wildgate_network: Network) -> Client:
     return wildgate_network.client
 
 
+@pytest.fixture
+def wildgate_fresh_network(request: pytest.FixtureRequest) -> Iterator[Network]:
+    """A network for this test alone. `@pytest.mark.wildgate(validators=4)` overrides the command line's options."""
+    options = read_options(request.config)
+    for marker in reversed(list(request.node.iter_markers("wildgate"))):
+        options |= marker.kwargs
+    with Network.start(**options) as network:
+        yield network
+
+
+def describe_network(network: Network, since_unix_ms: float) -> Iterator[str]:
+    try:
+        descriptor = network.read_descriptor()
+        yield f"seed {descriptor['seed']}, {len(descriptor['validators'])} validators"
+        for record in network.list_faults(since_unix_ms):
+            state = "in force" if record["end_unix_ms"] is None else "ended during the test"
+            yield f"fault {state}: {json.dumps({**record['fault'], 'targets': record['targets']})}"
+    except WildgateError as error:
+        yield f"the faults are unknown: {error}"
+
+
 @pytest.hookimpl(wrapper=True)
 def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
-    """Shows the seed with each failure, so that its faults can be repeated."""
+    """Shows each network's seed and faults with a failure, so that it can be explained and repeated."""
     report = yield
-    if report.failed and (summary := item.config.stash.get(NETWORK_SUMMARY, None)):
-        report.sections.append(("wildgate network", summary))
+    start_unix_ms = item.stash.setdefault(TEST_START_UNIX_MS, report.start * 1000)
+    if report.failed and report.when != "teardown":
+        fixture_values = getattr(item, "funcargs", {}).values()
+        for network in {value for value in fixture_values if isinstance(value, Network)}:
+            report.sections.append(("wildgate network", "\n".join(describe_network(network, start_unix_ms))))
     return report

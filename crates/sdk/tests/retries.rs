@@ -1,0 +1,119 @@
+//! The retry rules against a mock gateway, with the responses that a proxy may give.
+
+use std::time::{Duration, SystemTime};
+
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpListener;
+use tokio::task::JoinHandle;
+use wildgate_sdk::{Client, DrawKind, Error, Position, Record, WriteIdentity};
+
+const RECEIPT: &str = "200 OK\r\n\r\n{\"first_position\": 5, \"record_count\": 1, \"height\": 2}";
+const ROUND_DUE: &str =
+    "422 Due\r\n\r\n{\"title\": \"\", \"status\": 422, \"detail\": \"\", \"code\": \"round_due\"}";
+const CLOSE: &str = "close";
+const HANG: &str = "hang";
+
+/// Each response is the text after `HTTP/1.0 `. The task returns the requests' texts.
+async fn serve_responses(responses: &[&str]) -> (Client, JoinHandle<Vec<String>>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = Client::new(&format!("http://{}", listener.local_addr().unwrap())).unwrap();
+    let responses: Vec<String> = responses.iter().map(|&response| response.into()).collect();
+    let task = tokio::spawn(async move {
+        let mut requests = Vec::new();
+        for response in responses {
+            let (mut stream, mut head) = (BufReader::new(listener.accept().await.unwrap().0), String::new());
+            while stream.read_line(&mut head).await.unwrap() > 2 {}
+            let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")?.parse().ok());
+            (&mut stream).take(length.unwrap_or(0)).read_to_string(&mut head).await.unwrap();
+            requests.push(head);
+            match response.as_str() {
+                CLOSE => {}
+                HANG => _ = stream.read_u8().await,
+                _ => stream.write_all(format!("HTTP/1.0 {response}").as_bytes()).await.unwrap(),
+            }
+        }
+        requests
+    });
+    (client.with_token("write").with_instance_id("7"), task)
+}
+
+fn create_bet() -> Record {
+    Record::new("bet", &1).unwrap()
+}
+
+#[tokio::test]
+async fn a_resend_is_the_same_request_and_allows_late_only_after_an_unknown_result() {
+    for (response, is_unknown) in [
+        ("408 Request Timeout\r\n\r\n", false),
+        ("429 Too Many Requests\r\nRetry-After: soon\r\n\r\n", false),
+        ("503 Service Unavailable\r\n\r\n[]", false),
+        ("502 Bad Gateway\r\n\r\n<html>", true),
+        ("504 Gateway Timeout\r\n\r\n{}", true),
+        ("200 OK\r\nContent-Length: 100\r\n\r\n{", true),
+        (CLOSE, true),
+        (HANG, true),
+    ] {
+        let (client, requests) = serve_responses(&[response, RECEIPT]).await;
+        let receipt = client.submit_records_with_key("café", &[create_bet()]).await.unwrap();
+        assert_eq!(receipt.first_position, Position(5));
+        let requests = requests.await.unwrap();
+        for text in ["POST /v1/records ", "Bearer write", "wildgate-instance: 7", "idempotency-key: café"] {
+            assert!(requests[0].contains(text), "{requests:?}");
+        }
+        let path = if is_unknown { "/v1/records?allow_late=true" } else { "/v1/records" };
+        assert_eq!(requests[1], requests[0].replace("/v1/records", path), "after {response:?}");
+    }
+}
+
+#[tokio::test]
+async fn retry_after_may_be_a_date() {
+    let date = httpdate::fmt_http_date(SystemTime::now() + Duration::from_secs(2));
+    let (client, _) = serve_responses(&[&format!("503 Busy\r\nRetry-After: {date}\r\n\r\n"), RECEIPT]).await;
+    client.submit_records(&[create_bet()]).await.unwrap();
+    assert!(SystemTime::now() >= httpdate::parse_http_date(&date).unwrap());
+}
+
+#[tokio::test]
+async fn a_redirect_and_invalid_arguments_are_errors() {
+    assert!(matches!(Client::new("localhost:80"), Err(Error::Url(_))));
+    let (client, _) = serve_responses(&["301 Moved Permanently\r\nLocation: /moved\r\n\r\n"]).await;
+    for key in ["a\nb", " a", "a ", "a\0"] {
+        let result = client.submit_records_with_key(key, &[create_bet()]).await;
+        assert!(matches!(result, Err(Error::IdempotencyKey(_))), "{result:?}");
+    }
+    let error = client.submit_records(&[create_bet()]).await.unwrap_err();
+    assert_eq!(error.to_string(), "301 Moved Permanently: /moved");
+}
+
+#[tokio::test]
+async fn a_draw_changes_its_round_only_after_a_refusal() {
+    let create_status = |round: u64| {
+        let status = serde_json::json!({
+            "network_id": "00".repeat(32), "ready": true, "committed_height": 1, "record_count": 0,
+            "view": {"epoch": 0, "attempt": 0}, "leader": 0, "next_draw_round": round, "beacon_period_s": 1,
+        });
+        format!("200 OK\r\n\r\n{status}")
+    };
+    let (client, requests) =
+        serve_responses(&[&create_status(3), ROUND_DUE, &create_status(4), CLOSE, RECEIPT]).await;
+    let (kind, identity) = (DrawKind::Shuffle { size: 2 }, WriteIdentity::default());
+    assert_eq!(client.submit_draw(create_bet(), "hand-1", kind, 1, &identity).await.unwrap(), Position(5));
+    let requests = requests.await.unwrap();
+    let describe_write =
+        |index: usize| (requests[index].contains("\"round\":4"), requests[index].contains("allow_late"));
+    assert_eq!([1, 3, 4].map(describe_write), [(false, false), (true, false), (true, true)]);
+}
+
+#[tokio::test]
+async fn a_stream_with_crlf_resumes_after_a_partial_event() {
+    let create_line =
+        |position: u64| format!(r#"data:{{"position":{position},"height":1,"kind":"bet","data":1}}"#);
+    let first = format!("200 OK\r\n\r\n\u{feff}{}\r\n\r\n{}\r\n", create_line(0), create_line(1));
+    let (client, requests) =
+        serve_responses(&[&first, &format!("200 OK\r\n\r\n{}\n\n", create_line(1))]).await;
+    let mut stream = client.follow_records(Position(0));
+    for position in 0..2 {
+        assert_eq!(stream.read_record().await.unwrap().position, Position(position));
+    }
+    assert!(requests.await.unwrap()[1].starts_with("GET /v1/records/stream?from=1 "));
+}

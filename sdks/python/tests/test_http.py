@@ -1,0 +1,165 @@
+"""The retry rules against a mock gateway, with the responses that a proxy may give."""
+
+import email.utils
+import io
+import json
+import pickle
+import random
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from typing import Any, NamedTuple
+
+import pytest
+
+from wildgate import ApiError, Client, Record, UnknownOutcomeError, WildgateError
+from wildgate._events import read_event_data
+from wildgate._json import encode_json, parse_json
+
+BET: Record = {"kind": "bet", "data": 1}
+RECEIPT = '200 OK\r\n\r\n{"first_position": 5}'
+ROUND_DUE = '422 Unprocessable Entity\r\n\r\n{"detail": "due", "code": "round_due"}'
+CLOSE, HANG = "close", "hang"
+
+
+class Request(NamedTuple):
+    path: str
+    headers: dict[str, str]
+    body: bytes
+
+
+def create_status(next_draw_round: int) -> str:
+    return f'200 OK\r\n\r\n{{"next_draw_round": {next_draw_round}}}'
+
+
+@contextmanager
+def serve_responses(*responses: str, **client_options: Any) -> Iterator[tuple[Client, list[Request]]]:
+    """Each response is the text after `HTTP/1.0 `. All of them must be requested."""
+    requests: list[Request] = []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+            requests.append(Request(self.path, dict(self.headers), body))
+            response = responses[len(requests) - 1]
+            if response not in (CLOSE, HANG):
+                self.wfile.write(f"HTTP/1.0 {response.removesuffix(HANG)}".encode())
+            if response.endswith(HANG):
+                self.rfile.read()
+
+        def do_POST(self) -> None:
+            self.do_GET()
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
+        try:
+            yield Client(f"http://127.0.0.1:{server.server_port}", **client_options), requests
+        finally:
+            server.shutdown()
+    assert len(requests) == len(responses)
+
+
+@pytest.mark.parametrize(
+    ("response", "is_unknown"),
+    [
+        ("408 Request Timeout\r\n\r\n", False),
+        ("429 Too Many Requests\r\nRetry-After: soon\r\n\r\n", False),
+        ("503 Service Unavailable\r\nContent-Type: application/problem+json\r\n\r\n[]", False),
+        ("502 Bad Gateway\r\n\r\n<html>", True),
+        ("504 Gateway Timeout\r\n\r\n{}", True),
+        ("200 OK\r\nContent-Length: 100\r\n\r\n{", True),
+        (CLOSE, True),
+        (HANG, True),
+    ],
+)
+def test_resend_is_the_same_request_and_allows_late_only_after_an_unknown_result(
+    response: str, is_unknown: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr("wildgate._retry.FIRST_ATTEMPT_TIMEOUT_S", 2)
+    with serve_responses(response, RECEIPT, token="write", instance_id="7") as (client, requests):
+        assert client.submit_records([BET])["first_position"] == 5
+    first, second = requests
+    assert (first.path, second.path) == ("/v1/records", "/v1/records?allow_late=true" if is_unknown else "/v1/records")
+    assert (first.headers, first.body) == (second.headers, second.body)
+    assert first.headers.items() >= {("Authorization", "Bearer write"), ("Wildgate-Instance", "7")}
+    assert first.headers["Idempotency-Key"]
+
+
+def test_retry_after_may_be_a_date() -> None:
+    retry_time = int(time.time()) + 2
+    response = f"503 Service Unavailable\r\nRetry-After: {email.utils.formatdate(retry_time, usegmt=True)}\r\n\r\n"
+    with serve_responses(response, RECEIPT) as (client, _):
+        client.submit_records([BET])
+        assert time.time() >= retry_time
+
+
+@pytest.mark.parametrize(
+    ("response", "message"),
+    [
+        ("301 Moved Permanently\r\nLocation: /moved\r\n\r\n", "HTTP 301.*/moved"),
+        ("200 OK\r\n\r\n<html>", "<html>.*expected JSON"),
+    ],
+)
+def test_response_of_another_server_is_an_error(response: str, message: str) -> None:
+    with serve_responses(response) as (client, _), pytest.raises(WildgateError, match=message):
+        client.submit_records([BET])
+
+
+def test_draw_changes_its_round_only_after_a_refusal() -> None:
+    with serve_responses(create_status(3), ROUND_DUE, create_status(4), CLOSE, RECEIPT) as (client, requests):
+        assert client.submit_draw(BET, "hand-1", {"type": "shuffle", "size": 2, "count": 1}) == 5
+    writes = [
+        (json.loads(body)["records"][0]["draw"]["round"], "allow_late" in path) for path, _, body in requests if body
+    ]
+    assert writes == [(3, False), (4, False), (4, True)]
+
+
+def test_refused_connection_is_not_an_unknown_result() -> None:
+    with socket.socket() as unlistened:
+        unlistened.bind(("127.0.0.1", 0))
+        client = Client(f"http://127.0.0.1:{unlistened.getsockname()[1]}", timeout_s=0.2)
+        with pytest.raises(UnknownOutcomeError, match="refused"):
+            client.submit_records([BET])
+    assert not client._writer._unresolved_rounds
+
+
+def test_stream_without_chunks_is_read_at_once_and_resumes_after_a_partial_event() -> None:
+    first = '200 OK\r\n\r\n\ufeffdata: {"position": 0}\r\n\r\ndata: {"position": 1}\r\n'
+    with serve_responses(first, f'200 OK\r\n\r\ndata:{{"position": 1}}\n\n{HANG}') as (client, requests):
+        records = client.follow_records()
+        assert [next(records)["position"] for _ in range(2)] == [0, 1]
+        del records
+    assert requests[1].path == "/v1/records/stream?from=1"
+
+
+@pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
+def test_events_are_parsed_with_any_line_ending(newline: str) -> None:
+    text = ':\n\nid: 0\ndata: ["é\u2028",\ndata: 1]\n\nid: 1\ndata: 2\n\nid: 2\ndata: 3'.replace("\n", newline)
+    assert list(read_event_data(io.BytesIO(text.encode()))) == ['["é\u2028",\n1]', "2"]
+
+
+def test_integers_of_any_length_survive_encoding() -> None:
+    generator = random.Random(1)
+    for _ in range(50):
+        value = {"é\ud800": [generator.randrange(-(10**9000), 10**9000) >> generator.randrange(30_000), 1.5, None]}
+        assert parse_json(encode_json(value)) == value
+
+
+def test_invalid_arguments_are_refused_at_once() -> None:
+    with pytest.raises(ValueError, match="url='localhost:80'"):
+        Client("localhost:80")
+    with serve_responses() as (client, _):
+        for key in ["a\nb", " a", "a ", "a\0"]:
+            with pytest.raises(ValueError, match="idempotency_key"):
+                client.submit_records([BET], idempotency_key=key)
+        with pytest.raises(ValueError, match="float"):
+            client.submit_records([{"kind": "bet", "data": float("nan")}])
+
+
+def test_errors_survive_pickling() -> None:
+    for error in [ApiError(422, "due", "round_due"), UnknownOutcomeError("key", TimeoutError("late"), 7)]:
+        copy = pickle.loads(pickle.dumps(error))
+        assert (type(copy), str(copy)) == (type(error), str(error))

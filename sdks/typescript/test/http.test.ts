@@ -1,0 +1,108 @@
+/** The retry rules against a mock gateway, with the responses that a proxy may give. */
+
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type IncomingHttpHeaders } from "node:http";
+import type { AddressInfo } from "node:net";
+import { text as readText } from "node:stream/consumers";
+import { test, type TestContext } from "node:test";
+
+import { Client, type LogRecord } from "wildgate";
+
+const BET = { kind: "bet", data: 1 };
+const RECEIPT = '200 OK\r\n\r\n{"first_position": 5}';
+const ROUND_DUE = '422 Unprocessable Entity\r\n\r\n{"detail": "due", "code": "round_due"}';
+const [CLOSE, HANG] = ["close", "hang"];
+
+/** Each response is the text after `HTTP/1.0 `. */
+async function serveResponses(context: TestContext, responses: string[]) {
+  const requests: { path?: string; headers: IncomingHttpHeaders; body: string }[] = [];
+  const server = createServer((request) => {
+    void readText(request).then((body) => {
+      const response = responses[requests.push({ path: request.url, headers: request.headers, body }) - 1];
+      if (response !== HANG) request.socket.end(response === CLOSE ? "" : `HTTP/1.0 ${response}`);
+    });
+  }).listen(0, "127.0.0.1");
+  context.after(() => server.close().closeAllConnections());
+  await once(server, "listening");
+  const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
+  return { client: new Client(url, { token: "write", instanceId: "7", timeoutMs: Infinity }), requests };
+}
+
+for (const [response, isUnknown] of [
+  ["408 Request Timeout\r\n\r\n", false],
+  ["429 Too Many Requests\r\nRetry-After: soon\r\n\r\n", false],
+  ["503 Service Unavailable\r\nContent-Type: application/problem+json\r\n\r\nnull", false],
+  ["502 Bad Gateway\r\n\r\n<html>", true],
+  ["504 Gateway Timeout\r\n\r\n{}", true],
+  ["200 OK\r\nContent-Length: 100\r\n\r\n{", true],
+  [CLOSE, true],
+  [HANG, true],
+] as const) {
+  test(`the resend after ${JSON.stringify(response)} is the same, with allow_late ${isUnknown}`, async (context) => {
+    const { client, requests } = await serveResponses(context, [response, RECEIPT]);
+    assert.equal((await client.submitRecords([BET])).first_position, 5);
+    const [first, second] = requests;
+    assert.equal(first?.path, "/v1/records");
+    assert.deepEqual(second, { ...first, path: isUnknown ? "/v1/records?allow_late=true" : "/v1/records" });
+    assert.deepEqual(
+      [first.headers.authorization, first.headers["wildgate-instance"]],
+      ["Bearer write", "7"],
+    );
+    assert(first.headers["idempotency-key"]);
+  });
+}
+
+test("Retry-After may be a date", async (context) => {
+  const retryDate = new Date(Date.now() + 2000).toUTCString();
+  const { client } = await serveResponses(context, [
+    `503 Busy\r\nRetry-After: ${retryDate}\r\n\r\n`,
+    RECEIPT,
+  ]);
+  await client.submitRecords([BET]);
+  assert(Date.now() >= Date.parse(retryDate) - 10);
+});
+
+test("the response of another server is an error", async (context) => {
+  const responses = ["301 Moved Permanently\r\nLocation: /moved\r\n\r\n", "200 OK\r\n\r\n<html>"];
+  const { client } = await serveResponses(context, responses);
+  await assert.rejects(client.submitRecords([BET]), /HTTP 301.*\/moved/);
+  await assert.rejects(client.submitRecords([BET]), /<html>.*expected JSON/);
+});
+
+test("a draw changes its round only after a refusal", async (context) => {
+  const createStatus = (round: number) => `200 OK\r\n\r\n{"next_draw_round": ${round}}`;
+  const responses = [createStatus(3), ROUND_DUE, createStatus(4), CLOSE, RECEIPT];
+  const { client, requests } = await serveResponses(context, responses);
+  assert.equal(await client.submitDraw(BET, "hand-1", { type: "shuffle", size: 2, count: 1 }), 5);
+  const writes = requests
+    .filter(({ body }) => body)
+    .map(({ path, body }) => [(JSON.parse(body) as { records: LogRecord[] }).records[0]?.draw?.round, path]);
+  assert.deepEqual(writes, [
+    [3, "/v1/records"],
+    [4, "/v1/records"],
+    [4, "/v1/records?allow_late=true"],
+  ]);
+});
+
+test("a stream with CRLF resumes after a partial event", async (context) => {
+  const { client, requests } = await serveResponses(context, [
+    '200 OK\r\n\r\n\ufeffdata: {"position": 0}\r\n\r\ndata: {"position": 1}\r\n',
+    '200 OK\r\n\r\ndata:{"position": 1}\n\n',
+  ]);
+  const records = client.followRecords();
+  assert.deepEqual(
+    [(await records.next()).value, (await records.next()).value],
+    [{ position: 0 }, { position: 1 }],
+  );
+  assert.equal(requests[1]?.path, "/v1/records/stream?from=1");
+});
+
+test("invalid arguments are refused at once", async (context) => {
+  assert.throws(() => new Client("localhost:80"), /url "localhost:80"/);
+  const { client, requests } = await serveResponses(context, []);
+  for (const idempotencyKey of ["a\nb", " a", "a ", "a\0", "\ud800"])
+    await assert.rejects(client.submitRecords([BET], { idempotencyKey }), /TypeError: idempotencyKey/);
+  await assert.rejects(client.submitRecords([{ kind: "bet", data: { cents: NaN } }]), /"cents" is NaN/);
+  assert.deepEqual(requests, []);
+});
