@@ -15,6 +15,8 @@ use crate::rate_limiter::RateLimiter;
 const MUTE_DURATION: Duration = Duration::from_secs(1);
 /// A validator that sent an invalid certificate causes no check for this long, except in a view that it leads.
 const CHECK_SUSPENSION: Duration = Duration::from_secs(30);
+/// While a view is on time, all peers together cause one failed check in this time, after the first two.
+const FAILED_CHECK_COST: Duration = Duration::from_millis(250);
 /// Between the checks that any validators' status requests cause.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -43,6 +45,7 @@ struct PeerBudget {
 #[derive(Default)]
 pub(crate) struct Budgets {
     peers: BTreeMap<Peer, PeerBudget>,
+    failed_checks: RateLimiter,
     status_checks: RateLimiter,
     read_commits: RateLimiter,
 }
@@ -56,11 +59,17 @@ impl Budgets {
         self.peers.get(&peer).is_none_or(|budget| budget.check_resume_time <= now)
     }
 
+    /// Whether invalid certificates are arriving, so that further checks should wait until the view is late.
+    pub fn has_frequent_failures(&self, now: Duration) -> bool {
+        self.failed_checks.get_ready_time(FAILED_CHECK_COST) > now
+    }
+
     pub fn record_violation(&mut self, now: Duration, peer: Peer, violation: &Violation) {
         let budget = self.peers.entry(peer).or_default();
         budget.mute_end_time = now + MUTE_DURATION;
         if matches!(violation, Violation::Certificate(_) | Violation::Segment(_)) {
             budget.check_resume_time = now + CHECK_SUSPENSION;
+            self.failed_checks.reserve_cost(now, FAILED_CHECK_COST, FAILED_CHECK_COST);
         }
     }
 

@@ -97,16 +97,30 @@ impl OpenProposal {
         self.refusers.insert(sender);
     }
 
+    /// When a quorum of votes should have arrived.
+    pub fn get_late_time(&self, context: &Context) -> Duration {
+        let is_first_round = self.get_parent_certificate().vote.rank.view < context.view;
+        let round_count = if is_first_round { self.block.rank.step } else { 1 };
+        self.start_time + context.timing.scale_base_timeout(REFUSAL_FACTOR) * round_count
+    }
+
+    /// A reply that may be a refusal was dropped unchecked, so it is requested again if the votes are late.
+    pub fn record_dropped_reply(&mut self, context: &Context) {
+        let late_time = self.get_late_time(context);
+        if context.now < late_time {
+            self.resend_time = self.resend_time.min(late_time);
+        }
+    }
+
     /// Whether to give this proposal up for one on `highest`. Hostile validators can show ever higher
     /// certificates, so the votes get a round's time unless a quorum is out of reach.
     pub fn poll_replacement(&self, context: &Context, highest: &VoteData, effects: &mut Effects) -> bool {
         if highest.rank <= self.get_parent_certificate().vote.rank {
             return false;
         }
-        let wait_time = context.timing.scale_base_timeout(REFUSAL_FACTOR) * self.block.rank.step;
         highest.rank >= self.block.rank
             || self.refusers.len() > context.committee.get_fault_limit()
-            || effects.timers.poll_timer(Timer::Refusal, self.start_time + wait_time)
+            || effects.timers.poll_timer(Timer::Refusal, self.get_late_time(context))
     }
 
     /// Sends the proposal, when due, to each validator whose vote is missing.

@@ -41,9 +41,10 @@ pub(crate) struct Proposer {
     new_certificate: Option<NewCertificate>,
     /// Their votes are ignored for the rest of the view, so each costs at most one search.
     invalid_signers: BTreeSet<ValidatorIndex>,
-    /// The validators that have shown a deferred certificate. Each causes at most one pairing check.
+    /// The validators that have shown a deferred certificate.
     deferred_senders: BTreeSet<ValidatorIndex>,
-    last_invalid_certificate: Option<QuorumCertificate>,
+    /// One of those was invalid. Its sender is not to blame, so the further ones are left to their senders.
+    has_invalid_deferred: bool,
     /// A recovering validator is waiting for a later epoch.
     pub has_recovering_peer: bool,
 }
@@ -108,15 +109,25 @@ impl Proposer {
         if rank <= open.get_parent_certificate().vote.rank || !self.deferred_senders.insert(sender) {
             return;
         }
-        let is_usable = rank <= certificates.get_highest().vote.rank
-            || (certificates.contains_block(&certificate.vote.block)
-                && self.last_invalid_certificate.as_ref() != Some(&certificate)
-                && certificates.accept_certificate(&certificate, effects).is_ok());
-        if is_usable {
+        let may_verify = !self.has_invalid_deferred && certificates.contains_block(&certificate.vote.block);
+        if rank > certificates.get_highest().vote.rank && may_verify {
+            self.has_invalid_deferred = certificates.accept_certificate(&certificate, effects).is_err();
+        }
+        if rank <= certificates.get_highest().vote.rank {
             open.record_refusal(sender);
         } else {
-            self.last_invalid_certificate = Some(certificate);
             open.send_proposal(sender, effects);
+        }
+    }
+
+    /// Whether the votes for the open proposal are late, perhaps because validators refuse it.
+    pub fn is_round_late(&self, context: &Context) -> bool {
+        self.open.as_ref().is_some_and(|open| open.get_late_time(context) <= context.now)
+    }
+
+    pub fn record_dropped_reply(&mut self, context: &Context) {
+        if let Some(open) = &mut self.open {
+            open.record_dropped_reply(context);
         }
     }
 

@@ -254,22 +254,25 @@ impl Replica {
         message: Message,
         history: &dyn History,
     ) -> Result<(), Violation> {
-        let may_check = self.may_check(sender);
         match message {
-            Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
-            Message::TimeoutAggregate(aggregate) if may_check => {
-                self.handle_timeout_aggregate(sender, &aggregate)?
-            }
-            Message::Evidence(evidence) if may_check => self.handle_evidence(sender, &evidence)?,
-            Message::Status { nonce, evidence } if may_check => {
-                self.handle_evidence(sender, &evidence)?;
-                self.startup.record_status(sender, nonce);
-            }
-            Message::SyncResponse(response) if may_check => self.handle_sync_response(sender, &response)?,
             Message::TimeoutAggregate(_)
             | Message::Evidence(_)
             | Message::Status { .. }
-            | Message::SyncResponse(_) => {}
+            | Message::SyncResponse(_)
+                if !self.may_check(sender) =>
+            {
+                if let Some(proposer) = &mut self.proposer {
+                    proposer.record_dropped_reply(&self.context);
+                }
+            }
+            Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
+            Message::TimeoutAggregate(aggregate) => self.handle_timeout_aggregate(sender, &aggregate)?,
+            Message::Evidence(evidence) => self.handle_evidence(sender, &evidence)?,
+            Message::Status { nonce, evidence } => {
+                self.handle_evidence(sender, &evidence)?;
+                self.startup.record_status(sender, nonce);
+            }
+            Message::SyncResponse(response) => self.handle_sync_response(sender, &response)?,
             Message::DeferredCertificate(certificate) => {
                 if let Some(proposer) = &mut self.proposer {
                     proposer.handle_deferred_certificate(
@@ -340,13 +343,18 @@ impl Replica {
         }
     }
 
-    /// Whether `sender` may cause pairing checks: it has sent no invalid certificate lately, or it leads this view
-    /// or the next.
+    /// Whether `sender` may cause pairing checks. The leaders of this view and the next always may.
     fn may_check(&self, sender: ValidatorIndex) -> bool {
         let Context { now, view, leader, schedule, .. } = &self.context;
-        sender == *leader
-            || sender == schedule.get_leader(view.get_next_attempt().attempt)
-            || self.budgets.allows_checks(*now, Peer::Validator(sender))
+        if sender == *leader || sender == schedule.get_leader(view.get_next_attempt().attempt) {
+            return true;
+        }
+        let is_late = || {
+            self.is_view_overdue()
+                || self.proposer.as_ref().is_some_and(|proposer| proposer.is_round_late(&self.context))
+        };
+        self.budgets.allows_checks(*now, Peer::Validator(sender))
+            && (!self.budgets.has_frequent_failures(*now) || is_late())
     }
 
     /// Returns whether a quorum of votes has arrived.

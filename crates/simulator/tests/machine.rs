@@ -46,10 +46,18 @@ fn each_validator_pays_for_one_signature_per_block() {
 fn overloaded_network_uses_its_whole_core_and_half_of_it_beside_busy_loops() {
     for (neighbor_count, expected_cores) in [(0, 0.9..1.01), (1, 0.45..0.51), (4, 0.45..0.51)] {
         let figures = measure_load(&format!(
-            "--load healthy --core-count 1 --costs signature=5000 --busy-neighbors {neighbor_count}"
+            "--load healthy --core-count 1 --costs record_parsing=2400 --busy-neighbors {neighbor_count}"
         ));
         assert!(expected_cores.contains(&figures.cores), "{neighbor_count} neighbors: {figures:?}");
     }
+}
+
+#[test]
+fn slow_machine_gives_a_slower_chain_and_no_view_change() {
+    let [fast, slow] =
+        ["--load healthy", "--load healthy --core-count 2 --costs signature=8000"].map(measure_load);
+    assert!(slow.blocks_per_s < fast.blocks_per_s / 2.0 && slow.cores < 1.6, "{fast:?} {slow:?}");
+    assert!(slow.timeout_certificates <= 1.0, "{slow:?}");
 }
 
 #[test]
