@@ -34,7 +34,9 @@ struct ViewProgress {
     /// Whether the next proposal should follow the last one without a pause.
     is_burst: bool,
     /// A reason to leave the view that later progress does not cancel.
-    forced_deadline: Option<Deadline>,
+    forced_cause: Option<TimeoutCause>,
+    /// When a deadline first passed, since the view's last commit.
+    overdue_start_time: Option<Duration>,
 }
 
 pub(crate) struct Pacemaker {
@@ -96,27 +98,36 @@ impl Pacemaker {
     pub fn record_commit(&mut self, now: Duration) {
         if self.has_proposal() {
             self.progress.commit_time = Some(now);
+            self.progress.overdue_start_time = None;
         }
     }
 
-    pub fn force_timeout(&mut self, now: Duration, cause: TimeoutCause) {
-        self.progress.forced_deadline.get_or_insert((now, cause));
+    pub fn record_overdue(&mut self, now: Duration) {
+        self.progress.overdue_start_time.get_or_insert(now);
+    }
+
+    pub fn get_overdue_time(&self, now: Duration) -> Duration {
+        now - self.progress.overdue_start_time.unwrap_or(now)
+    }
+
+    pub fn force_timeout(&mut self, cause: TimeoutCause) {
+        self.progress.forced_cause.get_or_insert(cause);
     }
 
     pub fn get_forced_cause(&self) -> Option<TimeoutCause> {
-        self.progress.forced_deadline.map(|(_, cause)| cause)
+        self.progress.forced_cause
     }
 
     /// The earliest of the view's deadlines. A validator that `is_synced` can judge pending work.
     pub fn get_deadline(&self, context: &Context, work: &PendingWork, is_synced: bool) -> Deadline {
         let (progress, timing) = (&self.progress, &context.timing);
-        if let Some(deadline) = progress.forced_deadline {
-            return deadline;
+        if let Some(cause) = progress.forced_cause {
+            return (Duration::ZERO, cause);
         }
         // Skipping more than `f` leaders in an epoch could skip every honest one forever.
         let may_skip = context.view.attempt as usize <= context.committee.get_fault_limit();
         if may_skip && context.disconnected.contains(&context.leader) {
-            return (progress.proposal_time.unwrap_or(progress.start_time), TimeoutCause::FastSkip);
+            return (progress.start_time, TimeoutCause::FastSkip);
         }
         let no_commit_timeout = MIN_NO_COMMIT_TIMEOUT.max(timing.scale_base_timeout(NO_COMMIT_FACTOR));
         let mut earliest =

@@ -471,7 +471,7 @@ impl Replica {
             self.timeouts.insert_early_timeout(sender, timeout);
         } else if timeout.view == view {
             if sender == self.context.leader {
-                self.pacemaker.force_timeout(self.context.now, TimeoutCause::LeaderResigned);
+                self.pacemaker.force_timeout(TimeoutCause::LeaderResigned);
             }
             self.timeouts.insert_timeout(&self.context, sender, timeout, &self.signer_history);
         } else if timeout.view.get_next_attempt() < view || !self.pacemaker.is_view_new(&self.context) {
@@ -487,14 +487,14 @@ impl Replica {
         sender: ValidatorIndex,
         timeouts: &TimeoutCertificate,
     ) -> Result<(), Violation> {
-        let Context { committee, now, view, .. } = &self.context;
+        let Context { committee, view, .. } = &self.context;
         if timeouts.view > *view {
             // The relay is stuck without this validator, which missed the start of that view.
             self.request_status(sender);
         } else if timeouts.view == *view && self.pacemaker.get_forced_cause().is_none() {
             let message = TimeoutCertificate::hash_message(committee, timeouts.view);
             timeouts.aggregate.verify_signers(committee, &message, committee.get_fault_limit() + 1)?;
-            self.pacemaker.force_timeout(*now, TimeoutCause::Amplified);
+            self.pacemaker.force_timeout(TimeoutCause::Amplified);
         }
         Ok(())
     }
@@ -628,7 +628,7 @@ impl Replica {
         for (peer, violation) in self.effects.violations.drain(..) {
             self.budgets.record_violation(now, peer, &violation);
             if peer == Peer::Validator(self.context.leader) {
-                self.pacemaker.force_timeout(now, TimeoutCause::InvalidProposal);
+                self.pacemaker.force_timeout(TimeoutCause::InvalidProposal);
             }
             self.effects.output.events.push(Event::Rejected { peer, violation });
         }
@@ -648,7 +648,7 @@ impl Replica {
             return false;
         };
         let now = self.context.now;
-        let overdue_time = now.saturating_sub(self.get_view_deadline().0);
+        let overdue_time = self.pacemaker.get_overdue_time(now);
         let leader = schedule.get_leader(view.attempt);
         self.context.timing.start_view(view, overdue_time);
         self.context.view = view;
@@ -770,7 +770,7 @@ impl Replica {
         }
         let rank = match find_next_rank(context, certificates) {
             Some(rank) if !self.startup.is_abstaining(certificates) => rank,
-            _ => return self.pacemaker.force_timeout(context.now, TimeoutCause::LeaderResigned),
+            _ => return self.pacemaker.force_timeout(TimeoutCause::LeaderResigned),
         };
         if !self.startup.can_vote(certificates) {
             return;
@@ -784,7 +784,7 @@ impl Replica {
     fn advance_timeout(&mut self) {
         let now = self.context.now;
         if self.certificates.safety.get_state().last_voted.view > self.context.view {
-            self.pacemaker.force_timeout(now, TimeoutCause::VotedInLaterView);
+            self.pacemaker.force_timeout(TimeoutCause::VotedInLaterView);
         }
         let (mut deadline, mut cause) = self.get_view_deadline();
         if cause == TimeoutCause::NoCommit && deadline <= now {
@@ -793,6 +793,7 @@ impl Replica {
             (deadline, cause) = self.get_view_deadline();
         }
         if self.effects.timers.poll_timer(Timer::View, deadline) {
+            self.pacemaker.record_overdue(now);
             let (context, effects) = (&self.context, &mut self.effects);
             self.timeouts.advance_own_timeout(
                 context,

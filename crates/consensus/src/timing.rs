@@ -80,13 +80,13 @@ const FIRST_BACKOFF_ATTEMPT: u32 = 4;
 /// Each such attempt adds a quarter up to this much, so the base timeout grows with the root of an outage's length.
 const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
 /// Relays end a view within a few base timeouts, whatever a coalition does. If several view changes in a row
-/// take more than this many, the network is slow, and growth by quarters would take minutes.
+/// take more than this many, not counting the backoff, the network is slow, and growth by quarters would take minutes.
 const SLOW_VIEW_CHANGE_FACTOR: u32 = 8;
 /// Fewer could be separate outages.
 const SLOW_VIEW_CHANGE_COUNT: usize = 3;
 /// A view change takes at least one message delay, and the deadlines need a base timeout of two.
 const VIEW_CHANGE_TIMEOUT_FACTOR: u32 = 2;
-const MAX_BACKOFF_JUMP: Duration = Duration::from_secs(12);
+const MAX_SLOW_NETWORK_TIMEOUT: Duration = Duration::from_secs(12);
 /// The backoff halves with every eight blocks.
 const BACKOFF_DECAY_PER_BLOCK: f64 = 0.917;
 
@@ -100,7 +100,7 @@ struct Backoff {
     /// The value at `height`.
     timeout: Duration,
     height: Height,
-    /// How long each of the last failed views was overdue; zeros after a commit.
+    /// How long each of the last failed views was overdue; zeros after a commit that needed no backoff.
     overdue_times: [Duration; SLOW_VIEW_CHANGE_COUNT],
 }
 
@@ -182,7 +182,9 @@ impl Timing {
 
     pub fn record_commit(&mut self, height: Height) {
         self.committed_height = height;
-        self.backoff.overdue_times = Default::default();
+        if self.compute_backoff(0) <= self.get_measured_timeout() {
+            self.backoff.overdue_times = Default::default();
+        }
         self.update_base_timeout();
     }
 
@@ -194,16 +196,22 @@ impl Timing {
         if view.attempt == 0 {
             return;
         }
-        let (timeout, backoff) = (self.base_timeout, &mut self.backoff);
-        backoff.overdue_times.rotate_right(1);
-        backoff.overdue_times[0] = overdue_time;
-        let view_change_time = backoff.overdue_times.into_iter().min().unwrap_or_default();
-        if view_change_time > timeout * SLOW_VIEW_CHANGE_FACTOR {
-            backoff.timeout = timeout + MAX_BACKOFF_JUMP.min(view_change_time * VIEW_CHANGE_TIMEOUT_FACTOR);
-        } else if view.attempt >= FIRST_BACKOFF_ATTEMPT {
-            backoff.timeout = timeout + MAX_BACKOFF_STEP.min(timeout / 4);
+        if view.attempt >= FIRST_BACKOFF_ATTEMPT {
+            self.backoff.timeout = self.base_timeout + MAX_BACKOFF_STEP.min(self.base_timeout / 4);
+        }
+        self.backoff.overdue_times.rotate_right(1);
+        self.backoff.overdue_times[0] = overdue_time;
+        let view_change_time = self.backoff.overdue_times.into_iter().min().unwrap_or_default();
+        if view_change_time > self.get_measured_timeout() * SLOW_VIEW_CHANGE_FACTOR {
+            let timeout = MAX_SLOW_NETWORK_TIMEOUT.min(view_change_time * VIEW_CHANGE_TIMEOUT_FACTOR);
+            self.backoff.timeout = self.backoff.timeout.max(timeout);
         }
         self.update_base_timeout();
+    }
+
+    /// The base timeout without the backoff.
+    fn get_measured_timeout(&self) -> Duration {
+        self.block_interval.max(MAX_MEASURED_TIMEOUT.min(self.round_trip * ROUND_TRIP_FACTOR))
     }
 
     fn compute_backoff(&self, step: u32) -> Duration {
@@ -212,8 +220,7 @@ impl Timing {
     }
 
     fn update_base_timeout(&mut self) {
-        let network_timeout = MAX_MEASURED_TIMEOUT.min(self.round_trip * ROUND_TRIP_FACTOR);
-        self.base_timeout = self.block_interval.max(network_timeout).max(self.compute_backoff(self.step));
+        self.base_timeout = self.get_measured_timeout().max(self.compute_backoff(self.step));
     }
 }
 

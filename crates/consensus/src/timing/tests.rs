@@ -34,9 +34,9 @@ fn backoff_starts_at_the_fourth_attempt_and_has_no_bound() {
 #[test]
 fn three_slow_view_changes_raise_the_backoff_at_once_and_two_outages_do_not() {
     let slow = Duration::from_millis(1_500);
-    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR, slow, HOUR]), INTERVAL + 2 * slow);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR, slow, HOUR]), 2 * slow);
     assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR, HOUR, INTERVAL]), INTERVAL);
-    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR; 3]), INTERVAL + MAX_BACKOFF_JUMP);
+    assert_eq!(fail_views(&mut create_warm_timing(), &[HOUR; 3]), MAX_SLOW_NETWORK_TIMEOUT);
     let mut timing = create_warm_timing();
     fail_views(&mut timing, &[HOUR; 2]);
     timing.record_commit(Height(33));

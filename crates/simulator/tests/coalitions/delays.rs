@@ -48,7 +48,6 @@ fn writes_are_saved_with_f_silent_and_one_validator_delayed_by_1_s() {
 }
 
 #[test]
-#[ignore = "fails until timers reach a delay of 5 s within 60 delays"]
 fn writes_are_saved_with_all_validators_delayed_by_5_s() {
     for validator_count in [4, 31] {
         let cluster = Cluster::new(build_default_config(1, validator_count));
