@@ -35,6 +35,7 @@ earlier model of the producer; "after" is the rebuilt replica with the real prod
 
 While the beacon state followed `proposer_time_ms`, 10 grinders of 31 led 200 of 200 epochs after an hour of downtime.
 Without downtime, and with a beacon period of 1 s, 58 to 72% of their turns had a hostile successor; chance gives 32%.
+With the time from the writers, the same two runs give 91 of 242 epochs (38%) and 44 of 96 successors (46%), one seed each.
 
 The longest gap between receipts on real processes, at 2,000 records/s on a shared 32-core machine:
 
