@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
-from rules import DRAW_PARAMETERS, collect_bets, compute_commitment, compute_settlement
-from wildgate import Draw, Record
+from rules import DRAW_PARAMETERS, compute_bonus_suit, compute_commitment, compute_settlement, sum_stakes
+from wildgate import Draw, Height, Record
 
 HOUSE_RECORD_KINDS = ["hand_opened", "card_draw", "hand_settled"]
 
@@ -19,6 +19,8 @@ HOUSE_RECORD_KINDS = ["hand_opened", "card_draw", "hand_settled"]
 class HandHistory:
     records: list[Record] = field(default_factory=list)
     draws: list[Draw] = field(default_factory=list)
+    bonus_height: Height | None = None
+    """The height that the opening names, if it is in the log."""
 
 
 def read_settled_hands(export_path: Path) -> dict[str, HandHistory]:
@@ -26,13 +28,19 @@ def read_settled_hands(export_path: Path) -> dict[str, HandHistory]:
     binary = os.environ.get("WILDGATE_BINARY") or "wildgate"
     subprocess.run([binary, "audit", export_path], check=True)
     hands: dict[str, HandHistory] = defaultdict(HandHistory)
+    heights: dict[int, Height] = {}
     with export_path.open("rb") as lines:
-        for line in (line for line in map(json.loads, lines) if line["type"] == "record"):
-            record = json.loads(line["record"])
-            history = hands[record.get("key", "")]
-            history.records.append(record)
-            if "draw" in line:
-                history.draws.append(line["draw"])
+        # All heights precede the first record.
+        for line in map(json.loads, lines):
+            if line["type"] == "height":
+                heights[line["summary"]["height"]] = line["summary"]
+            elif line["type"] == "record":
+                record = json.loads(line["record"])
+                history = hands[record.get("key", "")]
+                history.records.append(record)
+                history.draws += [line["draw"]] if "draw" in line else []
+                if record["kind"] == "hand_opened":
+                    history.bonus_height = heights.get(record["data"]["bonus_height"])
     return {
         key: hand for key, hand in hands.items() if any(record["kind"] == "hand_settled" for record in hand.records)
     }
@@ -46,15 +54,18 @@ def find_violations(hand_id: str, history: HandHistory) -> Iterator[str]:
         yield f"{hand_id}: the house saved {kinds}; expected {HOUSE_RECORD_KINDS}, with one draw"
         return
     (opening, closing, settled), (draw,) = house_records, history.draws
-    secret = settled["data"]["secret"]
+    secret, bonus_suit = settled["data"]["secret"], opening["data"]["bonus_suit"]
+    if history.bonus_height is None or bonus_suit != compute_bonus_suit(history.bonus_height):
+        yield f"{hand_id}: the bonus suit {bonus_suit} does not follow from height {opening['data']['bonus_height']}"
     if compute_commitment(secret) != opening["data"]["commitment"]:
         yield f"{hand_id}: the revealed secret does not match the commitment"
     if not DRAW_PARAMETERS.items() <= closing["draw"].items():
         yield f"{hand_id}: the draw is {closing['draw']}; expected {DRAW_PARAMETERS}"
-    if draw["outcome"] is None or draw["late"]:
-        yield f"{hand_id}: the draw on round {draw['round']} is {'late' if draw['late'] else 'pending'}"
+    # A late draw counts too: discarding it would be another way to choose between two decks.
+    if draw["outcome"] is None:
+        yield f"{hand_id}: the draw on round {draw['round']} is pending"
         return
-    expected = compute_settlement(secret, draw["outcome"], collect_bets(hand_id, history.records))
+    expected = compute_settlement(secret, draw["outcome"], sum_stakes(hand_id, history.records), bonus_suit)
     if settled["data"] != expected:
         yield f"{hand_id}: the house settled {settled['data']}; the log gives {expected}"
 

@@ -1,13 +1,14 @@
 import pytest
 
+from defects import DEFECTS
 from house import House
-from naive_house import NaiveHouse
+from wildgate import Network
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
-    parser.addoption("--naive", action="store_true", help="test the house with the deliberate defects")
+    parser.addoption("--defect", choices=DEFECTS, help="test a house with this deliberate defect")
 
 
-@pytest.fixture(scope="session")
-def house_class(pytestconfig: pytest.Config) -> type[House]:
-    return NaiveHouse if pytestconfig.getoption("naive") else House
+@pytest.fixture
+def house(pytestconfig: pytest.Config, wildgate_network: Network) -> House:
+    return DEFECTS.get(pytestconfig.getoption("defect"), House)(wildgate_network)

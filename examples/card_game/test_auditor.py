@@ -6,21 +6,22 @@ from typing import cast
 import pytest
 
 from auditor import HandHistory, find_violations
-from rules import DRAW_PARAMETERS, Bet, compute_commitment, compute_settlement
-from wildgate import DrawRequest
+from rules import DRAW_PARAMETERS, compute_commitment, compute_settlement
+from wildgate import Draw, DrawRequest, Height
 
 
 def create_history() -> HandHistory:
-    bet: Bet = {"player": "ana", "stake_cents": 500}
+    opening = {"commitment": compute_commitment("secret"), "bonus_height": 7, "bonus_suit": 2}
     outcome, request = [1, 2, 3, 4], cast(DrawRequest, {"id": "1", "round": 9, **DRAW_PARAMETERS})
     return HandHistory(
         records=[
-            {"kind": "hand_opened", "key": "1", "data": {"commitment": compute_commitment("secret")}},
-            {"kind": "bet", "key": "1", "data": bet},
+            {"kind": "hand_opened", "key": "1", "data": opening},
+            {"kind": "bet", "key": "1", "data": {"player": "ana", "stake_cents": 500}},
             {"kind": "card_draw", "key": "1", "data": {}, "draw": request},
-            {"kind": "hand_settled", "key": "1", "data": compute_settlement("secret", outcome, [bet])},
+            {"kind": "hand_settled", "key": "1", "data": compute_settlement("secret", outcome, {"ana": 500}, 2)},
         ],
-        draws=[{"position": 2, "status": "ready", "round": 9, "outcome": outcome, "beacon_height": 5, "late": False}],
+        draws=[cast(Draw, {"round": 9, "outcome": outcome})],
+        bonus_height=cast(Height, {"beacon": {"status": "value", "value": "06"}}),
     )
 
 
@@ -35,7 +36,8 @@ def test_fair_hand_has_no_violation() -> None:
         (lambda history: history.records[3]["data"].update(winnings_cents={"ana": -1}), "the log gives"),
         (lambda history: history.records.insert(3, history.records[2]), "'card_draw', 'card_draw'"),
         (lambda history: history.records[2]["draw"].update(max=0), "the draw is"),
-        (lambda history: history.draws[0].update(late=True), "is late"),
+        (lambda history: history.draws[0].update(outcome=None), "is pending"),
+        (lambda history: history.bonus_height.update(beacon={"status": "missing"}), "the bonus suit 2"),
     ],
 )
 def test_cheating_is_reported(alter_history: Callable[[HandHistory], None], expected_message: str) -> None:

@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde::de::Error as _;
 use serde_json::Value;
 use wildgate_api::HeightSummary;
+use wildgate_findings::Inspector;
 use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Height};
 
 use crate::chain::{VerifiedChain, verify_genesis};
@@ -62,7 +63,10 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
             Verdict::Passed,
             "heights and positions have no gaps".to_owned(),
         );
-        verify_records(&mut reader, &chain)?.add_to_report(report);
+        let (settings, run) = Default::default();
+        let mut inspector = Inspector::new(&settings, &run);
+        verify_records(&mut reader, &chain, &mut inspector)?.add_to_report(report);
+        report.findings = inspector.list_findings();
         if let count @ 1.. = report.undecodable_batch_count {
             let detail =
                 format!("{count} batches are exported as undecodable, which only their shards can confirm");

@@ -4,11 +4,13 @@ use std::io::BufRead;
 use std::ops::Range;
 
 use rayon::prelude::*;
+use wildgate_findings::Inspector;
 use wildgate_payload::{PLACEHOLDER_RECORD, RecordFields};
 use wildgate_types::merkle::{MerkleTree, hash_leaf};
 use wildgate_types::{Digest, Position};
 
 use crate::Promise;
+use crate::app_findings::inspect_record;
 use crate::chain::VerifiedChain;
 use crate::export::{ExportedDraw, LineReader, RecordLine, convert_to_json, get_checksum};
 use crate::records::{CHUNK_BYTES, LocatedBatch, RecordTotals, WINDOW_CHUNK_COUNT, locate_batches};
@@ -36,6 +38,7 @@ struct LineResults {
 pub fn verify_records(
     reader: &mut LineReader<impl BufRead>,
     chain: &VerifiedChain,
+    inspector: &mut Inspector,
 ) -> Result<RecordTotals, Failure> {
     let mut batches = locate_batches(chain.list_batch_blocks());
     let mut next_chunk = batches.next().map(|batch| (batch, 0));
@@ -54,7 +57,18 @@ pub fn verify_records(
         let results: Vec<_> = window.par_iter().map(|chunk| chunk.verify_lines(chain)).collect();
         for (chunk, result) in window.iter().zip(results) {
             let (results, draws) = result?;
-            draws.iter().for_each(|draw| batch_totals.add_draw(draw));
+            for (draw, text) in draws {
+                batch_totals.add_draw(&draw);
+                // The findings that the log alone shows concern only draws.
+                inspect_record(
+                    inspector,
+                    chain,
+                    &chunk.batch,
+                    draw.position,
+                    text.as_bytes(),
+                    Some(draw.round),
+                );
+            }
             batch_results.append_results(results);
             if chunk.ends_batch() {
                 let is_undecodable = std::mem::take(&mut batch_results).verify_batch(chunk.batch)?;
@@ -121,7 +135,10 @@ impl<'a> LineChunk<'a> {
         Err(create_violation(&problem))
     }
 
-    fn verify_lines(&self, chain: &VerifiedChain) -> Result<(LineResults, Vec<ExportedDraw>), Failure> {
+    fn verify_lines(
+        &self,
+        chain: &VerifiedChain,
+    ) -> Result<(LineResults, Vec<(ExportedDraw, String)>), Failure> {
         let (mut results, mut draws) = (LineResults::default(), Vec::new());
         for index in self.indexes.clone() {
             let (line, leaf_hash) = self.parse_line(index)?;
@@ -129,7 +146,7 @@ impl<'a> LineChunk<'a> {
             results.has_other_than_placeholders |= line.record.as_bytes() != PLACEHOLDER_RECORD;
             if results.draw_failure.is_none() {
                 results.draw_failure = self.verify_draw(chain, &line).err();
-                draws.extend(line.draw);
+                draws.extend(line.draw.map(|draw| (draw, line.record.into_owned())));
             }
         }
         Ok((results, draws))

@@ -6,6 +6,7 @@
 //!
 //! All functions block. `Err` means that nothing could be checked; a broken promise is an `Ok` report.
 
+mod app_findings;
 mod chain;
 mod export;
 mod export_audit;
@@ -20,7 +21,7 @@ mod remote_logs;
 mod report;
 
 pub use export_audit::audit_export;
-pub use network_audit::{audit_data_dir, export_log};
+pub use network_audit::{audit_data_dir, audit_run, export_log};
 pub use report::{
     AuditReport, DrawTotals, LateDraw, LeaderTotals, MAX_LISTED_LATE_DRAW_COUNT, Promise, PromiseResult,
     Verdict,

@@ -8,9 +8,11 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use wildgate_control::{DataDir, NetworkDescriptor};
+use wildgate_findings::{Inspector, ObservedRun};
 use wildgate_payload::{DecodedBatch, decode_batch};
 use wildgate_types::{Blob, Committee, ValidatorIndex};
 
+use crate::app_findings::{inspect_batch, read_finding_settings};
 use crate::chain::{VerifiedChain, verify_genesis};
 use crate::export::ChainLine;
 use crate::export_writer::ExportWriter;
@@ -35,15 +37,24 @@ const PROMISES: [Promise; 8] = [
 /// Audits the running or stopped network in `data_dir`, up to at least the last receipt that was issued
 /// before the call. Needs neither a gateway's copy nor the operators.
 pub fn audit_data_dir(data_dir: &Path) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, ExportWriter(None))
+    audit_run(data_dir, &ObservedRun::default())
+}
+
+/// Like [`audit_data_dir`], with the findings that also need what the nodes saw of the app.
+pub fn audit_run(data_dir: &Path, run: &ObservedRun) -> anyhow::Result<AuditReport> {
+    audit_network(data_dir, run, ExportWriter(None))
 }
 
 /// Like [`audit_data_dir`], and writes the export to `output`. It is incomplete if the audit fails.
 pub fn export_log(data_dir: &Path, output: &mut dyn Write) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, ExportWriter(Some(output)))
+    audit_network(data_dir, &ObservedRun::default(), ExportWriter(Some(output)))
 }
 
-fn audit_network(data_dir: &Path, mut output: ExportWriter) -> anyhow::Result<AuditReport> {
+fn audit_network(
+    data_dir: &Path,
+    run: &ObservedRun,
+    mut output: ExportWriter,
+) -> anyhow::Result<AuditReport> {
     let descriptor = NetworkDescriptor::read_from(data_dir)?;
     let data_dir = DataDir::new(data_dir)?;
     let genesis = data_dir.read_genesis()?;
@@ -73,7 +84,10 @@ fn audit_network(data_dir: &Path, mut output: ExportWriter) -> anyhow::Result<Au
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
 
-        let mut totals = verify_records(logs.as_ref(), &chain, &mut output)?;
+        let settings = read_finding_settings(&data_dir);
+        let mut inspector = Inspector::new(&settings, run);
+        let mut totals = verify_records(logs.as_ref(), &chain, &mut inspector, &mut output)?;
+        report.findings = inspector.list_findings();
         totals.add_to_report(report);
         let detail = format!("{} batches were restored from the validators' shards", report.batch_count);
         report.set_verdict(Promise::Durable, Verdict::Passed, detail);
@@ -132,6 +146,7 @@ fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, Failur
 fn verify_records(
     logs: &dyn NetworkLogs,
     chain: &VerifiedChain,
+    inspector: &mut Inspector,
     output: &mut ExportWriter,
 ) -> Result<RecordTotals, Failure> {
     let mut totals = RecordTotals::default();
@@ -145,6 +160,7 @@ fn verify_records(
             payloads.into_par_iter().with_max_len(1).map(verify).unzip();
         batch_totals.into_iter().for_each(|batch_totals| totals.append_batch(batch_totals));
         let batches: Vec<_> = locate_batches(blocks).zip(records).collect();
+        batches.iter().for_each(|(batch, records)| inspect_batch(inspector, chain, batch, records));
         output.write_records(chain, &batches)?;
     }
     Ok(totals)

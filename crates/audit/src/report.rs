@@ -3,9 +3,11 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use wildgate_control::Finding;
 use wildgate_types::{Digest, Height, Position, Round};
 
 pub const MAX_LISTED_LATE_DRAW_COUNT: usize = 1_000;
+const MAX_PRINTED_FINDING_COUNT: usize = 20;
 
 /// Ordered by severity.
 #[derive(
@@ -100,6 +102,9 @@ pub struct AuditReport {
     pub promises: Vec<PromiseResult>,
     /// Observations that break no promise, such as a validator with a damaged log.
     pub notes: Vec<String>,
+    /// Defects of the app. They break no promise of the network.
+    #[serde(default)]
+    pub findings: Vec<Finding>,
 }
 
 /// Why an audit ended early.
@@ -162,6 +167,12 @@ impl fmt::Display for AuditReport {
             writeln!(formatter, "{verdict:<12} {promise:<11} {detail}")?;
         }
         self.notes.iter().try_for_each(|note| writeln!(formatter, "note: {note}"))?;
+        for finding in self.findings.iter().take(MAX_PRINTED_FINDING_COUNT) {
+            writeln!(formatter, "finding {}: {finding}", finding.name)?;
+        }
+        if let count @ 1.. = self.findings.len().saturating_sub(MAX_PRINTED_FINDING_COUNT) {
+            writeln!(formatter, "{count} more findings are in the output of --json")?;
+        }
         let Self { verdict, network_id, committed_height, record_count, .. } = self;
         match self.find_problem() {
             Some(PromiseResult { detail, .. }) => write!(formatter, "audit {verdict}: {detail}"),

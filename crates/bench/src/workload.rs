@@ -118,9 +118,11 @@ impl RecordWriter<'_> {
     fn write_opening(&mut self, kind: &str) -> io::Result<()> {
         let (table, tag) = (self.rng.sample(self.generator.tables) as u32, &self.generator.tag);
         let (id, hand) = (self.rng.random::<u128>(), self.rng.random_range(0..1_000_000));
+        // A draw on the table's key would make that table's bets and later draws findings of `wildgate run`.
+        let suffix = if kind == "card_draw" { format!("/{:016x}", id as u64) } else { String::new() };
         write!(
             self.body,
-            r#"{{"kind":"{kind}","key":"table/{table}","data":{{"id":"{tag}{id:032x}","hand":{hand}"#
+            r#"{{"kind":"{kind}","key":"table/{table}{suffix}","data":{{"id":"{tag}{id:032x}","hand":{hand}"#
         )
     }
 

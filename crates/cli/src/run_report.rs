@@ -18,6 +18,7 @@ pub struct FinishedRun<'a> {
     pub is_resumed: bool,
     pub report_directory: Option<&'a Path>,
     pub command_exit_code: u8,
+    pub fails_on_findings: bool,
     pub state: &'a NetworkState,
     pub timeline: &'a Timeline,
     pub audit: &'a Result<AuditReport>,
@@ -85,6 +86,8 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             timeline: run.timeline.clone(),
             checks,
             log_record_count: run.audit.as_ref().map_or(0, |audit| audit.record_count),
+            findings: run.audit.as_ref().map_or(Vec::new(), |audit| audit.findings.clone()),
+            fails_on_findings: run.fails_on_findings,
             late_draw_count: draws.late_count,
             late_draws: late_draws.collect(),
             ..Default::default()

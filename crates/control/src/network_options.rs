@@ -28,7 +28,7 @@ const COPY_KEYS: [&str; 8] = [
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkOptions {
-    /// A TOML file, or a preset: healthy, beacon-outage, chaos or hostile [default: healthy]
+    /// A TOML file, or a preset: healthy, beacon-outage, chaos, hostile or app-hostile [default: healthy]
     #[arg(long, value_name = "FILE_OR_PRESET")]
     pub scenario: Option<String>,
     /// The validator count, 4 to 1000 [default: 100]

@@ -4,6 +4,7 @@
 //! background tasks have a second runtime, and reads of the log a third. The path of a receipt touches no disk.
 
 mod activity;
+mod app_observer;
 mod identity;
 mod indexer;
 mod key_index;
@@ -12,6 +13,7 @@ mod local_log;
 mod maintenance;
 mod payloads;
 mod read_runtime;
+mod request_faults;
 mod shard_server;
 mod skipped_rounds;
 mod state;
@@ -38,16 +40,18 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, Follower};
-use wildgate_node::{HttpAccess, NodeConfig, NodeContext, NodeReport};
+use wildgate_node::{HttpAccess, INTERNAL_USER_AGENT, NodeConfig, NodeContext, NodeReport};
 use wildgate_payload::seal_batch;
-use wildgate_server::{ChainIndex, ReadLimits, build_read_router, serve_with_fast_path};
+use wildgate_server::{ChainIndex, ReadLimits, build_read_router, observe_app_reads, serve_with_fast_path};
 use wildgate_types::{Committee, Peer};
 
 use crate::activity::ActivityLog;
+use crate::app_observer::AppObserver;
 use crate::indexer::Indexer;
 use crate::local_log::LocalLog;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
+use crate::request_faults::{RequestFaults, break_streams};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
 use crate::trusted::{TrustedValidator, intercept_read};
@@ -63,12 +67,22 @@ const MAX_DECODING_THREAD_COUNT: usize = 8;
 
 /// Returns only on a fatal error.
 pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
-    let NodeContext { config, committee, http_listener, report, .. } = context;
+    let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
     let thread_count = (core_count / CORES_PER_HTTP_THREAD).clamp(1, MAX_HTTP_THREAD_COUNT);
     let read_limits = start_read_runtime(thread_count)?;
-    let gateway = Arc::new(start_gateway(config, committee, report, core_count, &read_limits.runtime)?);
+    let request_faults = RequestFaults::new(&config, faults, recorder.clone())?;
+    let app_observer = AppObserver::new(recorder, config.is_first_start);
+    let gateway = Arc::new(start_gateway(
+        config,
+        committee,
+        report,
+        core_count,
+        &read_limits.runtime,
+        request_faults,
+        app_observer,
+    )?);
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
     let router = build_router(gateway.clone(), read_limits);
 
@@ -97,6 +111,8 @@ fn start_gateway(
     report: watch::Sender<NodeReport>,
     core_count: usize,
     read_runtime: &Handle,
+    request_faults: Arc<RequestFaults>,
+    app_observer: Arc<AppObserver>,
 ) -> anyhow::Result<Gateway> {
     let NodeConfig { identity, keys, data_dir, addresses, tuning, trusted_validator, .. } = config;
     let Peer::Producer(producer) = identity else {
@@ -117,7 +133,7 @@ fn start_gateway(
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
     let activity = ActivityLog::new();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
-    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone())?;
+    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), app_observer.clone())?;
     let client = Client::start(ClientConfig { producer, keys, addresses, tuning }, follower, observer)?;
     Ok(Gateway {
         producer,
@@ -134,6 +150,8 @@ fn start_gateway(
         skipped_rounds: Arc::new(skipped_rounds),
         writes: Mutex::default(),
         activity,
+        request_faults,
+        app_observer,
         write_latency: Default::default(),
         buffered_body_bytes: Default::default(),
         trusted_validator,
@@ -146,11 +164,13 @@ fn create_observer(
     log: Arc<LocalLog>,
     chain_index: Arc<ChainIndex>,
     activity: Arc<ActivityLog>,
+    app_observer: Arc<AppObserver>,
 ) -> anyhow::Result<ChainObserver> {
     let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
     Ok(Box::new(move |event| match event {
         ChainEvent::Committed(mut commit) => {
             add_empty_payloads(&mut commit, &empty_payload);
+            commit.segment.blocks.iter().for_each(|block| app_observer.observe_block(block));
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             commit.segment.blocks.iter().for_each(|block| chain_index.append_block(block));
@@ -200,6 +220,12 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits) -> Router {
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
+    read_router = read_router.route_layer(from_fn_with_state(gateway.request_faults.clone(), break_streams));
+    read_router = observe_app_reads(
+        read_router,
+        Peer::Producer(gateway.producer),
+        gateway.app_observer.recorder.clone(),
+    );
     read_router = read_router.merge(gateway.activity.clone().build_router());
     // Writes take the fast path; the route puts POST in the `Allow` header of a 405.
     read_router.route(RECORDS_PATH, post(write_route::post_records).with_state(gateway))
@@ -207,5 +233,8 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits) -> Router {
 
 /// For requests to the network's other nodes.
 fn build_http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder().no_proxy().redirect(reqwest::redirect::Policy::none())
+    reqwest::Client::builder()
+        .user_agent(INTERNAL_USER_AGENT)
+        .no_proxy()
+        .redirect(reqwest::redirect::Policy::none())
 }

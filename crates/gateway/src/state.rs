@@ -1,6 +1,7 @@
 //! What the gateway's tasks and routes share, and its account of itself.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -16,9 +17,11 @@ use wildgate_types::{
 };
 
 use crate::activity::ActivityLog;
+use crate::app_observer::AppObserver;
 use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
 use crate::payloads::PayloadStore;
+use crate::request_faults::RequestFaults;
 use crate::skipped_rounds::SkippedRounds;
 use crate::trusted::TrustedValidator;
 use crate::write_table::WriteTable;
@@ -33,6 +36,8 @@ pub(crate) struct Gateway {
     pub skipped_rounds: Arc<SkippedRounds>,
     pub writes: Mutex<WriteTable>,
     pub activity: Arc<ActivityLog>,
+    pub request_faults: Arc<RequestFaults>,
+    pub app_observer: Arc<AppObserver>,
     pub write_latency: LatencyHistogram,
     pub buffered_body_bytes: AtomicUsize,
     pub trusted_validator: Option<Arc<TrustedValidator>>,
@@ -105,6 +110,10 @@ impl LogSource for Gateway {
 
     fn get_closed_round(&self) -> Round {
         self.client.get_closed_round()
+    }
+
+    fn observe_served(&self, positions: &[Range<u64>]) {
+        self.app_observer.observe_served(positions);
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

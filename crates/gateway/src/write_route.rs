@@ -8,19 +8,21 @@ use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
 use wildgate_api::{Problem, Receipt};
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
+use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
+use crate::app_observer::WriteWatch;
 use crate::identity::{RequestIdentity, ShortHash};
+use crate::request_faults;
 use crate::state::Gateway;
-use crate::write_table::{Admission, NewWrite, convert_receipt, convert_write_error, create_overload};
+use crate::write_table::{Admission, NewWrite, convert_write_error, create_overload, create_unknown_outcome};
 
-/// After this the answer is 504. The write stays queued, and a retry with its key waits for it again.
-const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The request bodies that are being received or parsed, in total.
 const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_REQUEST_BYTES;
 /// A refused body is read up to here, because a client that is still sending would miss the answer.
@@ -29,10 +31,23 @@ const MAX_DISCARDED_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// with its own allocator arena, so ordinary requests of 1,000 records must stay below this.
 const MAX_INLINE_PARSE_BYTES: usize = 1 << 20;
 
+/// An attempt that may outlive its connection.
+pub(crate) struct WriteRequest {
+    pub key: Option<String>,
+    pub allow_late: bool,
+    pub body: Box<[u8]>,
+}
+
+impl WriteRequest {
+    pub fn admit_write(&self, gateway: &Gateway) -> Result<Admission, Problem> {
+        admit_attempt(gateway, self.key.as_deref(), self.allow_late, &self.body)
+    }
+}
+
 pub(crate) async fn post_records(
     State(gateway): State<Arc<Gateway>>,
     request: axum::extract::Request,
-) -> Result<Json<Receipt>, Problem> {
+) -> Result<Response, Problem> {
     let (parts, body) = request.into_parts();
     let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
     let start_time = Instant::now();
@@ -42,21 +57,47 @@ pub(crate) async fn post_records(
     if let Some(trusted) = &gateway.trusted_validator
         && let Some(receipt) = trusted.offer_write(&parts.headers, body.clone()).await
     {
-        return Ok(Json(receipt));
+        return Ok(Json(receipt).into_response());
     }
-    let admission = if body.len() <= MAX_INLINE_PARSE_BYTES {
-        admit_body(&gateway, key, allow_late, &body)
-    } else {
-        tokio::task::block_in_place(|| admit_body(&gateway, key, allow_late, &body))
-    }?;
+    if gateway.request_faults.can_affect_writes() {
+        let request = WriteRequest { key: key.map(str::to_owned), allow_late, body: body[..].into() };
+        drop((parts, body, reservation));
+        // Boxed, because every connection reserves space for this function's future.
+        return Box::pin(request_faults::answer_write(&gateway, request, start_time)).await;
+    }
+    let admission = admit_attempt(&gateway, key, allow_late, &body)?;
+    let watch = gateway.app_observer.watch_admission(key, &admission);
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
-    let receipt = wait_for_receipt(admission).await?;
+    let answer = limit_wait(admission.receive_receipt()).await;
+    deliver_answer(&gateway, answer, watch, start_time).await
+}
+
+pub(crate) async fn limit_wait(
+    receipt: impl Future<Output = Result<Receipt, Problem>>,
+) -> Result<Receipt, Problem> {
+    tokio::time::timeout(RECEIPT_TIMEOUT, receipt).await.unwrap_or_else(|_| {
+        Err(create_unknown_outcome(format!(
+            "the write was not committed within {RECEIPT_TIMEOUT:?} and may still be"
+        )))
+    })
+}
+
+pub(crate) async fn deliver_answer(
+    gateway: &Gateway,
+    answer: Result<Receipt, Problem>,
+    watch: Option<Box<WriteWatch>>,
+    start_time: Instant,
+) -> Result<Response, Problem> {
+    if let Some(watch) = watch {
+        watch.finish_attempt(&answer);
+    }
+    let receipt = answer?;
     gateway.write_latency.record_latency(start_time.elapsed());
     if let Some(trusted) = &gateway.trusted_validator {
         trusted.wait_for_height(receipt.height).await;
     }
-    Ok(Json(receipt))
+    Ok(Json(receipt).into_response())
 }
 
 /// A share of `MAX_BUFFERED_BODY_BYTES`.
@@ -167,6 +208,21 @@ fn parse_allow_late(uri: &Uri) -> Result<bool, Problem> {
     })
 }
 
+fn admit_attempt(
+    gateway: &Gateway,
+    key: Option<&str>,
+    allow_late: bool,
+    body: &[u8],
+) -> Result<Admission, Problem> {
+    let admit_request = || admit_body(gateway, key, allow_late, body);
+    let admission = if body.len() <= MAX_INLINE_PARSE_BYTES {
+        admit_request()
+    } else {
+        tokio::task::block_in_place(admit_request)
+    };
+    admission.inspect_err(|problem| gateway.app_observer.observe_refusal(key, problem))
+}
+
 fn admit_body(
     gateway: &Gateway,
     key: Option<&str>,
@@ -198,19 +254,6 @@ fn admit_body(
         gateway.chain_index.read_readiness().check_ready()?;
         gateway.client.enqueue_write(request, allow_late).map_err(convert_write_error)
     })
-}
-
-async fn wait_for_receipt(admission: Admission) -> Result<Receipt, Problem> {
-    let receipt = match admission {
-        Admission::Saved(receipt) => return Ok(receipt),
-        Admission::Pending(receipt) => receipt,
-    };
-    let cause = match tokio::time::timeout(RECEIPT_TIMEOUT, receipt).await {
-        Ok(Ok(receipt)) => return Ok(convert_receipt(receipt)),
-        Ok(Err(_)) => "this gateway was superseded or stopped before the write was committed".to_owned(),
-        Err(_) => format!("the write was not committed within {RECEIPT_TIMEOUT:?} and may still be"),
-    };
-    Err(Problem::new(StatusCode::GATEWAY_TIMEOUT, format!("{cause}; retry with the same Idempotency-Key")))
 }
 
 #[cfg(test)]

@@ -22,8 +22,24 @@ const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
 pub(crate) type ReceiptReceiver = oneshot::Receiver<wildgate_client::Receipt>;
 
 pub(crate) enum Admission {
+    /// A retry of a write that is saved.
     Saved(Receipt),
+    /// A retry of a write that may not be saved yet.
     Pending(Shared<ReceiptReceiver>),
+    New(Shared<ReceiptReceiver>),
+}
+
+impl Admission {
+    pub async fn receive_receipt(self) -> Result<Receipt, Problem> {
+        match self {
+            Self::Saved(receipt) => Ok(receipt),
+            Self::Pending(receipt) | Self::New(receipt) => receipt.await.map(convert_receipt).map_err(|_| {
+                create_unknown_outcome(
+                    "this gateway was superseded or stopped before the write was committed",
+                )
+            }),
+        }
+    }
 }
 
 pub(crate) struct NewWrite {
@@ -80,7 +96,7 @@ impl WriteTable {
         if write.identity.is_some() || !write.draw_rounds.is_empty() {
             self.unindexed.push_back((write, receipt.clone()));
         }
-        Ok(Admission::Pending(receipt))
+        Ok(Admission::New(receipt))
     }
 
     pub fn contains_key(&mut self, key_hash: ShortHash) -> Result<bool, Problem> {
@@ -145,12 +161,13 @@ impl WriteTable {
 }
 
 fn create_key_conflict(key: &str, first_write: Admission) -> Problem {
-    let receipt = match first_write {
-        Admission::Saved(receipt) => Some(receipt),
-        Admission::Pending(receipt) => receipt.now_or_never().and_then(Result::ok).map(convert_receipt),
-    };
+    let receipt = first_write.receive_receipt().now_or_never().and_then(Result::ok);
     let detail = format!("Idempotency-Key {key:?} was already used with other records");
     Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, receipt, detail)
+}
+
+pub(crate) fn create_unknown_outcome(cause: impl std::fmt::Display) -> Problem {
+    Problem::new(StatusCode::GATEWAY_TIMEOUT, format!("{cause}; retry with the same Idempotency-Key"))
 }
 
 pub(crate) fn create_overload(detail: impl ToString) -> Problem {
@@ -191,7 +208,7 @@ mod tests {
                 assert_eq!(receipt, convert_receipt(RECEIPT));
                 200
             }
-            Ok(Admission::Pending(_)) => 202,
+            Ok(Admission::Pending(_) | Admission::New(_)) => 202,
             Err(problem) => problem.status,
         }
     }

@@ -39,7 +39,9 @@ impl AppRecorder {
     }
 
     pub fn is_recording(&self) -> bool {
-        self.file.is_some()
+        self.file
+            .as_ref()
+            .is_some_and(|file| file.byte_count.load(Ordering::Relaxed) <= MAX_OBSERVATION_BYTES)
     }
 
     /// The event is in the file on return, so it survives a crash fault.

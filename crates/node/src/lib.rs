@@ -32,8 +32,8 @@ pub use crate::observation::{
     AppEvent, INTERNAL_USER_AGENT, LossCause, Observation, compute_fingerprint, read_observations,
 };
 pub use crate::request_fault::{
-    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction, RequestFault,
-    RequestFilter, RequestLimit, format_request_counter,
+    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, FaultId, LossMode, RECEIPT_TIMEOUT, ROUND_SELECTION_PATH,
+    RequestAction, RequestFault, RequestFilter, RequestLimit, RoundSelection, format_request_counter,
 };
 
 /// Added to the validators' nice value. A gateway is on the path of every request, and at equal

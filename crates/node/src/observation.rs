@@ -26,9 +26,15 @@ pub struct Observation {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum AppEvent {
     /// The first attempt of a saved write ended without its receipt, at `end_unix_ms`.
-    ReceiptLost { positions: Range<u64>, cause: LossCause, end_unix_ms: u64, saved_count: u64 },
-    /// A retry under the same idempotency key got the receipt.
-    RetryAnswered { first_position: u64 },
+    ReceiptLost {
+        positions: Range<u64>,
+        key_hash: Option<u64>,
+        cause: LossCause,
+        end_unix_ms: u64,
+        saved_count: u64,
+    },
+    /// A later request with this idempotency key learned that the key's write is saved.
+    RetryAnswered { key_hash: u64 },
     /// The app read these positions from this gateway for the first time.
     RecordsServed { positions: Vec<Range<u64>>, saved_count: u64 },
     /// A fault refused or held an attempt to write the records with these `compute_fingerprint` values.
@@ -55,7 +61,7 @@ pub enum LossCause {
     Disconnect { wait_ms: u64 },
 }
 
-/// A hash of a record's canonical text. It is the same in all processes of one binary.
+/// A hash of a record's canonical text, or of a key. It is the same in all processes of one binary.
 pub fn compute_fingerprint(record: &[u8]) -> u64 {
     let mut hasher = DefaultHasher::new();
     hasher.write(record);

@@ -1,10 +1,14 @@
 //! Faults that a gateway applies to the requests that they select.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use wildgate_types::Round;
 
-/// After this time without a commit, a gateway answers a write with 504.
+use crate::NodeFaults;
+
+/// After this time without a commit, a gateway answers a write with 504. The write stays queued.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub type FaultId = u64;
@@ -96,7 +100,28 @@ impl RequestFilter {
     }
 }
 
+/// The operators' route that takes a `RoundSelection`.
+pub const ROUND_SELECTION_PATH: &str = "/v1/selected-rounds";
+
+/// The rounds of the draws that a fault has selected on a gateway.
+#[derive(Serialize, Deserialize)]
+pub struct RoundSelection {
+    pub fault_id: FaultId,
+    pub rounds: BTreeSet<Round>,
+}
+
+impl NodeFaults {
+    pub fn find_request_fault(&self, id: FaultId) -> Option<&RequestFault> {
+        self.requests.iter().find(|fault| fault.id == id)
+    }
+}
+
 impl RequestAction {
+    /// Whether the operators apply the action, to the rounds of draws.
+    pub fn is_about_rounds(self) -> bool {
+        matches!(self, Self::WithholdRound { .. } | Self::LeakRound)
+    }
+
     /// How long a selected request stays affected; `None` if that lasts until the fault ends.
     pub fn get_effect_duration(self) -> Option<Duration> {
         match self {

@@ -13,6 +13,8 @@ mod exchange;
 mod operator;
 mod outbox;
 mod process;
+mod selected_rounds;
+mod selection_route;
 mod threshold;
 mod timetable;
 

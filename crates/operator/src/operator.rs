@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use wildgate_beacon::sign_attestation;
-use wildgate_node::BeaconFaults;
+use wildgate_node::{BeaconFaults, RequestFault};
 use wildgate_types::{
     BlsSignature, BlsSigner, CommittedSegment, Committee, Ed25519Signer, Message, NodeKeys, OperatorIndex,
     Peer, Round,
@@ -65,6 +65,21 @@ impl Operator {
         self.handle_timer(unix_ms);
     }
 
+    /// A gateway has admitted a draw on `round` that `fault` selects.
+    pub fn select_round(&mut self, unix_ms: u64, fault: &RequestFault, round: Round) {
+        let (clock_ms, due_round) = (read_clock(&self.faults.drifts, unix_ms), self.get_clock_round(unix_ms));
+        self.outbox
+            .change_selected_rounds(|selected| selected.select_round(fault, round, clock_ms, due_round));
+        if self.outbox.get_selected_rounds().is_leaked(round) && self.faults.stall.is_none() {
+            self.publish_round(round);
+        }
+    }
+
+    /// Releases the rounds that only faults other than `faults` withhold.
+    pub fn retain_request_faults(&mut self, faults: &[RequestFault]) {
+        self.outbox.change_selected_rounds(|selected| selected.retain_faults(faults));
+    }
+
     pub fn handle_timer(&mut self, unix_ms: u64) {
         if self.faults.stall.is_some() {
             return self.skip_backlog(unix_ms);
@@ -79,8 +94,7 @@ impl Operator {
             if round > self.get_due_round(unix_ms) {
                 self.increment_counter("early_rounds");
             }
-            let validators = self.committee.list_validators().map(Peer::Validator).map(Recipient::Peer);
-            self.deliver_round(round, validators.chain([Recipient::Http]));
+            self.publish_round(round);
         }
         // If the clock was set back, the rounds above `current_round` are published when due again.
         self.last_round = current_round;
@@ -128,12 +142,14 @@ impl Operator {
     }
 
     /// Another operator receives a partial signature, and anyone else an attestation. A round that is
-    /// not yet due on this operator's clock is never signed.
+    /// not yet due on this operator's clock is signed only if it is leaked.
     pub fn handle_request(&mut self, unix_ms: u64, requester: Recipient, round: Round) {
         if self.faults.stall.is_some() {
             return self.increment_counter("stalled_requests");
         }
-        if round == Round(0) || round > self.get_clock_round(unix_ms) {
+        let is_due =
+            round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round);
+        if round == Round(0) || !is_due {
             return;
         }
         if let Recipient::Peer(peer @ Peer::Operator(_)) = requester {
@@ -185,7 +201,8 @@ impl Operator {
 
     /// The highest round that `read_round` returns.
     pub fn get_latest_round(&self, unix_ms: u64) -> Option<Round> {
-        let mut rounds = self.exchange.list_rounds(self.get_clock_round(unix_ms));
+        let leaked_round = self.outbox.get_selected_rounds().get_highest_leaked_round();
+        let mut rounds = self.exchange.list_rounds(self.get_clock_round(unix_ms).max(leaked_round));
         rounds.find(|round| self.is_released_over_http(unix_ms, *round))
     }
 
@@ -218,6 +235,11 @@ impl Operator {
             self.exchange.clear_pending();
             self.outbox.clear_deliveries();
         }
+    }
+
+    fn publish_round(&mut self, round: Round) {
+        let validators = self.committee.list_validators().map(Peer::Validator).map(Recipient::Peer);
+        self.deliver_round(round, validators.chain([Recipient::Http]));
     }
 
     fn deliver_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {

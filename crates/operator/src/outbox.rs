@@ -1,4 +1,4 @@
-//! When each recipient receives a round, which is where the `beacon_delay` fault acts.
+//! When each recipient receives a round, which is where `beacon_delay`, `withhold_round` and `leak_round` act.
 //!
 //! The release time is a function of the round, the recipient and the fault in force. A request
 //! therefore cannot obtain a round ahead of the delay, and the end of the fault releases what it held.
@@ -9,6 +9,7 @@ use wildgate_beacon::RandomStream;
 use wildgate_node::Delay;
 use wildgate_types::{OperatorIndex, Parameters, Peer, Round, encode_value, hash_parts};
 
+use crate::selected_rounds::SelectedRounds;
 use crate::timetable::Timetable;
 
 /// 128 rounds for 1,000 validators. Beyond it a delivery is dropped, and producers request the round.
@@ -23,6 +24,7 @@ pub enum Recipient {
 
 pub struct Outbox {
     pub timetable: Timetable,
+    selected: SelectedRounds,
     operator: OperatorIndex,
     delay: Option<Delay>,
     /// Ordered by release time on the operator's clock.
@@ -31,10 +33,20 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn new(parameters: Parameters, operator: OperatorIndex) -> Self {
-        Self { timetable: Timetable::new(parameters), operator, delay: None, deliveries: BTreeSet::new() }
+        Self {
+            timetable: Timetable::new(parameters),
+            selected: SelectedRounds::default(),
+            operator,
+            delay: None,
+            deliveries: BTreeSet::new(),
+        }
     }
 
     pub fn compute_release_time_ms(&self, round: Round, recipient: Recipient) -> u64 {
+        self.selected.adjust_release_time_ms(round, self.compute_delayed_time_ms(round, recipient))
+    }
+
+    fn compute_delayed_time_ms(&self, round: Round, recipient: Recipient) -> u64 {
         let due_time_ms = self.timetable.get_due_time_ms(round);
         let Some(Delay { delay, jitter }) = self.delay else { return due_time_ms };
         let peer = if let Recipient::Peer(peer) = recipient { Some(peer) } else { None };
@@ -45,6 +57,19 @@ impl Outbox {
 
     pub fn set_delay(&mut self, delay: Option<Delay>) {
         self.delay = delay;
+        self.reschedule_deliveries();
+    }
+
+    pub fn get_selected_rounds(&self) -> &SelectedRounds {
+        &self.selected
+    }
+
+    pub fn change_selected_rounds(&mut self, change: impl FnOnce(&mut SelectedRounds)) {
+        change(&mut self.selected);
+        self.reschedule_deliveries();
+    }
+
+    fn reschedule_deliveries(&mut self) {
         for (_, round, recipient) in std::mem::take(&mut self.deliveries) {
             self.add_deliveries(round, [recipient]);
         }

@@ -7,11 +7,12 @@ use anyhow::{Context, bail};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
-use wildgate_node::{NodeContext, NodeFaults, NodeReport, get_unix_time_ms};
-use wildgate_server::{RoundSource, build_drand_router, serve_http};
+use wildgate_node::{NodeContext, NodeFaults, NodeReport, RequestFault, get_unix_time_ms};
+use wildgate_server::{RoundSource, build_drand_router, observe_app_reads, serve_http};
 use wildgate_transport::{Event, EventReceiver, Transport};
 use wildgate_types::{BlsSignature, Peer, Round};
 
+use crate::selection_route::build_selection_router;
 use crate::{Operator, Recipient};
 
 /// Further HTTP requests for uncached rounds wait for a free slot.
@@ -23,6 +24,14 @@ struct SharedState {
     /// Notified after each input, which may have released a round.
     progress: Notify,
     requests: mpsc::Sender<Round>,
+}
+
+impl SharedState {
+    fn select_round(&self, fault: &RequestFault, round: Round) {
+        self.operator.lock().select_round(get_unix_time_ms(), fault, round);
+        // Wakes the event loop, which is awake anyway if the queue is full.
+        let _ = self.requests.try_send(round);
+    }
 }
 
 impl RoundSource for SharedState {
@@ -80,7 +89,9 @@ impl EventLoop {
                     operator.lock().handle_request(get_unix_time_ms(), Recipient::Http, round);
                 }
                 Ok(()) = self.faults.changed() => {
-                    operator.lock().set_faults(get_unix_time_ms(), self.faults.borrow_and_update().beacon.clone());
+                    let faults = self.faults.borrow_and_update();
+                    operator.lock().retain_request_faults(&faults.requests);
+                    operator.lock().set_faults(get_unix_time_ms(), faults.beacon.clone());
                 }
                 event = self.events.recv() => match event.context("the transport has stopped")? {
                     Event::Message(peer, message) => operator.lock().handle_message(get_unix_time_ms(), peer, &message),
@@ -102,7 +113,7 @@ impl EventLoop {
 
 /// Runs the operator that `context` names. Returns only on a fatal error.
 pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
-    let NodeContext { config, committee, peer_listener, http_listener, faults, report, .. } = context;
+    let NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder } = context;
     let Peer::Operator(index) = config.identity else {
         bail!("identity is {}; expected an operator", config.identity);
     };
@@ -120,7 +131,11 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
-    let router = build_drand_router(committee, state.clone());
+    let selection_state = state.clone();
+    let router = observe_app_reads(build_drand_router(committee, state.clone()), config.identity, recorder)
+        .merge(build_selection_router(faults.clone(), move |fault, round| {
+            selection_state.select_round(fault, round)
+        }));
     tokio::select! {
         result = EventLoop { state, transport, events, requests, faults, report }.run_forever() => result,
         result = serve_http(http_listener, router, &config.http_access) => result.context("cannot serve HTTP"),

@@ -97,12 +97,21 @@ fn render_reason(report: &RunReport, total: &Sample) -> Markup {
     }
 }
 
+fn format_positions(positions: &[u64]) -> String {
+    const MAX_SHOWN_COUNT: usize = 20;
+    let shown: Vec<_> = positions.iter().take(MAX_SHOWN_COUNT).map(u64::to_string).collect();
+    match positions.len() - shown.len() {
+        0 => shown.join(", "),
+        hidden_count => format!("{} and {hidden_count} more", shown.join(", ")),
+    }
+}
+
 fn render_findings(report: &RunReport) -> Markup {
     let rows = report.findings.iter().map(|finding| {
         [
             html! { span.badge.warning { (finding.name) } },
             render_text(&finding.detail),
-            render_text(finding.format_positions()),
+            render_text(format_positions(&finding.positions)),
             render_text(finding.fault.as_deref().unwrap_or("no fault")),
         ]
     });

@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use quick_junit::{NonSuccessKind, Report, SerializeError, TestCase, TestCaseStatus, TestSuite};
+use wildgate_control::Finding;
 
 use crate::format::escape_forbidden_characters;
-use crate::{Check, Finding, RunReport, Verdict};
+use crate::{Check, RunReport, Verdict};
 
 fn create_test_case(
     class_name: &str,
@@ -41,7 +42,7 @@ fn convert_finding(finding: &Finding, report: &RunReport) -> TestCase {
         TestCaseStatus::skipped()
     };
     status.set_type("finding");
-    create_test_case("finding", &finding.name, status, &finding.to_string(), report)
+    create_test_case("finding", &finding.name.to_string(), status, &finding.to_string(), report)
 }
 
 pub(crate) fn render_report(report: &RunReport) -> Result<String, SerializeError> {

@@ -1,6 +1,7 @@
 //! Wildgate's HTTP server: the access guard, and the read routes that gateways and validators share.
 //! `docs/http-api.md` is the reference for users.
 
+mod app_reads;
 mod budget;
 mod drand;
 mod event_source;
@@ -19,9 +20,11 @@ mod server;
 mod signer_counts;
 mod source;
 
+pub use app_reads::observe_app_reads;
 pub use drand::{RoundSource, build_drand_router};
 pub use guard::check_bearer_token;
 pub use index::ChainIndex;
+pub use listener::create_connection_reset;
 pub use metrics::LatencyHistogram;
 pub use openapi::build_openapi_document;
 pub use readiness::{Readiness, Store};

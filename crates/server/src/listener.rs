@@ -1,12 +1,13 @@
 //! Accepts HTTP connections, and bounds their count and the time that a silent one stays open.
 
-use std::convert::Infallible;
+use std::error::Error as _;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::http::Request;
-use axum::response::Response;
+use axum::Extension;
+use axum::http::{Request, StatusCode};
+use axum::response::{IntoResponse, Response};
 use axum::serve::Listener;
 use futures::FutureExt;
 use hyper::body::Incoming;
@@ -57,13 +58,27 @@ pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'stati
     }
 }
 
+/// Marks a response that is not sent: its connection is reset instead.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error("the connection is to be reset")]
+pub(crate) struct ConnectionReset;
+
+/// A response that [`crate::serve_http`] replaces with a TCP reset. Its status is that of an unknown outcome.
+pub fn create_connection_reset() -> Response {
+    (StatusCode::GATEWAY_TIMEOUT, Extension(ConnectionReset)).into_response()
+}
+
+pub(crate) fn check_reset(response: Response) -> Result<Response, ConnectionReset> {
+    response.extensions().get().copied().map_or(Ok(response), Err)
+}
+
 /// Returns when the connection ends, for whatever reason.
 ///
 /// `axum::serve` would add protocol detection, upgrades and a shutdown signal to every poll.
 pub(crate) async fn serve_connection(
-    stream: TcpStream,
+    mut stream: TcpStream,
     admission: Admission,
-    service: impl Service<Request<Incoming>, Response = Response, Error = Infallible>,
+    service: impl Service<Request<Incoming>, Response = Response, Error = ConnectionReset>,
 ) {
     if configure_socket(&stream).is_ok() {
         let connection = http1::Builder::new()
@@ -71,8 +86,13 @@ pub(crate) async fn serve_connection(
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)
-            .serve_connection(TokioIo::new(stream), service);
-        let _ = connection.await;
+            .serve_connection(TokioIo::new(&mut stream), service);
+        if connection
+            .await
+            .is_err_and(|error| error.source().is_some_and(|cause| cause.is::<ConnectionReset>()))
+        {
+            let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
+        }
     }
 }
 

@@ -134,7 +134,9 @@ impl LogReader {
 
     /// The batch that contains `position`.
     pub async fn load_batch_at(&self, position: Position) -> Result<LoadedBatch, Problem> {
-        self.load_next_batch(position, EntryKind::Record, &RecordFilter::default()).await?.ok_or_else(|| {
+        let batch = self.load_next_batch(position, EntryKind::Record, &RecordFilter::default()).await?;
+        let served = position.0..position.0.saturating_add(1);
+        batch.inspect(|_| self.source.observe_served(&[served])).ok_or_else(|| {
             let record_count = self.index.get_record_count();
             let detail = format!("position {position} is not in the log, which has {record_count} records");
             Problem::new(StatusCode::NOT_FOUND, detail)

@@ -1,5 +1,7 @@
 //! Reads consecutive records or draws into pages, and into the chunks of a stream.
 
+use std::ops::Range;
+
 use axum::body::Bytes;
 use wildgate_api::Problem;
 use wildgate_payload::RecordFilter;
@@ -90,8 +92,8 @@ impl Scan {
     /// One step of the scan. Returns the number of entries that it appended to `output`.
     async fn write_entries(&mut self, reader: &LogReader, output: &mut Vec<u8>) -> Result<usize, Problem> {
         let (editor, max_bytes) = (reader.source.get_editor(), reader.budget.get_page_limit());
-        let mut entry_count = 0;
-        for _ in 0..MAX_STEP_BATCH_COUNT {
+        let (mut entry_count, mut served) = (0, Vec::new());
+        'batches: for _ in 0..MAX_STEP_BATCH_COUNT {
             let end_position = Position(reader.index.get_record_count());
             let Some(batch) = reader.load_next_batch(self.position, self.kind, &self.filter).await? else {
                 self.position = self.position.max(end_position);
@@ -100,9 +102,10 @@ impl Scan {
             for index in batch.list_matches(self.position, self.kind, &self.filter) {
                 (self.write_entry)(output, Entry { reader, editor: editor.as_deref(), batch: &batch, index });
                 entry_count += 1;
+                append_position(&mut served, batch.get_position(index));
                 if entry_count == self.limit || output.len() >= max_bytes {
                     self.position = batch.get_position(index + 1);
-                    return Ok(entry_count);
+                    break 'batches;
                 }
             }
             self.position = batch.get_end_position();
@@ -110,6 +113,14 @@ impl Scan {
             // Loading a stored batch does not suspend, and other work shares this thread.
             tokio::task::yield_now().await;
         }
+        reader.source.observe_served(&served);
         Ok(entry_count)
+    }
+}
+
+fn append_position(ranges: &mut Vec<Range<u64>>, Position(position): Position) {
+    match ranges.last_mut() {
+        Some(last) if last.end == position => last.end += 1,
+        _ => ranges.push(position..position + 1),
     }
 }

@@ -17,7 +17,7 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
 use wildgate_node::HttpAccess;
 
-use crate::listener::{Admission, accept_connections, serve_connection};
+use crate::listener::{Admission, accept_connections, check_reset, serve_connection};
 use crate::{event_source, guard};
 
 const MAX_REJECTION_BYTES: usize = 16 << 10;
@@ -52,9 +52,7 @@ pub async fn serve_with_fast_path<Answer: Future<Output = Response> + Send + 'st
         let server = server.clone();
         async move {
             let service = service_fn(|request| {
-                server
-                    .guard_request(request, admission)
-                    .map(|result| Ok::<_, Infallible>(result.into_response()))
+                server.guard_request(request, admission).map(|result| check_reset(result.into_response()))
             });
             serve_connection(stream, admission, service).await;
         }

@@ -1,6 +1,7 @@
 //! What the read routes require of the node that serves them.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -37,6 +38,9 @@ pub trait LogSource: History + Send + Sync + 'static {
     fn get_closed_round(&self) -> Round {
         Round(0)
     }
+
+    /// A response has the records or draws at `positions`, which ascend.
+    fn observe_served(&self, _positions: &[Range<u64>]) {}
 
     /// Totals for `/metrics`. `behavior.censor` is rendered as `wildgate_behavior_total{name="censor"}`.
     fn list_counters(&self) -> BTreeMap<String, u64>;

@@ -14,10 +14,12 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
-use wildgate_node::HttpAccess;
+use wildgate_node::{AppRecorder, HttpAccess};
 use wildgate_payload::{DecodedBatch, decode_batch, decode_copy};
-use wildgate_server::{LogSource, ReadLimits, ResponseEditor, build_read_router, serve_http};
-use wildgate_types::{BatchHeader, Blob, Block, CommitProof, Height, History};
+use wildgate_server::{
+    LogSource, ReadLimits, ResponseEditor, build_read_router, observe_app_reads, serve_http,
+};
+use wildgate_types::{BatchHeader, Blob, Block, CommitProof, Height, History, Peer};
 
 use crate::Validator;
 use crate::evidence::EvidenceEntry;
@@ -49,6 +51,7 @@ pub(crate) async fn serve_routes(
     validator: Arc<Validator>,
     listener: TcpListener,
     access: HttpAccess,
+    recorder: AppRecorder,
 ) -> std::io::Result<()> {
     let source = ShardSource { validator: validator.clone(), cache: Arc::default() };
     let limits = ReadLimits {
@@ -58,6 +61,7 @@ pub(crate) async fn serve_routes(
     };
     let read_router = build_read_router(validator.chain_index.clone(), Arc::new(source), limits)
         .layer(map_request_with_state(validator.clone(), settle_chain));
+    let read_router = observe_app_reads(read_router, Peer::Validator(validator.index), recorder);
     let router =
         Router::new().route("/v1/evidence", get(list_evidence)).route("/v1/records", post(answer_write));
     serve_http(listener, read_router.merge(router.with_state(validator)), &access).await

@@ -65,7 +65,8 @@ impl Validator {
 
 /// Returns only on a fatal error, such as a failed write to the log.
 pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
-    let NodeContext { mut config, committee, peer_listener, http_listener, faults, report, .. } = context;
+    let NodeContext { mut config, committee, peer_listener, http_listener, faults, report, recorder } =
+        context;
     let Peer::Validator(index) = config.identity else {
         anyhow::bail!("identity is {}; expected a validator", config.identity);
     };
@@ -109,7 +110,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
     });
     let driver = Driver::new(validator.clone(), participant, start_time, events, report);
     let repair = tokio::spawn(repair::run_repair(validator.clone()));
-    let server = tokio::spawn(http::serve_routes(validator, http_listener, config.http_access));
+    let server = tokio::spawn(http::serve_routes(validator, http_listener, config.http_access, recorder));
     tokio::select! {
         biased;
         result = driver.run_event_loop(early_events, faults) => result,

@@ -8,10 +8,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
-use wildgate_audit::{AuditReport, audit_data_dir};
-use wildgate_control::{DataDir, Network, NetworkSnapshot, StopSignals};
-use wildgate_node::raise_descriptor_limit;
+use wildgate_audit::{AuditReport, audit_run};
+use wildgate_control::{DataDir, LaunchOptions, Network, NetworkSnapshot, StopSignals};
+use wildgate_findings::ObservedRun;
+use wildgate_node::{get_unix_time_ms, raise_descriptor_limit, read_observations};
 use wildgate_report::{CheckKind, RunReport, Verdict};
+use wildgate_types::Height;
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::output::print_diagnostic;
@@ -22,15 +24,20 @@ use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
 const INTERRUPTED_AUDIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// With `--fail-on-inconclusive`. The audit uses 1 and 2.
 const INCONCLUSIVE_EXIT_CODE: u8 = 3;
+/// With `--fail-on-findings`.
+const FINDINGS_EXIT_CODE: u8 = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// Write report.json, junit.xml and report.html to this directory
     #[arg(long, value_name = "DIR")]
     report_dir: Option<PathBuf>,
-    /// Exit with 3 if nothing failed, but a scheduled fault never fired or a node exited without a fault
+    /// Exit with 3 if nothing failed, but a fault never fired or selected no request, or a node exited without a fault
     #[arg(long)]
     fail_on_inconclusive: bool,
+    /// Exit with 4 if nothing else failed, but the run has a finding about the app
+    #[arg(long)]
+    fail_on_findings: bool,
     /// Print the report as one line of JSON, after the command's own output
     #[arg(long)]
     json: bool,
@@ -57,7 +64,7 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     let mut signals = StopSignals::new()?;
     let options = arguments.launch.create_options(arguments.data_dir.data_dir.clone());
     let mut network = tokio::select! {
-        result = Network::start(options) => result?,
+        result = Network::start(LaunchOptions { records_observations: true, ..options }) => result?,
         stop = signals.receive_signal() => return Ok(convert_signal(stop.signal.as_raw()).into()),
     };
     let descriptor = network.get_descriptor();
@@ -76,6 +83,9 @@ async fn run_and_audit(
     network: &mut Network,
     signals: &mut StopSignals,
 ) -> Result<u8> {
+    // If the network has stopped already, the command's outcome says so.
+    let start_height =
+        network.get_control().get_state().await.map_or(Height(0), |state| state.committed_height);
     let (command_exit_code, mut stop_signal) =
         match run_user_command(&arguments.command, network, signals).await? {
             CommandOutcome::Exited(exit_code) => (exit_code, None),
@@ -88,8 +98,16 @@ async fn run_and_audit(
                 (convert_signal(Signal::KILL.as_raw()), None)
             }
         };
+    let end_unix_ms = get_unix_time_ms();
     let snapshot = network.take_snapshot().await?;
-    let audit = audit_network(network, signals, &mut stop_signal).await;
+    let run = ObservedRun {
+        observations: Vec::new(),
+        faults: snapshot.timeline.faults.clone(),
+        fault_limit: snapshot.state.scenario.get_fault_limit().into(),
+        start_height,
+        end_unix_ms,
+    };
+    let audit = audit_network(network, run, signals, &mut stop_signal).await;
     let exit_code = report_run(arguments, network.get_data_dir(), command_exit_code, &snapshot, &audit)?;
     Ok(stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw())))
 }
@@ -97,11 +115,16 @@ async fn run_and_audit(
 /// Has a timeout from the first stop signal on, which it records in `stop_signal`.
 async fn audit_network(
     network: &Network,
+    mut run: ObservedRun,
     signals: &mut StopSignals,
     stop_signal: &mut Option<Signal>,
 ) -> Result<AuditReport> {
     raise_descriptor_limit()?;
     let data_dir = network.get_data_dir().to_owned();
+    let audit_log = move || {
+        run.observations = read_observations(&DataDir::new(&data_dir)?.get_observation_dir())?;
+        audit_run(&data_dir, &run)
+    };
     let wait_for_timeout = async {
         if stop_signal.is_none() {
             *stop_signal = Some(signals.receive_signal().await.signal);
@@ -109,7 +132,7 @@ async fn audit_network(
         tokio::time::sleep(INTERRUPTED_AUDIT_TIMEOUT).await;
     };
     tokio::select! {
-        audit = tokio::task::spawn_blocking(move || audit_data_dir(&data_dir)) => audit?,
+        audit = tokio::task::spawn_blocking(audit_log) => audit?,
         () = wait_for_timeout => Err(anyhow!("a signal interrupted the run before the audit was complete")),
     }
 }
@@ -133,13 +156,21 @@ fn report_run(
         }
     };
     let (is_resumed, report_directory) = (arguments.is_resumed, arguments.report_dir.as_deref());
-    let run =
-        FinishedRun { data_dir, is_resumed, report_directory, command_exit_code, state, timeline, audit };
+    let run = FinishedRun {
+        data_dir,
+        is_resumed,
+        report_directory,
+        command_exit_code,
+        fails_on_findings: arguments.fail_on_findings,
+        state,
+        timeline,
+        audit,
+    };
     let report = create_report(&run)?;
+    let is_inconclusive = report.checks.iter().any(|check| check.verdict != Verdict::Passed);
     let exit_code = match (command_exit_code, audit_exit_code) {
-        (0, 0) if arguments.fail_on_inconclusive && report.verdict != Verdict::Passed => {
-            INCONCLUSIVE_EXIT_CODE
-        }
+        (0, 0) if arguments.fail_on_inconclusive && is_inconclusive => INCONCLUSIVE_EXIT_CODE,
+        (0, 0) if arguments.fail_on_findings && !report.findings.is_empty() => FINDINGS_EXIT_CODE,
         (0, _) => audit_exit_code,
         _ => command_exit_code,
     };
@@ -161,6 +192,10 @@ fn print_verdict(report: &RunReport, exit_code: u8) {
         if check.verdict != Verdict::Passed && check.kind != CheckKind::Promise {
             print_diagnostic(format_args!("wildgate: {}: {}", check.name, check.detail));
         }
+    }
+    if let count @ 1.. = report.findings.len() {
+        let advice = if exit_code == 0 { "; the exit code is 0 without --fail-on-findings" } else { "" };
+        print_diagnostic(format_args!("wildgate: findings about the app: {count}, listed above{advice}"));
     }
     match (report.verdict, exit_code) {
         (Verdict::Passed, _) => print_diagnostic("wildgate: run passed"),

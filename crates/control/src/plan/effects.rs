@@ -2,9 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_node::{
-    BeaconEquivocation, BeaconStall, ClockDrift, Delay, NodeFaults, RequestAction, RequestFault,
-};
+use wildgate_node::{BeaconEquivocation, BeaconStall, ClockDrift, Delay, NodeFaults, RequestFault};
 use wildgate_types::{Behavior, OperatorIndex, Peer, ValidatorIndex};
 
 use crate::fault::{Disk, Effect, FaultId, FaultRecord};
@@ -116,9 +114,7 @@ impl NodeEffects {
 fn list_request_faults(records: &[FaultRecord], role: Role, index: u16, seed: u64) -> Vec<RequestFault> {
     let convert_record = |record: &FaultRecord| {
         let Effect::Request { action, filter, .. } = &record.fault.effect else { return None };
-        let is_about_rounds =
-            matches!(action, RequestAction::WithholdRound { .. } | RequestAction::LeakRound);
-        (record.has_target(role, index) || (role == Role::Operator && is_about_rounds)).then(|| {
+        (record.has_target(role, index) || (role == Role::Operator && action.is_about_rounds())).then(|| {
             RequestFault {
                 id: record.id,
                 seed: derive_number(seed, &format!("requests of gateway {index}"), record.id),

@@ -1,5 +1,6 @@
 //! A network's size, parameters and fault schedule.
 
+mod app_hostile;
 mod fault_validation;
 pub mod file;
 pub mod presets;
@@ -11,6 +12,7 @@ use wildgate_types::limits::{MAX_WRITER_COUNT, OPERATOR_COUNT};
 use wildgate_types::{Parameters, Peer, Tuning, compute_fault_limit};
 
 use crate::fault::{Fault, FaultFields};
+use crate::finding::FindingSettings;
 use crate::input::TimeSpan;
 use crate::role::Role;
 
@@ -46,6 +48,8 @@ pub struct Scenario {
     /// Makes the last gateway believe this validator without verifying anything
     pub trusted_validator: Option<u16>,
     pub tuning: TuningOverrides,
+    #[serde(skip_serializing_if = "FindingSettings::is_default")]
+    pub findings: FindingSettings,
     #[schemars(with = "Vec<FaultFields>")]
     pub faults: Vec<Fault>,
 }

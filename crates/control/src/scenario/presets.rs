@@ -4,7 +4,7 @@ use strum::VariantArray;
 use wildgate_node::Delay;
 use wildgate_types::Behavior;
 
-use super::Scenario;
+use super::{Scenario, app_hostile};
 use crate::fault::{Disk, Effect, Fault, Selector};
 use crate::input::TimeSpan;
 use crate::seeded::{derive_number, shuffle_items};
@@ -21,6 +21,7 @@ pub(crate) enum Preset {
     BeaconOutage,
     Chaos,
     Hostile,
+    AppHostile,
 }
 
 impl Preset {
@@ -42,6 +43,11 @@ impl Preset {
                     Fault::new(Effect::BeaconEquivocation { colluding: false }, Selector::Count(1)),
                     outage,
                 ],
+                ..base
+            },
+            Self::AppHostile => Scenario {
+                hostile: base.hostile.or(Some(fault_limit)),
+                faults: app_hostile::list_faults(),
                 ..base
             },
             Self::Chaos => {

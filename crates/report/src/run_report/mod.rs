@@ -1,7 +1,6 @@
 //! The result of `wildgate run`: its checks, its verdict, and the files that hold them.
 
 mod checks;
-mod finding;
 #[cfg(test)]
 mod tests;
 
@@ -11,13 +10,12 @@ use std::path::Path;
 use anyhow::Context;
 use serde::Serialize;
 use wildgate_control::timeline::{OutageCause, Sample};
-use wildgate_control::{NetworkState, NodeState, Timeline};
+use wildgate_control::{Finding, NetworkState, NodeState, Timeline};
 use wildgate_types::Behavior;
 
 pub(crate) use self::checks::sort_by_severity;
 pub use self::checks::{Check, CheckKind, Verdict};
 use self::checks::{check_command, check_fault, explain_verdict};
-pub use self::finding::Finding;
 use crate::behaviors::count_actions;
 use crate::history::History;
 use crate::{html, junit};
@@ -116,9 +114,11 @@ impl RunReport {
         let mut checks = vec![check_command(command_exit_code)];
         checks.extend(input.checks);
         checks.extend(history.faults.iter().filter_map(|fault| check_fault(fault, duration_ms)));
+        let is_failed_by_findings = input.fails_on_findings && !input.findings.is_empty();
+        let least_verdict = if is_failed_by_findings { Verdict::Failed } else { Verdict::Passed };
         Self {
             format_version: REPORT_FORMAT_VERSION,
-            verdict: checks.iter().map(|check| check.verdict).fold(Verdict::Passed, Verdict::max),
+            verdict: checks.iter().map(|check| check.verdict).fold(least_verdict, Verdict::max),
             reason: explain_verdict(&checks, input.findings.len()),
             repeat_command: input.repeat_command,
             command_exit_code,

@@ -26,7 +26,7 @@ fn create_input(command_exit_code: i32, promise_verdict: Verdict, has_fired: boo
 
 fn create_finding(text: &str) -> Finding {
     Finding {
-        name: "redraw".to_owned(),
+        name: wildgate_control::FindingName::Redraw,
         positions: vec![5, 9],
         detail: text.to_owned(),
         fault: Some(text.to_owned()),
@@ -74,7 +74,9 @@ fn files_list_findings_hostile_actions_draws_and_unfired_faults() {
         json!([{"index": 1, "action_counts": {"silent": 0, "censor": 4}}])
     );
     assert_eq!(report["findings"][0]["positions"], json!([5, 9]));
-    for expected in [r#"tests="4""#, r#"failures="1""#, r#"errors="1""#, "<skipped", "positions 5, 9"] {
+    for expected in
+        [r#"tests="4""#, r#"failures="1""#, r#"errors="1""#, "<skipped", "a second draw Provoked by"]
+    {
         assert!(xml.contains(expected), "{expected} is not in {xml}");
     }
     let mut remainder = html.split_once("<body").unwrap().1;

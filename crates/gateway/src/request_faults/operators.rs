@@ -1,0 +1,46 @@
+//! Tells the operators which rounds a `withhold_round` or `leak_round` fault has selected.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use wildgate_node::{NodeConfig, ROUND_SELECTION_PATH, RoundSelection};
+
+use super::selection::Selection;
+
+/// The draw waits for the answers, so an operator on a lost machine must not hold it up for long.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+
+pub(super) struct OperatorClient {
+    http: reqwest::Client,
+    urls: Vec<String>,
+    write_token: Option<String>,
+}
+
+impl OperatorClient {
+    pub fn new(config: &NodeConfig) -> reqwest::Result<Self> {
+        let operators = config.addresses.operators.iter();
+        Ok(Self {
+            http: crate::build_http_client().timeout(REQUEST_TIMEOUT).build()?,
+            urls: operators
+                .map(|operator| format!("http://{}{ROUND_SELECTION_PATH}", operator.http))
+                .collect(),
+            write_token: config.http_access.write_token.clone(),
+        })
+    }
+
+    /// Returns once every operator applies the fault to the rounds, or has failed to answer.
+    pub async fn send_selection(&self, selection: &Selection) {
+        let body = RoundSelection { fault_id: selection.fault_id, rounds: selection.rounds.clone() };
+        let send_request = async |url: &String| {
+            let request = self
+                .write_token
+                .iter()
+                .fold(self.http.post(url), |request, token| request.bearer_auth(token));
+            if let Err(error) = request.json(&body).send().await.and_then(reqwest::Response::error_for_status)
+            {
+                tracing::warn!(fault_id = body.fault_id, %error, "an operator did not take the selected rounds");
+            }
+        };
+        join_all(self.urls.iter().map(send_request)).await;
+    }
+}

@@ -1,0 +1,51 @@
+//! The rounds that `withhold_round` and `leak_round` faults have selected.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wildgate_node::{FaultId, RequestAction, RequestFault};
+use wildgate_types::Round;
+
+/// Further rounds of either kind are published as usual.
+const MAX_ROUND_COUNT: usize = 4_096;
+
+#[derive(Default)]
+pub struct SelectedRounds {
+    /// The release time on the operator's clock, for each fault that withholds a round.
+    withheld: BTreeMap<(Round, FaultId), u64>,
+    /// A leak cannot be undone, so these outlast their fault.
+    leaked: BTreeSet<Round>,
+}
+
+impl SelectedRounds {
+    pub fn select_round(&mut self, fault: &RequestFault, round: Round, clock_ms: u64, due_round: Round) {
+        self.withheld.retain(|_, release_time_ms| *release_time_ms > clock_ms);
+        self.leaked.retain(|leaked| *leaked > due_round);
+        match fault.action {
+            RequestAction::WithholdRound { delay } if self.withheld.len() < MAX_ROUND_COUNT => {
+                let release_time_ms = delay.map_or(u64::MAX, |delay| clock_ms + delay.as_millis() as u64);
+                self.withheld.entry((round, fault.id)).or_insert(release_time_ms);
+            }
+            RequestAction::LeakRound if self.leaked.len() < MAX_ROUND_COUNT => _ = self.leaked.insert(round),
+            _ => {}
+        }
+    }
+
+    /// Releases the rounds of the faults that have ended.
+    pub fn retain_faults(&mut self, faults: &[RequestFault]) {
+        self.withheld.retain(|(_, id), _| faults.iter().any(|fault| fault.id == *id));
+    }
+
+    pub fn is_leaked(&self, round: Round) -> bool {
+        self.leaked.contains(&round)
+    }
+
+    pub fn get_highest_leaked_round(&self) -> Round {
+        self.leaked.last().copied().unwrap_or_default()
+    }
+
+    /// A round that is both leaked and withheld is withheld.
+    pub fn adjust_release_time_ms(&self, round: Round, release_time_ms: u64) -> u64 {
+        let withheld = self.withheld.range((round, 0)..=(round, FaultId::MAX)).map(|(_, time_ms)| *time_ms);
+        withheld.fold(if self.is_leaked(round) { 0 } else { release_time_ms }, u64::max)
+    }
+}

@@ -1,0 +1,34 @@
+//! The route on which a gateway names the rounds that a fault has selected.
+
+use std::time::Duration;
+
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use tokio::sync::watch;
+use wildgate_api::Problem;
+use wildgate_node::{NodeFaults, ROUND_SELECTION_PATH, RequestFault, RoundSelection};
+use wildgate_types::Round;
+
+/// The gateway may learn of a fault before this operator does.
+const FAULT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// Without a `withhold_round` or `leak_round` fault in force, the route has no effect.
+pub fn build_selection_router(
+    faults: watch::Receiver<NodeFaults>,
+    select_round: impl Fn(&RequestFault, Round) + Clone + Send + Sync + 'static,
+) -> Router {
+    let select_rounds = async move |Json(RoundSelection { fault_id, rounds })| {
+        let mut faults = faults;
+        let is_in_force = faults.wait_for(|faults| faults.find_request_fault(fault_id).is_some());
+        let _ = tokio::time::timeout(FAULT_TIMEOUT, is_in_force).await;
+        let fault = faults.borrow().find_request_fault(fault_id).cloned().ok_or_else(|| {
+            let detail =
+                format!("fault_id is {fault_id}; expected a withhold_round or leak_round fault in force");
+            Problem::new(StatusCode::CONFLICT, detail)
+        })?;
+        rounds.into_iter().for_each(|round| select_round(&fault, round));
+        Ok::<_, Problem>(StatusCode::NO_CONTENT)
+    };
+    Router::new().route(ROUND_SELECTION_PATH, post(select_rounds))
+}
