@@ -83,6 +83,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
         request_faults,
         app_observer,
     )?);
+    read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
     let router = build_router(gateway.clone(), read_limits);
 
@@ -205,7 +206,6 @@ async fn run_tasks(
     let indexer = Indexer::new(gateway.clone(), index_path);
     tasks.spawn(shard_server::serve_shards(gateway.clone()));
     tasks.spawn(maintenance::write_log(gateway.clone()));
-    tasks.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     tasks.spawn(maintenance::stop_reads_when_superseded(gateway.clone()));
     tasks.spawn(maintenance::publish_reports(gateway));
     // As a spawned task, each step of the indexer would queue behind all the writers that wait for it.

@@ -8,7 +8,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use wildgate_client::{ProducerPhase, WriteError};
 use wildgate_server::{Readiness, Store};
-use wildgate_types::{Block, Height};
+use wildgate_types::Height;
 
 use crate::state::Gateway;
 
@@ -23,7 +23,7 @@ const MAX_UNWRITTEN_PAYLOAD_BYTES: usize = 256 << 20;
 /// The gateway exits if this many blocks wait for a failed disk: more than a day of an idle network.
 const MAX_UNWRITTEN_BLOCK_COUNT: usize = 1 << 17;
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
-/// The gateways after these copy other writers' payloads only for their readers. Each copy costs a request
+/// The gateways after these fetch payloads only for their readers. Each copy costs a request
 /// to a quarter of the validators and a full verification, so 60 of them would take the cores from ordering.
 const FULL_COPY_COUNT: u16 = 2;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,22 +60,17 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
 }
 
 /// Fetches the batches of other writers, and any that the log has lost.
-pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>) -> anyhow::Result<()> {
-    // Every block with records of this gateway's writer is complete below this height.
-    let mut first_own_height = Height(1);
+pub(crate) async fn fetch_missing_payloads(gateway: Arc<Gateway>) {
     loop {
         sleep(FETCH_INTERVAL).await;
+        let is_needed = gateway.producer.0 < FULL_COPY_COUNT || gateway.payloads.has_recent_reader();
         // Until the gateway is ready, the indexer fetches what it needs first.
-        if *gateway.chain_index.read_readiness() != Readiness::Ready {
-            continue;
-        }
-        let is_full_copy = gateway.producer.0 < FULL_COPY_COUNT || gateway.payloads.has_recent_reader();
-        let first_height = if is_full_copy { Height(1) } else { first_own_height };
-        let next_height = gateway.log.get_reader().get_committed_height().get_next();
-        let is_needed = |block: &Block| is_full_copy || gateway.has_own_records(block);
-        match gateway.payloads.fetch_missing(first_height, is_needed).await {
-            Ok(()) => first_own_height = next_height,
-            Err(error) => tracing::warn!("the local log is incomplete: {error:#}"),
+        let is_ready = *gateway.chain_index.read_readiness() == Readiness::Ready;
+        if is_needed
+            && is_ready
+            && let Err(error) = gateway.payloads.fetch_missing(Height(1), |_| true).await
+        {
+            tracing::warn!("the local log is incomplete: {error:#}");
         }
     }
 }

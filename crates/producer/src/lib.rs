@@ -9,6 +9,7 @@
 //! `Reply` is the driver's handle for one request. It is returned with the request's [`Receipt`].
 
 mod clock;
+mod deferral;
 mod draw_gate;
 mod forcing;
 mod model;
@@ -18,6 +19,7 @@ mod producer;
 mod queue;
 mod rounds;
 mod sealing;
+mod share;
 mod stream;
 
 pub use draw_gate::MAX_ROUND_ADVANCE;

@@ -38,6 +38,11 @@ impl SealPacer {
         self.seal_duration = (self.seal_duration * 7 + duration.min(self.block_interval / 4)) / 8;
     }
 
+    /// The earliest time that is `spacing` after the last seal.
+    pub fn compute_spaced_time(&self, spacing: Duration) -> Duration {
+        self.last_seal_time.map_or(Duration::ZERO, |time| time + spacing)
+    }
+
     /// The time from which queued requests are to be sealed; `now` if that is at once.
     pub fn compute_seal_time(&self, now: Duration, has_uncommitted_batch: bool) -> Duration {
         let Some(last_seal_time) = self.last_seal_time else { return now };

@@ -5,7 +5,9 @@
 
 use std::time::Duration;
 
-use wildgate_types::{Height, ValidatorIndex};
+use wildgate_types::{Height, ProducerId, ValidatorIndex};
+
+use crate::share::compute_writer_spacing;
 
 const INITIAL_POLL_WIDTH: usize = 4;
 /// A poll costs each validator up to three pairing checks, and most polls fail because nothing has committed.
@@ -27,6 +29,10 @@ struct ValidatorState {
 
 pub(crate) struct ProgressPoller {
     block_interval: Duration,
+    /// These two shrink the polls of a writer with a high index. Otherwise 60 gateways that wait for one late
+    /// block would keep the validators too busy to produce it.
+    max_poll_width: usize,
+    min_poll_delay: Duration,
     validators: Vec<ValidatorState>,
     /// The index at which the next poll starts.
     cursor: usize,
@@ -38,9 +44,16 @@ pub(crate) struct ProgressPoller {
 }
 
 impl ProgressPoller {
-    pub fn new(validator_count: usize, block_interval: Duration, now: Duration) -> Self {
+    pub fn new(
+        validator_count: usize,
+        producer: ProducerId,
+        block_interval: Duration,
+        now: Duration,
+    ) -> Self {
         Self {
             block_interval,
+            max_poll_width: INITIAL_POLL_WIDTH.max(validator_count / producer.to_usize().max(1)),
+            min_poll_delay: compute_writer_spacing(producer, block_interval),
             validators: vec![ValidatorState::default(); validator_count],
             cursor: 0,
             last_progress_time: now,
@@ -103,7 +116,8 @@ impl ProgressPoller {
                 self.validators.len().div_ceil(INITIAL_POLL_WIDTH).next_power_of_two().ilog2()
                     * POLLS_PER_WIDTH;
             let factor = 2_u32.saturating_pow(poll_count.saturating_sub(widening_count));
-            return last_poll_time + self.block_interval.saturating_mul(factor).min(MAX_POLL_DELAY);
+            return last_poll_time
+                + self.block_interval.saturating_mul(factor).min(MAX_POLL_DELAY).max(self.min_poll_delay);
         }
         let idle_time = self.last_progress_time + IDLE_TIMEOUT.max(self.block_interval * 4);
         // A batch commits within two blocks, and under load each block brings progress. If the leader's reports
@@ -112,7 +126,8 @@ impl ProgressPoller {
             leader.is_some_and(|leader| self.is_penalized(self.last_progress_time, leader));
         let silence = self.block_interval * if is_leader_ignored { 1 } else { 2 };
         oldest_send_time.map_or(idle_time, |send_time| {
-            (send_time + self.block_interval * 5 / 2).max(self.last_progress_time + silence)
+            (send_time + self.block_interval * 5 / 2)
+                .max(self.last_progress_time + silence.max(self.min_poll_delay))
         })
     }
 
@@ -122,7 +137,9 @@ impl ProgressPoller {
         self.polls = Some((now, poll_count.saturating_add(1)));
         self.rotate_validators(
             now,
-            INITIAL_POLL_WIDTH.saturating_mul(2_usize.saturating_pow(poll_count / POLLS_PER_WIDTH)),
+            INITIAL_POLL_WIDTH
+                .saturating_mul(2_usize.saturating_pow(poll_count / POLLS_PER_WIDTH))
+                .min(self.max_poll_width),
         )
     }
 
@@ -146,7 +163,7 @@ mod tests {
 
     fn create_connected_poller() -> (ProgressPoller, Duration) {
         let start = Duration::from_secs(1);
-        let mut poller = ProgressPoller::new(100, INTERVAL, start);
+        let mut poller = ProgressPoller::new(100, ProducerId(0), INTERVAL, start);
         (0..100).for_each(|index| poller.set_connected(ValidatorIndex(index), true));
         (poller, start)
     }
@@ -165,6 +182,20 @@ mod tests {
         poller.record_progress(times[99]);
         assert_eq!(poller.compute_poll_time(None, None), times[99] + IDLE_TIMEOUT);
         assert_eq!(poller.select_validators(times[99]).len(), INITIAL_POLL_WIDTH);
+    }
+
+    #[test]
+    fn sixty_writers_poll_a_stalled_network_at_most_ten_times_as_much_as_one() {
+        let count_requests = |producer| {
+            let mut poller = ProgressPoller::new(100, ProducerId(producer), INTERVAL, Duration::ZERO);
+            (0..100).for_each(|index| poller.set_connected(ValidatorIndex(index), true));
+            let poll_validators = || {
+                let time = poller.compute_poll_time(Some(Duration::ZERO), None);
+                (time < Duration::from_secs(5)).then(|| poller.select_validators(time).len())
+            };
+            std::iter::from_fn(poll_validators).sum::<usize>()
+        };
+        assert!((0..60).map(count_requests).sum::<usize>() < 10 * count_requests(0));
     }
 
     #[test]

@@ -10,16 +10,18 @@ use wildgate_consensus::{Envelope, FollowError, Follower, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BatchHeader, BeaconEntry, Block, CommittedSegment, Committee, Digest, Height, Message, OperatorIndex,
-    Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
+    BatchHeader, BeaconEntry, Block, CommittedSegment, Committee, Digest, Evidence, Height, Message,
+    OperatorIndex, Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
 };
 
 use crate::clock::HeaderClock;
+use crate::deferral::{ReportDeferral, list_blocks};
 use crate::forcing::assign_outcomes;
 use crate::pacer::SealPacer;
 use crate::poller::ProgressPoller;
 use crate::rounds::{ROUND_POLL_INTERVAL, RoundTracker};
 use crate::sealing::BatchDraws;
+use crate::share::compute_writer_spacing;
 use crate::stream::BatchStream;
 use crate::{
     ChainEvent, ClientCounters, ClientStatus, Commit, HeaderSigner, ProducerPhase, Receipt, SealJob,
@@ -83,8 +85,11 @@ pub struct Producer<Reply> {
     committee: Arc<Committee>,
     producer: ProducerId,
     block_interval: Duration,
+    /// See `compute_writer_spacing`.
+    spacing: Duration,
     follower: Follower,
     stream: BatchStream<Attachment<Reply>>,
+    deferral: ReportDeferral,
     poller: ProgressPoller,
     pacer: SealPacer,
     /// The seal jobs whose results have not arrived.
@@ -120,17 +125,24 @@ impl<Reply> Producer<Reply> {
         let generation = follower.get_chain().get_cursor(producer).next.generation;
         let mut state = Self {
             stream: BatchStream::new(committee.clone(), producer, signer, nonce, generation),
-            poller: ProgressPoller::new(committee.get_validator_count(), block_interval, now.elapsed),
+            deferral: ReportDeferral::new(producer),
+            poller: ProgressPoller::new(
+                committee.get_validator_count(),
+                producer,
+                block_interval,
+                now.elapsed,
+            ),
             pacer: SealPacer::new(block_interval),
             running_job_count: 0,
             sealed_batches: VecDeque::new(),
             seal_time: None,
             next_beacon_poll_time: now.elapsed,
             clock: HeaderClock::new(&committee, producer),
-            rounds: RoundTracker::new(committee.clone()),
+            rounds: RoundTracker::new(committee.clone(), producer),
             committee,
             producer,
             block_interval,
+            spacing: compute_writer_spacing(producer, block_interval),
             announced_count: 0,
             unanswered_batch_count: 0,
             follower,
@@ -149,6 +161,10 @@ impl<Reply> Producer<Reply> {
 
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
     pub fn poll_output(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> Output<Reply> {
+        // Another writer may already have done what an empty batch would.
+        if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
+            self.verify_deferred_report(now);
+        }
         queue.gate.close_round(self.get_ledger().get_due_round(now.unix_ms));
         for event in &self.output.events {
             if let ChainEvent::Committed(commit) = event {
@@ -183,8 +199,13 @@ impl<Reply> Producer<Reply> {
             if self.is_leader_stalled() && !queue.has_full_batch() {
                 break;
             }
-            let seal_time =
-                self.pacer.compute_seal_time(now.elapsed, is_sealing || self.has_uncommitted_batch());
+            let is_busy = is_sealing || self.has_uncommitted_batch();
+            // An empty batch may decide whether a draw is late.
+            let spacing = if queue.is_empty() { Duration::ZERO } else { self.spacing };
+            let seal_time = self
+                .pacer
+                .compute_seal_time(now.elapsed, is_busy)
+                .max(self.pacer.compute_spaced_time(spacing));
             if seal_time > now.elapsed && !queue.has_full_batch() {
                 return Some(seal_time);
             }
@@ -240,6 +261,7 @@ impl<Reply> Producer<Reply> {
     /// a signature check. The pending ones already run the work deadline.
     fn is_leader_stalled(&self) -> bool {
         self.unanswered_batch_count >= MAX_UNANSWERED_BATCH_COUNT
+            || (!self.spacing.is_zero() && self.has_uncommitted_batch())
     }
 
     fn get_height(&self) -> Height {
@@ -281,6 +303,48 @@ impl<Reply> Producer<Reply> {
     }
 
     fn handle_progress(&mut self, now: Now, sender: ValidatorIndex, progress: Progress) {
+        let hint = progress.next_proposal_delay_us.map(|delay_us| Duration::from_micros(delay_us.into()));
+        let is_routine =
+            self.follower.get_leader() == Some(sender) && hint.is_some() && self.is_routine(&progress);
+        for (sender, progress) in self.deferral.push_report(now.elapsed, sender, progress, is_routine) {
+            self.verify_report(now, sender, progress);
+        }
+        if let Some(delay) = hint
+            && self.follower.get_leader() == Some(sender)
+            && !self.poller.is_penalized(now.elapsed, sender)
+        {
+            self.pacer.handle_hint(now.elapsed, delay);
+        }
+    }
+
+    /// Whether nothing that `progress` claims would change this writer's receipts, recipient or draws.
+    fn is_routine(&self, progress: &Progress) -> bool {
+        let is_on_demand = self.committee.get_parameters().is_on_demand();
+        let is_relevant = |header: &BatchHeader| {
+            let closes_round =
+                header.clock.is_some_and(|clock| clock.round > self.get_ledger().get_clock_round());
+            header.producer == self.producer
+                || !header.forced_outcomes.is_empty()
+                || (is_on_demand && closes_round)
+        };
+        !self.claims_later_view(&progress.evidence)
+            && !list_blocks(progress).iter().flat_map(Block::list_headers).any(is_relevant)
+    }
+
+    fn claims_later_view(&self, evidence: &Evidence) -> bool {
+        let epoch_length = self.committee.get_parameters().epoch_length;
+        let certified = evidence.list_certificates().map(|claim| claim.vote.get_proven_view(epoch_length));
+        let timed_out = evidence.timeout_certificate.iter().map(|claim| claim.view.get_next_attempt());
+        certified.chain(timed_out).any(|view| view > self.follower.get_view())
+    }
+
+    fn verify_deferred_report(&mut self, now: Now) {
+        if let Some((sender, progress)) = self.deferral.take_report() {
+            self.verify_report(now, sender, progress);
+        }
+    }
+
+    fn verify_report(&mut self, now: Now, sender: ValidatorIndex, progress: Progress) {
         let Progress { committed, evidence, next_proposal_delay_us } = progress;
         let is_valid = committed.is_none_or(|segment| self.apply_segment(now, segment))
             && self.follower.apply_evidence(&evidence).is_ok();
@@ -295,10 +359,6 @@ impl<Reply> Producer<Reply> {
             evidence.list_certificates().filter_map(|claim| claim.vote.get_committed_height());
         if claimed_heights.max() > Some(self.get_height()) {
             self.request_gap(now, sender);
-        }
-        if let Some(delay_us) = next_proposal_delay_us.filter(|_| self.follower.get_leader() == Some(sender))
-        {
-            self.pacer.handle_hint(now.elapsed, Duration::from_micros(delay_us.into()));
         }
     }
 
@@ -440,7 +500,7 @@ impl<Reply> Producer<Reply> {
 
     fn get_announcement_time(&self) -> Option<Duration> {
         let sent = self.stream.list_in_flight().nth(self.announced_count)?;
-        Some(sent.send_time + self.block_interval.mul_f64(ANNOUNCEMENT_INTERVAL_COUNT))
+        Some(sent.send_time + self.block_interval.mul_f64(ANNOUNCEMENT_INTERVAL_COUNT) + self.spacing)
     }
 
     fn get_oldest_send_time(&self) -> Option<Duration> {
@@ -484,11 +544,19 @@ impl<Reply> Producer<Reply> {
             .into_iter()
             .chain(self.get_announcement_time())
             .chain(self.seal_time)
+            .chain(self.deferral.get_deadline())
             .chain([self.next_beacon_poll_time])
             .fold(self.compute_poll_time(), Duration::min)
     }
 
     pub fn handle_timer(&mut self, now: Now) {
+        if self
+            .deferral
+            .get_deadline()
+            .is_some_and(|deadline| deadline.min(self.compute_poll_time()) <= now.elapsed)
+        {
+            self.verify_deferred_report(now);
+        }
         if self.next_beacon_poll_time <= now.elapsed {
             self.next_beacon_poll_time = now.elapsed + ROUND_POLL_INTERVAL;
             self.poll_beacon(now.unix_ms);
@@ -522,7 +590,8 @@ impl<Reply> Producer<Reply> {
             return;
         }
         let ledger = self.follower.get_chain().get_ledger();
-        let actions = self.rounds.poll_rounds(unix_ms, |round| ledger.contains_round(round));
+        let actions =
+            self.rounds.poll_rounds(unix_ms, ledger.get_height(), |round| ledger.contains_round(round));
         self.waiting_entries.extend(actions.entries);
         if !actions.requests.is_empty() {
             self.send_closure();

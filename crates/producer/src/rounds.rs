@@ -4,12 +4,14 @@
 //! leaders are honest, every round is committed before it is overdue and nothing is requested.
 //! On demand, it also holds the proof on which the operators release a round.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use wildgate_beacon::{AttestationPool, get_current_round};
-use wildgate_types::{BeaconAttestation, BeaconEntry, Block, CommittedSegment, Committee, ProducerId, Round};
+use wildgate_types::{
+    BeaconAttestation, BeaconEntry, Block, CommittedSegment, Committee, Height, ProducerId, Round,
+};
 
 /// The time between calls of `RoundTracker::poll_rounds`. Attestations wait this long before they are
 /// submitted, so that an honest leader that has just received them too goes first.
@@ -22,6 +24,9 @@ const MAX_REQUESTED_ROUND_COUNT: usize = 32;
 const MAX_DRAW_ROUND_COUNT: usize = 1 << 16;
 /// Bounds the pairing checks of one poll.
 const MAX_ENTRIES_PER_POLL: usize = 4;
+/// A writer holds an entry for this many polls per writer of a lower index, and counts only the polls after
+/// a commit. A block takes one entry, so 60 gateways that submit the same one would need 60 blocks.
+const HELD_POLL_COUNT_PER_WRITER: u32 = 2;
 
 #[derive(Default)]
 pub(crate) struct RoundActions {
@@ -36,8 +41,12 @@ pub(crate) struct RoundTracker {
     pool: AttestationPool,
     /// The uncommitted rounds that draws name.
     draw_rounds: BTreeSet<Round>,
-    /// The uncommitted rounds whose entries were returned. The stream retransmits them.
+    /// The uncommitted rounds whose entries are held or were returned. The stream retransmits them.
     submitted_rounds: BTreeSet<Round>,
+    /// The entries that other writers get the time to submit, each with its remaining polls.
+    held_entries: BTreeMap<Round, (u32, BeaconEntry)>,
+    held_poll_count: u32,
+    polled_height: Height,
     /// The Unix time of the last request, and the latest overdue round at that time.
     last_request: (u64, Round),
     /// On demand: the highest closed round, and a commit of a header that closes it.
@@ -45,12 +54,15 @@ pub(crate) struct RoundTracker {
 }
 
 impl RoundTracker {
-    pub fn new(committee: Arc<Committee>) -> Self {
+    pub fn new(committee: Arc<Committee>, producer: ProducerId) -> Self {
         Self {
             pool: AttestationPool::new(committee.clone()),
             committee,
             draw_rounds: BTreeSet::new(),
             submitted_rounds: BTreeSet::new(),
+            held_entries: BTreeMap::new(),
+            held_poll_count: HELD_POLL_COUNT_PER_WRITER * u32::from(producer.0),
+            polled_height: Height(0),
             last_request: (0, Round(0)),
             closure: None,
         }
@@ -67,7 +79,11 @@ impl RoundTracker {
     /// Returns whether to poll at once, because a draw waits for the round on demand.
     pub fn insert_attestation(&mut self, attestation: BeaconAttestation) -> bool {
         self.pool.insert(attestation);
-        self.closure.is_some() && self.draw_rounds.contains(&attestation.round)
+        self.is_awaited_on_demand(attestation.round)
+    }
+
+    fn is_awaited_on_demand(&self, round: Round) -> bool {
+        self.closure.is_some() && self.draw_rounds.contains(&round)
     }
 
     /// Takes each verified segment. Returns whether to poll at once, because `producer` has closed a round.
@@ -100,18 +116,38 @@ impl RoundTracker {
         self.pool.remove_committed(entry);
         self.draw_rounds.remove(&entry.round);
         self.submitted_rounds.remove(&entry.round);
+        self.held_entries.remove(&entry.round);
     }
 
-    pub fn poll_rounds(&mut self, unix_ms: u64, is_committed: impl Fn(Round) -> bool) -> RoundActions {
-        let mut actions = RoundActions::default();
-        while actions.entries.len() < MAX_ENTRIES_PER_POLL
-            && let Some(entry) = self
-                .pool
-                .select_entry(unix_ms, |round| is_committed(round) || self.submitted_rounds.contains(&round))
-        {
-            self.submitted_rounds.insert(entry.round);
-            actions.entries.push(entry);
+    fn take_due_entries(
+        &mut self,
+        unix_ms: u64,
+        height: Height,
+        is_committed: impl Fn(Round) -> bool,
+    ) -> Vec<BeaconEntry> {
+        if std::mem::replace(&mut self.polled_height, height) < height {
+            self.held_entries.values_mut().for_each(|(poll_count, _)| *poll_count -= 1);
         }
+        for _ in 0..MAX_ENTRIES_PER_POLL {
+            let is_excluded = |round| is_committed(round) || self.submitted_rounds.contains(&round);
+            let Some(entry) = self.pool.select_entry(unix_ms, is_excluded) else { break };
+            let poll_count = if self.is_awaited_on_demand(entry.round) { 0 } else { self.held_poll_count };
+            self.submitted_rounds.insert(entry.round);
+            self.held_entries.insert(entry.round, (poll_count, entry));
+        }
+        let due = self.held_entries.extract_if(.., |_, (poll_count, _)| *poll_count == 0);
+        due.map(|(_, (_, entry))| entry).collect()
+    }
+
+    /// `height` is the committed height.
+    pub fn poll_rounds(
+        &mut self,
+        unix_ms: u64,
+        height: Height,
+        is_committed: impl Fn(Round) -> bool,
+    ) -> RoundActions {
+        let entries = self.take_due_entries(unix_ms, height, &is_committed);
+        let mut actions = RoundActions { entries, requests: Vec::new() };
         let parameters = self.committee.get_parameters();
         let latest = match parameters.is_on_demand() {
             true => self.get_closed_round(),
@@ -140,14 +176,14 @@ mod tests {
     /// Round `r` is due at `3_000 * (r - 1)` ms.
     fn create_tracker() -> RoundTracker {
         let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
-        RoundTracker::new(Arc::new(Committee::new(genesis).unwrap()))
+        RoundTracker::new(Arc::new(Committee::new(genesis).unwrap()), ProducerId(0))
     }
 
     #[test]
     fn requests_a_round_only_once_it_is_overdue_and_then_once_a_second() {
         let mut tracker = create_tracker();
         let requests = [3_500, 3_750, 4_000, 4_750]
-            .map(|unix_ms| tracker.poll_rounds(unix_ms, |round| round == Round(1)).requests);
+            .map(|unix_ms| tracker.poll_rounds(unix_ms, Height(0), |round| round == Round(1)).requests);
         assert_eq!(requests, [vec![], vec![Round(2)], vec![], vec![Round(2)]]);
     }
 
@@ -156,7 +192,7 @@ mod tests {
         let mut tracker = create_tracker();
         [5, 7, 5_000].map(Round).into_iter().for_each(|round| tracker.insert_draw_round(round));
         assert_eq!(
-            tracker.poll_rounds(3_001_000, |round| round == Round(7)).requests,
+            tracker.poll_rounds(3_001_000, Height(0), |round| round == Round(7)).requests,
             [Round(5), Round(1_001)]
         );
     }

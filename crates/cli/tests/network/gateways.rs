@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use rustix::process::{Pid, Resource, Rlimit, getrlimit, prlimit};
 use serde_json::{Value, json};
+use wildgate_control::NodeState;
 
 use crate::beacon::submit_draw;
 use crate::harness::{TestNetwork, create_http_client, expect_success, get_json, wait_until};
@@ -247,4 +248,29 @@ fn key_index_of_another_network_or_writer_gives_no_receipt_and_hides_none() {
         assert_eq!(save_bet(&own.url, key)["first_position"], record_count, "{key}");
         assert_eq!(save_bet(&own.url, "first"), first_receipt);
     }
+}
+
+#[test]
+fn sixty_gateways_save_writes_and_submit_an_omitted_round_about_once() {
+    let network = TestNetwork::start_scenario("validators = 4\ngateways = 60\nbeacon_period = \"1s\"");
+    // The rounds of the stall reach the chain only through the gateways.
+    let stall = network.start_fault(json!({"type": "beacon_stall", "release_backlog": false}));
+    let draw_path = submit_draw(&network);
+    let round = network.get_json(&draw_path)["round"].as_u64().unwrap();
+    let urls: Vec<_> = network.read_descriptor().gateways.into_iter().map(|gateway| gateway.url).collect();
+    std::thread::scope(|scope| urls.iter().for_each(|url| _ = scope.spawn(|| save_bet(url, "bet"))));
+    for url in &urls {
+        // Reading the draw makes the gateway request its round.
+        wait_until("the gateway has every record", || read_all_records(url).len() == 61);
+    }
+    wait_until("the round is old", || {
+        network.get_json("/v1/status")["next_draw_round"].as_u64() > Some(round + 3)
+    });
+    network.end_fault(stall);
+    wait_until("the draw is ready", || get_json(&format!("{}{draw_path}", urls[59]))["status"] == "ready");
+    let count_entries = |node: &NodeState| node.report.counters["beacon_entries_submitted"];
+    let count_submitters =
+        || network.get_state().gateways.iter().filter(|node| count_entries(node) > 0).count();
+    wait_until("the submission is reported", || count_submitters() > 0);
+    assert!(count_submitters() < 10);
 }

@@ -24,13 +24,21 @@ struct Fixture {
 impl Fixture {
     /// The producer's fence is committed at height 1, and its output so far is discarded.
     fn start_active() -> Self {
-        let genesis =
-            generate_genesis(SEED, Digest::default(), Parameters::new(4, BEACON_GENESIS_TIME_S), 4, 1);
+        Self::start_writer(ProducerId(0))
+    }
+
+    fn start_writer(producer: ProducerId) -> Self {
+        let genesis = generate_genesis(
+            SEED,
+            Digest::default(),
+            Parameters::new(4, BEACON_GENESIS_TIME_S),
+            4,
+            producer.0 + 1,
+        );
         let (committee, now) = (Arc::new(Committee::new(genesis).unwrap()), create_time(Duration::ZERO));
-        let signer =
-            Ed25519Signer::new(&NodeKeys::derive_from_seed(SEED, Peer::Producer(ProducerId(0))).ed25519);
+        let signer = Ed25519Signer::new(&NodeKeys::derive_from_seed(SEED, Peer::Producer(producer)).ed25519);
         let config = ProducerConfig {
-            producer: ProducerId(0),
+            producer,
             signer: Box::new(move |hash| signer.sign_digest(hash)),
             nonce: Digest::default(),
             block_interval: INTERVAL,
@@ -233,5 +241,40 @@ fn acknowledges_only_announced_batches() {
         fixture.append_block(Vec::new());
         let output = fixture.deliver_progress(0, fixture.build_progress(2));
         assert_eq!((output.receipts.len(), list_message_kinds(&output)), (1, expected_kinds));
+    }
+}
+
+/// Appends an empty block, and delivers the leader's report of the commit that it causes.
+fn report_next_commit(fixture: &mut Fixture) -> Output<()> {
+    fixture.append_block(Vec::new());
+    let progress = fixture.build_progress(fixture.blocks.len() - 1);
+    let leader = fixture.producer.get_status().leader.unwrap();
+    fixture.deliver_progress(leader.0, Progress { next_proposal_delay_us: Some(0), ..progress })
+}
+
+#[test]
+fn late_writer_verifies_other_commits_together_and_its_own_at_once() {
+    let mut fixture = Fixture::start_writer(ProducerId(30));
+    for _ in 0..3 {
+        assert!(report_next_commit(&mut fixture).events.is_empty());
+    }
+    fixture.now = create_time(Duration::from_secs(1));
+    fixture.producer.handle_timer(fixture.now);
+    assert_eq!(fixture.poll_output().events.len(), 1);
+    assert_eq!(fixture.producer.get_status().committed_height, Height(4));
+
+    let header = fixture.send_requests(&[1]);
+    assert!(report_next_commit(&mut fixture).events.is_empty());
+    fixture.append_block(vec![header]);
+    fixture.append_block(Vec::new());
+    let progress = Progress { next_proposal_delay_us: Some(0), ..fixture.build_progress(6) };
+    let output = fixture.deliver_progress(fixture.producer.get_status().leader.unwrap().0, progress);
+    assert_eq!((output.events.len(), output.receipts.len()), (1, 1));
+}
+
+#[test]
+fn first_writers_verify_each_commit_at_once() {
+    for producer in [0, 1].map(ProducerId) {
+        assert_eq!(report_next_commit(&mut Fixture::start_writer(producer)).events.len(), 1);
     }
 }
