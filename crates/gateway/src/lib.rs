@@ -71,7 +71,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
     let thread_count = (core_count / CORES_PER_HTTP_THREAD).clamp(1, MAX_HTTP_THREAD_COUNT);
-    let read_limits = start_read_runtime(thread_count)?;
+    let read_limits = start_read_runtime(core_count)?;
     let request_faults = RequestFaults::new(&config, faults, recorder.clone())?;
     let app_observer = AppObserver::new(recorder, config.is_first_start);
     let gateway = Arc::new(start_gateway(

@@ -10,11 +10,13 @@ use wildgate_node::VALIDATOR_NICE_INCREMENT;
 use wildgate_server::ReadLimits;
 
 const MAX_RESPONSE_BYTES: usize = 192 << 20;
-/// A read may wait for the validators' shards, so more reads than threads run at once.
-const READS_PER_THREAD: usize = 2;
+const MAX_THREAD_COUNT: usize = 8;
+/// A read may wait for the validators' shards, and must not block all others meanwhile.
+const MIN_CONCURRENCY: usize = 2;
 
 /// The runtime lasts as long as the process.
-pub(crate) fn start_read_runtime(thread_count: usize) -> io::Result<ReadLimits> {
+pub(crate) fn start_read_runtime(core_count: usize) -> io::Result<ReadLimits> {
+    let thread_count = core_count.min(MAX_THREAD_COUNT);
     // On Linux the nice value is per thread, and a thread inherits that of the one that starts it.
     let nice_value = rustix::process::getpriority_process(None)? + VALIDATOR_NICE_INCREMENT;
     let runtime = Builder::new_multi_thread()
@@ -25,7 +27,7 @@ pub(crate) fn start_read_runtime(thread_count: usize) -> io::Result<ReadLimits> 
         .build()?;
     Ok(ReadLimits {
         runtime: Box::leak(Box::new(runtime)).handle().clone(),
-        concurrency: READS_PER_THREAD * thread_count,
+        concurrency: MIN_CONCURRENCY.max(thread_count / 2),
         max_response_bytes: MAX_RESPONSE_BYTES,
     })
 }

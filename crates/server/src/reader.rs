@@ -7,6 +7,7 @@ use axum::body::Bytes;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use either::Either;
+use futures::{FutureExt, Stream, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use wildgate_api::Problem;
@@ -134,29 +135,49 @@ impl LogReader {
 
     /// The batch that contains `position`.
     pub async fn load_batch_at(&self, position: Position) -> Result<LoadedBatch, Problem> {
-        let batch = self.load_next_batch(position, EntryKind::Record, &RecordFilter::default()).await?;
-        let served = position.0..position.0.saturating_add(1);
-        batch.inspect(|_| self.source.observe_served(&[served])).ok_or_else(|| {
+        let location = self.locate_next_batch(position, EntryKind::Record).await?.ok_or_else(|| {
             let record_count = self.index.get_record_count();
             let detail = format!("position {position} is not in the log, which has {record_count} records");
             Problem::new(StatusCode::NOT_FOUND, detail)
-        })
+        })?;
+        load_batch(self.source.clone(), location).await
     }
 
-    /// The first batch that ends after `position`, has an entry of `kind`, and may have a match of `filter`.
-    pub async fn load_next_batch(
+    /// The batches that end after `position`, have an entry of `kind`, and may have a match of `filter`. Up to
+    /// `load_count` of them are loaded at once, each in its own task.
+    pub fn stream_batches(
         &self,
         position: Position,
         kind: EntryKind,
         filter: &RecordFilter,
-    ) -> Result<Option<LoadedBatch>, Problem> {
+        load_count: usize,
+    ) -> impl Stream<Item = Result<LoadedBatch, Problem>> {
+        let locate_batch = move |position| async move {
+            let Some(location) = self.locate_candidate(position, kind, filter).await? else {
+                return Ok(None);
+            };
+            let end_position = location.positions.end;
+            Ok(Some((location, end_position)))
+        };
+        let start_load = |location| {
+            let (task, batch) = load_batch(self.source.clone(), location).remote_handle();
+            tokio::spawn(task);
+            batch
+        };
+        stream::try_unfold(position, locate_batch).map_ok(start_load).try_buffered(load_count)
+    }
+
+    async fn locate_candidate(
+        &self,
+        position: Position,
+        kind: EntryKind,
+        filter: &RecordFilter,
+    ) -> Result<Option<BatchLocation>, Problem> {
         let mut candidate = self.source.find_candidate(position, filter);
         while let Some(location) = self.locate_next_batch(candidate, kind).await? {
-            let BatchLocation { height, batch_index, header, positions } = location;
-            candidate = self.source.find_candidate(candidate.max(positions.start), filter);
-            if candidate < positions.end {
-                let records = self.source.load_batch(height, batch_index, &header).await?;
-                return Ok(Some(LoadedBatch { height, first_position: positions.start, records }));
+            candidate = self.source.find_candidate(candidate.max(location.positions.start), filter);
+            if candidate < location.positions.end {
+                return Ok(Some(location));
             }
         }
         Ok(None)
@@ -191,6 +212,12 @@ impl LogReader {
         }
         Ok(None)
     }
+}
+
+async fn load_batch(source: Arc<dyn LogSource>, location: BatchLocation) -> Result<LoadedBatch, Problem> {
+    let BatchLocation { height, batch_index, header, positions } = location;
+    let records = source.load_batch(height, batch_index, &header).await?;
+    Ok(LoadedBatch { height, first_position: positions.start, records })
 }
 
 pub(crate) fn build_json_response(body: Bytes) -> Response {

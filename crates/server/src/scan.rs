@@ -1,8 +1,10 @@
 //! Reads consecutive records or draws into pages, and into the chunks of a stream.
 
 use std::ops::Range;
+use std::pin::pin;
 
 use axum::body::Bytes;
+use futures::TryStreamExt;
 use wildgate_api::Problem;
 use wildgate_payload::RecordFilter;
 use wildgate_types::Position;
@@ -13,6 +15,8 @@ use crate::scheduler::ReadSize;
 
 /// Bounds the time for which one scan holds a permit of the scheduler.
 const MAX_STEP_BATCH_COUNT: usize = 256;
+/// A filtered scan may use one record of each batch, so decompression is nearly all of its time.
+const FILTERED_LOAD_COUNT: usize = 6;
 
 /// A matching record, with what is needed to render it.
 pub(crate) struct Entry<'a> {
@@ -93,9 +97,11 @@ impl Scan {
     async fn write_entries(&mut self, reader: &LogReader, output: &mut Vec<u8>) -> Result<usize, Problem> {
         let (editor, max_bytes) = (reader.source.get_editor(), reader.budget.get_page_limit());
         let (mut entry_count, mut served) = (0, Vec::new());
+        let end_position = Position(reader.index.get_record_count());
+        let load_count = if self.filter.is_empty() { 1 } else { FILTERED_LOAD_COUNT.min(self.limit) };
+        let mut batches = pin!(reader.stream_batches(self.position, self.kind, &self.filter, load_count));
         'batches: for _ in 0..MAX_STEP_BATCH_COUNT {
-            let end_position = Position(reader.index.get_record_count());
-            let Some(batch) = reader.load_next_batch(self.position, self.kind, &self.filter).await? else {
+            let Some(batch) = batches.try_next().await? else {
                 self.position = self.position.max(end_position);
                 break;
             };
@@ -109,9 +115,6 @@ impl Scan {
                 }
             }
             self.position = batch.get_end_position();
-            drop(batch);
-            // Loading a stored batch does not suspend, and other work shares this thread.
-            tokio::task::yield_now().await;
         }
         reader.source.observe_served(&served);
         Ok(entry_count)

@@ -13,7 +13,7 @@ const MAX_SMALL_ENTRY_COUNT: u64 = 256;
 pub struct ReadLimits {
     /// Runs every read of the log.
     pub runtime: Handle,
-    /// The reads of each size that run at once. Each holds one batch and one page.
+    /// The reads of each size that run at once. Each holds one page, and one batch or with a filter a few.
     pub concurrency: usize,
     /// The total of the responses that clients have not read yet.
     pub max_response_bytes: usize,
