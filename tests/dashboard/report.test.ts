@@ -157,3 +157,19 @@ test("the log of a node that died is kept beside the report", async () => {
   assert.match(await readFile(new URL(url), "utf8"), /last words/);
   assert.match(await findSection(page, "Reason").innerText(), /\(SIGKILL\); see node-logs\/gateway-0.log/);
 });
+
+test("findings follow the reason, with the fault that provoked them", async () => {
+  const fault = "[[faults]]\ntype = 'lose_response'\nmode = '504'\ncount = 1";
+  const post = `node -e 'fetch(process.env.WILDGATE_URL + "/v1/records", {method: "POST", body: JSON.stringify({records: [{kind: "bet", data: 1}]})})'`;
+  const { page } = await runScript(
+    fault,
+    `${post}; ${post}`,
+    "true",
+    "--scenario scenario.toml --fail-on-findings",
+  );
+  const [reason = "", findings = ""] = await page.getByRole("region").allInnerTexts();
+  assert.match(reason, /^The run has 1 finding about your app[^]*--fail-on-findings/);
+  assert.match(findings, /duplicate_write[^]*0, 1\s+lose_response/);
+  assert.match(await findSection(page, "Checks").innerText(), /selected 1 request/);
+  await assertLayoutFits(page);
+});

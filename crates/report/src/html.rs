@@ -148,7 +148,7 @@ fn render_figures(report: &RunReport, total: &Sample) -> Markup {
 fn explain_failure(outcome: &str) -> &'static str {
     match outcome {
         "disconnected" => "The connection closed before the answer. The write may still have been saved.",
-        "504" => "No receipt came in time. The write may still have been saved.",
+        "504" => "A timeout, or a fault that dropped the receipt. The write may still have been saved.",
         "429" => "Refused as an overload, and not saved.",
         "503" => "Refused as unavailable, and not saved.",
         _ => "Refused, with the cause in the response's detail.",

@@ -101,10 +101,10 @@ pub(super) fn explain_verdict(checks: &[Check], finding_count: usize) -> String 
         Some((CheckKind::Process, _, name)) => format!("A process ended without a fault: {name}"),
         Some((CheckKind::Fault, ..)) => "A fault never fired, so the run did not test it".to_owned(),
     };
-    match finding_count {
-        0 => format!("{reason}."),
-        _ => {
-            format!("{reason}. The run has {} about the app.", format_count(finding_count as u64, "finding"))
-        }
+    let findings = format!("The run has {} about your app.", format_count(finding_count as u64, "finding"));
+    match (finding_count, most_severe.map(|check| check.verdict)) {
+        (0, _) => format!("{reason}."),
+        (_, Some(Verdict::Failed)) => format!("{reason}. {findings}"),
+        _ => format!("{findings} {reason}."),
     }
 }
