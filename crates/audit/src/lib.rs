@@ -8,6 +8,7 @@
 
 mod app_findings;
 mod chain;
+mod confirmations;
 mod export;
 mod export_audit;
 mod export_records;

@@ -175,6 +175,11 @@ impl NetworkLogs for LocalLogs {
         &self.heads
     }
 
+    fn may_hold_uncommitted(&self, height: Height, hash: Digest) -> bool {
+        let holders = self.logs.iter().filter(|log| log.reader.read_uncommitted_data(height, hash).is_some());
+        holders.count() >= self.committee.get_parameters().data_shards.into()
+    }
+
     fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, Failure> {
         // Collected in order, so that the lowest lost height is the one reported.
         let results: Vec<_> = blocks.par_iter().map(|block| self.restore_block(block)).collect();

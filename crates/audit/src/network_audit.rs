@@ -14,6 +14,7 @@ use wildgate_types::{Blob, Committee, ValidatorIndex};
 
 use crate::app_findings::{inspect_batch, read_finding_settings};
 use crate::chain::{VerifiedChain, verify_genesis};
+use crate::confirmations::{check_confirmations, read_confirmations};
 use crate::export::ChainLine;
 use crate::export_writer::ExportWriter;
 use crate::local_logs::LocalLogs;
@@ -66,6 +67,7 @@ fn audit_network(
     );
     let hostile = descriptor.validators.iter().filter(|validator| !validator.behaviors.is_empty());
     let hostile: Vec<_> = hostile.map(|validator| ValidatorIndex(validator.index)).collect();
+    let confirmations = read_confirmations(&data_dir)?;
     AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
@@ -83,6 +85,7 @@ fn audit_network(
         let chain = verify_chain(&committee, logs.as_ref(), &mut output)?;
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
+        check_confirmations(&confirmations, &chain, logs.as_ref())?;
 
         let settings = read_finding_settings(&data_dir);
         let mut inspector = Inspector::new(&settings, run);

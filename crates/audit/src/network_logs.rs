@@ -21,6 +21,11 @@ pub(crate) trait NetworkLogs {
     /// The heads that must lie on the longest chain.
     fn get_heads(&self) -> &[Head];
 
+    /// `false` if the validators certainly lack the shards of this block, which is above the longest chain.
+    fn may_hold_uncommitted(&self, _height: Height, _hash: Digest) -> bool {
+        true
+    }
+
     /// The payload of each batch of `blocks`, restored from verified shards.
     fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, Failure>;
 }

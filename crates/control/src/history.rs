@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use wildgate_node::ConfirmedBlock;
 use wildgate_node::data_dir::{DataDir, FORMAT_VERSION, read_versioned_json, write_json_durably};
 use wildgate_types::Peer;
 
@@ -24,11 +25,22 @@ pub struct MachineHistory {
     /// Written before a node's process starts.
     pub started_nodes: BTreeSet<Peer>,
     pub lasting: LastingState,
+    /// The last confirmed block of each gateway process that has ended. The chain must contain them all.
+    #[serde(default)]
+    pub confirmed_blocks: BTreeSet<ConfirmedBlock>,
 }
 
 impl MachineHistory {
     pub fn new() -> Self {
         Self { format_version: FORMAT_VERSION, incarnation: rand::random(), ..Self::default() }
+    }
+
+    pub fn record_confirmation(&mut self, block: ConfirmedBlock) {
+        const MAX_CONFIRMED_BLOCK_COUNT: usize = 256;
+        self.confirmed_blocks.insert(block);
+        if self.confirmed_blocks.len() > MAX_CONFIRMED_BLOCK_COUNT {
+            self.confirmed_blocks.pop_first();
+        }
     }
 
     pub fn read_from(data_dir: &DataDir) -> Result<Self> {

@@ -1,7 +1,9 @@
 //! What the control API reports: the present state of a network.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
-use wildgate_node::NodeReport;
+use wildgate_node::{ConfirmedBlock, NodeReport};
 use wildgate_types::{Behavior, Digest, Height, Tuning, ValidatorIndex, View};
 
 use crate::fault::FaultRecord;
@@ -28,6 +30,12 @@ pub struct NetworkState {
     pub operators: Vec<NodeState>,
     /// The faults in force.
     pub faults: Vec<FaultRecord>,
+    /// The `hostile` faults of the scenario that a command has ended early.
+    pub healed_hostility: Vec<FaultRecord>,
+    /// The validators that have lost their state and do not vote again yet.
+    pub lost_validators: BTreeSet<u16>,
+    /// The block up to which a running gateway has verified the most records.
+    pub confirmed_block: Option<ConfirmedBlock>,
 }
 
 impl NetworkState {

@@ -7,8 +7,9 @@ use anyhow::Context as _;
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use wildgate_client::{ProducerPhase, WriteError};
+use wildgate_node::ConfirmedBlock;
 use wildgate_server::{Readiness, Store};
-use wildgate_types::Height;
+use wildgate_types::{CommitProof, Height, History};
 
 use crate::state::Gateway;
 
@@ -79,6 +80,26 @@ pub(crate) async fn publish_reports(gateway: Arc<Gateway>) -> anyhow::Result<()>
     loop {
         gateway.publish_report();
         sleep(REPORT_INTERVAL).await;
+    }
+}
+
+/// Tells the supervisor of each commit with records, so that an audit notices if the validators lose it.
+pub(crate) async fn publish_confirmations(
+    gateway: Arc<Gateway>,
+    confirmed: tokio::sync::watch::Sender<ConfirmedBlock>,
+) -> anyhow::Result<()> {
+    let mut commits = gateway.chain_index.watch_commits();
+    loop {
+        let has_new_records = gateway.chain_index.get_record_count() > confirmed.borrow().record_count;
+        if has_new_records && let Some(CommitProof { child, .. }) = gateway.get_latest_proof() {
+            let height = Height(child.get_height().0 - 1);
+            confirmed.send_replace(ConfirmedBlock {
+                height,
+                hash: child.get_parent(),
+                record_count: child.first_position.0,
+            });
+        }
+        commits.changed().await?;
     }
 }
 

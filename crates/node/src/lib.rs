@@ -21,7 +21,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use wildgate_types::{
-    Committee, Height, Hostility, NodeKeys, OperatorIndex, Peer, Tuning, ValidatorIndex, View,
+    Committee, Digest, Height, Hostility, NodeKeys, OperatorIndex, Peer, Tuning, ValidatorIndex, View,
 };
 
 pub use node_process::{NODE_COMMAND, run_node};
@@ -56,6 +56,8 @@ pub struct NodeContext {
     /// The node updates this when `is_ready` changes, and otherwise about once a second.
     pub report: watch::Sender<NodeReport>,
     pub recorder: AppRecorder,
+    /// A gateway updates this with each commit that has records.
+    pub confirmed: watch::Sender<ConfirmedBlock>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -168,6 +170,15 @@ pub struct BeaconEquivocation {
     pub colluders: Vec<OperatorIndex>,
 }
 
+/// A block whose commit a gateway has verified, and so may have confirmed to a client.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ConfirmedBlock {
+    pub height: Height,
+    pub hash: Digest,
+    /// The records up to and including this block.
+    pub record_count: u64,
+}
+
 /// A node's truthful account of itself for the supervisor; hostile behaviors do not alter it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeReport {
@@ -181,7 +192,15 @@ pub struct NodeReport {
     pub counters: BTreeMap<String, u64>,
 }
 
+/// Counts the times that a validator has found its voting state missing or old.
+pub const STATE_LOSS_COUNTER: &str = "voting_state_losses";
+
 impl NodeReport {
+    /// For a validator: it has the whole chain and its shards, and votes.
+    pub fn is_settled(&self) -> bool {
+        self.is_ready && self.pending.is_none()
+    }
+
     pub fn list_app_counters(&self) -> impl Iterator<Item = (&String, &u64)> {
         let counters = self.counters.range(APP_COUNTER_PREFIX.to_owned()..);
         counters.take_while(|(name, _)| name.starts_with(APP_COUNTER_PREFIX))

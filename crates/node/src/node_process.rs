@@ -28,7 +28,9 @@ use wildgate_types::{Committee, Peer};
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::process_limits::reserve_descriptor_table;
-use crate::{AppRecorder, NodeConfig, NodeContext, NodeFaults, NodeReport, VALIDATOR_NICE_INCREMENT};
+use crate::{
+    AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport, VALIDATOR_NICE_INCREMENT,
+};
 
 /// The hidden subcommand that calls `run_node`.
 pub const NODE_COMMAND: &str = "node";
@@ -48,6 +50,7 @@ pub struct NodeLaunch {
 pub enum NodeEvent {
     Acknowledgement,
     Report(NodeReport),
+    Confirmation(ConfirmedBlock),
     /// The process is about to exit. This arrives even if the disk is too full for its log.
     Failure(String),
 }
@@ -156,10 +159,12 @@ async fn serve_role(
         AppRecorder::default()
     };
     let app_counters = recorder.watch_counters();
-    let context = NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder };
+    let (confirmed, confirmations) = watch::channel(ConfirmedBlock::default());
+    let context =
+        NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder, confirmed };
     channel.send_message(&NodeEvent::Acknowledgement).await?;
     // A separate task, so that the relay is not polled whenever the role wakes.
-    let relay = tokio::spawn(relay_messages(channel, fault_sender, reports, app_counters));
+    let relay = tokio::spawn(relay_messages(channel, fault_sender, reports, app_counters, confirmations));
     tokio::select! {
         result = run_role(context) => result,
         result = relay => result?,
@@ -180,6 +185,7 @@ async fn relay_messages(
     faults: watch::Sender<NodeFaults>,
     mut reports: watch::Receiver<NodeReport>,
     mut app_counters: watch::Receiver<BTreeMap<String, u64>>,
+    mut confirmations: watch::Receiver<ConfirmedBlock>,
 ) -> Result<()> {
     let mut heap = HeapTrimmer::new();
     loop {
@@ -190,6 +196,7 @@ async fn relay_messages(
                 tokio::task::yield_now().await;
                 NodeEvent::Acknowledgement
             }
+            Ok(()) = confirmations.changed() => NodeEvent::Confirmation(*confirmations.borrow()),
             Ok(()) = reports.changed() => create_report_event(&reports, &app_counters),
             Ok(()) = app_counters.changed() => create_report_event(&reports, &app_counters),
         };

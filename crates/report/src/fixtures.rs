@@ -27,6 +27,9 @@ fn create_nodes(role: Role, count: u16) -> Vec<NodeState> {
 /// A healthy network.
 pub(crate) fn create_state(validator_count: u16) -> NetworkState {
     NetworkState {
+        healed_hostility: Vec::new(),
+        lost_validators: Default::default(),
+        confirmed_block: None,
         network_id: Default::default(),
         seed: 7,
         scenario: Default::default(),

@@ -166,7 +166,10 @@ async fn start_fault(State(supervisor): Shared, body: Bytes) -> Result<Json<Valu
         Fault::try_from(fields).map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
     tokio::join!(supervisor.refresh_statuses(), supervisor.flush_timeline());
     let id = supervisor
-        .change_plan(|plan, now| plan.start_requested(&supervisor.get_settings().scenario, fault, now))
+        .start_faults(|plan, now| {
+            plan.start_requested(&supervisor.get_settings().scenario, fault.clone(), now)
+        })
+        .await
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
     supervisor.apply_plan_everywhere().await?;
     Ok(Json(json!({"id": id})))

@@ -27,6 +27,7 @@ use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_node::role::Role;
 use wildgate_types::Peer;
 
+use crate::limits::check_stored_validators;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
@@ -141,6 +142,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     settings.apply_launch_options(request.port, &request.access)?;
     let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
     remove_directory(&data_dir.get_observation_dir())?;
+    check_stored_validators(data_dir, &settings, &history)?;
     let plan = FaultPlan::new(&settings.scenario, history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses = NetworkAddresses {

@@ -8,6 +8,7 @@ mod app_activity;
 mod control;
 mod dashboard;
 mod launch;
+mod limits;
 mod machines;
 mod node;
 mod reconcile;

@@ -12,6 +12,7 @@ use anyhow::{Result, ensure};
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::Instant;
 use wildgate_control::plan::{Adoption, FaultPlan};
 use wildgate_control::settings::Settings;
@@ -28,6 +29,7 @@ pub(crate) const SYNC_PATH: &str = "/v1/machine/sync";
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Added per machine index, so that one machine takes over before the next one tries.
 const TAKEOVER_STAGGER: Duration = Duration::from_millis(200);
@@ -175,6 +177,27 @@ impl Supervisor {
 
     /// Returns once the plan is in force on every machine that responds.
     pub(crate) async fn sync_machines(&self) {
+        self.exchange_plan(|_| {}).await;
+    }
+
+    /// Returns `true` as soon as machines with more than half of the validators have stored the plan.
+    pub(crate) async fn sync_majority(&self) -> bool {
+        let Settings { scenario, placement, machine, .. } = self.get_settings();
+        let validator_count = scenario.get_node_count(Role::Validator);
+        let count_validators = |machine| placement.count_validators(machine, validator_count);
+        let (counter, mut reached_count) = watch::channel(count_validators(*machine));
+        let is_majority = |count: &usize| 2 * count > validator_count.into();
+        let exchange =
+            self.exchange_plan(|machine| counter.send_modify(|count| *count += count_validators(machine)));
+        tokio::select! {
+            _ = tokio::time::timeout(MAJORITY_TIMEOUT, exchange) => {}
+            _ = reached_count.wait_for(is_majority) => {}
+        }
+        is_majority(&counter.borrow())
+    }
+
+    /// Calls `on_response` with the index of each machine that has answered.
+    async fn exchange_plan(&self, on_response: impl Fn(usize)) {
         if self.get_settings().placement.hosts.len() == 1 {
             return;
         }
@@ -193,6 +216,7 @@ impl Supervisor {
             {
                 state.clock = NetworkClock::new(clock_ms);
             }
+            on_response(machine);
         };
         self.call_machines(SYNC_PATH, update, handle_response).await;
         self.environment.status_changed.notify_one();

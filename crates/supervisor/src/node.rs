@@ -18,7 +18,7 @@ use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{DataDir, open_log, remove_directory};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
 use wildgate_node::role::Role;
-use wildgate_node::{AddressBook, NodeConfig, NodeFaults, NodeReport};
+use wildgate_node::{AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER};
 
 use crate::sockets::{Listeners, close_connections};
 
@@ -46,6 +46,12 @@ pub(crate) struct NodeStatus {
     pub process: ProcessState,
     pub failure: Option<String>,
     pub report: NodeReport,
+    /// From a loss of the node's stored state until the node is ready and has nothing pending.
+    pub is_state_lost: bool,
+    /// The last block that the running gateway process has confirmed.
+    pub confirmed: Option<ConfirmedBlock>,
+    /// The same, of the last process that has ended.
+    pub past_confirmed: Option<ConfirmedBlock>,
 }
 
 pub(crate) struct NodeHandle {
@@ -146,6 +152,7 @@ impl NodeTask {
         {
             return Ok(());
         }
+        self.status.send_modify(|status| status.is_state_lost = true);
         let change_disk = move || match disk {
             Disk::Rollback => {
                 wildgate_storage::roll_back(&path).map(drop).context("cannot roll back the disk")
@@ -160,6 +167,9 @@ impl NodeTask {
         match event {
             Ok(NodeEvent::Acknowledgement) => process.is_acknowledged = true,
             Ok(NodeEvent::Report(report)) => self.record_report(report),
+            Ok(NodeEvent::Confirmation(block)) => {
+                self.status.send_modify(|status| status.confirmed = Some(block))
+            }
             Ok(NodeEvent::Failure(cause)) => process.reported_failure = Some(cause),
             Err(_) => {
                 if let Some(cause) = process.reported_failure.take() {
@@ -201,8 +211,9 @@ impl NodeTask {
     async fn start_process(&mut self) -> Result<Process> {
         let NodeEnvironment { data_dir, address_book, lock, .. } = &*self.environment;
         let identity = self.config.identity;
-        let is_first_start =
-            self.directive.is_first_start && !self.has_started && !data_dir.has_node_data(identity);
+        let has_data = data_dir.has_node_data(identity);
+        let is_first_start = self.directive.is_first_start && !self.has_started && !has_data;
+        self.status.send_modify(|status| status.is_state_lost |= !has_data && !is_first_start);
         self.has_started = true;
         std::fs::create_dir_all(&self.config.data_dir)
             .with_context(|| format!("cannot create {}", self.config.data_dir.display()))?;
@@ -246,6 +257,7 @@ impl NodeTask {
         }
         self.status.send_modify(|status| {
             (status.report.is_ready, status.report.pending) = (false, None);
+            status.past_confirmed = status.confirmed.take().or(status.past_confirmed);
             self.past_counters = status.report.counters.clone();
         });
     }
@@ -263,7 +275,14 @@ impl NodeTask {
         }
         self.status.send_if_modified(|status| {
             let previous = std::mem::replace(&mut status.report, report);
+            let report = &status.report;
+            let has_detected_loss =
+                report.counters.get(STATE_LOSS_COUNTER) > previous.counters.get(STATE_LOSS_COUNTER);
+            let was_state_lost = status.is_state_lost;
+            status.is_state_lost = (was_state_lost || has_detected_loss) && !report.is_settled();
             if previous.is_ready != status.report.is_ready
+                || previous.is_settled() != report.is_settled()
+                || was_state_lost != status.is_state_lost
                 || previous.list_app_counters().ne(status.report.list_app_counters())
             {
                 self.environment.status_changed.notify_one();

@@ -48,6 +48,24 @@ impl LocalNode {
 }
 
 impl State {
+    pub(crate) fn get_moment(&self, leader: Option<ValidatorIndex>) -> Moment {
+        Moment {
+            clock_ms: self.clock.get_time_ms(),
+            unix_ms: get_unix_time_ms(),
+            leader,
+            is_in_minority: false,
+        }
+    }
+
+    /// The history, with the last blocks of the gateway processes that have ended.
+    fn collect_history(&self) -> MachineHistory {
+        let mut history = MachineHistory { lasting: self.plan.lasting.clone(), ..self.history.clone() };
+        for block in self.nodes.values().filter_map(|node| node.handle.status.borrow().past_confirmed) {
+            history.record_confirmation(block);
+        }
+        history
+    }
+
     /// Logs the faults that started or ended since the last call.
     fn update_fault_log(&mut self) {
         let now_ms = get_unix_time_ms();
@@ -147,10 +165,11 @@ impl Supervisor {
             tokio::join!(self.refresh_statuses(), self.flush_timeline());
         }
         if is_due || !is_ready {
-            self.change_plan(|plan, now| {
+            let start_due_faults = |plan: &mut FaultPlan, now: Moment| {
                 plan.ready_clock_ms.get_or_insert(now.clock_ms);
                 plan.fire_due(&self.get_settings().scenario, now);
-            });
+            };
+            self.start_faults(start_due_faults).await;
             self.spawn_sync_round();
         }
         self.sampler.get_or_init(|| wildgate_report::Sampler::start(&self.get_network_state()));
@@ -159,7 +178,7 @@ impl Supervisor {
     pub(crate) fn change_plan<T>(&self, change: impl FnOnce(&mut FaultPlan, Moment) -> T) -> T {
         let leader = self.get_network_state().leader;
         let mut state = self.state.lock();
-        let now = Moment { clock_ms: state.clock.get_time_ms(), unix_ms: get_unix_time_ms(), leader };
+        let now = state.get_moment(leader);
         state.plan.remove_expired(now.clock_ms);
         state.plan.version = (state.plan.version.0 + 1, self.get_settings().machine);
         self.environment.status_changed.notify_one();
@@ -174,7 +193,7 @@ impl Supervisor {
         state.update_request_counts();
         let records = state.list_active_faults();
         let may_start = state.history.is_replacement.is_some() && *self.phase.borrow() < Phase::Stopping;
-        let mut history = state.history.clone();
+        let mut history = state.collect_history();
         let mut updates = Vec::new();
         for (&identity, node) in &state.nodes {
             let effects = compute_effects(&records, identity, &settings.scenario);
@@ -187,13 +206,13 @@ impl Supervisor {
             }
             updates.push((effects, is_enabled, next));
         }
-        history.lasting = state.plan.lasting.clone();
         history.was_ready |= state.plan.ready_clock_ms.is_some();
         // A node's first start, and a validator's hostility, are durable before they take effect.
         self.store_history(state, history)?;
         for (node, (effects, is_enabled, next)) in state.nodes.values_mut().zip(updates) {
             node.update_directive(effects, is_enabled, next);
         }
+        state.update_state_losses();
         if *self.phase.borrow() != Phase::Launching {
             self.store_descriptor(state)?;
         }
@@ -243,7 +262,7 @@ impl Supervisor {
                 bail!("{role} {index} failed at start-up: {cause}");
             }
         }
-        Ok(())
+        self.check_loaded_validators()
     }
 
     pub(crate) async fn wait_until_ready(&self) {
@@ -264,7 +283,9 @@ impl Supervisor {
         self.phase.send_replace(Phase::Stopped);
         let has_directory = self.environment.data_dir.get_lock_path().exists();
         if has_directory && (has_descriptor || self.state.lock().history.was_ready) {
-            result = result.and(self.store_descriptor(&mut self.state.lock()).map(drop));
+            let state = &mut *self.state.lock();
+            let history = state.collect_history();
+            result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
         }
         if let Err(error) = result {
             tracing::error!("{error:#}");

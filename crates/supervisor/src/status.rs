@@ -38,13 +38,17 @@ impl State {
 }
 
 impl Supervisor {
-    fn describe_node(&self, state: &State, faults: &[FaultRecord], identity: Peer) -> NodeState {
-        let (role, index) = Role::split_identity(identity);
+    fn get_node_status(&self, state: &State, identity: Peer) -> NodeStatus {
         let machine = self.addresses.get_machine(identity, &state.plan.lasting);
-        let status = match state.nodes.get(&identity).filter(|_| machine == self.get_settings().machine) {
+        match state.nodes.get(&identity).filter(|_| machine == self.get_settings().machine) {
             Some(node) => node.handle.status.borrow().clone(),
             None => state.links.get_node_status(machine, identity),
-        };
+        }
+    }
+
+    fn describe_node(&self, state: &State, faults: &[FaultRecord], identity: Peer) -> NodeState {
+        let (role, index) = Role::split_identity(identity);
+        let status = self.get_node_status(state, identity);
         let own_faults = faults.iter().filter(|record| record.has_target(role, index));
         let mut behaviors: Vec<_> =
             own_faults.flat_map(|record| record.fault.list_behaviors().iter().copied()).collect();
@@ -80,6 +84,10 @@ impl Supervisor {
         let leader_by_view: BTreeMap<_, _> =
             running().filter_map(|node| Some((node.report.view, node.report.leader?))).collect();
         let (view, leader) = leader_by_view.last_key_value().map(|(view, leader)| (*view, *leader)).unzip();
+        let confirmations = settings
+            .scenario
+            .list_identities(Role::Gateway)
+            .filter_map(|identity| self.get_node_status(&state, identity).confirmed);
         NetworkState {
             network_id: self.addresses.network_id,
             seed: settings.scenario.get_seed(),
@@ -99,6 +107,9 @@ impl Supervisor {
             gateways,
             operators,
             faults,
+            healed_hostility: state.plan.healed_hostility.clone(),
+            lost_validators: state.plan.lasting.list_lost(),
+            confirmed_block: confirmations.max(),
         }
     }
 

@@ -166,3 +166,33 @@ fn control_api_and_bench_work_when_writes_need_a_token() {
     root.run_successfully(&["heal"]);
     root.run_successfully(&["bench", "--rate", "100", "--duration", "1s"]);
 }
+
+#[test]
+fn machines_that_never_meet_cannot_exceed_the_hostile_limit_together() {
+    let cluster = Cluster::initialize("validators = 4");
+    cluster.start_all();
+    let make_hostile = |machine: usize, index: &str| {
+        cluster.machines[machine].run_command(&[
+            "fault",
+            "hostile",
+            "--validators",
+            index,
+            "--behaviors",
+            "censor",
+        ])
+    };
+    cluster.kill_machine(3);
+    cluster.kill_machine(2);
+    expect_failure(make_hostile(0, "1"), "at most half of the validators");
+    let wipe = ["fault", "crash", "--validators", "1", "--disk", "wipe"];
+    expect_failure(cluster.machines[0].run_command(&wipe), "at most half of the validators");
+    cluster.start_machine(2);
+    expect_success(make_hostile(0, "0"));
+
+    // Machine 3 has not heard of that fault, and only machine 2 is on both sides.
+    (0..3).for_each(|index| cluster.kill_machine(index));
+    cluster.start_machine(3);
+    expect_failure(make_hostile(3, "3"), "at most half of the validators");
+    cluster.start_machine(2);
+    expect_failure(make_hostile(3, "3"), "2 distinct validators hostile");
+}

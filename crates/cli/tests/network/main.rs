@@ -9,6 +9,7 @@ mod client_commands;
 mod data_directory;
 mod embedded_client;
 mod fault_control;
+mod fault_limits;
 mod filtered_reads;
 mod findings;
 mod gateways;

@@ -5,23 +5,26 @@
 
 mod app_activity;
 pub mod effects;
+mod lasting;
 mod validation;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use wildgate_types::{Behavior, Peer, ValidatorIndex};
+use wildgate_types::ValidatorIndex;
 
 pub use self::app_activity::AppCounters;
+pub use self::lasting::{Adoption, LastingState};
 pub(crate) use self::validation::validate_scenario;
 use crate::fault::{DurationOrigin, Effect, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
 use crate::input::{FieldError, TimeSpan, check_field};
-use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::seeded::shuffle_items;
 use crate::timeline::UpcomingFault;
 
 const MAX_ACTIVE_FAULT_COUNT: usize = 2_000;
+/// The time between the attempts to start a postponed fault.
+const POSTPONEMENT_MS: u64 = 500;
 
 /// One moment on the network clock and on the wall clock, with the leader at that moment.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,62 +32,15 @@ pub struct Moment {
     pub clock_ms: u64,
     pub unix_ms: u64,
     pub leader: Option<ValidatorIndex>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Adoption {
-    /// The higher sequence wins.
-    pub sequence: u64,
-    pub machine: usize,
-}
-
-/// The part of a plan that outlasts a launch. It only grows, so any two versions can be merged.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LastingState {
-    pub past_behaviors: BTreeMap<u16, BTreeSet<Behavior>>,
-    /// The targets of scheduled `hostile` faults by schedule index. Repeats and resumes reuse them.
-    hostile_targets: BTreeMap<usize, Vec<u16>>,
-    /// Validators that were hostile in the network that this one is a copy of. Counts choose them first.
-    #[serde(default)]
-    inherited_hostile: BTreeSet<u16>,
-    pub gateway_adoptions: BTreeMap<u16, Adoption>,
-}
-
-impl LastingState {
-    pub fn list_behaviors(&self, identity: Peer) -> Vec<Behavior> {
-        let Peer::Validator(index) = identity else { return Vec::new() };
-        self.past_behaviors.get(&index.0).into_iter().flatten().copied().collect()
-    }
-
-    /// Prepares for a scenario with other faults.
-    pub(crate) fn forget_schedule(&mut self) {
-        self.hostile_targets.clear();
-        self.inherited_hostile = self.past_behaviors.keys().copied().collect();
-    }
-
-    fn is_reusable(&self, index: u16) -> bool {
-        self.inherited_hostile.contains(&index)
-            && !self.hostile_targets.values().flatten().any(|target| *target == index)
-    }
-
-    fn merge_from(&mut self, other: &Self) {
-        for (index, behaviors) in &other.past_behaviors {
-            self.past_behaviors.entry(*index).or_default().extend(behaviors);
-        }
-        for (index, targets) in &other.hostile_targets {
-            self.hostile_targets.entry(*index).or_insert_with(|| targets.clone());
-        }
-        for (index, adoption) in &other.gateway_adoptions {
-            let entry = self.gateway_adoptions.entry(*index).or_insert(*adoption);
-            *entry = (*entry).max(*adoption);
-        }
-    }
+    /// The machines that answer hold at most half of the validators, so others may be starting faults too.
+    pub is_in_minority: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ActiveFault {
     pub record: FaultRecord,
     end_clock_ms: Option<u64>,
+    is_from_scenario: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,6 +48,8 @@ struct ScheduledFault {
     fault: Fault,
     /// The next start, in milliseconds after ready.
     next_start_ms: Option<u64>,
+    /// The earliest next attempt of a postponed start, in milliseconds after ready.
+    retry_ms: u64,
     /// Why the fault has not started yet; `None` once it has.
     unfired_reason: Option<String>,
 }
@@ -104,10 +62,31 @@ pub struct FaultPlan {
     pub active: Vec<ActiveFault>,
     pub heal_count: u64,
     pub lasting: LastingState,
+    /// The scenario's `hostile` faults that a command has ended early.
+    pub healed_hostility: Vec<FaultRecord>,
     last_id: FaultId,
     /// The count of faults from the control API, which seeds their choices.
     request_count: u64,
     schedule: Vec<ScheduledFault>,
+}
+
+impl ScheduledFault {
+    fn get_due_ms(&self) -> Option<u64> {
+        Some(self.next_start_ms?.max(self.retry_ms))
+    }
+
+    fn explain_unfired(&mut self, reason: String) {
+        if let Some(unfired_reason) = &mut self.unfired_reason {
+            *unfired_reason = reason;
+        }
+    }
+}
+
+/// Why a fault cannot start.
+enum Refusal {
+    Final(FieldError),
+    /// It can start once validators have recovered, or machines answer again.
+    Temporary(FieldError),
 }
 
 fn to_milliseconds(span: TimeSpan) -> u64 {
@@ -119,6 +98,7 @@ impl FaultPlan {
     pub fn new(scenario: &Scenario, lasting: LastingState) -> Self {
         let create_entry = |fault: Fault| ScheduledFault {
             next_start_ms: fault.at.or(fault.every).map(to_milliseconds),
+            retry_ms: 0,
             unfired_reason: Some("its start time was not reached".into()),
             fault,
         };
@@ -170,7 +150,7 @@ impl FaultPlan {
 
     pub fn list_upcoming(&self) -> Vec<UpcomingFault> {
         let describe_entry = |entry: &ScheduledFault| {
-            Some(UpcomingFault { start_ms: entry.next_start_ms?, fault: entry.fault.clone() })
+            Some(UpcomingFault { start_ms: entry.get_due_ms()?, fault: entry.fault.clone() })
         };
         let mut upcoming: Vec<_> = self.schedule.iter().filter_map(describe_entry).collect();
         upcoming.sort_by_key(|fault| fault.start_ms);
@@ -182,7 +162,7 @@ impl FaultPlan {
     }
 
     pub fn get_next_start_ms(&self) -> Option<u64> {
-        Some(self.ready_clock_ms? + self.schedule.iter().filter_map(|entry| entry.next_start_ms).min()?)
+        Some(self.ready_clock_ms? + self.schedule.iter().filter_map(ScheduledFault::get_due_ms).min()?)
     }
 
     pub fn remove_expired(&mut self, clock_ms: u64) {
@@ -197,9 +177,10 @@ impl FaultPlan {
         };
         for index in 0..self.schedule.len() {
             let entry = &mut self.schedule[index];
-            let Some(start_ms) = entry.next_start_ms.filter(|start_ms| *start_ms <= elapsed_ms) else {
+            let Some(start_ms) = entry.next_start_ms else { continue };
+            if start_ms.max(entry.retry_ms) > elapsed_ms {
                 continue;
-            };
+            }
             let compute_next =
                 |period_ms: u64| start_ms + ((elapsed_ms - start_ms) / period_ms + 1) * period_ms;
             entry.next_start_ms = entry.fault.every.map(to_milliseconds).map(compute_next);
@@ -224,19 +205,24 @@ impl FaultPlan {
         fault.validate_for(scenario)?;
         let targets =
             self.select_targets(scenario, &fault, &format!("request {}", self.request_count), now)?;
-        let id = self.start_fault(scenario, fault, targets, None, now)?;
+        if let Err(Refusal::Final(error) | Refusal::Temporary(error)) =
+            self.check_limits(scenario, &fault, &targets, now)
+        {
+            return Err(error);
+        }
+        let id = self.start_fault(fault, targets, now).record.id;
         self.request_count += 1;
         Ok(id)
     }
 
     /// Returns `false` if no fault ever had `id`. Ending a fault twice is not an error.
     pub fn end_fault(&mut self, id: FaultId) -> bool {
-        self.active.retain(|active| active.record.id != id);
+        self.end_early(|record| record.id == id);
         (1..=self.last_id).contains(&id)
     }
 
     pub fn heal_all(&mut self) {
-        self.active.clear();
+        self.end_early(|_| true);
         self.heal_count += 1;
         for entry in &mut self.schedule {
             if entry.next_start_ms.take().is_some() && entry.unfired_reason.is_some() {
@@ -245,25 +231,45 @@ impl FaultPlan {
         }
     }
 
+    fn end_early(&mut self, is_selected: impl Fn(&FaultRecord) -> bool) {
+        for ended in self.active.extract_if(.., |active| is_selected(&active.record)) {
+            let is_known = self.healed_hostility.iter().any(|record| record.fault == ended.record.fault);
+            if ended.is_from_scenario && ended.record.fault.get_type() == FaultType::Hostile && !is_known {
+                self.healed_hostility.push(ended.record);
+            }
+        }
+    }
+
     fn fire_entry(&mut self, scenario: &Scenario, index: usize, scheduled_ms: Option<u64>, now: Moment) {
         let fault = self.schedule[index].fault.clone();
-        let is_hostile = fault.get_type() == FaultType::Hostile;
         let targets = match self.lasting.hostile_targets.get(&index) {
             Some(targets) => Ok(targets.clone()),
             None => self.select_targets(scenario, &fault, &format!("entry {index} {scheduled_ms:?}"), now),
         };
-        let result = targets.and_then(|targets| {
-            self.start_fault(scenario, fault, targets.clone(), scheduled_ms, now).map(|_| targets)
-        });
-        let reason = &mut self.schedule[index].unfired_reason;
-        match result {
+        let checked_targets = targets
+            .map_err(Refusal::Final)
+            .and_then(|targets| self.check_limits(scenario, &fault, &targets, now).map(|()| targets));
+        let entry = &mut self.schedule[index];
+        match checked_targets {
             Ok(targets) => {
-                *reason = None;
-                self.lasting.hostile_targets.extend(is_hostile.then_some((index, targets)));
+                entry.unfired_reason = None;
+                if fault.get_type() == FaultType::Hostile {
+                    self.lasting.hostile_targets.insert(index, targets.clone());
+                }
+                let started = self.start_fault(fault, targets, now);
+                started.is_from_scenario = true;
+                started.record.scheduled_ms = scheduled_ms;
             }
-            Err(error) => {
+            Err(Refusal::Temporary(error)) => {
+                tracing::debug!(index, %error, "a scheduled fault was postponed");
+                entry.next_start_ms = Some(scheduled_ms.unwrap_or(0));
+                entry.retry_ms =
+                    now.clock_ms.saturating_sub(self.ready_clock_ms.unwrap_or(0)) + POSTPONEMENT_MS;
+                entry.explain_unfired(format!("it was postponed: {error}"));
+            }
+            Err(Refusal::Final(error)) => {
                 tracing::warn!(index, %error, "a scheduled fault was refused");
-                *reason = reason.take().map(|_| format!("it was refused: {error}"));
+                entry.explain_unfired(format!("it was refused: {error}"));
             }
         }
     }
@@ -311,33 +317,38 @@ impl FaultPlan {
         Ok(targets.into_iter().collect())
     }
 
-    fn start_fault(
-        &mut self,
+    fn check_limits(
+        &self,
         scenario: &Scenario,
-        fault: Fault,
-        targets: Vec<u16>,
-        scheduled_ms: Option<u64>,
+        fault: &Fault,
+        targets: &[u16],
         now: Moment,
-    ) -> Result<FaultId, FieldError> {
-        let has_capacity = self.active.len() < MAX_ACTIVE_FAULT_COUNT;
-        check_field!(has_capacity, "type", "cannot start: {MAX_ACTIVE_FAULT_COUNT} faults are in force");
-        if fault.get_type() == FaultType::Hostile {
-            let past_behaviors = &mut self.lasting.past_behaviors;
-            let total = past_behaviors.len()
-                + targets.iter().filter(|index| !past_behaviors.contains_key(index)).count();
-            let (limit, validator_count) =
-                (scenario.get_fault_limit(), scenario.get_node_count(Role::Validator));
-            check_field!(
-                total <= limit.into(),
-                "validators",
-                "would make {total} distinct validators hostile over the network's life; {validator_count} validators \
-                 tolerate at most {limit}. Hostile so far: {:?}",
-                past_behaviors.keys()
-            );
-            targets
-                .iter()
-                .for_each(|index| past_behaviors.entry(*index).or_default().extend(fault.list_behaviors()));
+    ) -> Result<(), Refusal> {
+        if self.active.len() >= MAX_ACTIVE_FAULT_COUNT {
+            let problem = format!("cannot start: {MAX_ACTIVE_FAULT_COUNT} faults are in force");
+            return Err(Refusal::Final(FieldError { field: "type".into(), problem }));
         }
+        if !self.lasting.is_raised_by(fault, targets) {
+            return Ok(());
+        }
+        if fault.destroys_validator_state() {
+            self.lasting.check_loss_limit(scenario, targets).map_err(Refusal::Temporary)?;
+        } else {
+            self.lasting.check_hostile_limit(scenario, targets).map_err(Refusal::Final)?;
+        }
+        if now.is_in_minority {
+            let problem = "cannot be checked against the fault limit: the machines that answer hold at most \
+                           half of the validators";
+            return Err(Refusal::Temporary(FieldError {
+                field: "validators".into(),
+                problem: problem.into(),
+            }));
+        }
+        Ok(())
+    }
+
+    fn start_fault(&mut self, fault: Fault, targets: Vec<u16>, now: Moment) -> &mut ActiveFault {
+        self.lasting.record_fault(&fault, &targets);
         self.last_id += 1;
         let end_clock_ms = match fault.duration_from {
             DurationOrigin::Start => fault.duration.map(|duration| now.clock_ms + to_milliseconds(duration)),
@@ -348,12 +359,11 @@ impl FaultPlan {
             request_count: matches!(fault.effect, Effect::Request { .. }).then_some(0),
             fault,
             targets,
-            scheduled_ms,
+            scheduled_ms: None,
             start_unix_ms: now.unix_ms,
             end_unix_ms: None,
         };
-        self.active.push(ActiveFault { record, end_clock_ms });
-        Ok(self.last_id)
+        self.active.push_mut(ActiveFault { record, end_clock_ms, is_from_scenario: false })
     }
 }
 

@@ -1,10 +1,12 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use strum::VariantArray;
+use wildgate_types::Behavior;
 
 use super::*;
 use crate::network_options::NetworkOptions;
 use crate::plan::effects::compute_effects;
+use crate::role::Role;
 
 fn parse_scenario(value: Value) -> Scenario {
     serde_json::from_value(value).unwrap()
@@ -26,6 +28,59 @@ fn advance_clock(plan: &mut FaultPlan, scenario: &Scenario, clock_ms: u64) {
 
 fn request_fault(plan: &mut FaultPlan, scenario: &Scenario, fault: Value) -> Result<FaultId, FieldError> {
     plan.start_requested(scenario, serde_json::from_value(fault).unwrap(), Moment::default())
+}
+
+/// Lets every validator that is not down recover its state.
+fn recover_validators(plan: &mut FaultPlan) {
+    for index in plan.lasting.list_lost() {
+        let is_down = plan.list_records().any(|record| record.has_target(Role::Validator, index));
+        plan.lasting.set_state_lost(index, is_down);
+    }
+}
+
+#[test]
+fn loss_limit_covers_ended_faults_until_their_targets_recover() {
+    let scenario = parse_scenario(json!({"validators": 7}));
+    let mut plan = create_ready_plan(&scenario);
+    let create_fault = |indexes: Value, disk| json!({"type": "crash", "validators": indexes, "disk": disk});
+    request_fault(&mut plan, &scenario, create_fault(json!([0, 1]), "wipe")).unwrap();
+    plan.heal_all();
+    let mut plan = FaultPlan::new(&scenario, plan.lasting);
+    for (indexes, disk) in [(json!([2]), "wipe"), (json!([1, 2]), "rollback"), (json!("all"), "rollback")] {
+        let error = request_fault(&mut plan, &scenario, create_fault(indexes, disk)).unwrap_err();
+        assert!(error.to_string().contains("without their state"), "{error}");
+    }
+    request_fault(&mut plan, &scenario, create_fault(json!("all"), "keep")).unwrap();
+    plan.heal_all();
+    recover_validators(&mut plan);
+    request_fault(&mut plan, &scenario, create_fault(json!([2, 3]), "wipe")).unwrap();
+}
+
+#[test]
+fn scheduled_wipe_is_postponed_until_earlier_ones_have_recovered() {
+    let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s", "every": "10s", "duration": "1s"});
+    let scenario = parse_scenario(json!({"validators": 4, "faults": [wipe]}));
+    let mut plan = create_ready_plan(&scenario);
+    plan.lasting.set_state_lost(0, true);
+    advance_clock(&mut plan, &scenario, 1_000);
+    assert!(plan.active.is_empty() && plan.list_unfired()[0].reason.contains("postponed"));
+    assert_eq!(plan.get_next_start_ms(), Some(1_000 + POSTPONEMENT_MS));
+    recover_validators(&mut plan);
+    advance_clock(&mut plan, &scenario, 4_000);
+    assert_eq!((plan.active.len(), plan.get_next_start_ms()), (1, Some(11_000)));
+}
+
+#[test]
+fn only_the_scenarios_hostility_counts_as_healed() {
+    let scenario =
+        parse_scenario(json!({"validators": 7, "hostile": 1, "faults": [{"type": "beacon_stall"}]}));
+    let mut plan = create_ready_plan(&scenario);
+    let fault = json!({"type": "hostile", "validators": {"count": 1}, "behaviors": ["silent"]});
+    let id = request_fault(&mut plan, &scenario, fault).unwrap();
+    plan.end_fault(id);
+    assert_eq!(plan.healed_hostility, []);
+    plan.heal_all();
+    assert_eq!(plan.healed_hostility.len(), 1);
 }
 
 #[test]
@@ -136,10 +191,21 @@ proptest! {
     #![proptest_config(ProptestConfig { cases: 32, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
 
     #[test]
+    fn chaos_loses_at_most_the_fault_limit_while_nothing_recovers(seed: u64, validator_count in 4u16..120) {
+        let scenario = create_preset("chaos", validator_count, seed);
+        let mut plan = create_ready_plan(&scenario);
+        for clock_ms in (0..600_000).step_by(2_000) {
+            advance_clock(&mut plan, &scenario, clock_ms);
+        }
+        prop_assert!(plan.lasting.list_lost().len() <= scenario.get_fault_limit().into());
+    }
+
+    #[test]
     fn chaos_never_affects_more_than_the_fault_limit(seed: u64, validator_count in 4u16..120) {
         let scenario = create_preset("chaos", validator_count, seed);
         let mut plan = create_ready_plan(&scenario);
         for clock_ms in (0..70_000).step_by(250) {
+            recover_validators(&mut plan);
             advance_clock(&mut plan, &scenario, clock_ms);
             let records = plan.list_records().filter(|record| record.fault.get_target_role() == Role::Validator);
             let affected: BTreeSet<_> = records.flat_map(|record| &record.targets).collect();

@@ -1,11 +1,17 @@
 //! The check of a fault against the size of the network.
 
+use std::collections::BTreeSet;
+
 use super::Scenario;
-use crate::fault::{Fault, Selector};
+use crate::fault::{Disk, Effect, Fault, Selector};
 use crate::input::{FieldError, check_field};
 use crate::role::Role;
 
 impl Fault {
+    pub(crate) fn destroys_validator_state(&self) -> bool {
+        matches!(self.effect, Effect::Crash { disk: Disk::Wipe | Disk::Rollback })
+    }
+
     pub(crate) fn validate_for(&self, scenario: &Scenario) -> Result<(), FieldError> {
         let role = self.get_target_role();
         let (field, node_count) = (format!("{role}s"), scenario.get_node_count(role));
@@ -30,6 +36,19 @@ impl Fault {
             }
             Selector::All => {}
         }
+        let target_count = match &self.selector {
+            Selector::Indexes(indexes) => indexes.iter().collect::<BTreeSet<_>>().len(),
+            Selector::Count(count) => usize::from(*count),
+            Selector::Leader => 1,
+            Selector::All => usize::from(node_count),
+        };
+        let limit = scenario.get_fault_limit();
+        check_field!(
+            !self.destroys_validator_state() || target_count <= limit.into(),
+            field,
+            "would leave {target_count} validators without their state at once, which would end the network; \
+             {node_count} validators tolerate at most {limit}"
+        );
         Ok(())
     }
 }

@@ -53,6 +53,7 @@ impl Operators {
             let (committee, faults) = (committee.clone(), faults[index].subscribe());
             let report = watch::Sender::new(NodeReport::default());
             tokio::spawn(run_operator(NodeContext {
+                confirmed: Default::default(),
                 recorder: Default::default(),
                 config,
                 committee,

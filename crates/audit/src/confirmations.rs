@@ -1,0 +1,38 @@
+//! Compares the chain with the blocks that gateways confirmed before they ended, whose logs may be gone.
+
+use wildgate_control::history::MachineHistory;
+use wildgate_control::{ConfirmedBlock, DataDir};
+
+use crate::Promise;
+use crate::chain::VerifiedChain;
+use crate::network_logs::NetworkLogs;
+use crate::report::Failure;
+
+/// Call it before the logs are opened, so that it lists no block that is newer than they are.
+pub(crate) fn read_confirmations(data_dir: &DataDir) -> anyhow::Result<Vec<ConfirmedBlock>> {
+    // A directory for clients has no supervisor, and so no history.
+    if !data_dir.get_history_path().exists() {
+        return Ok(Vec::new());
+    }
+    Ok(MachineHistory::read_from(data_dir)?.confirmed_blocks.into_iter().collect())
+}
+
+pub(crate) fn check_confirmations(
+    blocks: &[ConfirmedBlock],
+    chain: &VerifiedChain,
+    logs: &dyn NetworkLogs,
+) -> Result<(), Failure> {
+    let is_lost = |block: &&ConfirmedBlock| match chain.get_hash(block.height) {
+        Some(hash) => hash != block.hash,
+        // The commit proof may have reached only the gateway; the validators will then commit the block again.
+        None => !logs.may_hold_uncommitted(block.height, block.hash),
+    };
+    let Some(ConfirmedBlock { height, hash, record_count }) = blocks.iter().find(is_lost) else {
+        return Ok(());
+    };
+    let detail = format!(
+        "confirmed records are lost: a gateway verified {record_count} records up to block {hash} at height \
+         {height}, and the log no longer has that block"
+    );
+    Err(Failure::Violation(Promise::Durable, detail))
+}

@@ -1,0 +1,152 @@
+//! What a network must remember of its faults, and the limits that follow from it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use wildgate_types::{Behavior, Peer};
+
+use crate::fault::{Fault, FaultType};
+use crate::input::{FieldError, check_field};
+use crate::role::Role;
+use crate::scenario::Scenario;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Adoption {
+    /// The higher sequence wins.
+    pub sequence: u64,
+    pub machine: usize,
+}
+
+/// Two counts instead of a flag, so that each only grows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct StateLosses {
+    loss_count: u64,
+    recovered_count: u64,
+}
+
+/// The part of a plan that outlasts a launch. It only grows, so any two versions can be merged.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LastingState {
+    pub past_behaviors: BTreeMap<u16, BTreeSet<Behavior>>,
+    /// The targets of scheduled `hostile` faults by schedule index. Repeats and resumes reuse them.
+    pub(super) hostile_targets: BTreeMap<usize, Vec<u16>>,
+    /// Validators that were hostile in the network that this one is a copy of. Counts choose them first.
+    #[serde(default)]
+    inherited_hostile: BTreeSet<u16>,
+    /// Validators that a machine has announced to the others as about to become hostile.
+    #[serde(default)]
+    pub reserved_hostile: BTreeSet<u16>,
+    /// The wipes, rollbacks and other losses of each validator's state.
+    #[serde(default)]
+    state_losses: BTreeMap<u16, StateLosses>,
+    pub gateway_adoptions: BTreeMap<u16, Adoption>,
+}
+
+impl LastingState {
+    pub fn list_behaviors(&self, identity: Peer) -> Vec<Behavior> {
+        let Peer::Validator(index) = identity else { return Vec::new() };
+        self.past_behaviors.get(&index.0).into_iter().flatten().copied().collect()
+    }
+
+    /// The validators that have been hostile, or that a machine has reserved.
+    pub fn list_hostile(&self) -> BTreeSet<u16> {
+        self.past_behaviors.keys().chain(&self.reserved_hostile).copied().collect()
+    }
+
+    /// The validators that have lost their state and do not vote again yet.
+    pub fn list_lost(&self) -> BTreeSet<u16> {
+        let losses = self.state_losses.iter();
+        losses
+            .filter(|(_, losses)| losses.loss_count > losses.recovered_count)
+            .map(|(index, _)| *index)
+            .collect()
+    }
+
+    /// Only the validator's own machine can tell.
+    pub fn set_state_lost(&mut self, index: u16, is_lost: bool) {
+        if is_lost {
+            let losses = self.state_losses.entry(index).or_default();
+            losses.loss_count = losses.loss_count.max(losses.recovered_count + 1);
+        } else if let Some(losses) = self.state_losses.get_mut(&index) {
+            losses.recovered_count = losses.loss_count;
+        }
+    }
+
+    /// Whether `fault` would raise the count of hostile or of lost validators.
+    pub(super) fn is_raised_by(&self, fault: &Fault, targets: &[u16]) -> bool {
+        let has_new_target = targets.iter().any(|index| !self.past_behaviors.contains_key(index));
+        fault.destroys_validator_state() || (fault.get_type() == FaultType::Hostile && has_new_target)
+    }
+
+    pub(super) fn check_hostile_limit(&self, scenario: &Scenario, targets: &[u16]) -> Result<(), FieldError> {
+        let hostile = self.list_hostile();
+        let total = hostile.len() + targets.iter().filter(|index| !hostile.contains(index)).count();
+        check_field!(
+            total <= scenario.get_fault_limit().into(),
+            "validators",
+            "would make {total} distinct validators hostile over the network's life; {}. Hostile so far: {:?}",
+            describe_limit(scenario),
+            Vec::from_iter(&hostile)
+        );
+        Ok(())
+    }
+
+    pub(super) fn check_loss_limit(&self, scenario: &Scenario, targets: &[u16]) -> Result<(), FieldError> {
+        let lost = self.list_lost();
+        let total = lost.len() + targets.iter().filter(|index| !lost.contains(index)).count();
+        check_field!(
+            total <= scenario.get_fault_limit().into(),
+            "validators",
+            "would leave {total} validators without their state at once, which would end the network; {}. \
+             Not yet recovered: {:?}",
+            describe_limit(scenario),
+            Vec::from_iter(&lost)
+        );
+        Ok(())
+    }
+
+    pub(super) fn record_fault(&mut self, fault: &Fault, targets: &[u16]) {
+        for &index in targets {
+            if fault.get_type() == FaultType::Hostile {
+                self.past_behaviors.entry(index).or_default().extend(fault.list_behaviors());
+            } else if fault.destroys_validator_state() {
+                self.state_losses.entry(index).or_default().loss_count += 1;
+            }
+        }
+    }
+
+    /// Prepares for a scenario with other faults.
+    pub(crate) fn forget_schedule(&mut self) {
+        self.hostile_targets.clear();
+        self.inherited_hostile = self.past_behaviors.keys().copied().collect();
+    }
+
+    pub(super) fn is_reusable(&self, index: u16) -> bool {
+        self.inherited_hostile.contains(&index)
+            && !self.hostile_targets.values().flatten().any(|target| *target == index)
+    }
+
+    pub(super) fn merge_from(&mut self, other: &Self) {
+        for (index, behaviors) in &other.past_behaviors {
+            self.past_behaviors.entry(*index).or_default().extend(behaviors);
+        }
+        for (index, targets) in &other.hostile_targets {
+            self.hostile_targets.entry(*index).or_insert_with(|| targets.clone());
+        }
+        self.reserved_hostile.extend(&other.reserved_hostile);
+        for (index, other) in &other.state_losses {
+            let losses = self.state_losses.entry(*index).or_default();
+            losses.loss_count = losses.loss_count.max(other.loss_count);
+            losses.recovered_count = losses.recovered_count.max(other.recovered_count);
+        }
+        for (index, adoption) in &other.gateway_adoptions {
+            let entry = self.gateway_adoptions.entry(*index).or_insert(*adoption);
+            *entry = (*entry).max(*adoption);
+        }
+    }
+}
+
+fn describe_limit(scenario: &Scenario) -> String {
+    let (validator_count, limit) = (scenario.get_node_count(Role::Validator), scenario.get_fault_limit());
+    format!("{validator_count} validators tolerate at most {limit}")
+}
