@@ -29,6 +29,9 @@ pub struct InitOptions {
     /// The machines' names or IP addresses, as the machines reach each other
     #[arg(long, required = true, value_delimiter = ',', value_name = "A,B,...")]
     pub hosts: Vec<String>,
+    /// Machines that run only gateways, which then run nowhere else; they may also be in --hosts
+    #[arg(long, value_delimiter = ',', value_name = "A,B,...")]
+    pub gateway_hosts: Vec<String>,
     /// The first of the consecutive ports that each machine uses
     #[arg(long, default_value_t = 7_400, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
     pub base_port: u16,
@@ -53,20 +56,32 @@ pub struct InitSummary {
 }
 
 /// A host also names a directory, so only IP addresses and DNS names are accepted.
-fn normalize_hosts(hosts: &[String]) -> Result<Vec<String>> {
+fn normalize_hosts(option: &str, hosts: &[String]) -> Result<Vec<String>> {
     let hosts: Vec<_> =
         hosts.iter().map(|host| host.trim().to_lowercase()).filter(|host| !host.is_empty()).collect();
-    let host_count = hosts.len();
-    ensure!(
-        (1..=MAX_VALIDATOR_COUNT).contains(&host_count),
-        "--hosts has {host_count} entries; expected 1 to {MAX_VALIDATOR_COUNT}"
-    );
     let mut seen = BTreeSet::new();
     for host in &hosts {
-        parse_host(host).map_err(|error| anyhow::anyhow!("--hosts has {host:?}; {error}"))?;
-        ensure!(seen.insert(host), "--hosts has {host:?} twice");
+        parse_host(host).map_err(|error| anyhow::anyhow!("{option} has {host:?}; {error}"))?;
+        ensure!(seen.insert(host), "{option} has {host:?} twice");
     }
     Ok(hosts)
+}
+
+fn create_placement(options: &InitOptions, gateway_count: u16) -> Result<Placement> {
+    let gateway_hosts = normalize_hosts("--gateway-hosts", &options.gateway_hosts)?;
+    let mut hosts = normalize_hosts("--hosts", &options.hosts)?;
+    hosts.retain(|host| !gateway_hosts.contains(host));
+    let (host_count, gateway_host_count) = (hosts.len(), gateway_hosts.len());
+    ensure!(
+        (1..=MAX_VALIDATOR_COUNT).contains(&host_count),
+        "--hosts has {host_count} entries for validators; expected 1 to {MAX_VALIDATOR_COUNT}"
+    );
+    ensure!(
+        gateway_host_count <= gateway_count.into(),
+        "--gateway-hosts has {gateway_host_count} entries, but the scenario has gateways = {gateway_count}"
+    );
+    hosts.extend(gateway_hosts);
+    Ok(Placement { hosts, base_port: Some(options.base_port), gateway_host_count })
 }
 
 fn list_warnings(settings: &Settings, hostile_count: usize) -> Vec<String> {
@@ -110,8 +125,9 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
     let root = DataDir::new(path)?;
     let is_empty = std::fs::read_dir(path).map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty; remove it, or use another --data-dir", path.display());
-    let placement = Placement { hosts: normalize_hosts(&options.hosts)?, base_port: Some(options.base_port) };
-    let mut settings = Settings::new(options.network.create_scenario()?, placement, options.network.port);
+    let scenario = options.network.create_scenario()?;
+    let placement = create_placement(options, scenario.get_node_count(Role::Gateway))?;
+    let mut settings = Settings::new(scenario, placement, options.network.port);
     ensure!(settings.port != Some(0), "--port is 0; the machines of one network need fixed ports");
     let port_count = settings.placement.count_ports(settings.scenario.get_node_count(Role::Validator));
     let last_port = options.base_port.checked_add(port_count as u16 - 1).ok_or_else(|| {

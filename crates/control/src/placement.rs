@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use wildgate_types::Peer;
 use wildgate_types::limits::OPERATOR_COUNT;
 
-use crate::scenario::MAX_GATEWAY_COUNT;
+use crate::role::Role;
+use crate::scenario::{MAX_GATEWAY_COUNT, Scenario};
 
 const FIRST_GATEWAY_OFFSET: usize = 1;
 const FIRST_OPERATOR_OFFSET: usize = FIRST_GATEWAY_OFFSET + MAX_GATEWAY_COUNT as usize;
@@ -17,6 +18,9 @@ pub struct Placement {
     pub hosts: Vec<String>,
     /// The control port of every machine, which the other ports follow; `None` for any free ports.
     pub base_port: Option<u16>,
+    /// The count of the last `hosts`, which run only gateways. If it is 0, gateways run beside validators.
+    #[serde(default)]
+    pub gateway_host_count: usize,
 }
 
 /// Port 0 is any free port.
@@ -33,25 +37,49 @@ fn parse_loopback_address(host: &str) -> Option<IpAddr> {
 
 impl Placement {
     pub fn create_local() -> Self {
-        Self { hosts: vec![Ipv4Addr::LOCALHOST.to_string()], base_port: None }
+        Self { hosts: vec![Ipv4Addr::LOCALHOST.to_string()], base_port: None, gateway_host_count: 0 }
     }
 
     pub fn is_loopback(&self) -> bool {
         self.hosts.iter().all(|host| parse_loopback_address(host).is_some())
     }
 
+    fn count_validator_hosts(&self) -> usize {
+        self.hosts.len() - self.gateway_host_count
+    }
+
     /// Operators start from the last machine, because gateways and spare validators fill the first.
     pub fn get_machine(&self, identity: Peer) -> usize {
-        let machine_count = self.hosts.len();
+        let machine_count = self.count_validator_hosts();
         match identity {
             Peer::Validator(index) => index.to_usize() % machine_count,
+            Peer::Producer(index) if self.gateway_host_count > 0 => {
+                machine_count + index.to_usize() % self.gateway_host_count
+            }
             Peer::Producer(index) => index.to_usize() % machine_count,
             Peer::Operator(index) => machine_count - 1 - index.to_usize() % machine_count,
         }
     }
 
     pub fn count_validators(&self, machine: usize, validator_count: u16) -> usize {
-        usize::from(validator_count).saturating_sub(machine).div_ceil(self.hosts.len())
+        if machine >= self.count_validator_hosts() {
+            return 0;
+        }
+        usize::from(validator_count).saturating_sub(machine).div_ceil(self.count_validator_hosts())
+    }
+
+    /// The machines from the least busy to the busiest, which is their order as coordinators.
+    pub fn rank_machines(&self, scenario: &Scenario) -> Vec<usize> {
+        // Gateways count first, because every write passes through one.
+        let mut node_counts = vec![[0_usize; 3]; self.hosts.len()];
+        for (column, role) in [Role::Gateway, Role::Validator, Role::Operator].into_iter().enumerate() {
+            for identity in scenario.list_identities(role) {
+                node_counts[self.get_machine(identity)][column] += 1;
+            }
+        }
+        let mut machines: Vec<_> = (0..self.hosts.len()).collect();
+        machines.sort_by_key(|machine| node_counts[*machine]);
+        machines
     }
 
     /// The count of consecutive ports, from `base_port`, that the fullest machine reserves.
@@ -68,7 +96,9 @@ impl Placement {
                 return Ports { peer: 0, http: get_port(FIRST_GATEWAY_OFFSET + index.to_usize()) };
             }
             Peer::Operator(index) => FIRST_OPERATOR_OFFSET + 2 * index.to_usize(),
-            Peer::Validator(index) => FIRST_VALIDATOR_OFFSET + 2 * (index.to_usize() / self.hosts.len()),
+            Peer::Validator(index) => {
+                FIRST_VALIDATOR_OFFSET + 2 * (index.to_usize() / self.count_validator_hosts())
+            }
         };
         Ports { peer: get_port(offset), http: get_port(offset + 1) }
     }
@@ -86,6 +116,41 @@ impl Placement {
         match &self.hosts[machine] {
             host if host.contains(':') => format!("[{host}]:{port}"),
             host => format!("{host}:{port}"),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #![proptest_config(ProptestConfig { cases: 64, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
+
+        #[test]
+        fn nodes_have_distinct_ports_and_the_coordinator_is_least_busy(
+            validator_count in 4u16..200, host_count in 2usize..40, gateway_host_count in 0usize..2,
+        ) {
+            let hosts = (0..host_count + gateway_host_count).map(|index| index.to_string()).collect();
+            let placement = Placement { hosts, base_port: Some(1_000), gateway_host_count };
+            let scenario = Scenario { validators: Some(validator_count), ..Scenario::default() };
+            let (mut addresses, mut validator_counts) = (BTreeSet::new(), vec![0; placement.hosts.len()]);
+            for identity in scenario.list_processes() {
+                let machine = placement.get_machine(identity);
+                prop_assert!(addresses.insert((machine, placement.get_ports(identity).http)));
+                prop_assert_eq!(machine == host_count, gateway_host_count > 0 && matches!(identity, Peer::Producer(_)));
+                validator_counts[machine] += usize::from(matches!(identity, Peer::Validator(_)));
+            }
+            for (machine, count) in validator_counts.iter().enumerate() {
+                prop_assert_eq!(placement.count_validators(machine, validator_count), *count);
+            }
+            let coordinator = placement.rank_machines(&scenario)[0];
+            prop_assert_ne!(coordinator, placement.get_machine(Role::Gateway.to_identity(0)));
+            prop_assert_eq!(validator_counts[coordinator], usize::from(validator_count) / host_count);
         }
     }
 }

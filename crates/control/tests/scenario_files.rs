@@ -158,6 +158,7 @@ fn scenarios_that_cannot_become_ready_or_are_empty_are_refused() {
 fn create_init_options(hosts: &str) -> InitOptions {
     let network = NetworkOptions { validators: Some(10), ..Default::default() };
     InitOptions {
+        gateway_hosts: Vec::new(),
         hosts: hosts.split(',').map(String::from).collect(),
         base_port: 7_400,
         cores_per_machine: None,

@@ -1,4 +1,4 @@
-//! The control API and the dashboard. Every route but the dashboard's static files needs the token.
+//! The control API and the dashboard. Every route but the schema and the dashboard's static files needs the token.
 
 use std::net::TcpListener;
 use std::sync::Arc;
@@ -19,6 +19,7 @@ use wildgate_control::{ProcessState, Timeline};
 
 use crate::dashboard::create_dashboard_routes;
 use crate::machines::SYNC_PATH;
+use crate::openapi::build_openapi_document;
 use crate::registration::REGISTRATION_PATH;
 use crate::{Phase, Supervisor};
 
@@ -39,6 +40,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
         .merge(network_routes)
         .route_layer(from_fn_with_state(Arc::clone(&supervisor), require_token))
         .with_state(Arc::clone(&supervisor))
+        .route("/openapi.json", get(async || Json(build_openapi_document())))
         .merge(wildgate_report::create_asset_router());
     // A request has one bearer token, and `require_token` demands the control token.
     let access = wildgate_node::HttpAccess { write_token: None, ..supervisor.addresses.get_http_access() };
@@ -78,7 +80,7 @@ async fn require_token(State(supervisor): Shared, request: Request, next: Next) 
     Ok(next.run(request).await)
 }
 
-/// A request only moves to a lower machine index, so it cannot loop.
+/// A request only moves to a machine of a lower rank, so it cannot loop.
 async fn forward_to_coordinator(
     State(supervisor): Shared,
     request: Request,

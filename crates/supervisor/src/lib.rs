@@ -11,6 +11,7 @@ mod launch;
 mod limits;
 mod machines;
 mod node;
+mod openapi;
 mod reconcile;
 mod registration;
 mod sockets;

@@ -1,8 +1,9 @@
 //! Keeps the fault plan and the gateways' placement equal on the machines of one network.
 //!
-//! The reachable machine with the lowest index is the coordinator. It alone changes the
-//! fault plan, sends it to the others after each change and once a second, and collects their statuses.
-//! A machine that stops hearing from a lower index takes over. Each machine ends expired faults itself.
+//! Machines are ranked from the least busy to the busiest, and the first reachable one is
+//! the coordinator. It alone changes the fault plan, sends it to the others after each change and once a
+//! second, and collects their statuses.
+//! A machine that stops hearing from a lower rank takes over. Each machine ends expired faults itself.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,7 +32,7 @@ const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
-/// Added per machine index, so that one machine takes over before the next one tries.
+/// Added per rank, so that one machine takes over before the next one tries.
 const TAKEOVER_STAGGER: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
@@ -61,7 +62,9 @@ struct RemoteMachine {
 }
 
 pub(crate) struct MachineLinks {
-    own_index: usize,
+    /// By machine index.
+    ranks: Vec<usize>,
+    own_rank: usize,
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
     remotes: BTreeMap<usize, RemoteMachine>,
@@ -71,16 +74,23 @@ impl MachineLinks {
     pub fn new(settings: &Settings) -> Self {
         let own_index = settings.machine;
         let others = (0..settings.placement.hosts.len()).filter(|machine| *machine != own_index);
+        let ranked_machines = settings.placement.rank_machines(&settings.scenario);
+        let mut ranks = vec![0; ranked_machines.len()];
+        for (rank, machine) in ranked_machines.iter().enumerate() {
+            ranks[*machine] = rank;
+        }
+        let own_rank = ranks[own_index];
         Self {
-            own_index,
-            coordinator: (own_index > 0).then(|| (0, Instant::now())),
+            ranks,
+            own_rank,
+            coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
         }
     }
 
     /// `None` if this machine is the coordinator.
     pub fn get_coordinator(&self) -> Option<usize> {
-        let timeout = TAKEOVER_TIMEOUT + TAKEOVER_STAGGER * self.own_index as u32;
+        let timeout = TAKEOVER_TIMEOUT + TAKEOVER_STAGGER * self.own_rank as u32;
         self.coordinator.filter(|(_, time)| time.elapsed() < timeout).map(|(machine, _)| machine)
     }
 
@@ -228,8 +238,9 @@ impl Supervisor {
         {
             let state = &mut *self.state.lock();
             let links = &mut state.links;
-            let is_coordinator =
-                machine < links.own_index && links.get_coordinator().is_none_or(|known| machine <= known);
+            let rank = links.ranks[machine];
+            let is_coordinator = rank < links.own_rank
+                && links.get_coordinator().is_none_or(|known| rank <= links.ranks[known]);
             if is_coordinator {
                 links.coordinator = Some((machine, Instant::now()));
             }

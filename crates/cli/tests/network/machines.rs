@@ -21,22 +21,29 @@ struct Cluster {
 impl Cluster {
     /// Ports are fixed, so each cluster has addresses that no other test process or test uses.
     fn initialize(scenario: &str) -> Self {
+        Self::initialize_with_gateway_hosts(scenario, 0)
+    }
+
+    /// The gateway hosts follow the `MACHINE_COUNT` others.
+    fn initialize_with_gateway_hosts(scenario: &str, gateway_host_count: usize) -> Self {
         static NEXT_ADDRESS: AtomicU8 = AtomicU8::new(1);
         let [_, _, high, low] = std::process::id().to_be_bytes();
         let create_host =
             |_| format!("127.{}.{low}.{}", high.max(1), NEXT_ADDRESS.fetch_add(1, Ordering::Relaxed));
-        let hosts: Vec<_> = (0..MACHINE_COUNT).map(create_host).collect();
+        let hosts: Vec<_> = (0..MACHINE_COUNT + gateway_host_count).map(create_host).collect();
         let (root, file) = (TestNetwork::new(), tempfile::NamedTempFile::new().unwrap());
         std::fs::write(&file, scenario).unwrap();
         root.run_successfully(&[
             "init",
             "--hosts",
             &hosts.join(","),
+            "--gateway-hosts",
+            &hosts[MACHINE_COUNT..].join(","),
             "--scenario",
             file.path().to_str().unwrap(),
         ]);
         let mut cluster = Self { hosts, machines: Vec::new(), root };
-        cluster.machines = (0..MACHINE_COUNT).map(|index| cluster.copy_directory(index)).collect();
+        cluster.machines = (0..cluster.hosts.len()).map(|index| cluster.copy_directory(index)).collect();
         cluster
     }
 
@@ -62,7 +69,7 @@ impl Cluster {
     }
 
     fn start_all(&self) -> NetworkState {
-        (0..MACHINE_COUNT).rev().for_each(|index| self.start_machine(index));
+        (0..self.hosts.len()).rev().for_each(|index| self.start_machine(index));
         serde_json::from_str(&self.root.run_successfully(&["status", "--wait", "60s", "--json"])).unwrap()
     }
 
@@ -195,4 +202,22 @@ fn machines_that_never_meet_cannot_exceed_the_hostile_limit_together() {
     expect_failure(make_hostile(3, "3"), "at most half of the validators");
     cluster.start_machine(2);
     expect_failure(make_hostile(3, "3"), "2 distinct validators hostile");
+}
+
+#[test]
+fn gateway_has_a_machine_of_its_own_and_the_least_busy_machine_coordinates() {
+    let cluster = Cluster::initialize_with_gateway_hosts("validators = 7", 1);
+    cluster.start_all();
+    let descriptor = cluster.machines[MACHINE_COUNT].read_descriptor();
+    assert_eq!(
+        descriptor.list_pids(),
+        [descriptor.supervisor_pid.unwrap(), descriptor.gateways[0].pid.unwrap()]
+    );
+    assert_eq!(cluster.root.submit_bet("first")["first_position"], 0);
+
+    // Machine 3 has one validator, and the others two. Without it, the next in rank takes over.
+    cluster.kill_machine(3);
+    cluster.root.start_fault(json!({"type": "hostile", "validators": [0], "behaviors": ["silent"]}));
+    assert_eq!(cluster.root.get_state().validators[3].process, ProcessState::Unreachable);
+    assert_eq!(cluster.root.submit_bet("second")["first_position"], 1);
 }

@@ -1,0 +1,121 @@
+//! The documented fields of the control API's responses. A response may have further ones.
+
+#![expect(dead_code, reason = "these types are never instantiated; only their derived schemas are used")]
+
+use std::collections::BTreeMap;
+
+use schemars::JsonSchema;
+use wildgate_control::fault::FaultFields;
+
+#[derive(JsonSchema)]
+pub(super) struct Problem {
+    title: String,
+    status: i32,
+    /// Names the field and the value that caused the error.
+    detail: String,
+}
+
+#[derive(JsonSchema)]
+pub(super) struct Empty {}
+
+#[derive(JsonSchema)]
+pub(super) struct FaultReference {
+    id: i64,
+}
+
+#[derive(JsonSchema)]
+pub(super) struct FaultList {
+    faults: Vec<FaultRecord>,
+}
+
+#[derive(JsonSchema)]
+struct FaultRecord {
+    id: i64,
+    fault: FaultFields,
+    /// The indexes that the fault's selector chose.
+    targets: Vec<i32>,
+    start_unix_ms: i64,
+    /// Null while the fault is in force.
+    end_unix_ms: Option<i64>,
+}
+
+#[derive(JsonSchema)]
+pub(super) struct NetworkDescriptor {
+    network_id: String,
+    /// For the `Wildgate-Instance` header, which makes any other network answer 421.
+    instance_id: String,
+    gateway_url: String,
+    /// The bearer token for writes to a gateway; null if they need none.
+    write_token: Option<String>,
+    dashboard_url: String,
+}
+
+#[derive(JsonSchema)]
+pub(super) struct NetworkState {
+    network_id: String,
+    seed: u64,
+    /// Whether the network has become ready since launch. Later faults do not reset it.
+    is_ready: bool,
+    /// The nodes and machines that should be ready and are not, each with its reason.
+    pending: Vec<String>,
+    committed_height: i64,
+    leader: Option<i32>,
+    validators: Vec<NodeState>,
+    gateways: Vec<NodeState>,
+    operators: Vec<NodeState>,
+    /// The faults in force.
+    faults: Vec<FaultRecord>,
+    /// The validators that have lost their state and do not vote again yet.
+    lost_validators: Vec<i32>,
+}
+
+#[derive(JsonSchema)]
+struct NodeState {
+    index: i32,
+    url: String,
+    /// `starting`, `running`, `paused`, `crashed`, `failed` or `unreachable`.
+    process: String,
+    /// The cause of the last exit that no fault explains.
+    failure: Option<String>,
+    /// The hostile behaviors in force.
+    behaviors: Vec<String>,
+    report: NodeReport,
+}
+
+#[derive(JsonSchema)]
+struct NodeReport {
+    is_ready: bool,
+    /// What the node is waiting for.
+    pending: Option<String>,
+    committed_height: i64,
+    /// Totals across the node's restarts.
+    counters: BTreeMap<String, i64>,
+}
+
+#[derive(JsonSchema)]
+pub(super) struct Timeline {
+    /// One a second, oldest first. Old samples are merged.
+    samples: Vec<Sample>,
+    /// The latest faults, ended or in force, in order of their start.
+    faults: Vec<FaultRecord>,
+    /// The faults of the scenario that have not started once.
+    unfired_faults: Vec<UnfiredFault>,
+}
+
+/// Times are milliseconds since the network became ready.
+#[derive(JsonSchema)]
+struct Sample {
+    start_ms: i64,
+    end_ms: i64,
+    record_count: i64,
+    height_count: i64,
+    /// Null without receipts.
+    latency_p50_ms: Option<f64>,
+    latency_p99_ms: Option<f64>,
+}
+
+#[derive(JsonSchema)]
+struct UnfiredFault {
+    fault: FaultFields,
+    reason: String,
+}

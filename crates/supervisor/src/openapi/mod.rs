@@ -1,0 +1,123 @@
+//! The OpenAPI document of the control API. Its schemas have no unions, which code generators handle poorly.
+
+mod bodies;
+
+use schemars::generate::SchemaSettings;
+use schemars::transform::RecursiveTransform;
+use schemars::{JsonSchema, Schema, SchemaGenerator};
+use serde_json::{Map, Value, json};
+use wildgate_api::PROBLEM_CONTENT_TYPE;
+use wildgate_control::fault::FaultFields;
+
+/// Turns a union of constants into an `enum`, and any other union into a value of any type.
+fn flatten_union(schema: &mut Schema) {
+    let Some(Value::Array(variants)) = schema.remove("oneOf") else { return };
+    let constants: Option<Vec<_>> = variants.iter().map(|variant| variant.get("const").cloned()).collect();
+    if let Some(constants) = constants {
+        schema.insert("type".into(), "string".into());
+        schema.insert("enum".into(), constants.into());
+    }
+}
+
+/// Turns the union of a reference and null into a nullable reference.
+fn flatten_option(schema: &mut Schema) {
+    if let Some(Value::Array(variants)) = schema.remove("anyOf") {
+        schema.insert("allOf".into(), variants[..1].into());
+        schema.insert("nullable".into(), true.into());
+    }
+}
+
+struct DocumentBuilder {
+    generator: SchemaGenerator,
+    paths: Map<String, Value>,
+}
+
+impl DocumentBuilder {
+    fn describe_content<T: JsonSchema>(&mut self, content_type: &str) -> Value {
+        json!({content_type: {"schema": self.generator.subschema_for::<T>()}})
+    }
+
+    /// Returns the operation, for its parameters and its request body.
+    fn add_operation<Response: JsonSchema>(
+        &mut self,
+        method: &str,
+        path: &str,
+        id: &str,
+        summary: &str,
+    ) -> &mut Value {
+        let responses = json!({
+            "200": {"description": "Success", "content": self.describe_content::<Response>("application/json")},
+            "default": {
+                "description": "The `detail` names the cause",
+                "content": self.describe_content::<bodies::Problem>(PROBLEM_CONTENT_TYPE),
+            },
+        });
+        let operation = &mut self.paths.entry(path).or_insert(json!({}))[method];
+        *operation = json!({"operationId": id, "summary": summary, "responses": responses});
+        operation
+    }
+
+    fn add_post<Request: JsonSchema, Response: JsonSchema>(&mut self, path: &str, id: &str, summary: &str) {
+        let body = json!({"required": true, "content": self.describe_content::<Request>("application/json")});
+        self.add_operation::<Response>("post", path, id, summary)["requestBody"] = body;
+    }
+
+    fn add_routes(&mut self) {
+        use bodies::{Empty, FaultList, FaultReference, NetworkDescriptor, NetworkState, Timeline};
+        self.add_operation::<NetworkDescriptor>(
+            "get",
+            "/v1/descriptor",
+            "get_descriptor",
+            "The network's addresses, as the caller reaches them",
+        );
+        self.add_operation::<NetworkState>(
+            "get",
+            "/v1/network",
+            "get_network",
+            "The nodes and the faults in force",
+        );
+        self.add_operation::<Timeline>(
+            "get",
+            "/v1/timeline",
+            "get_timeline",
+            "Throughput, latency and faults over time",
+        );
+        self.add_operation::<FaultList>("get", "/v1/faults", "list_faults", "The faults in force");
+        self.add_post::<FaultFields, FaultReference>(
+            "/v1/faults",
+            "start_fault",
+            "Starts a fault, and answers once it is in force",
+        );
+        self.add_operation::<Empty>(
+            "delete",
+            "/v1/faults",
+            "heal_network",
+            "Ends all faults and cancels scheduled ones",
+        );
+        let id = json!({"name": "id", "in": "path", "required": true, "schema": {"type": "integer", "format": "int64"}});
+        self.add_operation::<FaultReference>("delete", "/v1/faults/{id}", "end_fault", "Ends one fault")["parameters"] =
+            json!([id]);
+    }
+}
+
+pub(crate) fn build_openapi_document() -> Value {
+    let mut settings = SchemaSettings::openapi3();
+    settings.transforms.insert(0, Box::new(RecursiveTransform(flatten_union)));
+    settings.transforms.insert(0, Box::new(RecursiveTransform(flatten_option)));
+    let mut builder = DocumentBuilder { generator: settings.into_generator(), paths: Map::new() };
+    builder.add_routes();
+    json!({
+        "openapi": "3.0.3",
+        "info": {
+            "title": "Wildgate control API",
+            "description": "Starts and ends the faults of a running network. Responses may have further fields.",
+            "version": env!("CARGO_PKG_VERSION"),
+        },
+        "security": [{"control_token": []}],
+        "paths": builder.paths,
+        "components": {
+            "schemas": builder.generator.take_definitions(true),
+            "securitySchemes": {"control_token": {"type": "http", "scheme": "bearer"}},
+        },
+    })
+}

@@ -1,0 +1,38 @@
+"""Checks the control API's OpenAPI document, and that each documented operation answers as documented."""
+
+import json
+import urllib.request
+from typing import Any
+
+from openapi_schema_validator import OAS30Validator
+from openapi_spec_validator import validate
+
+from wildgate import Network
+
+REQUEST_BODIES = {"start_fault": {"type": "Delay", "validators": [0], "delay": "1ms", "jitter": None}}
+METHOD_ORDER = ["post", "get", "delete"]
+
+
+def read_json(request: urllib.request.Request | str) -> Any:
+    with urllib.request.urlopen(request) as response:
+        return json.load(response)
+
+
+def test_each_operation_answers_as_documented() -> None:
+    with Network.start(validators=4, scenario="beacon-outage") as network:
+        descriptor = network.read_descriptor()
+        document = read_json(f"{descriptor['control_url']}/openapi.json")
+        validate(document)
+        assert "oneOf" not in json.dumps(document) and "anyOf" not in json.dumps(document)
+        operations = [(method, path, item[method]) for method in METHOD_ORDER for path, item in document["paths"].items() if method in item]
+        assert len(operations) >= 7
+        for method, path, operation in operations:
+            body = REQUEST_BODIES.get(operation["operationId"])
+            request = urllib.request.Request(
+                descriptor["control_url"] + path.replace("{id}", "1"),
+                data=None if body is None else json.dumps(body).encode(),
+                headers={"Authorization": f"Bearer {descriptor['control_token']}"},
+                method=method.upper(),
+            )
+            schema = operation["responses"]["200"]["content"]["application/json"]["schema"]
+            OAS30Validator(schema | {"components": document["components"]}).validate(read_json(request))
