@@ -23,8 +23,13 @@ def test_each_operation_answers_as_documented() -> None:
         descriptor = network.read_descriptor()
         document = read_json(f"{descriptor['control_url']}/openapi.json")
         validate(document)
-        assert "oneOf" not in json.dumps(document) and "anyOf" not in json.dumps(document)
-        operations = [(method, path, item[method]) for method in METHOD_ORDER for path, item in document["paths"].items() if method in item]
+        assert not any(keyword in json.dumps(document) for keyword in ["oneOf", "anyOf"])
+        operations = [
+            (method, path, item[method])
+            for method in METHOD_ORDER
+            for path, item in document["paths"].items()
+            if method in item
+        ]
         assert len(operations) >= 7
         for method, path, operation in operations:
             body = REQUEST_BODIES.get(operation["operationId"])

@@ -6,7 +6,7 @@
 use std::io;
 
 use tokio::runtime::Builder;
-use wildgate_node::VALIDATOR_NICE_INCREMENT;
+use wildgate_node::{ThreadPriority, lower_thread_priority};
 use wildgate_server::ReadLimits;
 
 const MAX_RESPONSE_BYTES: usize = 192 << 20;
@@ -17,12 +17,10 @@ const MIN_CONCURRENCY: usize = 2;
 /// The runtime lasts as long as the process.
 pub(crate) fn start_read_runtime(core_count: usize) -> io::Result<ReadLimits> {
     let thread_count = core_count.min(MAX_THREAD_COUNT);
-    // On Linux the nice value is per thread, and a thread inherits that of the one that starts it.
-    let nice_value = rustix::process::getpriority_process(None)? + VALIDATOR_NICE_INCREMENT;
     let runtime = Builder::new_multi_thread()
         .worker_threads(thread_count)
         .thread_name("gateway-reads")
-        .on_thread_start(move || _ = rustix::process::setpriority_process(None, nice_value))
+        .on_thread_start(|| lower_thread_priority(ThreadPriority::Validator))
         .enable_all()
         .build()?;
     Ok(ReadLimits {

@@ -9,14 +9,12 @@ use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::mpsc;
 use wildgate_client::shards::{CopyRequest, HeightShards, PeerRequest, RequestQueue, ShardRequest};
+use wildgate_node::{ThreadPriority, lower_thread_priority};
 use wildgate_payload::SingleShardEncoder;
 use wildgate_types::{Message, Peer, StoredPayload};
 
 use crate::state::Gateway;
 
-/// A third of a validator's weight. Lower still, the thread would starve on busy cores, and validators would
-/// turn to the far more expensive repair from peers.
-const NICE_INCREMENT: i32 = 10;
 const MAX_UNSENT_RESPONSE_COUNT: usize = 2;
 
 #[derive(Default)]
@@ -43,8 +41,7 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     let (response_sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
     let (thread_gateway, thread_requests) = (gateway.clone(), requests.clone());
     std::thread::Builder::new().name("gateway-shards".to_owned()).spawn(move || {
-        // On Linux the nice value is per thread.
-        _ = rustix::process::nice(NICE_INCREMENT);
+        lower_thread_priority(ThreadPriority::Repair);
         while let Some(request) = thread_requests.wait_for_request() {
             let response = build_response(&thread_gateway, &request);
             if response_sender.blocking_send((request.get_peer(), response)).is_err() {

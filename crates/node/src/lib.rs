@@ -8,6 +8,7 @@ pub mod data_dir;
 mod heap;
 pub mod node_process;
 mod observation;
+mod priority;
 pub mod process_limits;
 mod request_fault;
 pub mod role;
@@ -25,6 +26,7 @@ use wildgate_types::{
 };
 
 pub use node_process::{NODE_COMMAND, run_node};
+pub use priority::{ThreadPriority, lower_thread_priority};
 pub use process_limits::{pin_to_cores, raise_descriptor_limit, reserve_descriptor_table};
 
 pub use crate::app_recorder::AppRecorder;
@@ -35,10 +37,6 @@ pub use crate::request_fault::{
     APP_COUNTER_PREFIX, BEACON_USE_COUNTER, FaultId, LossMode, RECEIPT_TIMEOUT, ROUND_SELECTION_PATH,
     RequestAction, RequestFault, RequestFilter, RequestLimit, RoundSelection, format_request_counter,
 };
-
-/// Added to the validators' nice value. A gateway is on the path of every request, and at equal
-/// priority it would queue for a core behind 100 validators that wake at once for each block.
-pub const VALIDATOR_NICE_INCREMENT: i32 = 5;
 
 /// The wall clock; 0 if it is set before 1970.
 pub fn get_unix_time_ms() -> u64 {

@@ -29,7 +29,8 @@ use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::process_limits::reserve_descriptor_table;
 use crate::{
-    AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport, VALIDATOR_NICE_INCREMENT,
+    AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport, ThreadPriority,
+    lower_thread_priority,
 };
 
 /// The hidden subcommand that calls `run_node`.
@@ -144,7 +145,7 @@ async fn serve_role(
     #[cfg(target_env = "gnu")]
     crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
-        rustix::process::nice(VALIDATOR_NICE_INCREMENT)?;
+        lower_thread_priority(ThreadPriority::Validator);
     }
     if matches!(config.identity, Peer::Producer(_)) {
         reserve_descriptor_table()?;

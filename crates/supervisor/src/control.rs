@@ -21,16 +21,19 @@ use crate::dashboard::create_dashboard_routes;
 use crate::machines::SYNC_PATH;
 use crate::openapi::build_openapi_document;
 use crate::registration::REGISTRATION_PATH;
-use crate::{Phase, Supervisor};
+use crate::{LifecyclePhase, Supervisor};
 
 const MAX_FAULT_BYTES: usize = 64 << 10;
 const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;
 
-type Shared = State<Arc<Supervisor>>;
+pub(crate) type SupervisorExtractor = State<Arc<Supervisor>>;
 
 pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpListener) -> Result<()> {
     let network_routes = Router::new()
-        .route("/v1/network", get(async |State(supervisor): Shared| Json(supervisor.get_network_state())))
+        .route(
+            "/v1/network",
+            get(async |State(supervisor): SupervisorExtractor| Json(supervisor.get_network_state())),
+        )
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
         .route("/v1/faults/{id}", delete(end_fault))
@@ -49,13 +52,13 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
 
 fn create_machine_routes() -> Router<Arc<Supervisor>> {
     let convert_error = |error| create_problem(StatusCode::UNPROCESSABLE_ENTITY, &error);
-    let sync_plan = async move |State(supervisor): Shared, Json(envelope)| {
-        supervisor.handle_sync(envelope).await.map(Json).map_err(convert_error)
+    let sync_plan = async move |State(supervisor): SupervisorExtractor, Json(message)| {
+        supervisor.handle_sync(message).await.map(Json).map_err(convert_error)
     };
-    let register_machine = async move |State(supervisor): Shared, Json(envelope)| {
-        supervisor.handle_registration(&envelope).map(Json).map_err(convert_error)
+    let register_machine = async move |State(supervisor): SupervisorExtractor, Json(message)| {
+        supervisor.handle_registration(&message).map(Json).map_err(convert_error)
     };
-    let adopt_gateway = async move |State(supervisor): Shared, Json(key_file)| {
+    let adopt_gateway = async move |State(supervisor): SupervisorExtractor, Json(key_file)| {
         supervisor.adopt_gateway(key_file).await.map(|url| Json(json!({"url": url}))).map_err(convert_error)
     };
     Router::new()
@@ -71,7 +74,11 @@ fn create_problem(status: StatusCode, error: &anyhow::Error) -> Problem {
     Problem::new(status, format!("{error:#}"))
 }
 
-async fn require_token(State(supervisor): Shared, request: Request, next: Next) -> Result<Response, Problem> {
+async fn require_token(
+    State(supervisor): SupervisorExtractor,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
     wildgate_server::check_bearer_token(
         &supervisor.get_settings().control_token,
         request.method(),
@@ -82,7 +89,7 @@ async fn require_token(State(supervisor): Shared, request: Request, next: Next) 
 
 /// A request only moves to a machine of a lower rank, so it cannot loop.
 async fn forward_to_coordinator(
-    State(supervisor): Shared,
+    State(supervisor): SupervisorExtractor,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
@@ -130,7 +137,7 @@ impl Supervisor {
     }
 }
 
-async fn get_timeline(State(supervisor): Shared) -> Json<Timeline> {
+async fn get_timeline(State(supervisor): SupervisorExtractor) -> Json<Timeline> {
     if let Some(sampler) = supervisor.sampler.get() {
         supervisor.update_timeline();
         let _ = sampler.spawn_poll().await;
@@ -139,7 +146,7 @@ async fn get_timeline(State(supervisor): Shared) -> Json<Timeline> {
 }
 
 async fn get_descriptor(
-    State(supervisor): Shared,
+    State(supervisor): SupervisorExtractor,
     headers: HeaderMap,
 ) -> Result<Json<NetworkDescriptor>, Problem> {
     let descriptor = supervisor.state.lock().stored_descriptor.clone();
@@ -151,7 +158,7 @@ async fn get_descriptor(
     translate_addresses().map(Json).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))
 }
 
-async fn list_faults(State(supervisor): Shared) -> Json<Value> {
+async fn list_faults(State(supervisor): SupervisorExtractor) -> Json<Value> {
     Json(json!({"faults": supervisor.state.lock().list_active_faults()}))
 }
 
@@ -161,7 +168,7 @@ fn parse_fault_fields(body: &[u8]) -> Result<FaultFields> {
     serde_path_to_error::deserialize(value).map_err(|error| anyhow!("{error}"))
 }
 
-async fn start_fault(State(supervisor): Shared, body: Bytes) -> Result<Json<Value>, Problem> {
+async fn start_fault(State(supervisor): SupervisorExtractor, body: Bytes) -> Result<Json<Value>, Problem> {
     let fields =
         parse_fault_fields(&body).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))?;
     let fault =
@@ -177,7 +184,10 @@ async fn start_fault(State(supervisor): Shared, body: Bytes) -> Result<Json<Valu
     Ok(Json(json!({"id": id})))
 }
 
-async fn end_fault(State(supervisor): Shared, Path(id): Path<FaultId>) -> Result<Json<Value>, Problem> {
+async fn end_fault(
+    State(supervisor): SupervisorExtractor,
+    Path(id): Path<FaultId>,
+) -> Result<Json<Value>, Problem> {
     if !supervisor.change_plan(|plan, _| plan.end_fault(id)) {
         return Err(Problem::new(StatusCode::NOT_FOUND, format!("no fault has id {id}")));
     }
@@ -185,7 +195,7 @@ async fn end_fault(State(supervisor): Shared, Path(id): Path<FaultId>) -> Result
     Ok(Json(json!({"id": id})))
 }
 
-async fn heal_network(State(supervisor): Shared) -> Result<Json<Value>, Problem> {
+async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<Value>, Problem> {
     supervisor.change_plan(|plan, _| plan.heal_all());
     supervisor.apply_plan_everywhere().await?;
     if let Some(node) =
@@ -200,9 +210,9 @@ async fn heal_network(State(supervisor): Shared) -> Result<Json<Value>, Problem>
 }
 
 /// Answers once this machine's nodes have exited.
-async fn stop_machine(State(supervisor): Shared) -> Json<Value> {
+async fn stop_machine(State(supervisor): SupervisorExtractor) -> Json<Value> {
     supervisor.stop_requested.notify_one();
     // The sender lives as long as `supervisor`, so the wait cannot fail.
-    let _ = supervisor.phase.subscribe().wait_for(|phase| *phase == Phase::Stopped).await;
+    let _ = supervisor.phase.subscribe().wait_for(|phase| *phase == LifecyclePhase::Stopped).await;
     Json(json!({}))
 }

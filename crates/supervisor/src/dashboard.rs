@@ -13,11 +13,10 @@ use wildgate_control::Timeline;
 use wildgate_report::{Sampler, describe_fault_types, forward_read, render_snapshot};
 
 use crate::Supervisor;
+use crate::control::SupervisorExtractor;
 
 /// A gateway that does not answer must not delay a fault.
 const FLUSH_TIMEOUT: Duration = Duration::from_millis(100);
-
-type Shared = State<Arc<Supervisor>>;
 
 pub(crate) fn create_dashboard_routes() -> Router<Arc<Supervisor>> {
     Router::new()
@@ -26,13 +25,13 @@ pub(crate) fn create_dashboard_routes() -> Router<Arc<Supervisor>> {
         .route("/dashboard/gateway/{*resource}", get(read_gateway))
 }
 
-async fn get_snapshot(State(supervisor): Shared) -> Result<Json<Value>, Problem> {
+async fn get_snapshot(State(supervisor): SupervisorExtractor) -> Result<Json<Value>, Problem> {
     let sampler = supervisor.get_sampler()?;
     Ok(Json(render_snapshot(sampler, &supervisor.get_network_state(), supervisor.get_timeline())))
 }
 
 async fn read_gateway(
-    State(supervisor): Shared,
+    State(supervisor): SupervisorExtractor,
     Path(resource): Path<String>,
     RawQuery(query): RawQuery,
 ) -> Result<Response, Problem> {

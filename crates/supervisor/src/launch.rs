@@ -31,7 +31,7 @@ use crate::limits::check_stored_validators;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
-use crate::{NetworkClock, Phase, State, Supervisor, control};
+use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control};
 
 /// Generous, because a resumed network replays its logs first.
 const READY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -186,7 +186,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         state: Mutex::new(state),
         sampler: OnceLock::new(),
         stop_requested: Notify::new(),
-        phase: watch::Sender::new(Phase::Launching),
+        phase: watch::Sender::new(LifecyclePhase::Launching),
     });
     for (identity, listeners) in identities.into_iter().zip(listeners) {
         supervisor.add_node(identity, KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, listeners);
@@ -264,7 +264,7 @@ impl Supervisor {
         }
         flush.await??;
         self.check_startup_failures()?;
-        self.phase.send_replace(Phase::Running);
+        self.phase.send_replace(LifecyclePhase::Running);
         self.store_descriptor(&mut self.state.lock())
     }
 }

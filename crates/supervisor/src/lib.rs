@@ -47,11 +47,11 @@ struct Supervisor {
     /// Starts at ready, on the coordinator.
     sampler: OnceLock<wildgate_report::Sampler>,
     stop_requested: Notify,
-    phase: watch::Sender<Phase>,
+    phase: watch::Sender<LifecyclePhase>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Phase {
+enum LifecyclePhase {
     Launching,
     /// `network.json` is kept current from here on.
     Running,

@@ -36,7 +36,7 @@ const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 const TAKEOVER_STAGGER: Duration = Duration::from_millis(200);
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Envelope<T> {
+pub(crate) struct MachineMessage<T> {
     network_id: Digest,
     pub machine: usize,
     pub body: T,
@@ -49,7 +49,7 @@ pub(crate) struct PlanUpdate {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SyncResponse {
+pub(crate) struct PlanResponse {
     /// Present if the machine's plan differs from the one that it was sent.
     update: Option<PlanUpdate>,
     statuses: Vec<(Peer, NodeStatus)>,
@@ -139,8 +139,9 @@ impl Supervisor {
         handle: impl Fn(usize, Option<R>),
     ) {
         let settings = self.get_settings();
-        let envelope = Envelope { network_id: self.addresses.network_id, machine: settings.machine, body };
-        let bytes = axum::body::Bytes::from(wildgate_node::node_process::encode_line(&envelope));
+        let message =
+            MachineMessage { network_id: self.addresses.network_id, machine: settings.machine, body };
+        let bytes = axum::body::Bytes::from(wildgate_node::node_process::encode_line(&message));
         let call_machine = |machine: usize| {
             let request =
                 self.http.post(self.addresses.get_control_url(machine) + path).timeout(EXCHANGE_TIMEOUT);
@@ -163,14 +164,14 @@ impl Supervisor {
         .await;
     }
 
-    pub(crate) fn check_envelope<T>(&self, envelope: &Envelope<T>) -> Result<()> {
-        let (received, own) = (envelope.network_id, self.addresses.network_id);
+    pub(crate) fn check_sender<T>(&self, message: &MachineMessage<T>) -> Result<()> {
+        let (received, own) = (message.network_id, self.addresses.network_id);
         ensure!(received == own, "network_id is {received}; this machine belongs to network {own}");
         let machine_count = self.get_settings().placement.hosts.len();
         ensure!(
-            envelope.machine < machine_count,
+            message.machine < machine_count,
             "machine is {}; expected less than {machine_count}",
-            envelope.machine
+            message.machine
         );
         Ok(())
     }
@@ -215,11 +216,11 @@ impl Supervisor {
             let state = self.state.lock();
             PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() }
         };
-        let handle_response = |machine, response: Option<SyncResponse>| {
+        let handle_response = |machine, response: Option<PlanResponse>| {
             let state = &mut *self.state.lock();
             let remote = state.links.remotes.entry(machine).or_default();
             remote.is_reachable = response.is_some();
-            let Some(SyncResponse { update, statuses }) = response else { return };
+            let Some(PlanResponse { update, statuses }) = response else { return };
             remote.statuses = statuses.into_iter().collect();
             if let Some(PlanUpdate { clock_ms, plan }) = update
                 && state.plan.merge_from(plan)
@@ -232,9 +233,9 @@ impl Supervisor {
         self.environment.status_changed.notify_one();
     }
 
-    pub(crate) async fn handle_sync(&self, envelope: Envelope<PlanUpdate>) -> Result<SyncResponse> {
-        self.check_envelope(&envelope)?;
-        let Envelope { machine, body: PlanUpdate { clock_ms, plan }, .. } = envelope;
+    pub(crate) async fn handle_sync(&self, message: MachineMessage<PlanUpdate>) -> Result<PlanResponse> {
+        self.check_sender(&message)?;
+        let MachineMessage { machine, body: PlanUpdate { clock_ms, plan }, .. } = message;
         {
             let state = &mut *self.state.lock();
             let links = &mut state.links;
@@ -252,7 +253,7 @@ impl Supervisor {
         let state = self.state.lock();
         let update = (state.plan != plan)
             .then(|| PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() });
-        Ok(SyncResponse { update, statuses: state.list_local_statuses() })
+        Ok(PlanResponse { update, statuses: state.list_local_statuses() })
     }
 
     /// Starts a gateway of another machine here. That machine stops it if it ever learns of the move.

@@ -19,7 +19,7 @@ use wildgate_types::{NodeKeys, Peer, ValidatorIndex};
 
 use crate::node::{Directive, spawn_node};
 use crate::sockets::Listeners;
-use crate::{LocalNode, Phase, State, Supervisor};
+use crate::{LifecyclePhase, LocalNode, State, Supervisor};
 
 /// How long a node may take to acknowledge a directive before the supervisor stops waiting for it.
 const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
@@ -120,7 +120,7 @@ impl Supervisor {
         while !self.pid_file.is_removed()? {
             self.advance_plan().await;
             if let Err(error) = self.send_directives() {
-                if *self.phase.borrow() == Phase::Launching {
+                if *self.phase.borrow() == LifecyclePhase::Launching {
                     return Err(error);
                 }
                 tracing::error!("{error:#}");
@@ -192,7 +192,8 @@ impl Supervisor {
         state.update_fault_log();
         state.update_request_counts();
         let records = state.list_active_faults();
-        let may_start = state.history.is_replacement.is_some() && *self.phase.borrow() < Phase::Stopping;
+        let may_start =
+            state.history.is_replacement.is_some() && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.collect_history();
         let mut updates = Vec::new();
         for (&identity, node) in &state.nodes {
@@ -213,7 +214,7 @@ impl Supervisor {
             node.update_directive(effects, is_enabled, next);
         }
         state.update_state_losses();
-        if *self.phase.borrow() != Phase::Launching {
+        if *self.phase.borrow() != LifecyclePhase::Launching {
             self.store_descriptor(state)?;
         }
         Ok(())
@@ -253,7 +254,7 @@ impl Supervisor {
     }
 
     pub(crate) fn check_startup_failures(&self) -> Result<()> {
-        if *self.phase.borrow() != Phase::Launching {
+        if *self.phase.borrow() != LifecyclePhase::Launching {
             return Ok(());
         }
         for (identity, node) in &self.state.lock().nodes {
@@ -273,14 +274,14 @@ impl Supervisor {
 
     /// Kills every node. Nodes are crash-safe, so there is no graceful shutdown to wait for.
     pub(crate) async fn stop_nodes(&self) {
-        let has_descriptor = self.phase.send_replace(Phase::Stopping) == Phase::Running;
+        let has_descriptor = self.phase.send_replace(LifecyclePhase::Stopping) == LifecyclePhase::Running;
         for node in self.state.lock().nodes.values() {
             node.handle.directive.send_modify(|directive| {
                 (directive.should_run, directive.revision) = (false, directive.revision + 1);
             });
         }
         let mut result = self.wait_for_directives().await;
-        self.phase.send_replace(Phase::Stopped);
+        self.phase.send_replace(LifecyclePhase::Stopped);
         let has_directory = self.environment.data_dir.get_lock_path().exists();
         if has_directory && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();
@@ -298,7 +299,7 @@ impl Supervisor {
         let data_dir = &self.environment.data_dir;
         let mut descriptor = self.addresses.create_descriptor(&state.plan.lasting);
         descriptor.data_dir = Some(data_dir.get_path().to_owned());
-        descriptor.supervisor_pid = (*self.phase.borrow() != Phase::Stopped).then(std::process::id);
+        descriptor.supervisor_pid = (*self.phase.borrow() != LifecyclePhase::Stopped).then(std::process::id);
         for (&identity, node) in &state.nodes {
             let (role, index) = Role::split_identity(identity);
             let entries = match role {

@@ -13,7 +13,7 @@ use wildgate_control::history::Incarnation;
 use wildgate_node::role::Role;
 
 use crate::Supervisor;
-use crate::machines::Envelope;
+use crate::machines::MachineMessage;
 
 pub(crate) const REGISTRATION_PATH: &str = "/v1/machine/registration";
 
@@ -57,12 +57,12 @@ impl Supervisor {
     /// Returns the first incarnation of each machine, as far as this one knows.
     pub(crate) fn handle_registration(
         &self,
-        envelope: &Envelope<Incarnation>,
+        message: &MachineMessage<Incarnation>,
     ) -> Result<BTreeMap<usize, Incarnation>> {
-        self.check_envelope(envelope)?;
+        self.check_sender(message)?;
         let state = &mut *self.state.lock();
         let mut history = state.history.clone();
-        history.first_incarnations.entry(envelope.machine).or_insert(envelope.body);
+        history.first_incarnations.entry(message.machine).or_insert(message.body);
         self.store_history(state, history)?;
         Ok(state.history.first_incarnations.clone())
     }

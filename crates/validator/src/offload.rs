@@ -2,6 +2,8 @@
 
 use std::{io, thread};
 
+use wildgate_node::{ThreadPriority, lower_thread_priority};
+
 /// Codes or decodes `payload_bytes` without delaying a vote by more than about a millisecond. Only a
 /// large payload goes to another thread, whose stack and allocator arena would otherwise stay resident.
 pub(crate) async fn run_computation<T: Send + 'static>(
@@ -19,10 +21,8 @@ pub(crate) async fn run_computation<T: Send + 'static>(
 /// Blocks this validator while `work` runs on spare CPU time, so it is for one that cannot vote yet. At
 /// the normal priority, several that start together time out honest leaders. See `journal/long-runs.md`.
 pub(crate) fn run_at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> io::Result<T> {
-    const MAX_NICE_VALUE: i32 = 19;
-    // On Linux the nice value is per thread, and lowering it again would need a privilege.
     let run_work = || {
-        _ = rustix::process::nice(MAX_NICE_VALUE);
+        lower_thread_priority(ThreadPriority::Background);
         work()
     };
     thread::scope(|scope| {

@@ -8,7 +8,8 @@ use schemars::JsonSchema;
 use wildgate_control::fault::FaultFields;
 
 #[derive(JsonSchema)]
-pub(super) struct Problem {
+#[schemars(rename = "Problem")]
+pub(super) struct ProblemBody {
     title: String,
     status: i32,
     /// Names the field and the value that caused the error.
@@ -16,20 +17,24 @@ pub(super) struct Problem {
 }
 
 #[derive(JsonSchema)]
-pub(super) struct Empty {}
+#[schemars(rename = "Empty")]
+pub(super) struct EmptyBody {}
 
 #[derive(JsonSchema)]
-pub(super) struct FaultReference {
+#[schemars(rename = "FaultReference")]
+pub(super) struct FaultReferenceBody {
     id: i64,
 }
 
 #[derive(JsonSchema)]
-pub(super) struct FaultList {
-    faults: Vec<FaultRecord>,
+#[schemars(rename = "FaultList")]
+pub(super) struct FaultListBody {
+    faults: Vec<FaultRecordBody>,
 }
 
 #[derive(JsonSchema)]
-struct FaultRecord {
+#[schemars(rename = "FaultRecord")]
+struct FaultRecordBody {
     id: i64,
     fault: FaultFields,
     /// The indexes that the fault's selector chose.
@@ -40,7 +45,8 @@ struct FaultRecord {
 }
 
 #[derive(JsonSchema)]
-pub(super) struct NetworkDescriptor {
+#[schemars(rename = "NetworkDescriptor")]
+pub(super) struct NetworkDescriptorBody {
     network_id: String,
     /// For the `Wildgate-Instance` header, which makes any other network answer 421.
     instance_id: String,
@@ -51,7 +57,8 @@ pub(super) struct NetworkDescriptor {
 }
 
 #[derive(JsonSchema)]
-pub(super) struct NetworkState {
+#[schemars(rename = "NetworkState")]
+pub(super) struct NetworkStateBody {
     network_id: String,
     seed: u64,
     /// Whether the network has become ready since launch. Later faults do not reset it.
@@ -60,17 +67,18 @@ pub(super) struct NetworkState {
     pending: Vec<String>,
     committed_height: i64,
     leader: Option<i32>,
-    validators: Vec<NodeState>,
-    gateways: Vec<NodeState>,
-    operators: Vec<NodeState>,
+    validators: Vec<NodeStateBody>,
+    gateways: Vec<NodeStateBody>,
+    operators: Vec<NodeStateBody>,
     /// The faults in force.
-    faults: Vec<FaultRecord>,
+    faults: Vec<FaultRecordBody>,
     /// The validators that have lost their state and do not vote again yet.
     lost_validators: Vec<i32>,
 }
 
 #[derive(JsonSchema)]
-struct NodeState {
+#[schemars(rename = "NodeState")]
+struct NodeStateBody {
     index: i32,
     url: String,
     /// `starting`, `running`, `paused`, `crashed`, `failed` or `unreachable`.
@@ -79,11 +87,12 @@ struct NodeState {
     failure: Option<String>,
     /// The hostile behaviors in force.
     behaviors: Vec<String>,
-    report: NodeReport,
+    report: NodeReportBody,
 }
 
 #[derive(JsonSchema)]
-struct NodeReport {
+#[schemars(rename = "NodeReport")]
+struct NodeReportBody {
     is_ready: bool,
     /// What the node is waiting for.
     pending: Option<String>,
@@ -93,18 +102,20 @@ struct NodeReport {
 }
 
 #[derive(JsonSchema)]
-pub(super) struct Timeline {
+#[schemars(rename = "Timeline")]
+pub(super) struct TimelineBody {
     /// One a second, oldest first. Old samples are merged.
-    samples: Vec<Sample>,
+    samples: Vec<SampleBody>,
     /// The latest faults, ended or in force, in order of their start.
-    faults: Vec<FaultRecord>,
+    faults: Vec<FaultRecordBody>,
     /// The faults of the scenario that have not started once.
-    unfired_faults: Vec<UnfiredFault>,
+    unfired_faults: Vec<UnfiredFaultBody>,
 }
 
 /// Times are milliseconds since the network became ready.
 #[derive(JsonSchema)]
-struct Sample {
+#[schemars(rename = "Sample")]
+struct SampleBody {
     start_ms: i64,
     end_ms: i64,
     record_count: i64,
@@ -115,7 +126,8 @@ struct Sample {
 }
 
 #[derive(JsonSchema)]
-struct UnfiredFault {
+#[schemars(rename = "UnfiredFault")]
+struct UnfiredFaultBody {
     fault: FaultFields,
     reason: String,
 }

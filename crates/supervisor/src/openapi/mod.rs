@@ -49,7 +49,7 @@ impl DocumentBuilder {
             "200": {"description": "Success", "content": self.describe_content::<Response>("application/json")},
             "default": {
                 "description": "The `detail` names the cause",
-                "content": self.describe_content::<bodies::Problem>(PROBLEM_CONTENT_TYPE),
+                "content": self.describe_content::<bodies::ProblemBody>(PROBLEM_CONTENT_TYPE),
             },
         });
         let operation = &mut self.paths.entry(path).or_insert(json!({}))[method];
@@ -63,40 +63,47 @@ impl DocumentBuilder {
     }
 
     fn add_routes(&mut self) {
-        use bodies::{Empty, FaultList, FaultReference, NetworkDescriptor, NetworkState, Timeline};
-        self.add_operation::<NetworkDescriptor>(
+        use bodies::{
+            EmptyBody, FaultListBody, FaultReferenceBody, NetworkDescriptorBody, NetworkStateBody,
+            TimelineBody,
+        };
+        self.add_operation::<NetworkDescriptorBody>(
             "get",
             "/v1/descriptor",
             "get_descriptor",
             "The network's addresses, as the caller reaches them",
         );
-        self.add_operation::<NetworkState>(
+        self.add_operation::<NetworkStateBody>(
             "get",
             "/v1/network",
             "get_network",
             "The nodes and the faults in force",
         );
-        self.add_operation::<Timeline>(
+        self.add_operation::<TimelineBody>(
             "get",
             "/v1/timeline",
             "get_timeline",
             "Throughput, latency and faults over time",
         );
-        self.add_operation::<FaultList>("get", "/v1/faults", "list_faults", "The faults in force");
-        self.add_post::<FaultFields, FaultReference>(
+        self.add_operation::<FaultListBody>("get", "/v1/faults", "list_faults", "The faults in force");
+        self.add_post::<FaultFields, FaultReferenceBody>(
             "/v1/faults",
             "start_fault",
             "Starts a fault, and answers once it is in force",
         );
-        self.add_operation::<Empty>(
+        self.add_operation::<EmptyBody>(
             "delete",
             "/v1/faults",
             "heal_network",
             "Ends all faults and cancels scheduled ones",
         );
         let id = json!({"name": "id", "in": "path", "required": true, "schema": {"type": "integer", "format": "int64"}});
-        self.add_operation::<FaultReference>("delete", "/v1/faults/{id}", "end_fault", "Ends one fault")["parameters"] =
-            json!([id]);
+        self.add_operation::<FaultReferenceBody>(
+            "delete",
+            "/v1/faults/{id}",
+            "end_fault",
+            "Ends one fault",
+        )["parameters"] = json!([id]);
     }
 }
 

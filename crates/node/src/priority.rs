@@ -1,0 +1,46 @@
+//! The scheduling priority of threads. On Linux each thread has its own nice value.
+
+use rustix::process::{getpid, getpriority_process, setpriority_process};
+
+#[derive(Clone, Copy, Debug)]
+pub enum ThreadPriority {
+    /// Below a gateway, which is on the path of every request. At equal priority it would queue for a core
+    /// behind 100 validators that wake at once for each block.
+    Validator,
+    /// A third of a validator's weight. Lower still, a gateway's thread would starve on busy cores, and
+    /// validators would turn to the far more expensive repair from peers.
+    Repair,
+    /// Work that may wait for spare CPU time.
+    Background,
+}
+
+/// Sets the calling thread's priority relative to the main thread's, so a thread that inherited a lowered
+/// one is not lowered twice. Raising it again would need a privilege.
+pub fn lower_thread_priority(priority: ThreadPriority) {
+    let increment = match priority {
+        ThreadPriority::Validator => 5,
+        ThreadPriority::Repair => 10,
+        ThreadPriority::Background => 19,
+    };
+    // The priority affects only latency, so a sandbox that forbids the call must not stop the node.
+    let _ = getpriority_process(Some(getpid()))
+        .and_then(|main_value| setpriority_process(None, main_value + increment));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_calling_thread_is_lowered_and_only_once() {
+        let get_value = || getpriority_process(None).unwrap();
+        let initial_value = get_value();
+        let thread = std::thread::spawn(move || {
+            lower_thread_priority(ThreadPriority::Validator);
+            lower_thread_priority(ThreadPriority::Validator);
+            get_value()
+        });
+        assert_eq!(thread.join().unwrap(), (initial_value + 5).min(19));
+        assert_eq!(get_value(), initial_value);
+    }
+}
