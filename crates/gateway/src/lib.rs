@@ -87,6 +87,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
     let router = build_router(gateway.clone(), read_limits);
 
+    tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed));
     let (result_sender, result) = oneshot::channel();
     std::thread::Builder::new().name("gateway-main".to_owned()).spawn(move || {
         let run_runtime = || {
