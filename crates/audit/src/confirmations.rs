@@ -1,4 +1,4 @@
-//! Compares the chain with the blocks that gateways confirmed before they ended, whose logs may be gone.
+//! Compares the chain with the blocks that gateways have confirmed, whose own logs may be gone.
 
 use wildgate_control::history::MachineHistory;
 use wildgate_control::{ConfirmedBlock, DataDir};
@@ -8,7 +8,8 @@ use crate::chain::VerifiedChain;
 use crate::network_logs::NetworkLogs;
 use crate::report::Failure;
 
-/// Call it before the logs are opened, so that it lists no block that is newer than they are.
+/// Those of gateway processes that have ended. Call it before the logs are opened, so that it lists no block
+/// that is newer than they are.
 pub(crate) fn read_confirmations(data_dir: &DataDir) -> anyhow::Result<Vec<ConfirmedBlock>> {
     // A directory for clients has no supervisor, and so no history.
     if !data_dir.get_history_path().exists() {

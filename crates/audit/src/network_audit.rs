@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
-use wildgate_control::{DataDir, NetworkDescriptor};
+use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
 use wildgate_findings::{Inspector, ObservedRun};
 use wildgate_payload::{DecodedBatch, decode_batch};
 use wildgate_types::{Blob, Committee, ValidatorIndex};
@@ -38,22 +38,28 @@ const PROMISES: [Promise; 8] = [
 /// Audits the running or stopped network in `data_dir`, up to at least the last receipt that was issued
 /// before the call. Needs neither a gateway's copy nor the operators.
 pub fn audit_data_dir(data_dir: &Path) -> anyhow::Result<AuditReport> {
-    audit_run(data_dir, &ObservedRun::default())
+    audit_run(data_dir, &ObservedRun::default(), None)
 }
 
 /// Like [`audit_data_dir`], with the findings that also need what the nodes saw of the app.
-pub fn audit_run(data_dir: &Path, run: &ObservedRun) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, run, ExportWriter(None))
+/// The log must contain `confirmed`, the latest block of a running gateway.
+pub fn audit_run(
+    data_dir: &Path,
+    run: &ObservedRun,
+    confirmed: Option<ConfirmedBlock>,
+) -> anyhow::Result<AuditReport> {
+    audit_network(data_dir, run, confirmed, ExportWriter(None))
 }
 
 /// Like [`audit_data_dir`], and writes the export to `output`. It is incomplete if the audit fails.
 pub fn export_log(data_dir: &Path, output: &mut dyn Write) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, &ObservedRun::default(), ExportWriter(Some(output)))
+    audit_network(data_dir, &ObservedRun::default(), None, ExportWriter(Some(output)))
 }
 
 fn audit_network(
     data_dir: &Path,
     run: &ObservedRun,
+    confirmed: Option<ConfirmedBlock>,
     mut output: ExportWriter,
 ) -> anyhow::Result<AuditReport> {
     let descriptor = NetworkDescriptor::read_from(data_dir)?;
@@ -67,7 +73,8 @@ fn audit_network(
     );
     let hostile = descriptor.validators.iter().filter(|validator| !validator.behaviors.is_empty());
     let hostile: Vec<_> = hostile.map(|validator| ValidatorIndex(validator.index)).collect();
-    let confirmations = read_confirmations(&data_dir)?;
+    let mut confirmations = read_confirmations(&data_dir)?;
+    confirmations.extend(confirmed);
     AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;

@@ -10,6 +10,7 @@ mod init_process;
 mod json_lines;
 mod output;
 mod repeat_command;
+mod run_checks;
 mod run_report;
 mod user_command;
 

@@ -8,6 +8,7 @@ use wildgate_control::{DataDir, NetworkState, NodeState, Timeline};
 use wildgate_report::{Check, CheckKind, LateDraw, RunInput, RunReport, Verdict};
 
 use crate::repeat_command::create_repeat_command;
+use crate::run_checks::list_coverage_checks;
 
 const LOG_DIRECTORY_NAME: &str = "node-logs";
 /// Without a report directory, a check quotes this much of a log.
@@ -18,6 +19,8 @@ pub struct FinishedRun<'a> {
     pub is_resumed: bool,
     pub report_directory: Option<&'a Path>,
     pub command_exit_code: u8,
+    /// The length of the log when the command started.
+    pub initial_record_count: u64,
     pub fails_on_findings: bool,
     pub state: &'a NetworkState,
     pub timeline: &'a Timeline,
@@ -77,6 +80,7 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
         draws.late.iter().map(|draw| LateDraw { position: draw.position.0, round: draw.round.0 });
     let mut checks = list_promise_checks(run.audit);
     checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
+    checks.extend(list_coverage_checks(run));
     let resumed_data_dir = run.is_resumed.then_some(run.data_dir);
     Ok(RunReport::new(
         run.state,

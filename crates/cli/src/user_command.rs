@@ -4,16 +4,13 @@ use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
 use tokio::process::{Child, Command};
 use wildgate_control::access::{CONTROL_URL_VARIABLE, WRITE_TOKEN_VARIABLE};
+use wildgate_control::signals::SIGNAL_GRACE_PERIOD;
 use wildgate_control::{Network, StopSignals, signal_process_and_group};
-
-/// How long the command may clean up after a stop signal before it is killed.
-const SIGNAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 pub enum CommandOutcome {
     Exited(u8),

@@ -1,11 +1,15 @@
 //! The signals that end a foreground command or a supervisor.
 
 use std::io;
+use std::time::Duration;
 
 use futures::StreamExt;
 use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook_tokio::SignalsInfo;
+
+/// How long the command of a run may clean up after a stop signal before it is killed.
+pub const SIGNAL_GRACE_PERIOD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub struct StopSignal {

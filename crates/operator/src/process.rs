@@ -113,7 +113,8 @@ impl EventLoop {
 
 /// Runs the operator that `context` names. Returns only on a fatal error.
 pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
-    let NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder } = context;
+    let NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder, .. } =
+        context;
     let Peer::Operator(index) = config.identity else {
         bail!("identity is {}; expected an operator", config.identity);
     };

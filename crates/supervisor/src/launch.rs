@@ -20,7 +20,7 @@ use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage, N
 use wildgate_control::lock::{PidFile, acquire_lock};
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::settings::Settings;
-use wildgate_control::signals::{StopSignals, signal_process_and_group};
+use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals, signal_process_and_group};
 use wildgate_node::data_dir::{DataDir, KeyFile, open_log, remove_directory, write_json_durably};
 use wildgate_node::node_process::encode_line;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
@@ -45,17 +45,33 @@ struct Launcher {
 }
 
 impl Launcher {
-    /// Returns at the end of the input, and never after `Detach`.
-    async fn wait_for_close(&mut self) {
-        while let Ok(Some(line)) = self.lines.next_line().await {
-            match serde_json::from_str(&line) {
-                Ok(LauncherMessage::Detach) => std::future::pending().await,
-                Ok(LauncherMessage::OwnProcess(pid)) => {
-                    self.owned_pid = pid;
-                    self.expects_snapshot = true;
-                }
-                Err(error) => return tracing::error!(%error, "invalid message from the launcher"),
+    /// Returns `false` at the end of the input, and never returns after `Detach`.
+    async fn handle_message(&mut self) -> bool {
+        let Ok(Some(line)) = self.lines.next_line().await else { return false };
+        match serde_json::from_str(&line) {
+            Ok(LauncherMessage::Detach) => std::future::pending().await,
+            Ok(LauncherMessage::OwnProcess(pid)) => {
+                self.owned_pid = pid;
+                self.expects_snapshot = true;
             }
+            Err(error) => {
+                tracing::error!(%error, "invalid message from the launcher");
+                return false;
+            }
+        }
+        true
+    }
+
+    async fn wait_for_close(&mut self) {
+        while self.handle_message().await {}
+    }
+
+    /// A signal to the whole process tree has also reached the launcher, which lets its command clean up.
+    async fn end_owned_process(&mut self) {
+        let wait_for_release = async { while self.owned_pid.is_some() && self.handle_message().await {} };
+        let _ = tokio::time::timeout(SIGNAL_GRACE_PERIOD, wait_for_release).await;
+        if let Some(pid) = self.owned_pid {
+            signal_process_and_group(pid, Signal::KILL);
         }
     }
 }
@@ -90,14 +106,11 @@ pub async fn run_supervisor() -> Result<()> {
         () = launcher.wait_for_close() => Ok(()),
         () = supervisor.stop_requested.notified() => Ok(()),
     };
-    if let Some(pid) = launcher.owned_pid {
-        signal_process_and_group(pid, Signal::KILL);
-    }
     let snapshot = launcher.expects_snapshot.then(|| NetworkSnapshot {
         state: supervisor.get_network_state(),
         timeline: supervisor.get_timeline(),
     });
-    supervisor.stop_nodes().await;
+    tokio::join!(launcher.end_owned_process(), supervisor.stop_nodes());
     if request.is_temporary {
         remove_directory(request.data_dir.get_path())?;
     }

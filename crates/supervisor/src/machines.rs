@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use futures::FutureExt;
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,7 @@ const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
+const MAJORITY_RETRY_DELAY: Duration = Duration::from_millis(200);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Added per rank, so that one machine takes over before the next one tries.
 const TAKEOVER_STAGGER: Duration = Duration::from_millis(200);
@@ -65,6 +67,7 @@ pub(crate) struct MachineLinks {
     /// By machine index.
     ranks: Vec<usize>,
     own_rank: usize,
+    pub knows_adoptions: bool,
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
     remotes: BTreeMap<usize, RemoteMachine>,
@@ -83,6 +86,7 @@ impl MachineLinks {
         Self {
             ranks,
             own_rank,
+            knows_adoptions: ranked_machines.len() == 1,
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
         }
@@ -122,6 +126,10 @@ impl Supervisor {
         if self.get_settings().placement.hosts.len() == 1 {
             return std::future::pending().await;
         }
+        tokio::try_join!(self.repeat_exchange(), self.wait_for_adoptions().map(Ok)).map(drop)
+    }
+
+    async fn repeat_exchange(self: &Arc<Self>) -> Result<()> {
         loop {
             if self.state.lock().links.get_coordinator().is_none() {
                 self.spawn_sync_round();
@@ -129,6 +137,18 @@ impl Supervisor {
             tokio::time::sleep(EXCHANGE_INTERVAL).await;
             self.register_machine().await?;
         }
+    }
+
+    /// Holds this machine's gateways back until it knows whether another has adopted one. A gateway that
+    /// started here would take the writes away from the adopted one, and then be stopped.
+    async fn wait_for_adoptions(&self) {
+        let has_gateway =
+            self.state.lock().nodes.keys().any(|identity| matches!(identity, Peer::Producer(_)));
+        while has_gateway && !self.sync_majority().await {
+            tokio::time::sleep(MAJORITY_RETRY_DELAY).await;
+        }
+        self.state.lock().links.knows_adoptions = true;
+        self.environment.status_changed.notify_one();
     }
 
     /// Posts `body` to all other machines at once, and passes each index and response to `handle`.

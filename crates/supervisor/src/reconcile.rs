@@ -198,8 +198,9 @@ impl Supervisor {
         let mut updates = Vec::new();
         for (&identity, node) in &state.nodes {
             let effects = compute_effects(&records, identity, &settings.scenario);
-            let is_enabled =
-                may_start && self.addresses.get_machine(identity, &state.plan.lasting) == settings.machine;
+            let is_enabled = may_start
+                && (state.links.knows_adoptions || !matches!(identity, Peer::Producer(_)))
+                && self.addresses.get_machine(identity, &state.plan.lasting) == settings.machine;
             let mut next =
                 Directive { heal_count: state.plan.heal_count, ..node.handle.directive.borrow().clone() };
             if is_enabled && effects.crashes.is_empty() && history.started_nodes.insert(identity) {

@@ -65,7 +65,7 @@ impl Validator {
 
 /// Returns only on a fatal error, such as a failed write to the log.
 pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
-    let NodeContext { mut config, committee, peer_listener, http_listener, faults, report, recorder } =
+    let NodeContext { mut config, committee, peer_listener, http_listener, faults, report, recorder, .. } =
         context;
     let Peer::Validator(index) = config.identity else {
         anyhow::bail!("identity is {}; expected a validator", config.identity);

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_run};
-use wildgate_control::{DataDir, LaunchOptions, Network, NetworkSnapshot, StopSignals};
+use wildgate_control::{ConfirmedBlock, DataDir, LaunchOptions, Network, NetworkSnapshot, StopSignals};
 use wildgate_findings::ObservedRun;
 use wildgate_node::{get_unix_time_ms, raise_descriptor_limit, read_observations};
 use wildgate_report::{CheckKind, RunReport, Verdict};
@@ -32,7 +32,7 @@ pub struct Arguments {
     /// Write report.json, junit.xml and report.html to this directory
     #[arg(long, value_name = "DIR")]
     report_dir: Option<PathBuf>,
-    /// Exit with 3 if nothing failed, but a fault never fired or selected no request, or a node exited without a fault
+    /// Exit with 3 if nothing failed, but the run did not test its scenario, as when it saved no record or a fault never fired
     #[arg(long)]
     fail_on_inconclusive: bool,
     /// Exit with 4 if nothing else failed, but the run has a finding about the app
@@ -84,8 +84,10 @@ async fn run_and_audit(
     signals: &mut StopSignals,
 ) -> Result<u8> {
     // If the network has stopped already, the command's outcome says so.
-    let start_height =
-        network.get_control().get_state().await.map_or(Height(0), |state| state.committed_height);
+    let initial_state = network.get_control().get_state().await.ok();
+    let start_height = initial_state.as_ref().map_or(Height(0), |state| state.committed_height);
+    let initial_record_count =
+        initial_state.and_then(|state| state.confirmed_block).map_or(0, |block| block.record_count);
     let (command_exit_code, mut stop_signal) =
         match run_user_command(&arguments.command, network, signals).await? {
             CommandOutcome::Exited(exit_code) => (exit_code, None),
@@ -107,8 +109,15 @@ async fn run_and_audit(
         start_height,
         end_unix_ms,
     };
-    let audit = audit_network(network, run, signals, &mut stop_signal).await;
-    let exit_code = report_run(arguments, network.get_data_dir(), command_exit_code, &snapshot, &audit)?;
+    let audit = audit_network(network, run, snapshot.state.confirmed_block, signals, &mut stop_signal).await;
+    let exit_code = report_run(
+        arguments,
+        network.get_data_dir(),
+        command_exit_code,
+        initial_record_count,
+        &snapshot,
+        &audit,
+    )?;
     Ok(stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw())))
 }
 
@@ -116,6 +125,7 @@ async fn run_and_audit(
 async fn audit_network(
     network: &Network,
     mut run: ObservedRun,
+    confirmed: Option<ConfirmedBlock>,
     signals: &mut StopSignals,
     stop_signal: &mut Option<Signal>,
 ) -> Result<AuditReport> {
@@ -123,7 +133,7 @@ async fn audit_network(
     let data_dir = network.get_data_dir().to_owned();
     let audit_log = move || {
         run.observations = read_observations(&DataDir::new(&data_dir)?.get_observation_dir())?;
-        audit_run(&data_dir, &run)
+        audit_run(&data_dir, &run, confirmed)
     };
     let wait_for_timeout = async {
         if stop_signal.is_none() {
@@ -142,6 +152,7 @@ fn report_run(
     arguments: &Arguments,
     data_dir: &Path,
     command_exit_code: u8,
+    initial_record_count: u64,
     NetworkSnapshot { state, timeline }: &NetworkSnapshot,
     audit: &Result<AuditReport>,
 ) -> Result<u8> {
@@ -161,6 +172,7 @@ fn report_run(
         is_resumed,
         report_directory,
         command_exit_code,
+        initial_record_count,
         fails_on_findings: arguments.fail_on_findings,
         state,
         timeline,

@@ -65,8 +65,9 @@ fn scheduled_fault_that_never_fired_makes_the_run_inconclusive() {
 fn fail_on_inconclusive_changes_only_the_exit_code_of_an_inconclusive_run() {
     let directory = tempfile::tempdir().unwrap();
     let unfired = "[[faults]]\nat = '1h'\ntype = 'beacon_stall'";
+    let submit = r#"echo '{"kind": "bet", "data": 1}' | "$0" submit"#;
     for (scenario, script, expected_code) in
-        [(unfired, "true", 3), (unfired, "exit 7", 7), ("seed = 7", "true", 0)]
+        [(unfired, submit, 3), (unfired, "exit 7", 7), ("seed = 7", submit, 0)]
     {
         let (output, _) =
             run_script_with_options(directory.path(), scenario, script, &["--fail-on-inconclusive"]);
