@@ -95,10 +95,14 @@ impl Multiplier {
     }
 }
 
+/// Words and not an iterator over bytes, which vectorizes only with link-time optimization.
 #[inline(always)]
-fn xor_blocks(mut left: SymbolBlock, right: SymbolBlock) -> SymbolBlock {
-    left.iter_mut().zip(right).for_each(|(left, right)| *left ^= right);
-    left
+fn xor_blocks(left: SymbolBlock, right: SymbolBlock) -> SymbolBlock {
+    let [mut left, right]: [[u64; 8]; 2] = bytemuck::cast([left, right]);
+    for index in 0..8 {
+        left[index] ^= right[index];
+    }
+    bytemuck::cast(left)
 }
 
 /// Always inlined, so that the loops are compiled with the caller's instruction set.
