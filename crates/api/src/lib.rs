@@ -5,7 +5,9 @@ mod model;
 mod problem;
 mod proof;
 pub mod schema;
+mod test_controls;
 
 pub use model::*;
 pub use problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode};
 pub use proof::{PROOF_FORMAT_VERSION, ProofError, RecordProof, verify_record_proof};
+pub use test_controls::*;

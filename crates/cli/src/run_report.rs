@@ -92,6 +92,7 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             log_record_count: run.audit.as_ref().map_or(0, |audit| audit.record_count),
             findings: run.audit.as_ref().map_or(Vec::new(), |audit| audit.findings.clone()),
             fails_on_findings: run.fails_on_findings,
+            forced_draw_count: draws.forced_count,
             late_draw_count: draws.late_count,
             late_draws: late_draws.collect(),
             ..Default::default()

@@ -13,7 +13,7 @@ use crate::rate_limiter::RateLimiter;
 /// Bounds the uncommitted chain if `epoch_length` does not.
 const MAX_DEFERRED_HEIGHT_COUNT: u64 = 80;
 /// Each invalid certificate costs a pairing check later, so a leader that runs this many blocks
-/// ahead of the block interval is checked at once.
+/// ahead of the block interval is checked at once. With rounds on demand, honest leaders do that too.
 const MAX_BURST_BLOCK_COUNT: u32 = 5;
 
 /// Whether the check of a certificate for `vote` may be skipped. At the end of an epoch that takes the
@@ -45,7 +45,8 @@ impl Deferral {
             && certificate.vote.height.0
                 <= certificates.get_chain().get_height().0 + MAX_DEFERRED_HEIGHT_COUNT
             && certificate.aggregate.check_signers(committee, committee.get_quorum()).is_ok()
-            && self.pace.get_ready_time(interval * MAX_BURST_BLOCK_COUNT) <= context.now
+            && (self.pace.get_ready_time(interval * MAX_BURST_BLOCK_COUNT) <= context.now
+                || committee.get_parameters().is_on_demand())
             && certificates.safety.defer_certificate(context.leader, certificate);
         if is_deferred {
             self.pace.charge_cost(context.now, interval);

@@ -18,6 +18,7 @@ mod effects;
 mod follower;
 mod interface;
 mod misconduct;
+mod on_demand;
 mod open_proposal;
 mod pacemaker;
 mod proposer;

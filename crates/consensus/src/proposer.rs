@@ -12,6 +12,7 @@ use crate::draft::{Draft, Pools};
 use crate::effects::Effects;
 use crate::interface::{Event, Violation};
 use crate::misconduct::MisconductReporter;
+use crate::on_demand::is_draw_waiting;
 use crate::open_proposal::OpenProposal;
 use crate::rate_limiter::RateLimiter;
 use crate::signer_history::SignerHistory;
@@ -177,13 +178,23 @@ impl Proposer {
     ) -> Option<(Block, VoteData)> {
         let is_first_block = self.last_proposal_time.is_none();
         let draft = pools.create_draft(context, certificates, is_first_block, self.plain_block_count)?;
-        let time = self.get_proposal_time(context, certificates, &draft);
+        let is_paced = !is_draw_waiting(context, certificates, &draft);
+        let time = if is_paced || is_first_block {
+            self.get_proposal_time(context, certificates, &draft)
+        } else {
+            context.now
+        };
         let new_certificate = self.new_certificate.take();
         if effects.timers.poll_timer(Timer::Proposal, time) {
+            if is_paced {
+                self.pace.charge_cost(context.now, context.timing.get_block_interval());
+            }
             return self.propose_block(context, certificates, rank, draft, effects);
         }
-        // A certificate that validators cannot defer is best verified while they would wait anyway.
-        let is_idle = time > context.now + 2 * context.timing.get_block_interval();
+        // A certificate that validators cannot defer is best verified while they would wait anyway. On demand,
+        // the pause after a draw's commit ends as soon as its round is released.
+        let is_idle = time > context.now + 2 * context.timing.get_block_interval()
+            && !context.committee.get_parameters().is_on_demand();
         if new_certificate.is_some_and(|certificate| is_idle || !certificate.is_deferrable) {
             let evidence = Message::Evidence(certificates.build_evidence(context.view));
             effects.send_message(context.list_successors(), evidence);
@@ -270,7 +281,6 @@ impl Proposer {
         let own_vote =
             certificates.safety.sign_vote(data, block.parent_certificate.vote.rank, effects).ok()?;
 
-        self.pace.charge_cost(context.now, context.timing.get_block_interval());
         self.last_proposal_time = Some(context.now);
         self.has_proposed_batch |= !block.batches.is_empty();
         self.plain_block_count =

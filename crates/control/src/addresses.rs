@@ -74,6 +74,7 @@ impl NetworkAddresses {
         HttpAccess {
             instance_id: self.compute_instance_id(),
             write_token: self.settings.get_write_token(),
+            control_token: Some(self.settings.control_token.clone()),
             allowed_hosts: hosts.cloned().collect(),
             allowed_origins: scenario.allowed_origins.clone(),
             max_connection_count: count_free_descriptors(self.settings.count_required_descriptors())

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use reqwest::{Method, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
+use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, ROUNDS_PATH, RoundReceipt};
 use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::data_dir::KeyFile;
 
@@ -79,6 +80,17 @@ impl ControlClient {
     /// Ends all faults, cancels scheduled ones, and returns once every process runs again.
     pub async fn heal_network(&self) -> Result<()> {
         self.request_json::<Value>(Method::DELETE, "/v1/faults", None).await.map(drop)
+    }
+
+    /// Closes the next on-demand round, which the operators then release.
+    pub async fn advance_round(&self) -> Result<RoundReceipt> {
+        self.request_json(Method::POST, ROUNDS_PATH, None).await
+    }
+
+    /// Gives `outcome` to the next draw on `key`, if that draw's parameters permit it.
+    pub async fn force_draw(&self, key: &str, outcome: &[i64]) -> Result<ForcedDrawReceipt> {
+        self.request_json(Method::POST, FORCED_DRAWS_PATH, Some(json!({"key": key, "outcome": outcome})))
+            .await
     }
 
     /// Starts the gateway that `key_file` identifies on this machine, and returns its URL.

@@ -5,6 +5,7 @@ use std::path::Path;
 use anyhow::{Result, anyhow, bail, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use wildgate_types::BeaconMode;
 
 use crate::input::parse_name;
 use crate::plan::validate_scenario;
@@ -40,6 +41,12 @@ pub struct NetworkOptions {
     /// Fixes keys, beacon values, the hostile set and the fault schedule [default: random]
     #[arg(long, value_name = "N")]
     pub seed: Option<u64>,
+    /// What makes a beacon round due: periodic, or on_demand for fast and repeatable draws [default: periodic]
+    #[arg(long, value_name = "MODE", value_parser = parse_name::<BeaconMode>)]
+    pub beacon_mode: Option<BeaconMode>,
+    /// Lets a test choose the outcome of a draw with `wildgate force-draw`
+    #[arg(long)]
+    pub allow_forced_draws: bool,
     /// The first gateway's port [default: any free port]
     #[arg(long, value_name = "N")]
     pub port: Option<u16>,
@@ -124,6 +131,8 @@ impl NetworkOptions {
             seed: self.seed.or(scenario.seed),
             validators: self.validators.or(scenario.validators),
             hostile: self.hostile.or(scenario.hostile),
+            beacon_mode: self.beacon_mode.unwrap_or(scenario.beacon_mode),
+            allow_forced_draws: self.allow_forced_draws || scenario.allow_forced_draws,
             ..scenario
         }
     }

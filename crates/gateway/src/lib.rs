@@ -17,6 +17,7 @@ mod request_faults;
 mod shard_server;
 mod skipped_rounds;
 mod state;
+mod test_controls;
 mod trusted;
 mod write_route;
 mod write_table;
@@ -85,7 +86,8 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     )?);
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
-    let router = build_router(gateway.clone(), read_limits);
+    let router = build_router(gateway.clone(), read_limits)
+        .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
 
     tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed));
     let (result_sender, result) = oneshot::channel();

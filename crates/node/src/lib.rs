@@ -95,6 +95,8 @@ pub struct HttpAccess {
     pub instance_id: String,
     /// The bearer token that writes require; set when the port is not on loopback, or by the user.
     pub write_token: Option<String>,
+    /// The bearer token that a gateway requires for the requests of the control API. It also permits writes.
+    pub control_token: Option<String>,
     /// Accepted `Host` names, besides `localhost` and IP literals.
     pub allowed_hosts: Vec<String>,
     /// Web origins that may call the node, besides its own.
@@ -108,6 +110,7 @@ impl Default for HttpAccess {
         Self {
             instance_id: String::new(),
             write_token: None,
+            control_token: None,
             allowed_hosts: Vec::new(),
             allowed_origins: Vec::new(),
             max_connection_count: 25_000,

@@ -452,7 +452,10 @@ impl<Reply> Producer<Reply> {
             // The entries of a backlog would all fall into a new leader's first block.
             let has_entry_in_flight =
                 self.stream.list_in_flight().any(|sent| !sent.get_header().beacon_entries.is_empty());
-            replies.is_empty() || (self.next_entry_time <= now.elapsed && !has_entry_in_flight)
+            // On demand, each batch may close a round, so each must be able to carry one.
+            replies.is_empty()
+                || self.committee.get_parameters().is_on_demand()
+                || (self.next_entry_time <= now.elapsed && !has_entry_in_flight)
         });
         if entry.is_some() {
             self.next_entry_time = now.elapsed + self.block_interval * ENTRY_INTERVAL_COUNT;

@@ -22,6 +22,8 @@ use crate::machines::SYNC_PATH;
 use crate::openapi::build_openapi_document;
 use crate::registration::REGISTRATION_PATH;
 use crate::{LifecyclePhase, Supervisor};
+use crate::test_controls::create_test_control_routes;
+use crate::{Phase, Supervisor};
 
 const MAX_FAULT_BYTES: usize = 64 << 10;
 const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;
@@ -37,6 +39,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
         .route("/v1/faults/{id}", delete(end_fault))
+        .merge(create_test_control_routes())
         .merge(create_dashboard_routes())
         .route_layer(from_fn_with_state(Arc::clone(&supervisor), forward_to_coordinator));
     let router = create_machine_routes()

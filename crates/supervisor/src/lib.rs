@@ -16,6 +16,7 @@ mod reconcile;
 mod registration;
 mod sockets;
 mod status;
+mod test_controls;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, OnceLock};

@@ -81,12 +81,10 @@ fn is_default<T: Default + PartialEq>(value: &T) -> bool {
     Deserialize,
     schemars::JsonSchema,
     strum::Display,
-    strum::EnumString,
     strum::VariantArray,
-    strum::IntoStaticStr,
 )]
 #[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case", ascii_case_insensitive)]
+#[strum(serialize_all = "snake_case")]
 pub enum BeaconMode {
     /// The clock: one round per `beacon_period`.
     #[default]

@@ -16,6 +16,7 @@ mod simulate;
 mod status;
 mod submit;
 mod tail;
+mod test_controls;
 mod up;
 
 use std::process::ExitCode;
@@ -44,6 +45,10 @@ pub enum Command {
     Tail(tail::Arguments),
     /// Make a draw, or replay a saved one
     Draw(Box<draw::Arguments>),
+    /// Release the next beacon round of a network with --beacon-mode on_demand
+    AdvanceRound(test_controls::RoundArguments),
+    /// Choose the outcome of the next draw on a key, in a network with --allow-forced-draws
+    ForceDraw(test_controls::ForcedDrawArguments),
     /// Run the deterministic in-memory cluster and check its invariants
     Simulate(simulate::Arguments),
     /// Check the promises of a data directory or of an export
@@ -87,6 +92,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Submit(arguments) => block_on(submit::run_submit(arguments)),
         Command::Tail(arguments) => block_on(tail::run_tail(arguments)),
         Command::Draw(arguments) => block_on(draw::run_draw(*arguments)),
+        Command::AdvanceRound(arguments) => block_on(test_controls::run_advance_round(arguments)),
+        Command::ForceDraw(arguments) => block_on(test_controls::run_force_draw(arguments)),
         Command::Simulate(arguments) => simulate::run_simulate(&arguments),
         Command::Audit(arguments) => Ok(audit::run_audit(&arguments)),
         Command::Export(arguments) => Ok(export::run_export(&arguments)),

@@ -7,6 +7,7 @@ mod behaviors;
 mod bench;
 mod client_commands;
 mod data_directory;
+mod draws;
 mod embedded_client;
 mod fault_control;
 mod fault_limits;

@@ -9,11 +9,11 @@ mod validation;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wildgate_types::limits::{MAX_WRITER_COUNT, OPERATOR_COUNT};
-use wildgate_types::{Parameters, Peer, Tuning, compute_fault_limit};
+use wildgate_types::{BeaconMode, Parameters, Peer, Tuning, compute_fault_limit};
 
 use crate::fault::{Fault, FaultFields};
 use crate::finding::FindingSettings;
-use crate::input::TimeSpan;
+use crate::input::{Name, TimeSpan};
 use crate::role::Role;
 
 const DEFAULT_VALIDATOR_COUNT: u16 = 100;
@@ -39,6 +39,11 @@ pub struct Scenario {
     pub beacon_period: Option<TimeSpan>,
     /// The heights between the commit of a beacon value and its use [default: 4]
     pub beacon_lag: Option<u32>,
+    /// What makes a beacon round due: the clock, or a saved draw that names it [default: "periodic"]
+    #[serde(deserialize_with = "deserialize_beacon_mode")]
+    pub beacon_mode: BeaconMode,
+    /// Lets a test choose the outcome of a draw through the control API [default: false]
+    pub allow_forced_draws: bool,
     /// The shards that restore a batch; 1 is full replication [default: validators / 4]
     pub data_shards: Option<u16>,
     /// Web origins that may call the network, such as "http://localhost:5173"
@@ -52,6 +57,12 @@ pub struct Scenario {
     pub findings: FindingSettings,
     #[schemars(with = "Vec<FaultFields>")]
     pub faults: Vec<Fault>,
+}
+
+fn deserialize_beacon_mode<'de, D: serde::Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BeaconMode, D::Error> {
+    Ok(Name::deserialize(deserializer)?.0)
 }
 
 /// Settings that affect speed only.
@@ -127,6 +138,8 @@ impl Scenario {
             data_shards: self.data_shards.unwrap_or(defaults.data_shards),
             beacon_lag: self.beacon_lag.unwrap_or(defaults.beacon_lag),
             beacon_period_s: period_s.unwrap_or(defaults.beacon_period_s),
+            beacon_mode: self.beacon_mode,
+            allow_forced_draws: self.allow_forced_draws,
             ..defaults
         }
     }

@@ -1,0 +1,214 @@
+//! Late draws, rounds on demand and forced draws, with real processes.
+
+use serde_json::{Value, json};
+
+use crate::beacon::wait_for_draw;
+use crate::harness::{TestNetwork, create_http_client, expect_failure, wait_until};
+
+const PERIODIC_SCENARIO: &str = "validators = 4\nbeacon_period = \"1s\"\n";
+const ON_DEMAND_SCENARIO: &str =
+    "seed = 3\nvalidators = 4\nbeacon_mode = \"On-Demand\"\nallow_forced_draws = true\ngateways = 2\n";
+
+fn get_next_draw_round(network: &TestNetwork) -> u64 {
+    network.get_json("/v1/status")["next_draw_round"].as_u64().unwrap()
+}
+
+fn build_draw(key: &str, round: u64) -> Value {
+    let draw = json!({"id": "spin", "round": round, "type": "weighted", "weights": [1, 0, 5, 9], "count": 3});
+    json!({"records": [{"kind": "spin", "key": key, "data": {}, "draw": draw}]})
+}
+
+/// Returns the status and the body.
+fn post_json(url: &str, token: &str, body: &Value) -> (u16, Value) {
+    let response = create_http_client().post(url).bearer_auth(token).json(body).send().unwrap();
+    (response.status().as_u16(), response.json().unwrap())
+}
+
+fn post_draw(network: &TestNetwork, gateway_index: usize, query: &str, body: &Value) -> (u16, Value) {
+    post_json(
+        &format!("{}/v1/records{query}", network.read_descriptor().gateways[gateway_index].url),
+        "",
+        body,
+    )
+}
+
+/// Waits until the first gateway has the draw of `receipt`, and then until it is ready.
+fn resolve_draw(network: &TestNetwork, (status, receipt): (u16, Value)) -> Value {
+    assert_eq!(status, 200, "{receipt}");
+    wait_until("the draw is visible", || {
+        network.get_json("/v1/status")["committed_height"].as_u64() >= receipt["height"].as_u64()
+    });
+    wait_for_draw(network, &format!("/v1/draws/{}", receipt["first_position"]))
+}
+
+fn make_draw(network: &TestNetwork, gateway_index: usize, key: &str) -> Value {
+    resolve_draw(
+        network,
+        post_draw(network, gateway_index, "", &build_draw(key, get_next_draw_round(network))),
+    )
+}
+
+fn wait_for_operator_round(network: &TestNetwork, round: u64) {
+    let url = format!("{}/public/{round}", network.read_descriptor().operators[0].url);
+    wait_until("the round is public", || create_http_client().get(&url).send().unwrap().status() == 200);
+}
+
+/// The draw totals of the audit, which must be the same for the export.
+fn audit_draws(network: &TestNetwork) -> Value {
+    let path = network.get_data_dir().join("export.jsonl");
+    let [exported, audited] = ["export", "audit"].map(|command| {
+        let report = network.run_successfully(&[command, "--json", path.to_str().unwrap()]);
+        serde_json::from_str::<Value>(&report).unwrap()["draws"].take()
+    });
+    assert_eq!(exported, audited);
+    audited
+}
+
+#[test]
+fn a_draw_that_is_saved_after_its_round_became_public_is_late() {
+    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+    network.start_fault(json!({"type": "pause", "validators": [0, 1]}));
+    let round = get_next_draw_round(&network);
+    std::thread::scope(|scope| {
+        // With `allow_late`, the result is the same if a busy machine delays the request beyond the due time.
+        let write = scope.spawn(|| post_draw(&network, 0, "?allow_late=true", &build_draw("a", round)));
+        wait_for_operator_round(&network, round);
+        network.run_successfully(&["heal"]);
+        assert_eq!(resolve_draw(&network, write.join().unwrap())["late"], true);
+    });
+    assert_eq!(audit_draws(&network)["late"], json!([{"position": 0, "round": round}]));
+}
+
+#[test]
+fn only_a_retry_with_allow_late_saves_a_draw_on_a_public_round() {
+    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+    let round = get_next_draw_round(&network);
+    network.start_fault(json!({"type": "gateway_crash", "disk": "wipe"}));
+    wait_for_operator_round(&network, round);
+    network.run_successfully(&["heal"]);
+    network.wait_until_settled();
+    let body = build_draw("a", round);
+    let (status, problem) = post_draw(&network, 0, "?allow_late=false", &body);
+    assert!(status == 422 && problem["detail"].as_str().unwrap().contains("allow_late=true"), "{problem}");
+    assert_eq!(post_draw(&network, 0, "?allow_late=perhaps", &body).0, 400);
+    assert_eq!(resolve_draw(&network, post_draw(&network, 0, "?allow_late=true", &body))["late"], true);
+    // The parameter is not part of the request's identity.
+    let url = network.read_descriptor().gateway_url + "/v1/records?allow_late=true";
+    let request = create_http_client().post(url).header("Idempotency-Key", "b").json(&body);
+    assert_eq!(
+        request.send().unwrap().json::<Value>().unwrap(),
+        network.submit_records("b", body["records"].clone())
+    );
+}
+
+#[test]
+fn the_drand_routes_serve_a_round_only_after_the_lag() {
+    let network = TestNetwork::start_scenario(&format!("{PERIODIC_SCENARIO}beacon_lag = 16\n"));
+    let round = get_next_draw_round(&network) + 1;
+    let (_, receipt) = post_draw(&network, 0, "?allow_late=true", &build_draw("a", round));
+    let url = format!("{}/drand/public/{round}", network.read_descriptor().gateway_url);
+    wait_until("the round is served", || create_http_client().get(&url).send().unwrap().status() == 200);
+    let height = network.get_json("/v1/status")["committed_height"].as_u64().unwrap();
+    let draw = resolve_draw(&network, (200, receipt));
+    assert!(height >= draw["beacon_height"].as_u64().unwrap() + 16, "height {height}: {draw}");
+}
+
+#[test]
+fn on_demand_draws_have_the_same_outcomes_at_any_timing() {
+    let list_draws = |fault: Option<Value>| {
+        let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+        fault.into_iter().for_each(|fault| _ = network.start_fault(fault));
+        let draws = [0, 1, 0, 1].map(|gateway_index| make_draw(&network, gateway_index, "a"));
+        let totals = audit_draws(&network);
+        assert_eq!((&totals["count"], &totals["late_count"]), (&json!(4), &json!(0)));
+        draws.map(|mut draw| (draw["round"].take(), draw["outcome"].take()))
+    };
+    let expected = list_draws(None);
+    assert_eq!(expected.clone().map(|(round, _)| round), [1, 2, 3, 4]);
+    assert_eq!(
+        list_draws(Some(json!({"type": "beacon_delay", "delay": "300ms", "jitter": "200ms"}))),
+        expected
+    );
+    assert_eq!(
+        list_draws(Some(json!({"type": "hostile", "validators": [1], "behaviors": ["omit_beacon"]}))),
+        expected
+    );
+}
+
+#[test]
+fn an_on_demand_round_is_released_only_by_its_closure_and_survives_restarts() {
+    let network = TestNetwork::start(&["--validators", "4", "--beacon-mode", "on_demand"]);
+    let operator_url = network.read_descriptor().operators[0].url.clone();
+    assert_eq!(create_http_client().get(operator_url + "/public/2").send().unwrap().status(), 404);
+    let receipt: Value =
+        serde_json::from_str(&network.run_successfully(&["advance-round", "--json"])).unwrap();
+    assert_eq!((&receipt["round"], get_next_draw_round(&network)), (&json!(1), 2));
+    assert_eq!(network.get_json("/drand/public/1")["round"], 1);
+    network.get_json("/drand/health");
+    assert_eq!(post_draw(&network, 0, "", &build_draw("a", 1)).0, 422);
+    assert_eq!(
+        resolve_draw(&network, post_draw(&network, 0, "?allow_late=true", &build_draw("a", 1)))["late"],
+        true
+    );
+
+    network.start_fault(json!({"type": "beacon_stall", "release_backlog": false}));
+    let response = post_draw(&network, 0, "", &build_draw("b", 2));
+    network.run_successfully(&["down"]);
+    std::fs::remove_dir_all(network.get_data_dir().join("gateways")).unwrap();
+    network.run_successfully(&["up", "--detach"]);
+    assert_eq!(resolve_draw(&network, response)["late"], false);
+    wait_for_operator_round(&network, 1);
+    assert_eq!(make_draw(&network, 0, "c")["round"], 3);
+}
+
+#[test]
+fn only_the_next_draw_on_a_key_is_forced_and_only_to_a_possible_outcome() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    for (key, outcome) in [("a", "2,2,2"), ("a", "[0, 3, 0]"), ("impossible", "1,1,1"), ("restart", "0,0,0")]
+    {
+        network.run_successfully(&["force-draw", "--key", key, "--outcome", outcome]);
+    }
+    let draws = [(0, "other"), (1, "a"), (0, "a"), (0, "impossible")]
+        .map(|(index, key)| make_draw(&network, index, key));
+    assert_eq!(draws.each_ref().map(|draw| &draw["forced"]), [false, true, false, false].each_ref());
+    assert_eq!(draws[1]["outcome"], json!([0, 3, 0]));
+
+    network.run_successfully(&["down"]);
+    std::fs::remove_dir_all(network.get_data_dir().join("gateways")).unwrap();
+    network.run_successfully(&["up", "--detach"]);
+    assert_eq!(make_draw(&network, 0, "restart")["outcome"], json!([0, 0, 0]));
+    assert_eq!(network.get_json("/v1/draws/1"), draws[1]);
+    assert_eq!(audit_draws(&network)["forced_count"], 2);
+}
+
+#[test]
+fn forcing_takes_the_control_token_and_a_bounded_instruction() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    let descriptor = network.read_descriptor();
+    let instruction = json!({"key": "a", "outcome": [0]});
+    for path in ["/v1/forced-draws", "/v1/rounds"] {
+        assert_eq!(post_json(&(descriptor.gateway_url.clone() + path), "other", &instruction).0, 401);
+    }
+    let url = descriptor.control_url + "/v1/forced-draws";
+    let statuses = [
+        json!({"key": "a", "outcome": []}),
+        json!({"key": "a", "outcome": [0], "count": 2}),
+        json!({"key": "a", "outcome": vec![-1; 10_000]}),
+        json!({"key": "b", "outcome": vec![0; 10_000]}),
+        json!({"key": "a", "outcome": vec![0; 10_000]}),
+    ]
+    .map(|body| post_json(&url, &descriptor.control_token, &body).0);
+    assert_eq!(statuses, [400, 400, 200, 422, 200]);
+}
+
+#[test]
+fn the_test_controls_are_off_by_default() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    expect_failure(network.run_command(&["advance-round"]), "requires \"on_demand\"");
+    expect_failure(
+        network.run_command(&["force-draw", "--key", "a", "--outcome", "-1"]),
+        "allow_forced_draws is false",
+    );
+    network.run_successfully(&["down"]);
+    expect_failure(network.run_command(&["up", "--detach", "--allow-forced-draws"]), "allow_forced_draws");
+}

@@ -1,0 +1,91 @@
+//! The routes through which the control API advances a round or forces a draw. An app's token is not enough.
+
+use std::sync::Arc;
+
+use axum::body::Bytes;
+use axum::extract::{Request, State};
+use axum::http::StatusCode;
+use axum::middleware::{Next, from_fn};
+use axum::routing::post;
+use axum::{Json, Router};
+use tokio::sync::Mutex;
+use wildgate_api::{
+    FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, Problem, ROUNDS_PATH, RoundReceipt,
+};
+use wildgate_beacon::MAX_DRAW_COUNT;
+use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, WriteError};
+use wildgate_payload::MAX_KEY_BYTES;
+use wildgate_server::check_bearer_token;
+use wildgate_types::{ForcedOutcome, Height};
+
+use crate::state::Gateway;
+use crate::write_route::RECEIPT_TIMEOUT;
+use crate::write_table::{ReceiptReceiver, convert_write_error};
+
+struct TestControls {
+    gateway: Arc<Gateway>,
+    /// Held until an instruction is saved, so that the next one counts it toward the size limit.
+    forcing_lock: Mutex<()>,
+}
+
+pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>) -> Router {
+    let Some(control_token) = control_token else { return Router::new() };
+    let require_token = move |request: Request, next: Next| {
+        let result = check_bearer_token(&control_token, request.method(), request.headers());
+        async move { Ok::<_, Problem>(result.map(|()| next.run(request))?.await) }
+    };
+    Router::new()
+        .route(ROUNDS_PATH, post(advance_round))
+        .route(FORCED_DRAWS_PATH, post(force_draw))
+        .route_layer(from_fn(require_token))
+        .with_state(Arc::new(TestControls { gateway, forcing_lock: Mutex::new(()) }))
+}
+
+async fn wait_for_height(receipt: ReceiptReceiver) -> Result<Height, Problem> {
+    let receipt = tokio::time::timeout(RECEIPT_TIMEOUT, receipt).await.ok().and_then(Result::ok);
+    receipt.map(|receipt| receipt.height).ok_or_else(|| {
+        let detail = format!("the request was not committed within {RECEIPT_TIMEOUT:?} and may still be");
+        Problem::new(StatusCode::GATEWAY_TIMEOUT, detail)
+    })
+}
+
+async fn advance_round(State(controls): State<Arc<TestControls>>) -> Result<Json<RoundReceipt>, Problem> {
+    let gateway = &controls.gateway;
+    gateway.chain_index.read_readiness().check_ready()?;
+    let (round, receipt) = gateway.client.advance_round().map_err(convert_write_error)?;
+    let height = wait_for_height(receipt).await?;
+    Ok(Json(RoundReceipt { round, height }))
+}
+
+fn parse_instruction(body: &[u8]) -> Result<ForcedOutcome, String> {
+    let Json(ForcedDrawRequest { key, outcome }) =
+        Json::from_bytes(body).map_err(|rejection| rejection.body_text())?;
+    if key.len() > MAX_KEY_BYTES {
+        return Err(format!("`key` has {} bytes; expected at most {MAX_KEY_BYTES}", key.len()));
+    }
+    if !(1..=MAX_DRAW_COUNT as usize).contains(&outcome.len()) {
+        return Err(format!("`outcome` has {} values; expected 1 to {MAX_DRAW_COUNT}", outcome.len()));
+    }
+    Ok(ForcedOutcome { key, outcome, record_index: None })
+}
+
+async fn force_draw(
+    State(controls): State<Arc<TestControls>>,
+    body: Bytes,
+) -> Result<Json<ForcedDrawReceipt>, Problem> {
+    let instruction =
+        parse_instruction(&body).map_err(|detail| Problem::new(StatusCode::BAD_REQUEST, detail))?;
+    let (gateway, _guard) = (&controls.gateway, controls.forcing_lock.lock().await);
+    gateway.chain_index.read_readiness().check_ready()?;
+    let byte_count = gateway.chain_index.read_ledger(|ledger| {
+        let others = ledger.get_pending_outcomes().values().filter(|pending| pending.key != instruction.key);
+        others.chain([&instruction]).map(ForcedOutcome::count_bytes).sum()
+    });
+    if byte_count > MAX_PENDING_OUTCOME_BYTES {
+        return Err(convert_write_error(WriteError::ForcedOutcomeSize { byte_count }));
+    }
+    let ForcedOutcome { key, outcome, .. } = instruction;
+    let receipt = gateway.client.force_draw(key.clone(), outcome).map_err(convert_write_error)?;
+    let height = wait_for_height(receipt).await?;
+    Ok(Json(ForcedDrawReceipt { key, height }))
+}

@@ -1,0 +1,82 @@
+//! The routes for on-demand rounds and forced draws. Both are written to the log, which takes a gateway.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::extract::State;
+use axum::http::StatusCode;
+use axum::routing::post;
+use axum::{Json, Router};
+use futures::future::join_all;
+use serde::de::DeserializeOwned;
+use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, Problem, ROUNDS_PATH, RoundReceipt, Status};
+use wildgate_control::ProcessState;
+use wildgate_types::Height;
+
+use crate::Supervisor;
+
+const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// A gateway that is further behind does not answer, or is not ready and catches up before it takes a draw.
+const HEIGHT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub(crate) fn create_test_control_routes() -> Router<Arc<Supervisor>> {
+    Router::new().route(ROUNDS_PATH, post(advance_round)).route(FORCED_DRAWS_PATH, post(force_draw))
+}
+
+async fn advance_round(State(supervisor): State<Arc<Supervisor>>) -> Result<Json<RoundReceipt>, Problem> {
+    let receipt: RoundReceipt = supervisor.post_to_gateway(ROUNDS_PATH, Bytes::new()).await?;
+    supervisor.wait_for_gateways(receipt.height).await;
+    Ok(Json(receipt))
+}
+
+async fn force_draw(
+    State(supervisor): State<Arc<Supervisor>>,
+    body: Bytes,
+) -> Result<Json<ForcedDrawReceipt>, Problem> {
+    let receipt: ForcedDrawReceipt = supervisor.post_to_gateway(FORCED_DRAWS_PATH, body).await?;
+    supervisor.wait_for_gateways(receipt.height).await;
+    Ok(Json(receipt))
+}
+
+impl Supervisor {
+    /// The ready ones first.
+    fn list_running_gateway_urls(&self) -> Vec<String> {
+        let mut gateways = self.get_network_state().gateways;
+        gateways.retain(|gateway| gateway.process == ProcessState::Running);
+        gateways.sort_by_key(|gateway| !gateway.report.is_ready);
+        gateways.into_iter().map(|gateway| gateway.url).collect()
+    }
+
+    async fn post_to_gateway<T: DeserializeOwned>(&self, path: &str, body: Bytes) -> Result<T, Problem> {
+        let url = self.list_running_gateway_urls().into_iter().next();
+        let url = url.ok_or_else(|| Problem::create_unavailable("no gateway is running"))?;
+        let convert_error = |error| {
+            Problem::new(
+                StatusCode::GATEWAY_TIMEOUT,
+                format!("the result is unknown, as the gateway did not answer: {error}"),
+            )
+        };
+        let request = self.http.post(url + path).bearer_auth(&self.get_settings().control_token).body(body);
+        let response = request.send().await.map_err(convert_error)?;
+        if response.status().is_success() {
+            return response.json().await.map_err(convert_error);
+        }
+        Err(response.json().await.map_err(convert_error)?)
+    }
+
+    /// Makes the next draw on any gateway follow what was saved at `height`.
+    async fn wait_for_gateways(&self, height: Height) {
+        let read_status = async |url: &String| {
+            self.http.get(format!("{url}/v1/status")).send().await?.json::<Status>().await
+        };
+        let wait_for_gateway = async |url: String| {
+            while read_status(&url).await.is_ok_and(|status| status.committed_height < height) {
+                tokio::time::sleep(HEIGHT_POLL_INTERVAL).await;
+            }
+        };
+        let waits = self.list_running_gateway_urls().into_iter().map(|url| wait_for_gateway(url));
+        // The write is saved either way.
+        let _ = tokio::time::timeout(HEIGHT_TIMEOUT, join_all(waits)).await;
+    }
+}
