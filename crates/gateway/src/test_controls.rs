@@ -14,12 +14,12 @@ use wildgate_api::{
 };
 use wildgate_beacon::MAX_DRAW_COUNT;
 use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, WriteError};
+use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_payload::MAX_KEY_BYTES;
 use wildgate_server::check_bearer_token;
 use wildgate_types::{ForcedOutcome, Height};
 
 use crate::state::Gateway;
-use crate::write_route::RECEIPT_TIMEOUT;
 use crate::write_table::{ReceiptReceiver, convert_write_error};
 
 struct TestControls {

@@ -42,6 +42,9 @@ const MAX_UNANSWERED_BATCH_COUNT: u32 = 4;
 /// A batch normally commits within 1.5 block intervals. Only a later one is announced, because each
 /// announcement wakes every validator.
 const ANNOUNCEMENT_INTERVAL_COUNT: f64 = 1.75;
+/// The blocks that make a draw ready have no deadline, so a leader could take a second for each. After this
+/// many block intervals without a commit, an empty batch gives it one.
+const LAG_BLOCK_INTERVAL_COUNT: u32 = 2;
 /// The batches that are being sealed, or that wait for the window to open.
 const MAX_SEALING_BATCH_COUNT: usize = 6;
 
@@ -103,6 +106,7 @@ pub struct Producer<Reply> {
     rounds: RoundTracker,
     waiting_entries: VecDeque<BeaconEntry>,
     next_entry_time: Duration,
+    last_commit_time: Duration,
     /// The view and the leader that the in-flight batches were sent for.
     turn: Option<(View, ValidatorIndex)>,
     /// The batches of the latest commit proof's uncommitted block.
@@ -148,6 +152,7 @@ impl<Reply> Producer<Reply> {
             follower,
             waiting_entries: VecDeque::new(),
             next_entry_time: now.elapsed,
+            last_commit_time: now.elapsed,
             turn: None,
             certified_headers: Vec::new(),
             resend_start: now.elapsed,
@@ -221,15 +226,20 @@ impl<Reply> Producer<Reply> {
         None
     }
 
-    /// The time until a beacon entry or the clock needs a header, even without records.
+    /// The time until a beacon entry, the clock or a draw needs a header, even without records.
     fn compute_empty_batch_delay(&self, now: Now) -> Option<Duration> {
         if !self.waiting_entries.is_empty() || self.clock.has_uncovered_draw(self.get_ledger()) {
             return Some(Duration::ZERO);
         }
-        // Without a quorum, further clock readings would only form a backlog.
-        self.clock
-            .compute_header_delay(self.get_ledger(), now.unix_ms)
-            .filter(|_| !self.has_uncommitted_batch())
+        // The uncommitted batch has a deadline already. Without a quorum, further ones would only form a backlog.
+        if self.has_uncommitted_batch() {
+            return None;
+        }
+        let lag_delay = self.rounds.is_draw_waiting_for_lag(self.get_ledger()).then(|| {
+            (self.last_commit_time + self.block_interval * LAG_BLOCK_INTERVAL_COUNT)
+                .saturating_sub(now.elapsed)
+        });
+        self.clock.compute_header_delay(self.get_ledger(), now.unix_ms).into_iter().chain(lag_delay).min()
     }
 
     fn get_ledger(&self) -> &BeaconLedger {
@@ -374,6 +384,7 @@ impl<Reply> Producer<Reply> {
         let previous_count = self.stream.list_in_flight().count();
         let payloads = segment.blocks.iter().map(|block| self.apply_block(now, block)).collect();
         self.acknowledge_batches(previous_count - self.stream.list_in_flight().count());
+        self.last_commit_time = now.elapsed;
         if self.rounds.record_closure(&segment, self.producer) {
             self.next_beacon_poll_time = now.elapsed;
         }

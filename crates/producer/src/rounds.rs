@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{AttestationPool, get_current_round};
+use wildgate_beacon::{AttestationPool, BeaconLedger, get_current_round};
 use wildgate_types::{
     BeaconAttestation, BeaconEntry, Block, CommittedSegment, Committee, Height, ProducerId, Round,
 };
@@ -41,6 +41,8 @@ pub(crate) struct RoundTracker {
     pool: AttestationPool,
     /// The uncommitted rounds that draws name.
     draw_rounds: BTreeSet<Round>,
+    /// The round of a draw that was committed last.
+    last_draw_round: Option<Round>,
     /// The uncommitted rounds whose entries are held or were returned. The stream retransmits them.
     submitted_rounds: BTreeSet<Round>,
     /// The entries that other writers get the time to submit, each with its remaining polls.
@@ -59,6 +61,7 @@ impl RoundTracker {
             pool: AttestationPool::new(committee.clone()),
             committee,
             draw_rounds: BTreeSet::new(),
+            last_draw_round: None,
             submitted_rounds: BTreeSet::new(),
             held_entries: BTreeMap::new(),
             held_poll_count: HELD_POLL_COUNT_PER_WRITER * u32::from(producer.0),
@@ -114,9 +117,14 @@ impl RoundTracker {
 
     pub fn record_committed_entry(&mut self, entry: &BeaconEntry) {
         self.pool.remove_committed(entry);
-        self.draw_rounds.remove(&entry.round);
+        self.last_draw_round = self.draw_rounds.take(&entry.round).or(self.last_draw_round);
         self.submitted_rounds.remove(&entry.round);
         self.held_entries.remove(&entry.round);
+    }
+
+    /// Whether a draw lacks only the `beacon_lag` blocks above its round's entry.
+    pub fn is_draw_waiting_for_lag(&self, ledger: &BeaconLedger) -> bool {
+        self.last_draw_round.is_some_and(|round| ledger.get_published_round(round).is_none())
     }
 
     fn take_due_entries(

@@ -7,8 +7,8 @@ use wildgate_beacon::{AttestationPool, get_due_time_ms, verify_entry};
 use wildgate_node::BeaconFaults;
 use wildgate_operator::Operator;
 use wildgate_types::{
-    BeaconAttestation, Committee, Digest, Message, NodeKeys, OperatorIndex, Parameters, Peer, ProducerId,
-    Round, ValidatorIndex, generate_genesis,
+    BeaconAttestation, BeaconMode, Committee, Digest, Message, NodeKeys, OperatorIndex, Parameters, Peer,
+    ProducerId, Round, ValidatorIndex, generate_genesis,
 };
 
 pub const SEED: u64 = 7;
@@ -49,7 +49,14 @@ fn create_operator(committee: &Arc<Committee>, index: usize, unix_ms: u64) -> Op
 impl Cluster {
     /// Starts 1 ms before round 1 is due.
     pub fn new() -> Self {
-        let committee = create_committee(Parameters::new(VALIDATOR_COUNT.into(), 1_700_000_000));
+        Self::with_mode(BeaconMode::Periodic)
+    }
+
+    pub fn with_mode(beacon_mode: BeaconMode) -> Self {
+        let committee = create_committee(Parameters {
+            beacon_mode,
+            ..Parameters::new(VALIDATOR_COUNT.into(), 1_700_000_000)
+        });
         let unix_ms = get_due_time_ms(committee.get_parameters(), Round(1)) - 1;
         let operators = (0..3).map(|index| create_operator(&committee, index, unix_ms)).collect();
         Self { committee, operators, unix_ms, deliveries: Vec::new(), corrupt_operator: None }
@@ -75,13 +82,13 @@ impl Cluster {
     }
 
     pub fn request_round(&mut self, round: u64) {
-        for operator in &mut self.operators {
-            operator.handle_message(
-                self.unix_ms,
-                PRODUCER,
-                &Message::AttestationRequest { round: Round(round) },
-            );
-        }
+        self.send_from_producer(&Message::AttestationRequest { round: Round(round) });
+    }
+
+    pub fn send_from_producer(&mut self, message: &Message) {
+        self.operators
+            .iter_mut()
+            .for_each(|operator| operator.handle_message(self.unix_ms, PRODUCER, message));
         self.deliver_messages();
     }
 

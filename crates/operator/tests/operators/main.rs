@@ -2,4 +2,5 @@
 
 mod cluster;
 mod faults;
+mod on_demand;
 mod sockets;

@@ -1,7 +1,8 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, BlsSigner, CommitProof, Ed25519Signer, Epoch, Evidence, NodeKeys, Parameters,
-    QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, TimeoutCertificate, generate_genesis,
+    AggregateSignature, BlsSigner, CommitProof, Ed25519Signer, Epoch, Evidence, NodeKeys, OperatorSignature,
+    Parameters, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, TimeoutCertificate,
+    WriterClock, generate_genesis,
 };
 
 use super::*;
@@ -276,5 +277,91 @@ fn late_writer_verifies_other_commits_together_and_its_own_at_once() {
 fn first_writers_verify_each_commit_at_once() {
     for producer in [0, 1].map(ProducerId) {
         assert_eq!(report_next_commit(&mut Fixture::start_writer(producer)).events.len(), 1);
+    }
+}
+
+impl Fixture {
+    fn commit_batches(&mut self, batches: Vec<SignedBatchHeader>) -> Output<()> {
+        self.append_block(batches);
+        self.append_block(Vec::new());
+        self.deliver_progress(0, self.build_progress(1))
+    }
+
+    /// Runs the seal jobs of `output`, and returns the headers that are then sent.
+    fn seal_batches(&mut self, output: Output<()>) -> Vec<SignedBatchHeader> {
+        for job in output.seal_jobs {
+            self.producer.handle_sealed_writes(self.now, job.seal_writes(&self.committee).unwrap());
+        }
+        list_sent_batches(self.poll_output()).into_iter().map(|(_, signed)| signed).collect()
+    }
+
+    /// Advances the monotonic clock by `elapsed`, and sets the wall clock to the due time of `round`.
+    fn send_due_batches(&mut self, elapsed: Duration, round: u64) -> Vec<SignedBatchHeader> {
+        let unix_ms = wildgate_beacon::get_due_time_ms(self.committee.get_parameters(), Round(round));
+        self.now = Now { elapsed: self.now.elapsed + elapsed, unix_ms };
+        let output = self.poll_output();
+        self.seal_batches(output)
+    }
+
+    fn queue_draw(&mut self, round: u64) {
+        let json = format!(
+            r#"{{"kind":"d","data":0,"draw":{{"id":"a","round":{round},"type":"shuffle","size":4,"count":1}}}}"#
+        );
+        let request =
+            Request { idempotency_key: None, records: vec![Record::parse_json(json.as_bytes()).unwrap()] };
+        self.queue.push_request(request, (), self.now.unix_ms).unwrap();
+    }
+}
+
+fn list_clocks(batches: &[SignedBatchHeader]) -> Vec<(u64, u64)> {
+    batches
+        .iter()
+        .filter_map(|batch| batch.header.clock)
+        .map(|clock| (clock.round.0, clock.verified_height.0))
+        .collect()
+}
+
+#[test]
+fn an_idle_writer_states_each_round_once_and_never_a_lower_one() {
+    let mut fixture = Fixture::start_active();
+    let batches = fixture.send_due_batches(INTERVAL, 7);
+    assert_eq!(list_clocks(&batches), [(7, 1)]);
+    assert!(fixture.send_due_batches(2 * INTERVAL, 8).is_empty(), "the last batch is uncommitted");
+    let output = fixture.commit_batches(batches);
+    let batches = fixture.seal_batches(output);
+    assert_eq!(list_clocks(&batches), [(8, 3)]);
+    fixture.commit_batches(batches);
+    assert!([8, 2].iter().all(|&round| fixture.send_due_batches(2 * INTERVAL, round).is_empty()));
+    assert_eq!(list_clocks(&[fixture.send_requests(&[1])]), [(8, 5)]);
+}
+
+#[test]
+fn a_draw_is_covered_at_once_and_its_lag_blocks_get_a_deadline() {
+    let mut fixture = Fixture::start_active();
+    fixture.queue_draw(2);
+    let batches = fixture.send_due_batches(INTERVAL, 1);
+    fixture.now.elapsed += INTERVAL;
+    let output = fixture.commit_batches(batches);
+    let batches = fixture.seal_batches(output);
+    assert_eq!(list_clocks(&batches), [(1, 3)]);
+    fixture.commit_batches(batches);
+    assert!(fixture.send_due_batches(10 * INTERVAL, 1).is_empty());
+
+    // The follower trusts the contents of a committed block.
+    let signers = [OperatorSignature { operator: OperatorIndex(0), signature: Default::default() }; 2];
+    let mut batch = fixture.blocks[0].batches[0].clone();
+    batch.header.producer = ProducerId(1);
+    batch.header.clock = Some(WriterClock { round: Round(1), verified_height: Height(0) });
+    batch.header.beacon_entries.push(BeaconEntry {
+        round: Round(2),
+        group_signature: Default::default(),
+        signers,
+    });
+    fixture.commit_batches(vec![batch]);
+    for expected_count in [1, 1, 0] {
+        assert!(fixture.send_due_batches(INTERVAL, 1).is_empty());
+        let batches = fixture.send_due_batches(INTERVAL, 1);
+        assert_eq!(batches.len(), expected_count);
+        fixture.commit_batches(batches);
     }
 }
