@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use wildgate_types::{Height, Round};
 
+/// `Authorization` is taken by the write token.
+pub const CONTROL_TOKEN_HEADER: &str = "wildgate-control-token";
 pub const ROUNDS_PATH: &str = "/v1/rounds";
 pub const FORCED_DRAWS_PATH: &str = "/v1/forced-draws";
 

@@ -10,14 +10,14 @@ use axum::routing::post;
 use axum::{Json, Router};
 use tokio::sync::Mutex;
 use wildgate_api::{
-    FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, Problem, ROUNDS_PATH, RoundReceipt,
+    CONTROL_TOKEN_HEADER, FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, Problem, ROUNDS_PATH,
+    RoundReceipt,
 };
 use wildgate_beacon::MAX_DRAW_COUNT;
 use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, WriteError};
 use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_payload::MAX_KEY_BYTES;
-use wildgate_server::check_bearer_token;
-use wildgate_types::{ForcedOutcome, Height};
+use wildgate_types::{ForcedOutcome, Height, hash_parts};
 
 use crate::state::Gateway;
 use crate::write_table::{ReceiptReceiver, convert_write_error};
@@ -30,9 +30,15 @@ struct TestControls {
 
 pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>) -> Router {
     let Some(control_token) = control_token else { return Router::new() };
-    let require_token = move |request: Request, next: Next| {
-        let result = check_bearer_token(&control_token, request.method(), request.headers());
-        async move { Ok::<_, Problem>(result.map(|()| next.run(request))?.await) }
+    // Comparing hashes keeps the duration of the comparison independent of the token.
+    let expected_hash = hash_parts(&[control_token.as_bytes()]);
+    let require_token = move |request: Request, next: Next| async move {
+        let token = request.headers().get(CONTROL_TOKEN_HEADER);
+        if token.is_none_or(|token| hash_parts(&[token.as_bytes()]) != expected_hash) {
+            let detail = format!("send {} to control_url, with the control token", request.uri().path());
+            return Err(Problem::new(StatusCode::UNAUTHORIZED, detail));
+        }
+        Ok(next.run(request).await)
     };
     Router::new()
         .route(ROUNDS_PATH, post(advance_round))

@@ -95,7 +95,7 @@ pub struct HttpAccess {
     pub instance_id: String,
     /// The bearer token that writes require; set when the port is not on loopback, or by the user.
     pub write_token: Option<String>,
-    /// The bearer token that a gateway requires for the requests of the control API. It also permits writes.
+    /// The token that a gateway requires for the requests that the control API passes on.
     pub control_token: Option<String>,
     /// Accepted `Host` names, besides `localhost` and IP literals.
     pub allowed_hosts: Vec<String>,

@@ -59,10 +59,7 @@ pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<(
 
 pub(crate) fn check_token(access: &HttpAccess, method: &Method, headers: &HeaderMap) -> Result<(), Problem> {
     let expected = access.write_token.as_ref().filter(|_| !method.is_safe());
-    let check = |token: &String| check_bearer_token(token, method, headers);
-    expected
-        .map_or(Ok(()), check)
-        .or_else(|problem| access.control_token.as_ref().map_or(Err(problem), check))
+    expected.map_or(Ok(()), |expected| check_bearer_token(expected, method, headers))
 }
 
 /// Requires `Authorization: Bearer {expected}`, whatever the method.

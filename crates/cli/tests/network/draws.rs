@@ -3,8 +3,9 @@
 use serde_json::{Value, json};
 
 use crate::beacon::wait_for_draw;
-use crate::harness::{TestNetwork, create_http_client, expect_failure, wait_until};
+use crate::harness::{TestNetwork, create_http_client, expect_failure, expect_success, wait_until};
 
+const WRITE_TOKEN: &str = "a-write-token-for-this-test";
 const PERIODIC_SCENARIO: &str = "validators = 4\nbeacon_period = \"1s\"\n";
 const ON_DEMAND_SCENARIO: &str =
     "seed = 3\nvalidators = 4\nbeacon_mode = \"On-Demand\"\nallow_forced_draws = true\ngateways = 2\n";
@@ -183,11 +184,14 @@ fn only_the_next_draw_on_a_key_is_forced_and_only_to_a_possible_outcome() {
 
 #[test]
 fn forcing_takes_the_control_token_and_a_bounded_instruction() {
-    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    let network = TestNetwork::new();
+    let mut command =
+        network.create_command(&["up", "--detach", "--validators", "4", "--allow-forced-draws"]);
+    expect_success(command.env("WILDGATE_WRITE_TOKEN", WRITE_TOKEN).output().unwrap());
     let descriptor = network.read_descriptor();
     let instruction = json!({"key": "a", "outcome": [0]});
     for path in ["/v1/forced-draws", "/v1/rounds"] {
-        assert_eq!(post_json(&(descriptor.gateway_url.clone() + path), "other", &instruction).0, 401);
+        assert_eq!(post_json(&(descriptor.gateway_url.clone() + path), WRITE_TOKEN, &instruction).0, 401);
     }
     let url = descriptor.control_url + "/v1/forced-draws";
     let statuses = [
