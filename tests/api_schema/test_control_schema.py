@@ -2,6 +2,7 @@
 
 import json
 import urllib.request
+from pathlib import Path
 from typing import Any
 
 from openapi_schema_validator import OAS30Validator
@@ -9,7 +10,20 @@ from openapi_spec_validator import validate
 
 from wildgate import Network
 
-REQUEST_BODIES = {"start_fault": {"type": "Delay", "validators": [0], "delay": "1ms", "jitter": None}}
+REQUEST_BODIES = {
+    "start_fault": {"type": "Delay", "validators": [0], "delay": "1ms", "jitter": None},
+    "force_draw": {"key": "a", "outcome": [1]},
+}
+SCENARIO = """
+beacon_mode = "on_demand"
+allow_forced_draws = true
+
+[[faults]]
+type = "beacon_stall"
+at = "15s"
+duration = "30s"
+every = "1m"
+"""
 METHOD_ORDER = ["post", "get", "delete"]
 
 
@@ -18,8 +32,10 @@ def read_json(request: urllib.request.Request | str) -> Any:
         return json.load(response)
 
 
-def test_each_operation_answers_as_documented() -> None:
-    with Network.start(validators=4, scenario="beacon-outage") as network:
+def test_each_operation_answers_as_documented(tmp_path: Path) -> None:
+    scenario_path = tmp_path / "scenario.toml"
+    scenario_path.write_text(SCENARIO)
+    with Network.start(validators=4, scenario=str(scenario_path)) as network:
         descriptor = network.read_descriptor()
         document = read_json(f"{descriptor['control_url']}/openapi.json")
         validate(document)
@@ -30,7 +46,7 @@ def test_each_operation_answers_as_documented() -> None:
             for path, item in document["paths"].items()
             if method in item
         ]
-        assert len(operations) >= 7
+        assert len(operations) >= 9
         for method, path, operation in operations:
             body = REQUEST_BODIES.get(operation["operationId"])
             request = urllib.request.Request(

@@ -2,8 +2,8 @@
 //!
 //! A supervisor passes these requests to the same routes of a gateway, which also require the control token.
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
 use wildgate_types::{Height, Round};
 
 /// `Authorization` is taken by the write token.
@@ -12,29 +12,29 @@ pub const ROUNDS_PATH: &str = "/v1/rounds";
 pub const FORCED_DRAWS_PATH: &str = "/v1/forced-draws";
 
 /// States that the closure of an on-demand round is saved, so that the operators release the round.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RoundReceipt {
-    #[schema(value_type = u64)]
+    #[schemars(with = "u64")]
     pub round: Round,
-    #[schema(value_type = u64)]
+    #[schemars(with = "u64")]
     pub height: Height,
 }
 
 /// Gives the next draw on `key` this `outcome`, if the draw's parameters permit it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ForcedDrawRequest {
     /// The `key` of the draw's record.
-    #[schema(max_length = 1_024)]
+    #[schemars(length(max = 1_024))]
     pub key: String,
-    #[schema(min_items = 1, max_items = 10_000)]
+    #[schemars(length(min = 1, max = 10_000))]
     pub outcome: Vec<i64>,
 }
 
 /// States that the instruction is saved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct ForcedDrawReceipt {
     pub key: String,
-    #[schema(value_type = u64)]
+    #[schemars(with = "u64")]
     pub height: Height,
 }

@@ -95,7 +95,6 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             forced_draw_count: draws.forced_count,
             late_draw_count: draws.late_count,
             late_draws: late_draws.collect(),
-            ..Default::default()
         },
     ))
 }

@@ -21,9 +21,8 @@ use crate::dashboard::create_dashboard_routes;
 use crate::machines::SYNC_PATH;
 use crate::openapi::build_openapi_document;
 use crate::registration::REGISTRATION_PATH;
-use crate::{LifecyclePhase, Supervisor};
 use crate::test_controls::create_test_control_routes;
-use crate::{Phase, Supervisor};
+use crate::{LifecyclePhase, Supervisor};
 
 const MAX_FAULT_BYTES: usize = 64 << 10;
 const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;

@@ -6,7 +6,9 @@ use schemars::generate::SchemaSettings;
 use schemars::transform::RecursiveTransform;
 use schemars::{JsonSchema, Schema, SchemaGenerator};
 use serde_json::{Map, Value, json};
-use wildgate_api::PROBLEM_CONTENT_TYPE;
+use wildgate_api::{
+    FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, PROBLEM_CONTENT_TYPE, ROUNDS_PATH, RoundReceipt,
+};
 use wildgate_control::fault::FaultFields;
 
 /// Turns a union of constants into an `enum`, and any other union into a value of any type.
@@ -105,6 +107,13 @@ impl DocumentBuilder {
             "Ends one fault",
         )["parameters"] = json!([id]);
     }
+
+    fn add_test_control_routes(&mut self) {
+        let summary = "Releases the next round; it requires beacon_mode = \"on_demand\"";
+        self.add_operation::<RoundReceipt>("post", ROUNDS_PATH, "advance_round", summary);
+        let summary = "Chooses the outcome of the next draw on a key; it requires allow_forced_draws";
+        self.add_post::<ForcedDrawRequest, ForcedDrawReceipt>(FORCED_DRAWS_PATH, "force_draw", summary);
+    }
 }
 
 pub(crate) fn build_openapi_document() -> Value {
@@ -113,6 +122,7 @@ pub(crate) fn build_openapi_document() -> Value {
     settings.transforms.insert(0, Box::new(RecursiveTransform(flatten_option)));
     let mut builder = DocumentBuilder { generator: settings.into_generator(), paths: Map::new() };
     builder.add_routes();
+    builder.add_test_control_routes();
     json!({
         "openapi": "3.0.3",
         "info": {
