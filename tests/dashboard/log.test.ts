@@ -2,12 +2,15 @@
 
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
+import { fileURLToPath } from "node:url";
 
 import { Network } from "wildgate";
 
 import { assertLayoutFits, clickButton, launchBrowser, openPage } from "./browser.js";
 
-const network = await Network.start({ validators: 4 });
+const network = await Network.start({
+  scenario: fileURLToPath(new URL("forced-draws.toml", import.meta.url)),
+});
 const { client } = network;
 const descriptor = network.readDescriptor();
 const browser = await launchBrowser();
@@ -132,6 +135,22 @@ test("the Draws tab follows new draws, and a draw leads to its parameters and it
   await clickButton(page, "Previous");
   await waitForLink(positions.sort((a, b) => a - b).at(-10) ?? -1);
   assert.equal(await rows.count(), 10);
+});
+
+test("a forced draw is marked", async () => {
+  const response = await fetch(`${descriptor.control_url}/v1/forced-draws`, {
+    method: "POST",
+    headers: { authorization: `Bearer ${descriptor.control_token}`, "content-type": "application/json" },
+    body: JSON.stringify({ key: "table/9", outcome: [6] }),
+  });
+  assert(response.ok, await response.text());
+  await client.submitDraw({ kind: "roll", key: "table/9", data: {} }, "1", {
+    type: "shuffle",
+    size: 8,
+    count: 1,
+  });
+  await clickButton(page, "Draws");
+  await waitForRow("last", "ready, forced[6]");
 });
 
 test("an unreadable log says why in a sentence", async () => {

@@ -173,3 +173,9 @@ test("findings follow the reason, with the fault that provoked them", async () =
   assert.match(await findSection(page, "Checks").innerText(), /selected 1 request/);
   await assertLayoutFits(page);
 });
+
+test("forced draws are counted", async () => {
+  const script = `"$0" force-draw --key table/9 --outcome 6; "$0" draw --key table/9 --min 1 --max 6`;
+  const { page } = await runScript("allow_forced_draws = true\nbeacon_mode = 'on_demand'", script);
+  assert.equal(await findFigure(page, "Forced draws").innerText(), "1");
+});
