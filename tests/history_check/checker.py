@@ -7,6 +7,7 @@ from typing import Any
 from final_log import FinalLog, read_json_lines
 from history import EXPORT_FILE_NAME, FORMAT_VERSION, HISTORY_FILE_NAME
 from read_checks import ReadChecker
+from request_fault_checks import check_request_fault
 from violation import require, require_equal
 from write_checks import check_fault_interval, check_writes
 
@@ -34,6 +35,8 @@ def check_history(events: list[Any], log: FinalLog) -> Any:
     for event in events:
         if event["type"] == "faults":
             check_fault_interval(event, saved_requests)
+            if event["request_count"] is not None:
+                check_request_fault(event, saved_requests, reads)
         elif event["type"] == "completion":
             require(event["is_resolved"], "live", "writes are unresolved after the last fault")
             require(event["is_read"], "live", event["detail"])

@@ -6,7 +6,7 @@ from typing import Any
 
 from history import HistoryWriter
 from network import Network, wait_until
-from writers import CENSORED_KEY, Writers
+from writers import CENSORED_KEY, SELECTED_KEY, Writers
 
 PROGRESS_TIMEOUT_S = 60.0
 BEHAVIORS = [
@@ -21,6 +21,27 @@ BEACON_FAULTS: list[Any] = [
     {"type": "beacon_drift", "operators": [1, 2], "offset": "-5s"},
     {"type": "beacon_equivocation", "operators": [1]},
     {"type": "beacon_equivocation", "operators": [0, 1], "colluding": True},
+]
+# Each runs by itself, before any other fault can make a round public early.
+LONE_REQUEST_FAULTS: list[Any] = [
+    {"type": "withhold_round"},
+    {"type": "leak_round"},
+    {"type": "lose_response", "key": SELECTED_KEY, "retry_window": "1h"},
+    {"type": "refuse_write", "key": SELECTED_KEY},
+    {"type": "hold_write", "key": SELECTED_KEY},
+    {"type": "break_stream", "after_events": 50},
+]
+# Long enough for a new draw to become ready otherwise.
+MIN_WITHHOLDING_DURATION_S = 5.0
+# One of these accompanies each fault on validators or gateways.
+MIXED_REQUEST_FAULTS: list[Any] = [
+    {"type": "lose_response", "mode": "504", "retry_window": "500ms", "probability": 0.3},
+    {"type": "lose_response", "mode": "hang", "probability": 0.05},
+    {"type": "refuse_write", "status": 503, "probability": 0.3},
+    {"type": "hold_write", "delay": "700ms", "probability": 0.3},
+    {"type": "break_stream", "after_events": 100, "probability": 0.5},
+    {"type": "withhold_round", "delay": "3s", "probability": 0.5},
+    {"type": "leak_round", "probability": 0.5},
 ]
 
 
@@ -41,6 +62,8 @@ class FaultInjector:
         self.target_indexes = self.random.sample(self.honest_indexes, target_count)
 
     def run_schedule(self, *, can_kill_network: bool) -> None:
+        for request_fault in LONE_REQUEST_FAULTS:
+            self.apply_request_fault(request_fault)
         targets = {"validators": self.target_indexes}
         faults: list[Any] = [
             *({"type": "crash", "disk": disk} | targets for disk in ("keep", "wipe", "rollback")),
@@ -60,7 +83,8 @@ class FaultInjector:
                 self.network.kill_and_resume()
                 self.record_faults([fault], start, expects_progress=True)
             else:
-                self.apply_faults([fault, BEACON_FAULTS[index % len(BEACON_FAULTS)], *self.create_hostile_faults()])
+                others = [options[index % len(options)] for options in (BEACON_FAULTS, MIXED_REQUEST_FAULTS)]
+                self.apply_faults([fault, *others, *self.create_hostile_faults()])
             start = time.monotonic()
             self.record_faults([], start, expects_progress=True)
             if self.writers.newest_saved_time < start:
@@ -71,6 +95,15 @@ class FaultInjector:
         fault = {"type": "hostile", "validators": self.hostile_indexes, "behaviors": behaviors}
         censorship = {"censored_key": CENSORED_KEY} if "censor" in behaviors else {}
         return [fault | censorship] if self.hostile_indexes else []
+
+    def apply_request_fault(self, fault: Any) -> None:
+        fault_id, start = self.network.start_fault(fault), time.monotonic()
+        wait_until(lambda: self.network.get_request_count(fault_id), PROGRESS_TIMEOUT_S)
+        time.sleep(max(self.duration_s, MIN_WITHHOLDING_DURATION_S * (fault["type"] == "withhold_round")))
+        self.record_faults(
+            [fault], start, expects_progress=True, request_count=self.network.get_request_count(fault_id)
+        )
+        self.network.end_fault(fault_id)
 
     def apply_faults(self, faults: list[Any]) -> None:
         fault_ids = [self.network.start_fault(fault) for fault in faults]
@@ -83,7 +116,13 @@ class FaultInjector:
             self.network.end_fault(fault_id)
 
     def record_faults(
-        self, faults: list[Any], start: float, *, expects_progress: bool, has_quorum: bool = True
+        self,
+        faults: list[Any],
+        start: float,
+        *,
+        expects_progress: bool,
+        has_quorum: bool = True,
+        request_count: int | None = None,
     ) -> None:
         """Records an interval throughout which `faults` were in force."""
         if expects_progress:
@@ -95,4 +134,5 @@ class FaultInjector:
             end=time.monotonic(),
             expects_progress=expects_progress,
             has_quorum=has_quorum,
+            request_count=request_count,
         )

@@ -115,15 +115,21 @@ class Network:
     def fetch_path(self, node: Node, path: str, timeout_s: float = REQUEST_TIMEOUT_S) -> tuple[int, bytes]:
         return self.send_request(node, "GET", path, None, {}, timeout_s)
 
-    def post_records(self, gateway: Node, body: bytes, key: str | None) -> tuple[int, bytes]:
+    def post_records(self, gateway: Node, body: bytes, key: str | None, *, allow_late: bool) -> tuple[int, bytes]:
         headers = {"Idempotency-Key": key} if key else {}
         if token := self.cached_descriptor[1].get("write_token"):
             headers["Authorization"] = f"Bearer {token}"
-        return self.send_request(gateway, "POST", "/v1/records", body, headers, REQUEST_TIMEOUT_S)
+        path = "/v1/records?allow_late=true" if allow_late else "/v1/records"
+        return self.send_request(gateway, "POST", path, body, headers, REQUEST_TIMEOUT_S)
 
     def start_fault(self, fault: Any) -> Any:
         """Returns the fault's id once it is in force."""
         return json.loads(self.call_control_api("POST", "/v1/faults", json.dumps(fault).encode()))["id"]
+
+    def get_request_count(self, fault_id: Any) -> int:
+        """Returns the count of requests that a fault in force has selected."""
+        faults = json.loads(self.call_control_api("GET", "/v1/faults", None))["faults"]
+        return next(int(fault["request_count"]) for fault in faults if fault["id"] == fault_id)
 
     def end_fault(self, fault_id: Any) -> None:
         self.call_control_api("DELETE", f"/v1/faults/{fault_id}", None)

@@ -27,6 +27,8 @@ class Workload:
     fault_duration_s: float
     passive_duration_s: float | None = None
     """If set, the recorder injects no faults and offers load for this long."""
+    beacon_mode: str = "periodic"
+    """Applies only to a new network."""
 
 
 def record_new_network(
@@ -38,7 +40,7 @@ def record_new_network(
     epoch_length = 32 if workload.seed % 2 else 8
     scenario_path.write_text(
         f"seed = {workload.seed}\nvalidators = {validator_count}\nhostile = {hostile_count}\n"
-        f'gateways = 2\nepoch_length = {epoch_length}\nbeacon_period = "1s"\n'
+        f'gateways = 2\nepoch_length = {epoch_length}\nbeacon_period = "1s"\nbeacon_mode = "{workload.beacon_mode}"\n'
     )
     network.launch("--scenario", str(scenario_path))
     try:

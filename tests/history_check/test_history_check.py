@@ -1,10 +1,12 @@
 """Checks a real history under every kind of fault, and shows that each check fails on a doctored one."""
 
 import copy
+import math
 import os
 import subprocess
 import sys
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -18,16 +20,28 @@ from recorder import Workload, record_new_network
 from violation import ViolationError
 
 BINARY = os.environ.get("WILDGATE_BINARY") or "wildgate"
+BEACON_MODES = ["periodic", "on_demand"]
 Edit = Callable[[list[Any]], object]
 
 
-@pytest.fixture(scope="module")
-def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
-    directory = tmp_path_factory.mktemp("history")
-    workload = Workload(seed=2, rate=500, fault_duration_s=1)
+def record_small_network(directory: Path, beacon_mode: str) -> Path:
+    workload = Workload(seed=2, rate=500, fault_duration_s=1, beacon_mode=beacon_mode)
     network = Network(BINARY, directory / "network")
     record_new_network(network, workload, validator_count=10, hostile_count=1, output_directory=directory)
     return directory
+
+
+@pytest.fixture(scope="module")
+def output_directories(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Path]:
+    """Both beacon modes are recorded at once, because a recording mostly waits."""
+    directories = [tmp_path_factory.mktemp(beacon_mode) for beacon_mode in BEACON_MODES]
+    with ThreadPoolExecutor() as executor:
+        return dict(zip(BEACON_MODES, executor.map(record_small_network, directories, BEACON_MODES), strict=True))
+
+
+@pytest.fixture(scope="module")
+def output_directory(output_directories: dict[str, Path]) -> Path:
+    return output_directories["periodic"]
 
 
 @pytest.fixture(scope="module")
@@ -35,12 +49,13 @@ def final_log(output_directory: Path) -> FinalLog:
     return FinalLog(read_json_lines(output_directory / EXPORT_FILE_NAME))
 
 
-def test_history_under_faults_keeps_every_promise(output_directory: Path) -> None:
-    counts = check_directory(output_directory)
+@pytest.mark.parametrize("beacon_mode", BEACON_MODES)
+def test_history_under_faults_keeps_every_promise(output_directories: dict[str, Path], beacon_mode: str) -> None:
+    counts = check_directory(output_directories[beacon_mode])
     routes = ("page", "stream", "status", "heights", "draws", "drand", "proof")
     assert {f"{role} {route}" for role in ("gateways", "validators") for route in routes} <= counts["reads"].keys()
-    assert {200, 400, 422} <= counts["write_statuses"].keys()
-    assert len(counts["faults"]) == 11
+    assert {0, 200, 400, 422, 429, 503, 504} <= counts["write_statuses"].keys()
+    assert len(counts["faults"]) == 17
     assert counts["draw_count"] > 0
 
 
@@ -102,6 +117,15 @@ def find_beacon_height(events: list[Any]) -> Any:
     return next(height for height in heights if "value" in height["beacon"])
 
 
+def find_lone_fault(events: list[Any], fault_type: str) -> Any:
+    return find_event(events, "faults", lambda event: [fault["type"] for fault in event["faults"]] == [fault_type])
+
+
+def lose_unsaved_write(events: list[Any]) -> None:
+    refused = find_event(events, "write", lambda event: event["status"] == 400)
+    refused.update(status=504, response="fault 1 (lose_response) lost the answer")
+
+
 HISTORY_EDITS: dict[str, tuple[str, Edit]] = {
     "lost_write": ("durable", lambda events: events.insert(1, list_receipts(events)[0] | {"request": "lost"})),
     "wrong_receipt": ("saved", lambda events: list_receipts(events)[0]["response"].update(height=0)),
@@ -122,6 +146,11 @@ HISTORY_EDITS: dict[str, tuple[str, Edit]] = {
     "false_leader": ("leaders", lambda events: find_event(events, "status")["body"].update(leader=10)),
     "false_outcome": ("draws", lambda events: find_ready_draw(events)["outcome"].append(0)),
     "false_proof": ("proofs", lambda events: find_event(events, "proof")["body"].update(record="{}")),
+    "refused_late_retry": ("draws", lambda events: edit_attempts(events, status=422, allow_late=True)),
+    "unsaved_lost_write": ("faults", lose_unsaved_write),
+    "idle_fault": ("faults", lambda events: find_lone_fault(events, "leak_round").update(request_count=0)),
+    "receipt_under_hold": ("faults", lambda events: find_lone_fault(events, "hold_write").update(end=math.inf)),
+    "withheld_draw_ready": ("faults", lambda events: find_lone_fault(events, "withhold_round").update(end=math.inf)),
     "stall": ("live", lambda events: find_event(events, "faults", lambda e: e["expects_progress"]).update(end=0)),
 }
 

@@ -21,6 +21,9 @@ class SavedRequest:
     first_attempt_time: float
     receipt_time: float
     """Infinite if the client never got a receipt."""
+    has_selected_key: bool
+    timely_draw_position: int | None
+    """The position of the request's draw, if the gateway admitted it before its round was due."""
 
 
 def locate_requests(log: FinalLog, header: Any) -> dict[str, range]:
@@ -61,8 +64,14 @@ def check_statuses(attempts: list[Any], *, is_saved: bool) -> None:
     final_statuses = statuses.difference(UNKNOWN_STATUSES, UNAVAILABLE_STATUSES)
     detail = f"request {request['request']} got statuses {sorted(statuses)}, and is_saved is {is_saved}"
     require(is_saved or 200 not in statuses, "durable", detail)
+    is_lost = any(attempt["status"] == 504 and "(lose_response)" in attempt["response"] for attempt in attempts)
+    require(is_saved or not is_lost, "faults", detail)
     if request["refusal_status"]:
         require(final_statuses <= {request["refusal_status"]} and not is_saved, "refusals", detail)
+    elif any(attempt["allow_late"] for attempt in attempts):
+        # Only a concurrent duplicate, whose result was never unknown, may be refused for its round.
+        late_statuses = {attempt["status"] for attempt in attempts if attempt["allow_late"]}
+        require(is_saved and 422 not in late_statuses and final_statuses <= {200, 422}, "draws", detail)
     elif is_saved:
         require(final_statuses <= {200} and statuses.difference(UNAVAILABLE_STATUSES), "refusals", detail)
     else:
@@ -83,7 +92,12 @@ def check_saved_request(log: FinalLog, attempts: list[Any], positions: range) ->
         expected_receipt = {"first_position": positions.start, "record_count": len(positions), "height": height}
         require_equal(attempt["response"], expected_receipt, "saved", f"the receipt of {subject}")
     receipt_time = min((attempt["end"] for attempt in receipts), default=math.inf)
-    return SavedRequest(positions.start, min(attempt["start"] for attempt in attempts), receipt_time)
+    is_timely_draw = request["has_draw"] and not any(attempt["allow_late"] for attempt in attempts)
+    first_attempt_time, draw_position = (
+        min(attempt["start"] for attempt in attempts),
+        positions[-1] if is_timely_draw else None,
+    )
+    return SavedRequest(positions.start, first_attempt_time, receipt_time, request["has_selected_key"], draw_position)
 
 
 def check_real_time_order(saved_requests: list[SavedRequest]) -> None:

@@ -18,6 +18,7 @@ RETRY_INTERVAL_S = 0.3
 UNKNOWN_STATUSES = (NO_RESPONSE, 504)
 UNAVAILABLE_STATUSES = (429, 503)
 CENSORED_KEY = "table/3"
+SELECTED_KEY = "table/2"
 # Values that change if a server parses and serializes them again.
 EXACT_VALUES = ["18446744073709551615", "1.10", "1e3", '{ "b": 1,  "a": [ ] }', '"\\u00e9 é \\/"', "-0", "null"]
 
@@ -101,7 +102,9 @@ class Writers:
 
     def send_until_resolved(self, request: Request) -> None:
         """A request without a key is sent once, so that an unavailable status is final for it."""
-        while (status := self.send_attempt(request)) in UNKNOWN_STATUSES + UNAVAILABLE_STATUSES:
+        allow_late = False
+        while (status := self.send_attempt(request, allow_late=allow_late)) in UNKNOWN_STATUSES + UNAVAILABLE_STATUSES:
+            allow_late |= status in UNKNOWN_STATUSES and request.has_draw and not request.refusal_status
             if request.key is None or self.is_aborted.wait(RETRY_INTERVAL_S):
                 return
         if status == 200 and request.key and request not in self.saved_requests:
@@ -109,9 +112,9 @@ class Writers:
                 self.saved_requests.append(request)
             self.newest_saved_time = max(self.newest_saved_time, request.creation_time)
 
-    def send_attempt(self, request: Request) -> int:
+    def send_attempt(self, request: Request, *, allow_late: bool) -> int:
         start, body = time.monotonic(), b'{"records":[%s]}' % b",".join(request.records)
-        status, response = self.network.post_records(request.gateway, body, request.key)
+        status, response = self.network.post_records(request.gateway, body, request.key, allow_late=allow_late)
         if receipt := json.loads(response) if status == 200 else None:
             end_position = receipt["first_position"] + receipt["record_count"]
             self.end_position = max(self.end_position, end_position)
@@ -126,6 +129,8 @@ class Writers:
             record_count=len(request.records),
             digest=digest_texts(request.records),
             has_draw=request.has_draw,
+            has_selected_key=f'"key":"{SELECTED_KEY}"'.encode() in body,
+            allow_late=allow_late,
             refusal_status=request.refusal_status,
             status=status,
             response=receipt or response.decode(errors="replace"),

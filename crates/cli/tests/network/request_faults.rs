@@ -187,9 +187,10 @@ fn stream_is_closed_between_events() {
 
 #[test]
 fn withheld_round_delays_only_its_draws() {
-    let mode = "";
-    {
-        let network = TestNetwork::start_scenario(&format!("validators = 4\nbeacon_period = '1s'{mode}"));
+    for mode in ["periodic", "on_demand"] {
+        let network = TestNetwork::start_scenario(&format!(
+            "validators = 4\nbeacon_period = '1s'\nbeacon_mode = '{mode}'"
+        ));
         let fault_id = network.start_fault(json!({"type": "withhold_round", "key": "a", "count": 1}));
         let draw = create_draw(&network, "a", "1");
         let (position, round) = (save_record(&network, "a", &draw), &draw["draw"]["round"]);
@@ -212,9 +213,10 @@ fn withheld_round_delays_only_its_draws() {
 
 #[test]
 fn leaked_round_is_public_once_its_draw_is_saved() {
-    let mode = "";
-    {
-        let network = TestNetwork::start_scenario(&format!("validators = 4\nbeacon_period = '1h'{mode}"));
+    for mode in ["periodic", "on_demand"] {
+        let network = TestNetwork::start_scenario(&format!(
+            "validators = 4\nbeacon_period = '1h'\nbeacon_mode = '{mode}'"
+        ));
         let (draw, operator_url) =
             (create_draw(&network, "a", "1"), network.read_descriptor().operators[2].url.clone());
         let round = &draw["draw"]["round"];
@@ -225,7 +227,7 @@ fn leaked_round_is_public_once_its_draw_is_saved() {
         wait_until_faults_end(&network);
         assert_eq!(get_json(&format!("{operator_url}/public/{round}"))["round"], *round);
         assert_eq!(get_json(&format!("{operator_url}/public/latest"))["round"], *round);
-        let (wait, expected) = if mode.is_empty() { ("0s", "pending") } else { ("50s", "ready") };
+        let (wait, expected) = if mode == "periodic" { ("0s", "pending") } else { ("50s", "ready") };
         assert_eq!(get_draw_status(&network, position, wait), expected);
     }
 }

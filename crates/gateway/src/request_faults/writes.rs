@@ -58,10 +58,7 @@ pub(crate) async fn answer_write(
         true => Selections { hold: earlier_hold, ..Selections::default() },
         false => select_faults(gateway, &request)?,
     };
-    let loss = match &selections.loss {
-        Some(selection) => create_loss_window(selection),
-        None => key_hash.and_then(|key_hash| faults.find_loss_window(key_hash)),
-    };
+    let loss = selections.loss.as_ref().and_then(create_loss_window);
     let fault_id = loss.map(|loss| loss.fault_id).or(selections.hold_fault_id);
     // A task of its own, because the write goes on after its client has left.
     let task = tokio::spawn(save_write(gateway.clone(), request, selections));
@@ -71,6 +68,8 @@ pub(crate) async fn answer_write(
     watch.iter_mut().for_each(|watch| watch.cause = fault_id.map(LossCause::Fault));
 
     let answer = limit_wait(result).await;
+    // Only now, because a retry can arrive before its first attempt is admitted.
+    let loss = loss.or_else(|| faults.find_loss_window(key_hash?, start_time));
     if let (Ok(receipt), Some(loss)) = (&answer, loss) {
         watch.iter().for_each(|watch| watch.mark_order(receipt));
         return Ok(faults.withhold_receipt(loss, start_time).await);
@@ -183,15 +182,17 @@ impl RequestFaults {
     fn open_loss_window(&self, key_hash: Option<ShortHash>, selection: Selection) {
         let (mut windows, now) = (self.loss_windows.lock(), Instant::now());
         if windows.len() == windows.capacity() {
-            windows.retain(|_, window| window.end_time > now && self.is_in_force(window.fault_id));
+            windows.retain(|_, window| {
+                window.end_time + RECEIPT_TIMEOUT > now && self.is_in_force(window.fault_id)
+            });
         }
         windows.extend(key_hash.zip(create_loss_window(&selection)));
         selection.confirm_request();
     }
 
-    fn find_loss_window(&self, key_hash: ShortHash) -> Option<LossWindow> {
+    fn find_loss_window(&self, key_hash: ShortHash, start_time: Instant) -> Option<LossWindow> {
         let window = self.loss_windows.lock().get(&key_hash).copied();
-        window.filter(|window| Instant::now() < window.end_time && self.is_in_force(window.fault_id))
+        window.filter(|window| start_time < window.end_time && self.is_in_force(window.fault_id))
     }
 
     async fn withhold_receipt(&self, loss: LossWindow, start_time: Instant) -> Response {
