@@ -1,4 +1,4 @@
-"""Runs the example games' tests as a pipeline would. WILDGATE_TEST_SEEDS=20 checks that many seeds instead of one."""
+"""Runs the example games' tests as a pipeline would. WILDGATE_TEST_SEEDS=20 checks 20 seeds, not one."""
 
 import json
 import os
@@ -44,7 +44,8 @@ def run_game(report_directory: Path, scenario: str, seed: int, *pytest_arguments
     command += ["--validators", VALIDATOR_COUNT, "--fail-on-findings", "--report-dir", str(report_directory), "--"]
     command += [sys.executable, "-m", "pytest", "-vv", "-p", "no:cacheprovider", f"--junit-xml={results_path}"]
     command += [f"--basetemp={report_directory / 'temporary'}", *pytest_arguments]
-    exit_code = subprocess.run(command, cwd=EXAMPLE_DIRECTORY, check=False).returncode
+    with (report_directory / "output.log").open("wb") as output:
+        exit_code = subprocess.run(command, cwd=EXAMPLE_DIRECTORY, stdout=output, stderr=output, check=False).returncode
     report = json.loads((report_directory / "report.json").read_bytes())
     assert {check["verdict"] for check in report["checks"] if check["kind"] == "promise"} == {"passed"}
     failures = (result for case in ElementTree.parse(results_path).iter("testcase") for result in case)

@@ -67,7 +67,7 @@ impl AppObserver {
         if block.list_headers().any(|header| header.draw_count > 0) {
             self.draw_end.store(positions.end, Ordering::Relaxed);
             self.recorder.record_beacon_use();
-            self.recorder.record_event(AppEvent::DrawsSaved { positions });
+            self.recorder.record_in_background(AppEvent::DrawsSaved { positions });
         }
     }
 
@@ -156,7 +156,7 @@ impl WriteWatch {
                 first_position: receipt.first_position.0,
                 saved_count: self.draw_end,
             };
-            observer.recorder.record_event(event);
+            observer.recorder.record_in_background(event);
         }
     }
 

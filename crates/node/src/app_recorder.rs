@@ -61,6 +61,14 @@ impl AppRecorder {
         let _ = { file }.write_all(&line);
     }
 
+    /// For the path of a receipt, where a busy disk could block even an unsynced write. A crash may lose the event.
+    pub fn record_in_background(&self, event: AppEvent) {
+        if self.is_recording() {
+            let recorder = self.clone();
+            tokio::task::spawn_blocking(move || recorder.record_event(event));
+        }
+    }
+
     pub fn record_beacon_use(&self) {
         self.counters
             .send_if_modified(|counters| counters.insert(BEACON_USE_COUNTER.to_owned(), 1).is_none());
