@@ -144,6 +144,10 @@ impl AppObserver {
 }
 
 impl WriteWatch {
+    pub fn mark_as_retry(&mut self) {
+        self.receipt = None;
+    }
+
     /// A gateway saves its writes in the order of their admission, so one mark covers all later ones.
     pub fn mark_order(&self, receipt: &Receipt) {
         let observer = &self.observer;

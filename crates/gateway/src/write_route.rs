@@ -73,9 +73,7 @@ pub(crate) async fn post_records(
     deliver_answer(&gateway, answer, watch, start_time).await
 }
 
-pub(crate) async fn limit_wait(
-    receipt: impl Future<Output = Result<Receipt, Problem>>,
-) -> Result<Receipt, Problem> {
+pub(crate) async fn limit_wait<T>(receipt: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
     tokio::time::timeout(RECEIPT_TIMEOUT, receipt).await.unwrap_or_else(|_| {
         Err(create_unknown_outcome(format!(
             "the write was not committed within {RECEIPT_TIMEOUT:?} and may still be"

@@ -153,6 +153,25 @@ fn correct_app_gets_no_finding() {
 }
 
 #[test]
+fn concurrent_attempts_with_one_key_resolve_each_other() {
+    let run = Run::start(TestNetwork::new(), "faults = [{type = 'lose_response', probability = 0.5}]", &[]);
+    // The gateway tells the operators of a draw before it admits it, so both attempts find the key new.
+    run.network.start_fault(json!({"type": "withhold_round", "delay": "1ms"}));
+    for key in (0..20).map(|index| index.to_string()) {
+        let draw = create_draw(&run.network, &key, "1");
+        let statuses = std::thread::scope(|scope| {
+            [0, 1]
+                .map(|_| scope.spawn(|| attempt_write(&run.network, &key, &draw)))
+                .map(|thread| thread.join().unwrap())
+        });
+        if statuses == [0, 0] {
+            save_record(&run.network, &key, &draw);
+        }
+    }
+    assert_eq!(summarize_findings(&run.finish().report), json!([]));
+}
+
+#[test]
 fn bets_that_a_fault_moves_behind_the_draw_are_not_late() {
     let run = Run::start(
         TestNetwork::new(),

@@ -19,7 +19,7 @@ use crate::app_observer::list_positions;
 use crate::identity::ShortHash;
 use crate::state::Gateway;
 use crate::write_route::{WriteRequest, deliver_answer, limit_wait};
-use crate::write_table::{create_overload, create_unknown_outcome};
+use crate::write_table::{Admission, create_overload, create_unknown_outcome};
 
 /// What a held write costs besides its body.
 const HOLD_OVERHEAD_BYTES: usize = 2 << 10;
@@ -44,6 +44,13 @@ struct Selections {
     loss: Option<Selection>,
 }
 
+#[derive(Clone)]
+struct SavedWrite {
+    receipt: Receipt,
+    /// Of concurrent attempts with a new key, only the admission shows which one is the first.
+    is_new: bool,
+}
+
 pub(crate) async fn answer_write(
     gateway: &Arc<Gateway>,
     request: WriteRequest,
@@ -63,11 +70,17 @@ pub(crate) async fn answer_write(
     // A task of its own, because the write goes on after its client has left.
     let task = tokio::spawn(save_write(gateway.clone(), request, selections));
     let result = task.map(|result| result.expect("the runtime outlives its requests")).shared();
-    let get_receipt = || (!is_retry).then(|| result.clone().map(Result::ok).boxed());
-    let mut watch = observer.watch_attempt(key.as_deref(), get_receipt);
+    let get_new_receipt =
+        |result: Result<SavedWrite, _>| result.ok().filter(|saved| saved.is_new).map(|saved| saved.receipt);
+    let mut watch =
+        observer.watch_attempt(key.as_deref(), || Some(result.clone().map(get_new_receipt).boxed()));
     watch.iter_mut().for_each(|watch| watch.cause = fault_id.map(LossCause::Fault));
 
-    let answer = limit_wait(result).await;
+    let saved = limit_wait(result).await;
+    if let (Ok(SavedWrite { is_new: false, .. }), Some(watch)) = (&saved, &mut watch) {
+        watch.mark_as_retry();
+    }
+    let answer = saved.map(|saved| saved.receipt);
     // Only now, because a retry can arrive before its first attempt is admitted.
     let loss = loss.or_else(|| faults.find_loss_window(key_hash?, start_time));
     if let (Ok(receipt), Some(loss)) = (&answer, loss) {
@@ -132,7 +145,7 @@ async fn save_write(
     gateway: Arc<Gateway>,
     request: WriteRequest,
     selections: Selections,
-) -> Result<Receipt, Problem> {
+) -> Result<SavedWrite, Problem> {
     let Selections { hold, hold_fault_id, withholding, leak, loss } = selections;
     let (faults, key_hash) = (&gateway.request_faults, request.key.as_deref().map(ShortHash::hash_key));
     let admission = async {
@@ -156,6 +169,7 @@ async fn save_write(
     drop(request);
     let admission = admission?;
     let mut fault_id = withholding.map(Selection::confirm_request);
+    let is_new = matches!(admission, Admission::New(_));
     let receipt = admission.receive_receipt().await?;
     if let Some(selection) = leak {
         faults.operators.send_selection(&selection).await;
@@ -167,7 +181,7 @@ async fn save_write(
             .recorder
             .record_event(AppEvent::RoundSelected { positions: list_positions(&receipt), fault_id });
     }
-    Ok(receipt)
+    Ok(SavedWrite { receipt, is_new })
 }
 
 impl RequestFaults {
