@@ -7,6 +7,8 @@ pub enum ThreadPriority {
     /// Below a gateway, which is on the path of every request. At equal priority it would queue for a core
     /// behind 100 validators that wake at once for each block.
     Validator,
+    /// A validator's main thread, once it has started the thread that votes: a third of that one's weight.
+    ValidatorService,
     /// A third of a validator's weight. Lower still, a gateway's thread would starve on busy cores, and
     /// validators would turn to the far more expensive repair from peers.
     Repair,
@@ -18,7 +20,7 @@ pub enum ThreadPriority {
 /// one is not lowered twice. Raising it again would need a privilege.
 pub fn lower_thread_priority(priority: ThreadPriority) {
     let increment = match priority {
-        ThreadPriority::Validator => 5,
+        ThreadPriority::Validator | ThreadPriority::ValidatorService => 5,
         ThreadPriority::Repair => 10,
         ThreadPriority::Background => 19,
     };

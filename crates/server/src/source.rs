@@ -45,6 +45,11 @@ pub trait LogSource: History + Send + Sync + 'static {
     /// Totals for `/metrics`. `behavior.censor` is rendered as `wildgate_behavior_total{name="censor"}`.
     fn list_counters(&self) -> BTreeMap<String, u64>;
 
+    /// Current values for `/metrics`, besides those of the chain.
+    fn list_gauges(&self) -> Vec<(&'static str, u64)> {
+        Vec::new()
+    }
+
     fn get_write_latency(&self) -> Option<&LatencyHistogram> {
         None
     }

@@ -1,29 +1,20 @@
-//! The task that reads from one established connection, and writes what a direct write left over.
+//! The socket options of a connection, and the half that reads from it.
 
-use std::cell::RefCell;
-use std::convert::Infallible;
-use std::future::poll_fn;
-use std::io;
-use std::pin::Pin;
+use std::io::{self, IoSliceMut};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
-use snow::StatelessTransportState;
+use nix::errno::Errno;
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use socket2::{SockRef, TcpKeepalive};
-use tokio::io::{AsyncRead, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
-use wildgate_types::Peer;
+use wildgate_types::Message;
 
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
-use crate::event::Event;
-use crate::framing::{Decoder, Encryptor, compute_frame_limit};
-use crate::link::{Connection, ConnectionSignal, Direction, Link};
-use crate::outbox::{FlushOutcome, Writer};
+use crate::framing::Decoder;
 
-const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Unacknowledged data closes the connection after this long. Otherwise the kernel's exponential
 /// retransmission backoff would make recovery from a partition as long as the partition.
 #[cfg(target_os = "linux")]
@@ -35,13 +26,13 @@ const MAX_UNSENT_BYTES: u32 = 1 << 20;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
-thread_local! {
-    /// Shared by all connections of a thread, so that an idle connection owns no buffer.
-    static READ_BUFFER: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BUFFER_BYTES]);
-}
+/// Room for one control message with a timestamp.
+#[repr(align(8))]
+struct ControlBuffer([u8; 64]);
 
 pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) -> io::Result<()> {
     stream.set_nodelay(true)?;
+    setsockopt(stream, sockopt::ReceiveTimestamp, &true)?;
     let socket = SockRef::from(stream);
     #[cfg(target_os = "linux")]
     socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
@@ -57,86 +48,63 @@ pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) -> io::R
     Ok(())
 }
 
-/// Adds an authenticated connection to the link of `peer` and starts its task, which calls `on_loss` last.
-pub(crate) async fn spawn_connection(
-    endpoint: &Arc<Endpoint>,
-    peer: Peer,
-    direction: Direction,
-    stream: TcpStream,
-    cipher: StatelessTransportState,
-    on_loss: fn(&Arc<Endpoint>, &Link),
-) {
-    let (read_half, write_half) = stream.into_split();
-    let (write_half, cipher, signal) = (Arc::new(write_half), Arc::new(cipher), ConnectionSignal::default());
-    let frame_limit =
-        compute_frame_limit(&endpoint.credentials.committee, peer, endpoint.credentials.identity);
-    let decoder = Decoder::new(cipher.clone(), frame_limit);
-    let writer = Writer::new(write_half.clone(), Encryptor::new(cipher));
-    let connection = Connection { direction, signal: signal.clone(), writer };
-    endpoint.links[&peer].add_connection(connection, &endpoint.events).await;
-    let task_endpoint = endpoint.clone();
-    endpoint.spawn_task(async move {
-        let (endpoint, link) = (&task_endpoint, &task_endpoint.links[&peer]);
-        let Err(error) = tokio::select! {
-            biased;
-            result = write_frames(link, &signal, &write_half) => result,
-            result = read_messages(endpoint, peer, read_half, decoder) => result,
-        };
-        if !error.is_outage() {
-            tracing::warn!("dropped the connection to {peer}: {error}");
-        }
-        link.remove_connection(&signal, &endpoint.events).await;
-        on_loss(endpoint, link);
-    });
+pub(crate) struct Reader {
+    socket: Arc<mio::net::TcpStream>,
+    decoder: Decoder,
+    /// Readiness is reported only on a change, so this stays set until a read has drained the socket.
+    is_readable: bool,
+    /// The end of the stream is pending, so a short read does not drain the socket.
+    is_closing: bool,
+    /// When the kernel received the last bytes that were read.
+    pub arrival_time: Option<SystemTime>,
 }
 
-async fn read_messages(
-    endpoint: &Endpoint,
-    peer: Peer,
-    mut socket: OwnedReadHalf,
-    mut decoder: Decoder,
-) -> Result<Infallible, ConnectionError> {
-    loop {
-        poll_fn(|context| poll_socket(context, &mut socket, &mut decoder)).await?;
-        // Boxed, so that the task of an idle connection has no space reserved for a message.
-        while let Some(message) = decoder.pop_message()?.map(Box::new) {
-            let permit = endpoint.events.reserve().await.map_err(|_| ConnectionError::Closed)?;
-            permit.send(Event::Message(peer, *message));
+impl Reader {
+    pub fn new(socket: Arc<mio::net::TcpStream>, decoder: Decoder) -> Self {
+        Self { socket, decoder, is_readable: false, is_closing: false, arrival_time: None }
+    }
+
+    pub fn mark_readable(&mut self, is_closing: bool) {
+        self.is_readable = true;
+        self.is_closing |= is_closing;
+    }
+
+    pub fn is_readable(&self) -> bool {
+        self.is_readable
+    }
+
+    /// Returns `None` if the next frame is incomplete.
+    pub fn pop_message(&mut self) -> Result<Option<Message>, ConnectionError> {
+        self.decoder.pop_message()
+    }
+
+    /// Reads once. `buffer` is scratch space that all connections share, so that an idle one owns none.
+    pub fn read_socket(&mut self, buffer: &mut [u8]) -> Result<(), ConnectionError> {
+        match self.receive_bytes(buffer) {
+            Ok(0) => Err(ConnectionError::Closed),
+            Ok(byte_count) => {
+                self.is_readable = byte_count == buffer.len() || self.is_closing;
+                self.decoder.push_bytes(&buffer[..byte_count])
+            }
+            Err(Errno::EAGAIN) => {
+                self.is_readable = false;
+                Ok(())
+            }
+            Err(error) => Err(io::Error::from(error).into()),
         }
     }
-}
 
-/// Unlike `try_read`, `poll_read` treats a short read as a drained socket, which saves a system call.
-fn poll_socket(
-    context: &mut Context<'_>,
-    socket: &mut OwnedReadHalf,
-    decoder: &mut Decoder,
-) -> Poll<Result<(), ConnectionError>> {
-    READ_BUFFER.with_borrow_mut(|buffer| {
-        let mut buffer = ReadBuf::new(buffer);
-        ready!(Pin::new(socket).poll_read(context, &mut buffer))?;
-        Poll::Ready(match buffer.filled() {
-            [] => Err(ConnectionError::Closed),
-            bytes => decoder.push_bytes(bytes),
-        })
-    })
-}
-
-async fn write_frames(
-    link: &Link,
-    signal: &ConnectionSignal,
-    socket: &OwnedWriteHalf,
-) -> Result<Infallible, ConnectionError> {
-    loop {
-        match link.flush_connection(signal).ok_or(ConnectionError::Closed)?? {
-            FlushOutcome::Drained => signal.notified().await,
-            FlushOutcome::SocketFull => tokio::select! {
-                result = socket.writable() => result?,
-                () = signal.notified() => {}
-            },
-            FlushOutcome::DelayedUntil(time) => {
-                let _ = tokio::time::timeout_at(time, signal.notified()).await;
+    fn receive_bytes(&mut self, buffer: &mut [u8]) -> nix::Result<usize> {
+        let (mut slices, mut control) = ([IoSliceMut::new(buffer)], ControlBuffer([0; _]));
+        let received =
+            recvmsg::<()>(self.socket.as_raw_fd(), &mut slices, Some(&mut control.0), MsgFlags::empty())?;
+        self.arrival_time = match received.cmsgs()?.next() {
+            Some(ControlMessageOwned::ScmTimestamp(time)) => {
+                let microseconds = Duration::from_micros(time.tv_usec() as u64);
+                SystemTime::UNIX_EPOCH.checked_add(Duration::from_secs(time.tv_sec() as u64) + microseconds)
             }
-        }
+            _ => None,
+        };
+        Ok(received.bytes)
     }
 }

@@ -5,17 +5,17 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
-use snow::StatelessTransportState;
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Peer, ValidatorIndex};
 
-use crate::connection::{configure_socket, spawn_connection};
+use crate::connection::configure_socket;
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::handshake::confirm_handshake;
 use crate::link::{Direction, Link};
+use crate::poller::Notice;
 
 /// Just above the kernel's first SYN retransmission; later ones are too far apart to wait for.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1_250);
@@ -70,29 +70,18 @@ pub(crate) fn ensure_dialer(endpoint: &Arc<Endpoint>, link: &Link) {
     }
 }
 
-/// Uses an authenticated connection, and dials `peer` if that leaves the link unconnected later.
-pub(crate) async fn start_connection(
-    endpoint: &Arc<Endpoint>,
-    peer: Peer,
-    direction: Direction,
-    stream: TcpStream,
-    cipher: StatelessTransportState,
-) {
-    spawn_connection(endpoint, peer, direction, stream, cipher, ensure_dialer).await;
-}
-
 /// A validator paces its mesh: if all handshakes of a large network ran at once, most would time out.
 pub(crate) fn start_initial_dialers(endpoint: &Arc<Endpoint>) {
     let mut peers: Vec<_> = list_initial_links(endpoint).into_iter().map(|link| link.peer).collect();
     let is_validator = matches!(endpoint.credentials.identity, Peer::Validator(_));
     let later_peers =
         peers.split_off(if is_validator { peers.len().min(MESH_BURST_COUNT) } else { peers.len() });
-    peers.iter().for_each(|peer| ensure_dialer(endpoint, &endpoint.links[peer]));
+    peers.iter().for_each(|peer| ensure_dialer(endpoint, &endpoint.links[*peer]));
     let task_endpoint = endpoint.clone();
     endpoint.spawn_task(async move {
         for peer in later_peers {
             sleep(MESH_DIAL_INTERVAL).await;
-            ensure_dialer(&task_endpoint, &task_endpoint.links[&peer]);
+            ensure_dialer(&task_endpoint, &task_endpoint.links[peer]);
         }
     });
 }
@@ -103,11 +92,11 @@ pub(crate) fn start_initial_dialers(endpoint: &Arc<Endpoint>) {
 /// would then need new connections too.
 pub(crate) fn list_initial_links(endpoint: &Endpoint) -> Vec<&Link> {
     let Peer::Validator(own_index) = endpoint.credentials.identity else {
-        return endpoint.links.values().collect();
+        return endpoint.links.iter().collect();
     };
     let validator_count = endpoint.credentials.committee.get_validator_count();
     let indexes = list_mesh_peers(own_index, validator_count).filter(|_| endpoint.has_mesh);
-    indexes.map(|index| &endpoint.links[&Peer::Validator(index)]).collect()
+    indexes.map(|index| &endpoint.links[Peer::Validator(index)]).collect()
 }
 
 /// The next half of the validators, in a ring. Of two opposite ones, only the lower index dials.
@@ -121,7 +110,7 @@ fn list_mesh_peers(
 }
 
 async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
-    let link = &endpoint.links[&peer];
+    let link = &endpoint.links[peer];
     let Some(address) = &link.address else { return };
     let is_validator = matches!(endpoint.credentials.identity, Peer::Validator(_));
     let max_backoff = match (endpoint.credentials.identity, peer) {
@@ -138,23 +127,31 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
         if is_validator && backoff == MAX_BACKOFF {
             let _ = timeout(IDLE_BACKOFF, link.demand.notified()).await;
         }
-        if let Err(error) = dial_peer(&endpoint, link, address).await {
-            report_failure(&endpoint, link, address, &error).await;
+        match dial_peer(&endpoint, link, address).await {
+            // The poller releases the claim when it adds the connection.
+            Ok(Some(connection)) => return endpoint.send_notice(connection).await,
+            Ok(None) => {}
+            Err(error) => endpoint.send_notice(Notice::DialFailed(peer, error)).await,
         }
         backoff = (backoff * 2).clamp(MIN_BACKOFF, max_backoff);
     }
 }
 
-async fn dial_peer(endpoint: &Arc<Endpoint>, link: &Link, address: &str) -> Result<(), ConnectionError> {
+/// Returns `None` if the peer's own dial has connected the link.
+async fn dial_peer(
+    endpoint: &Endpoint,
+    link: &Link,
+    address: &str,
+) -> Result<Option<Notice>, ConnectionError> {
     if link.is_connected() {
-        return Ok(());
+        return Ok(None);
     }
     let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
     let mut stream = connection.map_err(|_| ConnectionError::Timeout(CONNECT_TIMEOUT))??;
     configure_socket(endpoint, &stream)?;
     let expire_handshake = async {
         sleep(RESPONSE_TIMEOUT).await;
-        report_failure(endpoint, link, address, &ConnectionError::Timeout(RESPONSE_TIMEOUT)).await;
+        endpoint.send_notice(Notice::DialFailed(link.peer, ConnectionError::Timeout(RESPONSE_TIMEOUT))).await;
         sleep(HANDSHAKE_TIMEOUT).await;
     };
     let cipher = tokio::select! {
@@ -163,19 +160,11 @@ async fn dial_peer(endpoint: &Arc<Endpoint>, link: &Link, address: &str) -> Resu
         () = expire_handshake => return Err(ConnectionError::Timeout(RESPONSE_TIMEOUT)),
     };
     // If the peer's own dial won the race, the peer discards this unconfirmed connection.
-    if !link.is_connected() {
-        confirm_handshake(&mut stream, &cipher).await?;
-        start_connection(endpoint, link.peer, Direction::Dialed, stream, cipher).await;
+    if link.is_connected() {
+        return Ok(None);
     }
-    Ok(())
-}
-
-async fn report_failure(endpoint: &Endpoint, link: &Link, address: &str, error: &ConnectionError) {
-    let description = format!("cannot connect to {} at {address}: {error}", link.peer);
-    let is_new = link.record_dial_error(description.clone(), &endpoint.events).await;
-    if is_new && !error.is_outage() {
-        tracing::warn!("{description}");
-    }
+    confirm_handshake(&mut stream, &cipher).await?;
+    Ok(Some(Notice::from_handshake(link.peer, Direction::Dialed, stream, cipher)?))
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
-//! The state that a transport's handle and its tasks share.
+//! The state that a transport's handle, its poller and its tasks share.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::runtime::Handle;
@@ -9,17 +9,19 @@ use tokio_util::sync::CancellationToken;
 use wildgate_node::NodeFaults;
 use wildgate_types::Peer;
 
-use crate::event::Event;
 use crate::handshake::Credentials;
 use crate::link::Link;
+use crate::link_table::LinkTable;
+use crate::poller::Notice;
 
 pub(crate) struct Endpoint {
     pub credentials: Credentials,
-    pub links: BTreeMap<Peer, Link>,
+    pub links: LinkTable,
     /// Whether validators connect to each other ahead of need.
     pub has_mesh: bool,
     pub faults: watch::Receiver<NodeFaults>,
-    pub events: mpsc::Sender<Event>,
+    pub notices: mpsc::Sender<Notice>,
+    pub waker: mio::Waker,
     pub runtime: Handle,
     pub shutdown: CancellationToken,
 }
@@ -28,6 +30,28 @@ impl Endpoint {
     pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) -> tokio::task::AbortHandle {
         // Without the box, the wrapping futures reserve space for three copies of `task`.
         self.runtime.spawn(self.shutdown.clone().run_until_cancelled_owned(Box::pin(task))).abort_handle()
+    }
+
+    pub async fn send_notice(&self, notice: Notice) {
+        if self.notices.send(notice).await.is_ok() {
+            self.wake_poller();
+        }
+    }
+
+    pub fn wake_poller(&self) {
+        self.waker.wake().expect("the waker's descriptor is open");
+    }
+
+    /// Writes the frames of `link` that a delay fault holds back, each at its time.
+    pub fn ensure_release_timer(self: &Arc<Self>, link: &Link) {
+        if link.claim_release_timer() {
+            let (endpoint, peer) = (self.clone(), link.peer);
+            self.spawn_task(async move {
+                while let Some(time) = endpoint.links[peer].release_frames() {
+                    tokio::time::sleep_until(time.into()).await;
+                }
+            });
+        }
     }
 
     /// The delay that the link faults add to a message for `peer`; `None` if they drop it.

@@ -3,9 +3,6 @@
 use tokio::sync::mpsc;
 use wildgate_types::{Message, Peer};
 
-/// A connection waits for a free slot in FIFO order, so a flooding peer cannot starve the others.
-pub(crate) const MAX_QUEUED_EVENT_COUNT: usize = 32;
-
 #[derive(Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "nearly all events are messages")]
 pub enum Event {

@@ -44,6 +44,11 @@ pub(crate) fn encode_frame(message: &Message) -> Bytes {
     frame.into()
 }
 
+/// The index of the variant of the message in `frame`.
+pub(crate) fn get_message_tag(frame: &[u8]) -> usize {
+    frame[FRAME_PREFIX_BYTES].into()
+}
+
 pub(crate) struct Encryptor {
     cipher: Arc<StatelessTransportState>,
     nonce: u64,

@@ -5,7 +5,11 @@
 //!
 //! Producers and operators dial all validators and operators at start. So do validators among
 //! themselves, except on very crowded machines, where one dials another when it has a message for it.
+//!
+//! A sender writes to the socket itself, and one [`Poller`] reads all connections. Dials, handshakes and delayed
+//! frames are Tokio tasks.
 
+mod async_poller;
 mod connection;
 mod dialer;
 mod endpoint;
@@ -14,45 +18,38 @@ mod event;
 mod framing;
 mod handshake;
 mod link;
+mod link_table;
 mod listener;
 mod noise;
 mod outbox;
+mod poller;
 mod round_trip;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
-use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wildgate_node::{AddressBook, NodeFaults};
-use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{Committee, Message, NodeKeys, OperatorIndex, Peer, ProducerId};
+use wildgate_types::{Committee, Message, NodeKeys, Peer};
 
+pub use crate::async_poller::AsyncPoller;
 use crate::endpoint::Endpoint;
-use crate::event::MAX_QUEUED_EVENT_COUNT;
 pub use crate::event::{Event, EventReceiver};
 use crate::handshake::Credentials;
-use crate::link::Link;
+use crate::link::{Link, LinkNeed};
+use crate::link_table::LinkTable;
 use crate::noise::ExchangeKey;
-
-/// Totals of the messages of one kind that were accepted for sending.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct TrafficCount {
-    pub message_count: u64,
-    pub byte_count: u64,
-}
-
-#[derive(Default)]
-struct Traffic {
-    sent_by_kind: BTreeMap<&'static str, TrafficCount>,
-    dropped_count: u64,
-}
+pub use crate::poller::Poller;
+use crate::poller::{MAX_QUEUED_NOTICE_COUNT, Notice};
+use crate::traffic::Traffic;
+pub use crate::traffic::TrafficCount;
 
 /// A handle to one node's connections. Dropping its last clone closes them.
 #[derive(Clone)]
@@ -72,16 +69,32 @@ impl Transport {
         listener: Option<TcpListener>,
         faults: watch::Receiver<NodeFaults>,
     ) -> io::Result<(Self, EventReceiver)> {
-        let (events, receiver) = mpsc::channel(MAX_QUEUED_EVENT_COUNT);
-        let links = list_peers(&committee)
-            .filter(|&peer| peer != identity)
-            .map(|peer| (peer, Link::new(identity, peer, dialer::find_address(&addresses, identity, peer))));
+        let (transport, poller) =
+            Self::start_with_poller(committee, identity, keys, addresses, listener, faults)?;
+        let (forwarder, events) = AsyncPoller::new(poller)?.create_forwarder();
+        transport.endpoint.spawn_task(forwarder);
+        Ok((transport, events))
+    }
+
+    /// Like [`Self::start`], for a node that polls the connections itself, on any thread.
+    pub fn start_with_poller(
+        committee: Arc<Committee>,
+        identity: Peer,
+        keys: &NodeKeys,
+        addresses: AddressBook,
+        listener: Option<TcpListener>,
+        faults: watch::Receiver<NodeFaults>,
+    ) -> io::Result<(Self, Poller)> {
+        let (notices, notice_receiver) = mpsc::channel(MAX_QUEUED_NOTICE_COUNT);
+        let poll = mio::Poll::new()?;
+        let create_link = |peer| Link::new(identity, peer, dialer::find_address(&addresses, identity, peer));
         let endpoint = Arc::new(Endpoint {
-            links: links.collect(),
+            links: LinkTable::new(&committee, identity, create_link),
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
             credentials: Credentials { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0) },
             faults,
-            events,
+            notices,
+            waker: mio::Waker::new(poll.registry(), poller::WAKER_TOKEN)?,
             runtime: Handle::current(),
             shutdown: CancellationToken::new(),
         });
@@ -93,7 +106,8 @@ impl Transport {
         dialer::start_initial_dialers(&endpoint);
         endpoint.spawn_task(report_unblocked_peers(endpoint.clone()));
         let guard = Arc::new(endpoint.shutdown.clone().drop_guard());
-        Ok((Self { endpoint, traffic: Arc::default(), _shutdown_guard: guard }, receiver))
+        let poller = Poller::new(endpoint.clone(), poll, notice_receiver);
+        Ok((Self { endpoint, traffic: Arc::default(), _shutdown_guard: guard }, poller))
     }
 
     /// Never blocks. If nothing is queued for `peer`, the message is written before this returns.
@@ -106,25 +120,24 @@ impl Transport {
         let endpoint = &self.endpoint;
         let (frame, now) = (framing::encode_frame(message), Instant::now());
         let (mut message_count, mut dropped_count) = (0, 0);
-        for link in peers.into_iter().filter_map(|peer| endpoint.links.get(&peer)) {
-            let delay = endpoint.sample_delay(link.peer);
-            if delay.is_some_and(|delay| link.send_frame(frame.clone(), now, delay)) {
-                message_count += 1;
-            } else {
-                dropped_count += 1;
-            }
-            dialer::ensure_dialer(endpoint, link);
+        for link in peers.into_iter().filter_map(|peer| endpoint.links.get(peer)) {
+            let send_frame = |delay| link.send_frame(frame.clone(), now, delay);
+            let (is_queued, need) =
+                endpoint.sample_delay(link.peer).map_or((false, LinkNeed::Dialer), send_frame);
+            *if is_queued { &mut message_count } else { &mut dropped_count } += 1;
+            poller::serve_link(endpoint, link, need);
         }
-        let mut traffic = self.traffic.lock();
-        traffic.dropped_count += dropped_count;
-        let count = traffic.sent_by_kind.entry(message.into()).or_default();
-        count.message_count += message_count;
-        count.byte_count += message_count * frame.len() as u64;
+        self.traffic.lock().record_frames(message, &frame, message_count, dropped_count);
+    }
+
+    /// Ends the current or the next wait in [`Poller::poll_sockets`].
+    pub fn wake_poller(&self) {
+        self.endpoint.wake_poller();
     }
 
     /// Drops the messages of several kilobytes that are queued for `peer`, unless their transfer has begun.
     pub fn discard_large_messages(&self, peer: Peer) {
-        self.endpoint.links.get(&peer).into_iter().for_each(Link::discard_large_frames);
+        self.endpoint.links.get(peer).into_iter().for_each(Link::discard_large_frames);
     }
 
     /// Stops dialing and receiving for good, although clones of this handle remain.
@@ -133,7 +146,7 @@ impl Transport {
     }
 
     pub fn is_connected(&self, peer: Peer) -> bool {
-        self.endpoint.links.get(&peer).is_some_and(Link::is_connected)
+        self.endpoint.links.get(peer).is_some_and(Link::is_connected)
     }
 
     /// Whether a peer that is dialed at start is neither connected nor known to be down.
@@ -143,32 +156,26 @@ impl Transport {
 
     /// Why the latest dial to `peer` failed, unless it has connected since.
     pub fn get_dial_error(&self, peer: Peer) -> Option<String> {
-        self.endpoint.links.get(&peer)?.get_dial_error()
+        self.endpoint.links.get(peer)?.get_dial_error()
     }
 
     /// The network's round trip time to a quorum and to the producers. Costs a system call per connection.
     pub fn measure_round_trip(&self) -> Duration {
         let Endpoint { links, credentials: Credentials { committee, .. }, .. } = &*self.endpoint;
-        let read_sample = |peer| links.get(&peer).and_then(Link::read_round_trip).unwrap_or_default();
-        let producers = links.keys().copied().filter(|peer| matches!(peer, Peer::Producer(_)));
+        let read_sample = |peer| links.get(peer).and_then(Link::read_round_trip).unwrap_or_default();
+        let producers = links.iter().map(|link| link.peer).filter(|peer| matches!(peer, Peer::Producer(_)));
         let validators = committee.list_validators().map(Peer::Validator).map(read_sample).collect();
         round_trip::combine_round_trips(validators, committee.get_quorum(), producers.map(read_sample))
     }
 
     pub fn get_sent_counts(&self) -> BTreeMap<&'static str, TrafficCount> {
-        self.traffic.lock().sent_by_kind.clone()
+        self.traffic.lock().list_sent_counts()
     }
 
     /// The messages that were refused by a link fault or by a full queue.
     pub fn get_dropped_count(&self) -> u64 {
         self.traffic.lock().dropped_count
     }
-}
-
-fn list_peers(committee: &Committee) -> impl Iterator<Item = Peer> + use<> {
-    let producers = (0..committee.get_genesis().writers.len() as u16).map(ProducerId).map(Peer::Producer);
-    let operators = (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator);
-    committee.list_validators().map(Peer::Validator).chain(producers).chain(operators)
 }
 
 /// Repeats `Connected` when a block ends, so that the node resends what the peer has missed.
@@ -179,9 +186,7 @@ fn report_unblocked_peers(endpoint: Arc<Endpoint>) -> impl Future<Output = ()> {
         while faults.changed().await.is_ok() {
             let current = faults.borrow_and_update().links.blocked_validators.clone();
             for &index in blocked.iter().filter(|index| !current.contains(index)) {
-                if let Some(link) = endpoint.links.get(&Peer::Validator(index)) {
-                    link.repeat_connected(&endpoint.events).await;
-                }
+                endpoint.send_notice(Notice::Unblocked(Peer::Validator(index))).await;
             }
             blocked = current;
         }

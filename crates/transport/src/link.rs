@@ -3,17 +3,15 @@
 //! Two nodes that dial each other at once may disagree on which connection is newer, so neither
 //! closes the other's: a link reads from both and writes to the newer one.
 
-use std::io;
-use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc};
-use tokio::time::Instant;
+use tokio::sync::Notify;
 use wildgate_types::Peer;
 use wildgate_types::limits::{MAX_EXPANSION_FACTOR, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 
+use crate::error::ConnectionError;
 use crate::event::Event;
 use crate::outbox::{FlushOutcome, Outbox, Writer};
 use crate::round_trip::read_round_trip;
@@ -32,12 +30,16 @@ pub(crate) enum Direction {
     Accepted,
 }
 
-/// Identifies a connection, and wakes its task when it has frames to write or has been replaced.
-pub(crate) type ConnectionSignal = Arc<Notify>;
+/// What a link needs after a call.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum LinkNeed {
+    Nothing,
+    Dialer,
+    ReleaseTimer,
+}
 
 pub(crate) struct Connection {
     pub direction: Direction,
-    pub signal: ConnectionSignal,
     pub writer: Writer,
 }
 
@@ -57,26 +59,31 @@ struct LinkState {
     /// At most one per direction, the newest last.
     connections: Vec<Connection>,
     has_dialer: bool,
+    has_release_timer: bool,
     is_down: bool,
     dial_error: Option<String>,
 }
 
 impl LinkState {
-    fn find_connection(&self, signal: &ConnectionSignal) -> Option<usize> {
-        self.connections.iter().position(|connection| Arc::ptr_eq(&connection.signal, signal))
-    }
-
-    fn mark_down(&mut self, peer: Peer, permit: mpsc::Permit<'_, Event>) {
-        if self.connections.is_empty() && !self.is_down {
+    fn mark_down(&mut self, peer: Peer) -> Option<Event> {
+        (self.connections.is_empty() && !self.is_down).then(|| {
             self.is_down = true;
             self.outbox = Outbox::default();
-            permit.send(Event::Disconnected(peer));
+            Event::Disconnected(peer)
+        })
+    }
+
+    /// Writes to the newest connection, and returns the time of a delayed frame. The poller sees a failed
+    /// socket at its next read, and a full one when it drains.
+    fn flush_outbox(&mut self, now: Instant) -> Option<Instant> {
+        match self.connections.last_mut()?.writer.flush_outbox(&mut self.outbox, now) {
+            Ok(FlushOutcome::DelayedUntil(time)) => Some(time),
+            _ => None,
         }
     }
 }
 
-// Each state change reserves its event slot first and sends under the lock, so that the order of
-// the events is the order of the changes.
+// Only the poller adds and removes connections, so the order of its events is the order of the changes.
 impl Link {
     pub fn new(identity: Peer, peer: Peer, address: Option<String>) -> Self {
         let is_producer = matches!(identity, Peer::Producer(_));
@@ -101,82 +108,92 @@ impl Link {
     }
 
     /// Returns `false` if the frame was dropped.
-    pub fn send_frame(&self, frame: Bytes, now: Instant, delay: Duration) -> bool {
+    pub fn send_frame(&self, frame: Bytes, now: Instant, delay: Duration) -> (bool, LinkNeed) {
         let release_time = now + delay.min(MAX_DELAY);
-        let LinkState { outbox, connections, is_down, .. } = &mut *self.state.lock();
-        let Some(connection) = connections.last_mut() else {
+        let state = &mut *self.state.lock();
+        if state.connections.is_empty() {
             self.demand.notify_one();
-            outbox.rewind_queue(now);
-            let byte_limit = if *is_down { MAX_DOWN_PEER_QUEUED_BYTES } else { self.byte_limit };
-            let is_queueable = self.address.is_some() && (!*is_down || frame.len() <= byte_limit);
-            return is_queueable && outbox.push_frame(frame, release_time, byte_limit);
-        };
-        let is_queued = outbox.push_frame(frame, release_time, self.byte_limit);
-        if !matches!(connection.writer.flush_outbox(outbox, now), Ok(FlushOutcome::Drained)) {
-            connection.signal.notify_one();
+            state.outbox.rewind_queue(now);
+            let byte_limit = if state.is_down { MAX_DOWN_PEER_QUEUED_BYTES } else { self.byte_limit };
+            let is_queueable = self.address.is_some() && (!state.is_down || frame.len() <= byte_limit);
+            return (
+                is_queueable && state.outbox.push_frame(frame, release_time, byte_limit),
+                LinkNeed::Dialer,
+            );
         }
-        is_queued
+        let is_queued = state.outbox.push_frame(frame, release_time, self.byte_limit);
+        (is_queued, state.flush_outbox(now).map_or(LinkNeed::Nothing, |_| LinkNeed::ReleaseTimer))
     }
 
     pub fn discard_large_frames(&self) {
         self.state.lock().outbox.discard_large_frames();
     }
 
-    /// Writes queued frames if the connection is the newest. Returns `None` if it was replaced.
-    pub fn flush_connection(&self, signal: &ConnectionSignal) -> Option<io::Result<FlushOutcome>> {
+    /// Continues after a socket has drained. An older connection only finishes what it has encrypted.
+    pub fn flush_connections(&self) -> LinkNeed {
         let state = &mut *self.state.lock();
-        let index = state.find_connection(signal)?;
-        let mut empty_outbox = Outbox::default();
-        let outbox = if index + 1 == state.connections.len() { &mut state.outbox } else { &mut empty_outbox };
-        Some(state.connections[index].writer.flush_outbox(outbox, Instant::now()))
+        if state.outbox.is_empty() && state.connections.iter().all(|connection| connection.writer.is_idle()) {
+            return LinkNeed::Nothing;
+        }
+        let now = Instant::now();
+        if let [older, _] = &mut state.connections[..] {
+            let _ = older.writer.flush_outbox(&mut Outbox::default(), now);
+        }
+        state.flush_outbox(now).map_or(LinkNeed::Nothing, |_| LinkNeed::ReleaseTimer)
     }
 
-    pub async fn add_connection(&self, connection: Connection, events: &mpsc::Sender<Event>) {
-        let Ok(permit) = events.reserve().await else { return };
+    /// Returns the directions of the connections that `connection` replaces.
+    pub fn add_connection(&self, connection: Connection) -> Vec<Direction> {
         let mut state = self.state.lock();
+        state.has_dialer &= connection.direction != Direction::Dialed;
         // A connection that stops in the middle of a frame can never carry another.
         let is_mid_frame = state.outbox.is_mid_frame();
         let is_replaced = |old: &mut Connection| is_mid_frame || old.direction == connection.direction;
-        state.connections.extract_if(.., is_replaced).for_each(|old| old.signal.notify_one());
+        let replaced = state.connections.extract_if(.., is_replaced).map(|old| old.direction).collect();
         state.connections.reserve_exact(1);
         state.connections.push(connection);
         state.outbox.rewind_queue(Instant::now());
         (state.is_down, state.dial_error) = (false, None);
-        permit.send(Event::Connected(self.peer));
+        replaced
     }
 
-    pub async fn remove_connection(&self, signal: &ConnectionSignal, events: &mpsc::Sender<Event>) {
-        let Ok(permit) = events.reserve().await else { return };
+    pub fn remove_connection(&self, direction: Direction) -> Option<Event> {
         let mut state = self.state.lock();
-        let Some(index) = state.find_connection(signal) else { return };
+        let index = state.connections.iter().position(|connection| connection.direction == direction)?;
         state.connections.remove(index);
-        match state.connections.last() {
-            None => state.mark_down(self.peer, permit),
-            Some(remaining) => {
-                remaining.signal.notify_one();
-                if index == state.connections.len() {
-                    state.outbox.rewind_queue(Instant::now());
-                }
-                // Frames in either direction may have been lost with the removed connection.
-                permit.send(Event::Connected(self.peer));
-            }
+        if state.connections.is_empty() {
+            return state.mark_down(self.peer);
         }
+        if index == state.connections.len() {
+            state.outbox.rewind_queue(Instant::now());
+        }
+        // Frames in either direction may have been lost with the removed connection.
+        Some(Event::Connected(self.peer))
     }
 
-    pub async fn repeat_connected(&self, events: &mpsc::Sender<Event>) {
-        let Ok(permit) = events.reserve().await else { return };
-        let state = self.state.lock();
-        if !state.connections.is_empty() {
-            permit.send(Event::Connected(self.peer));
-        }
-    }
-
-    /// Returns whether `error` differs from the previous one.
-    pub async fn record_dial_error(&self, error: String, events: &mpsc::Sender<Event>) -> bool {
-        let Ok(permit) = events.reserve().await else { return false };
+    pub fn record_dial_error(&self, error: &ConnectionError) -> Option<Event> {
+        let description = format!("cannot connect to {} at {}: {error}", self.peer, self.address.as_ref()?);
         let mut state = self.state.lock();
-        state.mark_down(self.peer, permit);
-        state.connections.is_empty() && state.dial_error.replace(error.clone()) != Some(error)
+        if state.connections.is_empty() && state.dial_error.as_ref() != Some(&description) {
+            if !error.is_outage() {
+                tracing::warn!("{description}");
+            }
+            state.dial_error = Some(description);
+        }
+        state.mark_down(self.peer)
+    }
+
+    /// Returns `true` if the link has no task for its delayed frames; the caller must then start one.
+    pub fn claim_release_timer(&self) -> bool {
+        !std::mem::replace(&mut self.state.lock().has_release_timer, true)
+    }
+
+    /// Writes the delayed frames that are due. Returns the time of the next one, or else that task must end.
+    pub fn release_frames(&self) -> Option<Instant> {
+        let mut state = self.state.lock();
+        let next_time = state.flush_outbox(Instant::now());
+        state.has_release_timer = next_time.is_some();
+        next_time
     }
 
     /// Returns `true` if the link needs a dial task; the caller must then start one.

@@ -11,10 +11,10 @@ use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
 use crate::connection::configure_socket;
-use crate::dialer::start_connection;
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::link::Direction;
+use crate::poller::Notice;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pending handshakes beyond one per peer. The oldest is evicted, so idle sockets cannot lock peers out.
@@ -55,10 +55,11 @@ async fn authenticate_peer(
 ) {
     let handshake = timeout(HANDSHAKE_TIMEOUT, async {
         configure_socket(&endpoint, &stream)?;
-        endpoint.credentials.accept_handshake(&mut stream).await
+        let (peer, cipher) = endpoint.credentials.accept_handshake(&mut stream).await?;
+        Ok(Notice::from_handshake(peer, Direction::Accepted, stream, cipher)?)
     });
     match handshake.await.unwrap_or(Err(ConnectionError::Timeout(HANDSHAKE_TIMEOUT))) {
-        Ok((peer, cipher)) => start_connection(&endpoint, peer, Direction::Accepted, stream, cipher).await,
+        Ok(connection) => endpoint.send_notice(connection).await,
         Err(error) => {
             if !error.is_outage() && refusal_count.fetch_add(1, Ordering::Relaxed) < MAX_LOGGED_REFUSAL_COUNT
             {

@@ -1,13 +1,12 @@
 //! The frames that wait for one peer, and the socket half that writes them.
 
 use std::collections::VecDeque;
-use std::io;
+use std::io::{self, Write as _};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::{Buf, Bytes};
-use tokio::net::tcp::OwnedWriteHalf;
-use tokio::time::Instant;
+use mio::net::TcpStream;
 
 use crate::framing::{Encryptor, MAX_CHUNK_PLAINTEXT_BYTES};
 
@@ -62,6 +61,10 @@ impl Outbox {
         self.byte_count = self.frames.iter().map(|frame| frame.bytes.len()).sum();
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
     pub fn is_mid_frame(&self) -> bool {
         self.front_offset > 0
     }
@@ -99,18 +102,22 @@ impl Outbox {
 }
 
 pub(crate) struct Writer {
-    socket: Arc<OwnedWriteHalf>,
+    socket: Arc<TcpStream>,
     encryptor: Encryptor,
     unsent: Bytes,
 }
 
 impl Writer {
-    pub fn new(socket: Arc<OwnedWriteHalf>, encryptor: Encryptor) -> Self {
+    pub fn new(socket: Arc<TcpStream>, encryptor: Encryptor) -> Self {
         Self { socket, encryptor, unsent: Bytes::new() }
     }
 
-    pub fn get_stream(&self) -> &tokio::net::TcpStream {
-        (*self.socket).as_ref()
+    pub fn get_stream(&self) -> &TcpStream {
+        &self.socket
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unsent.is_empty()
     }
 
     /// Writes the released frames of `outbox` until the socket would block.
@@ -124,7 +131,7 @@ impl Writer {
                     Some(_) => self.unsent = outbox.encrypt_released_frames(&mut self.encryptor, now),
                 }
             }
-            match self.socket.try_write(&self.unsent) {
+            match self.socket.as_ref().write(&self.unsent) {
                 Ok(byte_count) => self.unsent.advance(byte_count),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     return Ok(FlushOutcome::SocketFull);

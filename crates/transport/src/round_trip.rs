@@ -1,15 +1,12 @@
 //! Reads the network's round trip time from the kernel, whose samples exclude this process's delays.
 
+use std::os::fd::AsRawFd;
 use std::time::Duration;
-
-use tokio::net::TcpStream;
 
 /// The smallest round trip time of the connection's last few minutes; `None` before the first sample.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe wrapper offers TCP_INFO")]
-pub(crate) fn read_round_trip(stream: &TcpStream) -> Option<Duration> {
-    use std::os::fd::AsRawFd;
-
+pub(crate) fn read_round_trip(stream: &impl AsRawFd) -> Option<Duration> {
     // SAFETY: `tcp_info` has only integer fields, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -27,7 +24,7 @@ pub(crate) fn read_round_trip(stream: &TcpStream) -> Option<Duration> {
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn read_round_trip(_stream: &TcpStream) -> Option<Duration> {
+pub(crate) fn read_round_trip(_stream: &impl AsRawFd) -> Option<Duration> {
     None
 }
 
@@ -58,10 +55,10 @@ mod tests {
     }
 
     #[cfg(target_os = "linux")]
-    #[tokio::test]
-    async fn reads_the_handshake_sample_of_a_new_connection() {
+    #[test]
+    fn reads_the_handshake_sample_of_a_new_connection() {
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-        let stream = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let stream = std::net::TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         assert!(read_round_trip(&stream).is_some_and(|time| time < Duration::from_secs(60)));
     }
 }

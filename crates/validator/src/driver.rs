@@ -1,44 +1,55 @@
-//! The event loop: passes inputs to the state machine, and applies its outputs in a safe order.
+//! The voting thread's poll loop: passes inputs to the state machine, and applies its outputs in a safe order.
+//!
+//! A follower's block takes five system calls: one poll, read, write, sync and send.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::Context;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep_until};
 use wildgate_adversary::Participant;
-use wildgate_consensus::{ChainState, Envelope, Event, Input, Now, Output, Phase, ReplicaConfig, Restored};
-use wildgate_node::{NodeConfig, NodeFaults, NodeReport, get_unix_time_ms};
+use wildgate_consensus::{ChainState, Envelope, Input, Now, Output, Phase, ReplicaConfig, Restored};
+use wildgate_node::{NodeConfig, NodeFaults, get_unix_time_ms};
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::LogReader;
-use wildgate_transport::{Event as TransportEvent, EventReceiver};
+use wildgate_transport::{Event as TransportEvent, Poller};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
-use wildgate_types::{BlockData, BlsSigner, Committee, Message, Peer, SyncResponse, ValidatorIndex, View};
+use wildgate_types::{
+    BlockData, BlsSigner, CommittedSegment, Committee, Message, Peer, SyncResponse, ValidatorIndex,
+};
 
 use crate::Validator;
+use crate::events::EventRecorder;
 use crate::offload::run_at_low_priority;
+use crate::report::DriverStatus;
+use crate::requests::DriverRequest;
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
-/// A report that is nearly due goes out with any input, which saves an idle validator a wake-up.
-const REPORT_SLACK: Duration = Duration::from_millis(300);
-/// The round trip time is measured at doubling intervals up to this one, since it rarely changes.
+/// The round trip time is measured at doubling intervals between these, since it rarely changes.
+const MIN_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(30);
-/// Hostile peers can cause rejections without end, and must not fill the disk with log lines.
-const MAX_LOGGED_REJECTION_COUNT: u32 = 100;
+/// The inputs that are ready share one sync, unless they take longer than this.
+const MAX_SYNC_DELAY: Duration = Duration::from_millis(1);
+
+/// A sync that an output has asked for.
+struct PendingSync {
+    request_time: Duration,
+    /// All messages wait, since any later one may contain a signature that the sync makes durable.
+    envelopes: Vec<Envelope>,
+    /// When the first proposal arrived whose vote waits.
+    arrival_time: Option<SystemTime>,
+}
 
 pub(crate) struct Driver {
     validator: Arc<Validator>,
     participant: Participant,
-    events: EventReceiver,
+    poller: Poller,
+    faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
+    pending_sync: Option<PendingSync>,
     start_time: Instant,
-    report: watch::Sender<NodeReport>,
-    next_report_time: Duration,
     next_round_trip_time: Duration,
-    /// The phase and whether the validator abstains, as last reported.
-    reported_state: Option<(Phase, bool)>,
-    view: View,
-    logged_rejection_count: u32,
+    status: Option<DriverStatus>,
+    recorder: EventRecorder,
 }
 
 fn read_clock(start_time: Instant) -> Now {
@@ -71,80 +82,95 @@ impl Driver {
         validator: Arc<Validator>,
         participant: Participant,
         start_time: Instant,
-        events: EventReceiver,
-        report: watch::Sender<NodeReport>,
+        poller: Poller,
+        faults: watch::Receiver<NodeFaults>,
     ) -> Self {
-        validator.chain_index.set_view(participant.get_view(), participant.get_leader());
-        for name in
-            ["blocks_committed", "blocks_proposed", "timeout_certificates", "views_entered", "views_led"]
-        {
-            validator.counters.set_count(name, "", 0);
-        }
-        Self {
+        let mut driver = Self {
+            recorder: EventRecorder::new(&validator, &participant),
             validator,
-            view: participant.get_view(),
             participant,
-            events,
+            poller,
+            faults,
             shard_requests: RequestQueue::default(),
+            pending_sync: None,
             start_time,
-            report,
-            next_report_time: Duration::ZERO,
             next_round_trip_time: Duration::ZERO,
-            reported_state: None,
-            logged_rejection_count: 0,
-        }
+            status: None,
+        };
+        driver.apply_faults();
+        driver
     }
 
-    pub async fn run_event_loop(
-        mut self,
-        early_events: Vec<TransportEvent>,
-        mut faults: watch::Receiver<NodeFaults>,
-    ) -> anyhow::Result<()> {
-        let validator = self.validator.clone();
-        self.apply_faults(&mut faults)?;
+    pub fn run_event_loop(mut self, early_events: Vec<TransportEvent>) -> anyhow::Result<()> {
+        self.handle_input(Input::Timer)?;
         early_events.into_iter().try_for_each(|event| self.handle_transport_event(event))?;
-        let mut timer = std::pin::pin!(sleep_until(self.start_time));
-        let mut repair_end = std::pin::pin!(validator.repair.wait_for_initial_repair());
-        let mut is_repaired = false;
         loop {
-            self.update_round_trip()?;
-            // Messages come before the timer: after a stall they may show that the view is healthy.
-            tokio::select! {
-                biased;
-                () = &mut repair_end, if !is_repaired => {
-                    is_repaired = true;
-                    self.handle_input(Input::ShardsRepaired)?;
-                }
-                Ok(()) = faults.changed() => self.apply_faults(&mut faults)?,
-                event = self.events.recv() => self.handle_transport_event(event.context("the transport stopped")?)?,
-                () = &mut timer => self.handle_input(Input::Timer)?,
-                () = validator.read_requested.notified() => {
-                    self.handle_input(Input::ReadRequested)?;
-                    validator.chain_settled.notify_waiters();
-                }
-                // Yielding lets the sockets be read, so a proposal waits for at most two responses.
-                () = tokio::task::yield_now(), if !self.shard_requests.is_empty() => self.serve_shard_request(),
+            self.finish_sync()?;
+            // One response per pass, so that a proposal waits for at most one.
+            if !self.shard_requests.is_empty() {
+                self.serve_shard_request();
             }
-            let deadline = self.start_time + self.participant.get_next_deadline().min(self.next_report_time);
-            if timer.deadline() != deadline || timer.is_elapsed() {
-                timer.as_mut().reset(deadline);
-            }
+            let deadline = if self.shard_requests.is_empty() {
+                self.participant.get_next_deadline().min(self.next_round_trip_time)
+            } else {
+                Duration::ZERO
+            };
+            let timeout = deadline.saturating_sub(self.start_time.elapsed());
+            self.poller.poll_sockets(timeout).context("cannot poll the peers")?;
+            self.run_pass()?;
         }
     }
 
-    fn update_round_trip(&mut self) -> anyhow::Result<()> {
+    fn run_pass(&mut self) -> anyhow::Result<()> {
         let now = self.start_time.elapsed();
-        if now < self.next_round_trip_time {
-            return Ok(());
+        if self.validator.requests.take_request(DriverRequest::ApplyFaults) {
+            self.handle_request(DriverRequest::ApplyFaults)?;
         }
-        self.next_round_trip_time = now + now.clamp(REPORT_INTERVAL, MAX_ROUND_TRIP_INTERVAL);
-        self.handle_input(Input::RoundTripMeasured(self.validator.transport.measure_round_trip()))
+        // Messages come before the timer: after a stall they may show that the view is healthy.
+        while let Some(event) = self.poller.take_event() {
+            self.handle_transport_event(event)?;
+            if self
+                .pending_sync
+                .as_ref()
+                .is_some_and(|sync| self.start_time.elapsed() > sync.request_time + MAX_SYNC_DELAY)
+            {
+                self.finish_sync()?;
+            }
+        }
+        if now >= self.participant.get_next_deadline() {
+            self.handle_input(Input::Timer)?;
+        }
+        // No vote waits for the rest.
+        self.finish_sync()?;
+        for request in self.validator.requests.take_requests() {
+            self.handle_request(request)?;
+        }
+        if now >= self.next_round_trip_time {
+            self.next_round_trip_time = now + now.clamp(MIN_ROUND_TRIP_INTERVAL, MAX_ROUND_TRIP_INTERVAL);
+            self.handle_input(Input::RoundTripMeasured(self.validator.transport.measure_round_trip()))?;
+        }
+        Ok(())
     }
 
-    fn apply_faults(&mut self, faults: &mut watch::Receiver<NodeFaults>) -> anyhow::Result<()> {
-        self.participant.set_hostility(faults.borrow_and_update().hostility.clone());
+    #[cold]
+    fn handle_request(&mut self, request: DriverRequest) -> anyhow::Result<()> {
+        match request {
+            DriverRequest::ApplyFaults => {
+                self.apply_faults();
+                self.handle_input(Input::Timer)
+            }
+            DriverRequest::FinishRepair => self.handle_input(Input::ShardsRepaired),
+            DriverRequest::VerifyChain => {
+                self.handle_input(Input::ReadRequested)?;
+                self.validator.chain_verified.notify_waiters();
+                Ok(())
+            }
+        }
+    }
+
+    fn apply_faults(&mut self) {
+        self.participant.set_hostility(self.faults.borrow().hostility.clone());
         *self.validator.forger.lock() = self.participant.get_response_forger();
-        self.handle_input(Input::Timer)
     }
 
     fn handle_transport_event(&mut self, event: TransportEvent) -> anyhow::Result<()> {
@@ -176,6 +202,13 @@ impl Driver {
             TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {
                 return run_at_low_priority(|| self.handle_input(Input::Message(peer, message)))?;
             }
+            TransportEvent::Message(peer, message @ Message::Proposal(_)) => {
+                self.handle_input(Input::Message(peer, message))?;
+                if let Some(sync) = &mut self.pending_sync {
+                    sync.arrival_time = sync.arrival_time.or(self.poller.get_arrival_time());
+                }
+                return Ok(());
+            }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
             TransportEvent::Connected(peer) => Input::Connected(peer),
             TransportEvent::Disconnected(peer) => Input::Disconnected(peer),
@@ -195,31 +228,56 @@ impl Driver {
         let now = read_clock(self.start_time);
         self.participant.handle_input(now, input, &self.validator.reader);
         let output = self.participant.take_output();
-        self.apply_output(output)?;
-        self.publish_state(now.elapsed);
+        self.apply_output(now.elapsed, output)
+    }
+
+    fn apply_output(&mut self, now: Duration, output: Output) -> anyhow::Result<()> {
+        let Output { messages, records, must_sync, durable_messages, committed, events } = output;
+        match &mut self.pending_sync {
+            Some(sync) => sync.envelopes.extend(messages.into_iter().chain(durable_messages)),
+            None => {
+                self.send_envelopes(messages);
+                let sync = PendingSync { request_time: now, envelopes: durable_messages, arrival_time: None };
+                self.pending_sync = must_sync.then_some(sync);
+            }
+        }
+        if !records.is_empty() {
+            self.validator.log.lock().append(&records)?;
+        }
+        if !committed.is_empty() {
+            self.publish_commits(&committed);
+        }
+        // Before the events, so that no report counts a lost voting state and still shows it intact.
+        let status = DriverStatus::read_status(&self.participant);
+        if self.status != Some(status) {
+            status.publish_change(self.status.replace(status), &self.validator);
+        }
+        events.into_iter().try_for_each(|event| self.recorder.record_event(&self.validator, event))
+    }
+
+    /// Makes the log durable if an output has asked for that, and sends what waited for it.
+    fn finish_sync(&mut self) -> anyhow::Result<()> {
+        while let Some(PendingSync { envelopes, arrival_time, .. }) = self.pending_sync.take() {
+            self.validator.log.lock().sync()?;
+            self.send_envelopes(envelopes);
+            if let Some(Ok(delay)) = arrival_time.map(|time| time.elapsed()) {
+                self.validator.vote_delays.lock().record_delay(delay);
+                self.handle_input(Input::VoteDelayMeasured(delay))?;
+            }
+        }
         Ok(())
     }
 
-    fn apply_output(&mut self, output: Output) -> anyhow::Result<()> {
-        let Output { messages, records, must_sync, durable_messages, committed, events } = output;
-        self.send_envelopes(messages);
-        {
-            let mut log = self.validator.log.lock();
-            log.append(&records)?;
-            if must_sync {
-                log.sync()?;
-            }
-        }
-        self.send_envelopes(durable_messages);
+    #[inline(never)]
+    fn publish_commits(&self, segments: &[CommittedSegment]) {
         let Validator { chain_index, counters, reader, repair, .. } = &*self.validator;
-        for segment in &committed {
+        for segment in segments {
             segment.blocks.iter().for_each(|block| chain_index.append_block(block));
             counters.add_count("blocks_committed", "", segment.blocks.len() as u64);
         }
-        if !committed.is_empty() && reader.count_missing_heights() > 0 {
+        if reader.count_missing_heights() > 0 {
             repair.request_repair();
         }
-        events.into_iter().try_for_each(|event| self.record_event(event))
     }
 
     fn send_envelopes(&self, envelopes: Vec<Envelope>) {
@@ -228,6 +286,7 @@ impl Driver {
         }
     }
 
+    #[cold]
     fn serve_shard_request(&mut self) {
         let Some(request) = self.shard_requests.pop_request() else { return };
         let blocks = request.collect_shards(|height| match self.validator.reader.read_data(height)? {
@@ -240,79 +299,5 @@ impl Driver {
         if let Some(blocks) = self.participant.edit_shard_response(blocks) {
             self.validator.transport.send(request.peer, &request.build_response(blocks));
         }
-    }
-
-    fn record_event(&mut self, event: Event) -> anyhow::Result<()> {
-        let Validator { counters, chain_index, evidence, index, .. } = &*self.validator;
-        match event {
-            Event::EnteredView { view, leader } => {
-                tracing::debug!("entered view {view} of leader {leader}");
-                chain_index.set_view(view, leader);
-                let previous = std::mem::replace(&mut self.view, view);
-                counters.add_count("views_entered", "", 1);
-                counters.add_count("views_led", "", (leader == *index).into());
-                // Each attempt after the first is started by one certificate.
-                let seen_attempt = if previous.epoch == view.epoch { previous.attempt } else { 0 };
-                counters.add_count(
-                    "timeout_certificates",
-                    "",
-                    view.attempt.saturating_sub(seen_attempt).into(),
-                );
-            }
-            Event::TimedOut { view, cause } => {
-                tracing::debug!("timed out in view {view}: {cause:?}");
-                counters.add_count("timeouts", cause.into(), 1);
-            }
-            Event::Proposed { rank } => {
-                tracing::debug!("proposed in view {} at step {}", rank.view, rank.step);
-                counters.add_count("blocks_proposed", "", 1);
-            }
-            Event::LostVotingState => {
-                tracing::warn!("the voting state is missing or old; abstaining until a later view");
-                counters.add_count("voting_state_losses", "", 1);
-            }
-            Event::Misconduct(misconduct) => {
-                counters.add_count("misconduct", (&*misconduct).into(), 1);
-                evidence.lock().insert_misconduct(*misconduct)?;
-            }
-            Event::Rejected { peer, violation } => {
-                counters.add_count("messages_rejected", (&violation).into(), 1);
-                if self.logged_rejection_count < MAX_LOGGED_REJECTION_COUNT {
-                    self.logged_rejection_count += 1;
-                    tracing::warn!("rejected a message from {peer}: {violation}");
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Tells the repair, the HTTP routes and the supervisor of a new phase, and refreshes the report.
-    fn publish_state(&mut self, now: Duration) {
-        let Validator { chain_index, repair, .. } = &*self.validator;
-        let state @ (phase, is_recovering) = (self.participant.get_phase(), self.participant.is_recovering());
-        let is_changed = self.reported_state.replace(state) != Some(state);
-        // A fault on "leader" must find the present one, so a new leader reports at once.
-        let is_new_leader = self.participant.get_leader() == self.validator.index
-            && self.report.borrow().view != self.participant.get_view();
-        if !is_changed && !is_new_leader && now + REPORT_SLACK < self.next_report_time {
-            return;
-        }
-        let pending = (phase != Phase::Active).then(|| phase.to_string());
-        if is_changed {
-            tracing::info!(height = %chain_index.get_committed_height(), is_recovering, "{phase}");
-            chain_index.set_pending(pending.clone());
-            if phase >= Phase::Repairing {
-                repair.start_repair();
-            }
-        }
-        self.next_report_time = now + REPORT_INTERVAL;
-        self.report.send_replace(NodeReport {
-            is_ready: pending.is_none(),
-            pending: pending.or_else(|| is_recovering.then(|| "recovering voting state".to_owned())),
-            committed_height: chain_index.get_committed_height(),
-            view: self.participant.get_view(),
-            leader: Some(self.participant.get_leader()),
-            counters: self.validator.list_counters(),
-        });
     }
 }

@@ -1,4 +1,4 @@
-//! The validator's HTTP port: the shared read routes over its own log, and its stored evidence.
+//! The validator's HTTP port: the shared read routes over its own log, and its proofs of misconduct.
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;
@@ -22,9 +22,10 @@ use wildgate_server::{
 use wildgate_types::{BatchHeader, Blob, Block, CommitProof, Height, History, Peer};
 
 use crate::Validator;
-use crate::evidence::EvidenceEntry;
 use crate::forged_responses::{ForgingEditor, answer_write};
+use crate::misconduct::MisconductEntry;
 use crate::offload::run_computation;
+use crate::requests::DriverRequest;
 
 /// Each read holds a whole batch in memory, and may send requests to a quarter of the validators.
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
@@ -43,8 +44,9 @@ struct ShardSource {
 }
 
 #[derive(Serialize)]
-struct EvidenceList {
-    evidence: Vec<EvidenceEntry>,
+struct MisconductList {
+    #[serde(rename = "evidence")]
+    entries: Vec<MisconductEntry>,
 }
 
 pub(crate) async fn serve_routes(
@@ -60,23 +62,23 @@ pub(crate) async fn serve_routes(
         max_response_bytes: MAX_RESPONSE_BYTES,
     };
     let read_router = build_read_router(validator.chain_index.clone(), Arc::new(source), limits)
-        .layer(map_request_with_state(validator.clone(), settle_chain));
+        .layer(map_request_with_state(validator.clone(), verify_chain));
     let read_router = observe_app_reads(read_router, Peer::Validator(validator.index), recorder);
     let router =
-        Router::new().route("/v1/evidence", get(list_evidence)).route("/v1/records", post(answer_write));
+        Router::new().route("/v1/evidence", get(list_misconduct)).route("/v1/records", post(answer_write));
     serve_http(listener, read_router.merge(router.with_state(validator)), &access).await
 }
 
 /// Lets a read see every commit that the validator holds a proof for, verified or not until now.
-async fn settle_chain(State(validator): State<Arc<Validator>>, request: Request) -> Request {
-    let settled = validator.chain_settled.notified();
-    validator.read_requested.notify_one();
-    settled.await;
+async fn verify_chain(State(validator): State<Arc<Validator>>, request: Request) -> Request {
+    let verified = validator.chain_verified.notified();
+    validator.send_request(DriverRequest::VerifyChain);
+    verified.await;
     request
 }
 
-async fn list_evidence(State(validator): State<Arc<Validator>>) -> Json<EvidenceList> {
-    Json(EvidenceList { evidence: validator.evidence.lock().list_entries() })
+async fn list_misconduct(State(validator): State<Arc<Validator>>) -> Json<MisconductList> {
+    Json(MisconductList { entries: validator.misconduct.lock().list_entries() })
 }
 
 impl ShardSource {
@@ -158,6 +160,13 @@ impl LogSource for ShardSource {
 
     fn list_counters(&self) -> BTreeMap<String, u64> {
         self.validator.list_counters()
+    }
+
+    fn list_gauges(&self) -> Vec<(&'static str, u64)> {
+        vec![(
+            "vote_delay_microseconds",
+            self.validator.vote_delays.lock().compute_median().as_micros() as u64,
+        )]
     }
 
     fn get_editor(&self) -> Option<Arc<dyn ResponseEditor>> {

@@ -1,15 +1,20 @@
-//! The validator process: the IO around one consensus state machine, on one thread.
+//! The validator process: the IO around one consensus state machine.
 //!
-//! Three futures share the thread: the driver, which votes; the shard repair; and the HTTP server.
+//! One thread votes: its driver polls the peer connections, writes the log and sends, with no async runtime. The
+//! main thread, at a lower priority, runs the rest: HTTP, the shard repair, handshakes and reports.
 
 mod counters;
 mod driver;
-mod evidence;
+mod events;
 mod forged_responses;
 mod http;
+mod misconduct;
 mod offload;
 mod repair;
+mod report;
+mod requests;
 mod restore;
+mod vote_delays;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,21 +22,24 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
-use wildgate_node::{NodeConfig, NodeContext};
+use wildgate_node::{NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority};
 use wildgate_server::ChainIndex;
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
-use wildgate_transport::{Event, EventReceiver, Transport};
+use wildgate_transport::{AsyncPoller, Event, Transport};
 use wildgate_types::{Committee, LogRecord, Peer, ValidatorIndex, VotingState};
 
 use crate::counters::Counters;
 use crate::driver::Driver;
-use crate::evidence::EvidenceStore;
+use crate::misconduct::MisconductStore;
 use crate::repair::RepairControl;
+use crate::report::{DriverStatus, publish_reports};
+use crate::requests::{DriverRequest, PendingRequests};
 use crate::restore::{RestoredLog, restore_log};
+use crate::vote_delays::VoteDelays;
 
 /// What the driver, the repair and the HTTP routes share.
 struct Validator {
@@ -45,10 +53,12 @@ struct Validator {
     own_shard_fetcher: OwnShardFetcher,
     copy_fetcher: CopyFetcher,
     repair: RepairControl,
-    /// An HTTP reader asks the driver to verify its deferred certificates, and waits for `chain_settled`.
-    read_requested: Notify,
-    chain_settled: Notify,
-    evidence: Mutex<EvidenceStore>,
+    requests: PendingRequests,
+    /// Answers `DriverRequest::VerifyChain`.
+    chain_verified: Notify,
+    status: watch::Sender<Option<DriverStatus>>,
+    misconduct: Mutex<MisconductStore>,
+    vote_delays: Mutex<VoteDelays>,
     counters: Counters,
     behavior_counters: BehaviorCounters,
     /// Set while `lie_to_clients` is in force.
@@ -56,6 +66,12 @@ struct Validator {
 }
 
 impl Validator {
+    fn send_request(&self, request: DriverRequest) {
+        if self.requests.insert_request(request) {
+            self.transport.wake_poller();
+        }
+    }
+
     fn list_counters(&self) -> BTreeMap<String, u64> {
         let mut counters = self.counters.list_totals(&self.transport);
         counters.extend(self.behavior_counters.list_counts());
@@ -74,7 +90,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
     let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee)?;
     write_genesis_state(&mut log, &mut config, &committee)?;
     let addresses = std::mem::take(&mut config.addresses);
-    let (transport, mut events) = Transport::start(
+    let (transport, poller) = Transport::start_with_poller(
         committee.clone(),
         config.identity,
         &config.keys,
@@ -83,8 +99,9 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
         faults.clone(),
     )
     .context("cannot listen for peers")?;
-    let early_events = wait_for_connections(&transport, &mut events, committee.get_validator_count()).await;
-    let start_time = Instant::now();
+    let mut poller = AsyncPoller::new(poller)?;
+    let early_events = wait_for_connections(&transport, &mut poller, committee.get_validator_count()).await?;
+    let start_time = std::time::Instant::now();
     let participant = driver::create_participant(&config, &committee, index, &log, chain, start_time)?;
     let validator = Arc::new(Validator {
         index,
@@ -100,31 +117,56 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
         log: Mutex::new(log),
         transport,
         repair: RepairControl::default(),
-        read_requested: Notify::new(),
-        chain_settled: Notify::new(),
-        evidence: Mutex::new(EvidenceStore::open(&config.data_dir)?),
+        requests: PendingRequests::default(),
+        chain_verified: Notify::new(),
+        status: watch::Sender::default(),
+        misconduct: Mutex::new(MisconductStore::open(&config.data_dir)?),
+        vote_delays: Mutex::default(),
         counters: Counters::default(),
         behavior_counters: participant.get_counters().clone(),
         forger: Mutex::default(),
         committee,
     });
-    let driver = Driver::new(validator.clone(), participant, start_time, events, report);
+    let driver =
+        Driver::new(validator.clone(), participant, start_time, poller.into_poller(), faults.clone());
+    let driver_result = spawn_driver(driver, early_events)?;
+    lower_thread_priority(ThreadPriority::ValidatorService);
+    tokio::spawn(forward_faults(validator.clone(), faults));
+    tokio::spawn(publish_reports(validator.clone(), report));
     let repair = tokio::spawn(repair::run_repair(validator.clone()));
     let server = tokio::spawn(http::serve_routes(validator, http_listener, config.http_access, recorder));
     tokio::select! {
-        biased;
-        result = driver.run_event_loop(early_events, faults) => result,
+        result = driver_result => result?,
         result = repair => result?.context("cannot store repaired shards"),
         result = server => result?.context("cannot serve HTTP"),
+    }
+}
+
+fn spawn_driver(
+    driver: Driver,
+    early_events: Vec<Event>,
+) -> anyhow::Result<oneshot::Receiver<anyhow::Result<()>>> {
+    let (sender, receiver) = oneshot::channel();
+    let run_driver = move || _ = sender.send(driver.run_event_loop(early_events));
+    std::thread::Builder::new()
+        .name("voting".to_owned())
+        .spawn(run_driver)
+        .context("cannot start a thread")?;
+    Ok(receiver)
+}
+
+async fn forward_faults(validator: Arc<Validator>, mut faults: watch::Receiver<NodeFaults>) {
+    while faults.changed().await.is_ok() {
+        validator.send_request(DriverRequest::ApplyFaults);
     }
 }
 
 /// Holds back the state machine, whose timers would otherwise expire during the handshakes of a launch.
 async fn wait_for_connections(
     transport: &Transport,
-    events: &mut EventReceiver,
+    poller: &mut AsyncPoller,
     validator_count: usize,
-) -> Vec<Event> {
+) -> std::io::Result<Vec<Event>> {
     // Both limits are per 100 validators.
     const MAX_WAIT: Duration = Duration::from_millis(1_500);
     const MAX_EVENT_COUNT: usize = 512;
@@ -132,11 +174,11 @@ async fn wait_for_connections(
     let (deadline, mut early_events) = (Instant::now() + MAX_WAIT * scale as u32, Vec::new());
     while transport.is_connecting()
         && early_events.len() < MAX_EVENT_COUNT * scale
-        && let Ok(Some(event)) = timeout_at(deadline, events.recv()).await
+        && let Ok(event) = timeout_at(deadline, poller.receive_event()).await
     {
-        early_events.push(event);
+        early_events.push(event?);
     }
-    early_events
+    Ok(early_events)
 }
 
 /// Writes the genesis voting state at the first start, so that its absence later proves a loss.

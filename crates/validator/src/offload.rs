@@ -4,8 +4,8 @@ use std::{io, thread};
 
 use wildgate_node::{ThreadPriority, lower_thread_priority};
 
-/// Codes or decodes `payload_bytes` without delaying a vote by more than about a millisecond. Only a
-/// large payload goes to another thread, whose stack and allocator arena would otherwise stay resident.
+/// Codes or decodes `payload_bytes` without delaying a handshake or a report by more than about a millisecond.
+/// Only a large payload goes to another thread, whose stack would otherwise stay resident.
 pub(crate) async fn run_computation<T: Send + 'static>(
     payload_bytes: usize,
     compute: impl FnOnce() -> T + Send + 'static,

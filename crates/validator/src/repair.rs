@@ -16,6 +16,7 @@ use wildgate_types::{Block, BlockData, Height, History, LogRecord, Shard};
 
 use crate::Validator;
 use crate::offload::run_computation;
+use crate::requests::DriverRequest;
 
 /// Lets the peers commit the block too, and lets one request cover several missed blocks.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(500);
@@ -29,11 +30,10 @@ const SPREAD_PER_VALIDATOR: Duration = Duration::from_millis(40);
 /// Writing a whole repaired log back at once would delay the fsyncs of the other validators on the disk.
 const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
 
-/// The signals between the driver and the repair.
+/// The signals from the driver to the repair.
 #[derive(Default)]
 pub(crate) struct RepairControl {
     start: Notify,
-    initial_pass_end: Notify,
     demand: Notify,
 }
 
@@ -41,10 +41,6 @@ impl RepairControl {
     /// The validator has caught up on the blocks.
     pub fn start_repair(&self) {
         self.start.notify_one();
-    }
-
-    pub async fn wait_for_initial_repair(&self) {
-        self.initial_pass_end.notified().await;
     }
 
     /// Some committed heights have no shards.
@@ -60,7 +56,7 @@ pub(crate) async fn run_repair(validator: Arc<Validator>) -> Result<(), StorageE
     let (mut delay, spread) = (MIN_PASS_DELAY, SPREAD_PER_VALIDATOR * validator_count as u32);
     loop {
         let is_complete = repair_missing_heights(&validator).await?;
-        control.initial_pass_end.notify_one();
+        validator.send_request(DriverRequest::FinishRepair);
         delay = if is_complete { MIN_PASS_DELAY } else { MAX_PASS_DELAY.min(delay * 2) };
         while validator.reader.count_missing_heights() == 0 {
             control.demand.notified().await;
@@ -90,7 +86,7 @@ async fn repair_missing_heights(validator: &Validator) -> Result<bool, StorageEr
                     if std::mem::replace(&mut is_complete, false) {
                         tracing::warn!("cannot repair shards yet: {error}");
                     }
-                    validator.repair.initial_pass_end.notify_one();
+                    validator.send_request(DriverRequest::FinishRepair);
                 }
             }
         }

@@ -63,14 +63,15 @@ pub(super) async fn get_readiness(State(reader): State<LogReader>) -> Result<Jso
 ))]
 pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Result<Response, Problem> {
     let status = read_status(&reader);
-    let gauges = &[
+    let mut gauges = vec![
         ("ready", status.ready.into()),
         ("committed_height", status.committed_height.0),
         ("committed_records", status.record_count),
         ("view_epoch", status.view.epoch.0),
         ("view_attempt", status.view.attempt.into()),
     ];
-    let text = render_metrics(gauges, &reader.source.list_counters(), reader.source.get_write_latency())
+    gauges.extend(reader.source.list_gauges());
+    let text = render_metrics(&gauges, &reader.source.list_counters(), reader.source.get_write_latency())
         .map_err(|error| Problem::new(StatusCode::INTERNAL_SERVER_ERROR, error))?;
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response())
 }

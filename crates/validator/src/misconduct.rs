@@ -14,14 +14,14 @@ const FILE_NAME: &str = "evidence.bin";
 const FORMAT_VERSION: u32 = 1;
 
 /// At most two entries per validator and one per operator.
-pub(crate) struct EvidenceStore {
+pub(crate) struct MisconductStore {
     path: PathBuf,
     entries: Vec<Misconduct>,
 }
 
 /// An element of `GET /v1/evidence`.
 #[derive(Serialize)]
-pub(crate) struct EvidenceEntry {
+pub(crate) struct MisconductEntry {
     kind: &'static str,
     #[serde(flatten)]
     offense: Offense,
@@ -55,8 +55,8 @@ fn build_key(misconduct: &Misconduct) -> (&'static str, Peer) {
     (misconduct.into(), offender)
 }
 
-impl EvidenceStore {
-    /// No promise depends on the evidence, so a damaged file does not stop the validator.
+impl MisconductStore {
+    /// No promise depends on these proofs, so a damaged file does not stop the validator.
     pub fn open(directory: &Path) -> anyhow::Result<Self> {
         let path = directory.join(FILE_NAME);
         let bytes = match fs::read(&path) {
@@ -94,8 +94,8 @@ impl EvidenceStore {
         self.write_file().with_context(|| format!("cannot write {}", self.path.display()))
     }
 
-    pub fn list_entries(&self) -> Vec<EvidenceEntry> {
-        let describe_entry = |misconduct: &Misconduct| EvidenceEntry {
+    pub fn list_entries(&self) -> Vec<MisconductEntry> {
+        let describe_entry = |misconduct: &Misconduct| MisconductEntry {
             kind: misconduct.into(),
             offense: describe_offense(misconduct),
             proof: hex::encode(encode_value(misconduct)),
@@ -128,10 +128,10 @@ mod tests {
     fn keeps_the_first_proof_per_offender_across_restarts() {
         let directory = tempfile::tempdir().unwrap();
         for (validator, step) in [(3, 1), (3, 2), (4, 3)] {
-            let mut store = EvidenceStore::open(directory.path()).unwrap();
+            let mut store = MisconductStore::open(directory.path()).unwrap();
             store.insert_misconduct(create_double_vote(validator, step)).unwrap();
         }
-        let store = EvidenceStore::open(directory.path()).unwrap();
+        let store = MisconductStore::open(directory.path()).unwrap();
         assert_eq!(store.entries, [create_double_vote(3, 1), create_double_vote(4, 3)]);
         let entry = serde_json::to_value(&store.list_entries()[1]).unwrap();
         assert_eq!((&entry["kind"], &entry["validator"]), (&"double_vote".into(), &4.into()));
@@ -142,9 +142,9 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);
         fs::write(&path, encode_value(&(2_u32, vec![create_double_vote(0, 1)]))).unwrap();
-        let error = EvidenceStore::open(directory.path()).err().unwrap();
+        let error = MisconductStore::open(directory.path()).err().unwrap();
         assert!(error.to_string().contains("format version 2"), "{error}");
         fs::write(&path, [1, 0, 0, 0, 9]).unwrap();
-        assert!(EvidenceStore::open(directory.path()).unwrap().entries.is_empty());
+        assert!(MisconductStore::open(directory.path()).unwrap().entries.is_empty());
     }
 }

@@ -1,0 +1,285 @@
+//! Reads all of a node's connections, and writes what a sender's own write left over.
+//!
+//! Each poll starts a pass in which every connection with input has one turn, so a flooding peer cannot starve
+//! the others. Unread input stays in the kernel, where TCP's flow control bounds it.
+
+use std::collections::VecDeque;
+use std::io;
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use mio::{Interest, Token};
+use snow::StatelessTransportState;
+use tokio::sync::mpsc;
+use wildgate_types::{Message, Peer};
+
+use crate::connection::Reader;
+use crate::dialer::ensure_dialer;
+use crate::endpoint::Endpoint;
+use crate::error::ConnectionError;
+use crate::event::Event;
+use crate::framing::{Decoder, Encryptor, compute_frame_limit};
+use crate::link::{Connection, Direction, Link, LinkNeed};
+use crate::outbox::Writer;
+
+pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
+/// Also the most that one pass handles.
+pub(crate) const MAX_QUEUED_NOTICE_COUNT: usize = 32;
+/// A turn is at most one read of this size.
+const READ_BUFFER_BYTES: usize = 128 << 10;
+/// Lets a late validator take several proposals in one turn, and vote for them after one sync.
+const MAX_TURN_MESSAGE_COUNT: usize = 4;
+const DIRECTIONS: [Direction; 2] = [Direction::Dialed, Direction::Accepted];
+
+/// What the transport's tasks tell the poller.
+pub(crate) enum Notice {
+    Authenticated {
+        peer: Peer,
+        direction: Direction,
+        socket: mio::net::TcpStream,
+        cipher: Arc<StatelessTransportState>,
+    },
+    DialFailed(Peer, ConnectionError),
+    /// A link fault no longer drops the messages for this peer.
+    Unblocked(Peer),
+}
+
+impl Notice {
+    pub fn from_handshake(
+        peer: Peer,
+        direction: Direction,
+        stream: tokio::net::TcpStream,
+        cipher: StatelessTransportState,
+    ) -> io::Result<Self> {
+        let socket = mio::net::TcpStream::from_std(stream.into_std()?);
+        Ok(Self::Authenticated { peer, direction, socket, cipher: Arc::new(cipher) })
+    }
+}
+
+/// One link's connection in one direction.
+#[derive(Default)]
+struct Slot {
+    reader: Option<Box<Reader>>,
+    /// Whether the slot is in `Poller::ready`.
+    is_queued: bool,
+}
+
+#[derive(Default)]
+struct Turn {
+    message_count: usize,
+    has_read: bool,
+}
+
+pub struct Poller {
+    endpoint: Arc<Endpoint>,
+    poll: mio::Poll,
+    readiness: mio::Events,
+    notices: mpsc::Receiver<Notice>,
+    /// The notices that this pass may still take.
+    notice_budget: usize,
+    /// By token.
+    slots: Vec<Slot>,
+    /// The slots that may have input. The first one has its turn.
+    ready: VecDeque<Token>,
+    /// The turns that are left in this pass.
+    turn_count: usize,
+    turn: Turn,
+    buffer: Box<[u8]>,
+    arrival_time: Option<SystemTime>,
+}
+
+fn encode_token(link_index: usize, direction: Direction) -> Token {
+    Token(link_index * DIRECTIONS.len() + direction as usize)
+}
+
+fn decode_token(Token(index): Token) -> (usize, Direction) {
+    (index / DIRECTIONS.len(), DIRECTIONS[index % DIRECTIONS.len()])
+}
+
+pub(crate) fn serve_link(endpoint: &Arc<Endpoint>, link: &Link, need: LinkNeed) {
+    match need {
+        LinkNeed::Nothing => {}
+        LinkNeed::Dialer => ensure_dialer(endpoint, link),
+        LinkNeed::ReleaseTimer => endpoint.ensure_release_timer(link),
+    }
+}
+
+impl Poller {
+    pub(crate) fn new(endpoint: Arc<Endpoint>, poll: mio::Poll, notices: mpsc::Receiver<Notice>) -> Self {
+        let slot_count = endpoint.links.len() * DIRECTIONS.len();
+        Self {
+            endpoint,
+            poll,
+            // One poll must return every ready source, as `AsyncPoller` is not told of the rest again.
+            readiness: mio::Events::with_capacity(slot_count + 1),
+            notices,
+            notice_budget: 0,
+            slots: std::iter::repeat_with(Slot::default).take(slot_count).collect(),
+            ready: VecDeque::new(),
+            turn_count: 0,
+            turn: Turn::default(),
+            buffer: vec![0; READ_BUFFER_BYTES].into(),
+            arrival_time: None,
+        }
+    }
+
+    /// Starts a pass. Waits for at most `timeout`, and not at all if the last pass left input.
+    pub fn poll_sockets(&mut self, timeout: Duration) -> io::Result<()> {
+        let timeout = if self.has_input() { Duration::ZERO } else { timeout };
+        match self.poll.poll(&mut self.readiness, Some(timeout)) {
+            // The process was paused. What arrived meanwhile must come before the timers that expired.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => {
+                return self.poll_sockets(Duration::ZERO);
+            }
+            result => result?,
+        }
+        for event in &self.readiness {
+            let Some(Slot { reader: Some(reader), is_queued }) = self.slots.get_mut(event.token().0) else {
+                if event.token() == WAKER_TOKEN {
+                    self.notice_budget = MAX_QUEUED_NOTICE_COUNT;
+                }
+                continue;
+            };
+            let is_closing = event.is_read_closed() || event.is_error();
+            if event.is_readable() || is_closing {
+                reader.mark_readable(is_closing);
+                if !std::mem::replace(is_queued, true) {
+                    self.ready.push_back(event.token());
+                }
+            }
+            if event.is_writable() {
+                let link = &self.endpoint.links[decode_token(event.token()).0];
+                serve_link(&self.endpoint, link, link.flush_connections());
+            }
+        }
+        self.turn_count = self.ready.len();
+        Ok(())
+    }
+
+    /// Whether another pass may have events without any new readiness.
+    pub(crate) fn has_input(&self) -> bool {
+        !self.ready.is_empty() || self.notice_budget > 0
+    }
+
+    /// The next event of this pass.
+    pub fn take_event(&mut self) -> Option<Event> {
+        // A notice that is sent during the pass also wakes the next poll.
+        while self.notice_budget > 0 {
+            let Ok(notice) = self.notices.try_recv() else { break };
+            self.notice_budget -= 1;
+            if let Some(event) = self.apply_notice(notice) {
+                return Some(event);
+            }
+        }
+        self.notice_budget = 0;
+        while self.turn_count > 0 {
+            let token = self.ready[0];
+            match self.continue_turn(token) {
+                Ok(Some(message)) => {
+                    return Some(Event::Message(self.endpoint.links[decode_token(token).0].peer, message));
+                }
+                Ok(None) => self.end_turn(token),
+                Err(error) => {
+                    if let Some(event) = self.remove_connection(token, &error) {
+                        return Some(event);
+                    }
+                }
+            }
+        }
+        None
+    }
+
+    /// When the kernel received the end of the last message that was taken, or a later one from that peer.
+    pub fn get_arrival_time(&self) -> Option<SystemTime> {
+        self.arrival_time
+    }
+
+    fn continue_turn(&mut self, token: Token) -> Result<Option<Message>, ConnectionError> {
+        let Some(reader) = &mut self.slots[token.0].reader else { return Ok(None) };
+        while self.turn.message_count < MAX_TURN_MESSAGE_COUNT {
+            if let message @ Some(_) = reader.pop_message()? {
+                self.turn.message_count += 1;
+                self.arrival_time = reader.arrival_time;
+                return Ok(message);
+            }
+            if !reader.is_readable() || std::mem::replace(&mut self.turn.has_read, true) {
+                break;
+            }
+            reader.read_socket(&mut self.buffer)?;
+        }
+        Ok(None)
+    }
+
+    fn end_turn(&mut self, token: Token) {
+        let (slot, turn) = (&mut self.slots[token.0], std::mem::take(&mut self.turn));
+        slot.is_queued = (slot.reader.as_ref())
+            .is_some_and(|reader| reader.is_readable() || turn.message_count == MAX_TURN_MESSAGE_COUNT);
+        self.turn_count -= 1;
+        self.ready.pop_front();
+        if slot.is_queued {
+            self.ready.push_back(token);
+        }
+    }
+
+    #[cold]
+    fn apply_notice(&mut self, notice: Notice) -> Option<Event> {
+        match notice {
+            Notice::Authenticated { peer, direction, socket, cipher } => {
+                self.add_connection(peer, direction, socket, cipher)
+            }
+            Notice::DialFailed(peer, error) => self.endpoint.links[peer].record_dial_error(&error),
+            Notice::Unblocked(peer) => {
+                self.endpoint.links.get(peer)?.is_connected().then_some(Event::Connected(peer))
+            }
+        }
+    }
+
+    fn add_connection(
+        &mut self,
+        peer: Peer,
+        direction: Direction,
+        mut socket: mio::net::TcpStream,
+        cipher: Arc<StatelessTransportState>,
+    ) -> Option<Event> {
+        let Endpoint { links, credentials, .. } = &*self.endpoint;
+        let link_index = links.find_index(peer)?;
+        let token = encode_token(link_index, direction);
+        // The first poll then reports the socket as writable, which sends the frames that waited for it.
+        let registration =
+            self.poll.registry().register(&mut socket, token, Interest::READABLE | Interest::WRITABLE);
+        let socket = Arc::new(socket);
+        let writer = Writer::new(socket.clone(), Encryptor::new(cipher.clone()));
+        for replaced in links[link_index].add_connection(Connection { direction, writer }) {
+            self.slots[encode_token(link_index, replaced).0].reader = None;
+        }
+        let decoder =
+            Decoder::new(cipher, compute_frame_limit(&credentials.committee, peer, credentials.identity));
+        self.slots[token.0].reader = Some(Box::new(Reader::new(socket, decoder)));
+        match registration {
+            Ok(()) => Some(Event::Connected(peer)),
+            Err(error) => self.remove_connection(token, &error.into()),
+        }
+    }
+
+    #[cold]
+    fn remove_connection(&mut self, token: Token, error: &ConnectionError) -> Option<Event> {
+        let (link_index, direction) = decode_token(token);
+        let link = &self.endpoint.links[link_index];
+        if !error.is_outage() {
+            tracing::warn!("dropped the connection to {}: {error}", link.peer);
+        }
+        self.slots[token.0].reader = None;
+        let event = link.remove_connection(direction);
+        serve_link(&self.endpoint, link, link.flush_connections());
+        ensure_dialer(&self.endpoint, link);
+        event
+    }
+}
+
+/// Is readable while a poll would find new readiness.
+impl AsRawFd for Poller {
+    fn as_raw_fd(&self) -> RawFd {
+        self.poll.as_raw_fd()
+    }
+}
