@@ -3,10 +3,10 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use wildgate_node::data_dir::{DataDir, write_json_durably};
+use wildgate_node::data_dir::{DataDir, flush_paths, write_json_durably};
 
 use crate::history::MachineHistory;
 use crate::lock::acquire_read_lock;
@@ -16,8 +16,9 @@ use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::settings::Settings;
 
-/// The copy is writable by its owner only, even if the source is read-only.
-fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
+/// Adds the new paths to `created`. The copy is writable by its owner only, even if the source is read-only.
+fn copy_tree(source: &Path, target: &Path, created: &mut Vec<PathBuf>) -> io::Result<()> {
+    created.push(target.to_owned());
     if !source.is_dir() {
         let mut file = File::options().write(true).create_new(true).mode(0o600).open(target)?;
         return io::copy(&mut File::open(source)?, &mut file).map(drop);
@@ -25,21 +26,23 @@ fn copy_tree(source: &Path, target: &Path) -> io::Result<()> {
     fs::create_dir_all(target)?;
     fs::read_dir(source)?.try_for_each(|entry| {
         let name = entry?.file_name();
-        copy_tree(&source.join(&name), &target.join(&name))
+        copy_tree(&source.join(&name), &target.join(&name), created)
     })
 }
 
-fn copy_stored_data(source: &DataDir, target: &DataDir) -> Result<()> {
+/// Returns the new paths.
+fn copy_stored_data(source: &DataDir, target: &DataDir) -> Result<Vec<PathBuf>> {
     let list_paths = |data_dir: &DataDir| {
         let role_dirs =
             [Role::Validator, Role::Gateway, Role::Operator].map(|role| data_dir.get_role_dir(role));
         role_dirs.into_iter().chain([data_dir.get_key_dir(), data_dir.get_genesis_path()])
     };
+    let mut created = vec![target.get_path().to_owned()];
     for (from, to) in list_paths(source).zip(list_paths(target)).filter(|(from, _)| from.exists()) {
-        copy_tree(&from, &to)
+        copy_tree(&from, &to, &mut created)
             .with_context(|| format!("cannot copy {} to {}", from.display(), to.display()))?;
     }
-    Ok(())
+    Ok(created)
 }
 
 /// Copies the network in `source` to `target`, with its own tokens and addresses. Returns its scenario.
@@ -67,10 +70,10 @@ pub(crate) fn copy_network(
     FaultPlan::new(&scenario, history.lasting.clone()).check_launch()?;
 
     target.create_directory().with_context(|| format!("cannot create {target_name}"))?;
-    copy_stored_data(source, target)?;
+    let created = copy_stored_data(source, target)?;
     // The validators will take what their logs hold as durable.
     if is_lasting {
-        rustix::fs::syncfs(File::open(target.get_path())?)?;
+        flush_paths(&created).with_context(|| format!("cannot flush the files in {target_name}"))?;
     }
     history.write_to(target)?;
     let settings = Settings { copy_id: rand::random(), ..Settings::new(scenario, stored.placement, None) };

@@ -155,15 +155,7 @@ impl DataDir {
         let keys = fs::read_dir(self.get_key_dir())?.map(|entry| Ok(entry?.path()));
         let others = [self.get_genesis_path(), self.get_settings_path(), self.get_key_dir(), self.0.clone()];
         let paths: Vec<PathBuf> = keys.chain(others.map(Ok)).collect::<Result<_>>()?;
-        // Concurrent calls of fsync share journal commits.
-        let flush_file = |path: &PathBuf| fs::File::open(path)?.sync_all();
-        std::thread::scope(|scope| {
-            let chunks = paths.chunks(paths.len().div_ceil(FLUSH_THREAD_COUNT));
-            let threads: Vec<_> =
-                chunks.map(|chunk| scope.spawn(move || chunk.iter().try_for_each(flush_file))).collect();
-            threads.into_iter().try_for_each(|thread| thread.join().expect("fsync does not panic"))
-        })
-        .with_context(|| format!("cannot flush the files in {}", self.0.display()))
+        flush_paths(&paths).with_context(|| format!("cannot flush the files in {}", self.0.display()))
     }
 
     /// `keys/gateway-N.json` exists for every writer, including those without a gateway process.
@@ -196,6 +188,18 @@ impl DataDir {
     pub fn read_genesis(&self) -> Result<Genesis> {
         read_json_up_to_version(&self.get_genesis_path(), GENESIS_FORMAT_VERSION)
     }
+}
+
+/// Makes these files and directories survive a power loss. `paths` must not be empty.
+pub fn flush_paths(paths: &[PathBuf]) -> std::io::Result<()> {
+    // Concurrent calls of fsync share journal commits.
+    let flush_file = |path: &PathBuf| fs::File::open(path)?.sync_all();
+    std::thread::scope(|scope| {
+        let chunks = paths.chunks(paths.len().div_ceil(FLUSH_THREAD_COUNT));
+        let threads: Vec<_> =
+            chunks.map(|chunk| scope.spawn(move || chunk.iter().try_for_each(flush_file))).collect();
+        threads.into_iter().try_for_each(|thread| thread.join().expect("fsync does not panic"))
+    })
 }
 
 pub fn remove_directory(path: &Path) -> Result<()> {

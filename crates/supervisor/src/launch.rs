@@ -110,7 +110,7 @@ pub async fn run_supervisor() -> Result<()> {
         state: supervisor.get_network_state(),
         timeline: supervisor.get_timeline(),
     });
-    tokio::join!(launcher.end_owned_process(), supervisor.stop_nodes());
+    tokio::join!(launcher.end_owned_process(), supervisor.stop_nodes(request.is_temporary));
     if request.is_temporary {
         remove_directory(request.data_dir.get_path())?;
     }

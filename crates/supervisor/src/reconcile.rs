@@ -274,7 +274,7 @@ impl Supervisor {
     }
 
     /// Kills every node. Nodes are crash-safe, so there is no graceful shutdown to wait for.
-    pub(crate) async fn stop_nodes(&self) {
+    pub(crate) async fn stop_nodes(&self, is_temporary: bool) {
         let has_descriptor = self.phase.send_replace(LifecyclePhase::Stopping) == LifecyclePhase::Running;
         for node in self.state.lock().nodes.values() {
             node.handle.directive.send_modify(|directive| {
@@ -283,8 +283,8 @@ impl Supervisor {
         }
         let mut result = self.wait_for_directives().await;
         self.phase.send_replace(LifecyclePhase::Stopped);
-        let has_directory = self.environment.data_dir.get_lock_path().exists();
-        if has_directory && (has_descriptor || self.state.lock().history.was_ready) {
+        let keeps_directory = !is_temporary && self.environment.data_dir.get_lock_path().exists();
+        if keeps_directory && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();
             let history = state.collect_history();
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
