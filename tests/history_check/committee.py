@@ -1,16 +1,16 @@
 """Verifies genesis and everything that needs only its keys: certificates, proofs and beacon entries."""
 
-from typing import Any
+from collections.abc import Callable
+from typing import Any, NamedTuple
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import VerifyKey
 from py_arkworks_bls12381 import GT, G1Point, G2Point
 
+import bn254
 from encoding import U64, compute_path_root, decode_value, encode_value, hash_block, hash_bytes, hash_tagged
 from violation import ViolationError, require, require_equal
 
-VOTE_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
-POSSESSION_TAG = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_"
 BEACON_TAG = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_"
 
 
@@ -20,13 +20,33 @@ def parse_bls_key(text: str) -> G2Point:
     return key
 
 
-def is_bls_valid(key: G2Point, message: bytes, tag: bytes, signature: str) -> bool:
+def is_bls_valid(keys: list[G2Point], message: bytes, tag: bytes, signature: str) -> bool:
     try:
         point = G1Point.from_compressed_bytes(bytes.fromhex(signature))
     except ValueError:
         return False
-    hashed_point = G1Point.hash_to_curve(message, tag)
+    hashed_point, key = G1Point.hash_to_curve(message, tag), sum(keys, G2Point.identity())
     return point != G1Point.identity() and GT.pairing_check([point, -hashed_point], [G2Point(), key])
+
+
+class VoteScheme(NamedTuple):
+    parse_key: Callable[[str], Any]
+    is_valid: Callable[[list[Any], bytes, bytes, str], bool]
+    vote_tag: bytes
+    possession_tag: bytes
+
+
+VOTE_SCHEMES_BY_VERSION = {
+    1: VoteScheme(
+        parse_bls_key,
+        is_bls_valid,
+        b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
+        b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_",
+    ),
+    2: VoteScheme(
+        bn254.parse_key, bn254.is_aggregate_valid, b"wildgate/v2/bn254-vote", b"wildgate/v2/bn254-possession"
+    ),
+}
 
 
 def is_ed25519_valid(key: str, message: bytes, signature: str) -> bool:
@@ -63,11 +83,14 @@ class Committee:
         self.genesis = genesis
         self.network_id = hash_tagged("genesis", encode_value("Genesis", genesis))
         validators = genesis["validators"]
-        self.voting_keys = [parse_bls_key(validator["voting_key"]) for validator in validators]
+        self.scheme = VOTE_SCHEMES_BY_VERSION[genesis["format_version"]]
+        self.voting_keys = [self.scheme.parse_key(validator["voting_key"]) for validator in validators]
         self.quorum = len(validators) - (len(validators) - 1) // 3
-        require_equal(len(set(self.voting_keys)), len(validators), "saved", "the count of distinct voting keys")
+        encoded_keys = [bytes.fromhex(validator["voting_key"]) for validator in validators]
+        require_equal(len(set(encoded_keys)), len(validators), "saved", "the count of distinct voting keys")
         for index, (key, validator) in enumerate(zip(self.voting_keys, validators, strict=True)):
-            is_valid = is_bls_valid(key, key.to_compressed_bytes(), POSSESSION_TAG, validator["possession_proof"])
+            proof = validator["possession_proof"]
+            is_valid = self.scheme.is_valid([key], encoded_keys[index], self.scheme.possession_tag, proof)
             require(is_valid, "saved", f"the proof of possession of validator {index} is invalid")
         self.beacon_key = parse_bls_key(genesis["beacon_public_key"])
         # The shares are on a line through the group key: p(1) - p(0) = p(2) - p(1) = p(3) - p(2).
@@ -88,9 +111,9 @@ class Committee:
     def is_certificate_valid(self, certificate: Any) -> bool:
         if not (signers := self.list_signers(certificate)):
             return False
-        key = sum((self.voting_keys[index] for index in signers), G2Point.identity())
+        keys = [self.voting_keys[index] for index in signers]
         message = self.hash_message("vote", encode_value("VoteData", certificate["vote"]))
-        return is_bls_valid(key, message, VOTE_TAG, certificate["aggregate"]["signature"])
+        return self.scheme.is_valid(keys, message, self.scheme.vote_tag, certificate["aggregate"]["signature"])
 
     def verify_segment(self, blocks: list[Any], proof: Any) -> None:
         child, height = proof["child"], get_height(proof["child"])
@@ -126,7 +149,7 @@ class Committee:
             detail = f"the signature of operator {signer['operator']} on round {beacon_round} is invalid"
             require(is_ed25519_valid(key, message, signer["signature"]), "beacon", detail)
         round_message = hash_bytes(beacon_round.to_bytes(8, "big"))
-        is_valid = is_bls_valid(self.beacon_key, round_message, BEACON_TAG, entry["group_signature"])
+        is_valid = is_bls_valid([self.beacon_key], round_message, BEACON_TAG, entry["group_signature"])
         require(is_valid, "beacon", f"the group signature of round {beacon_round} is invalid")
 
     def verify_record_proof(self, proof: Any) -> str:

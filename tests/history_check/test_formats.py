@@ -34,6 +34,14 @@ def test_published_export_of_version_2_has_every_kind_of_draw() -> None:
     assert draws[6]["outcome"] == [777]
 
 
+@pytest.mark.parametrize("signature", [f"{2:032x}{1:064x}", f"{2:032x}{4:064x}", "00" * 48])
+def test_export_of_version_2_with_another_signature_is_refused(signature: str) -> None:
+    lines = list(read_json_lines(VECTORS_PATH.with_name("export-v2.jsonl")))
+    get_proof_aggregate(lines).update(signature=signature)
+    with pytest.raises(ViolationError, match="commit proof"):
+        FinalLog(lines)
+
+
 def get_block(lines: list[Any], height: int) -> Any:
     return lines[HEIGHT_OFFSET + height]["block"]
 

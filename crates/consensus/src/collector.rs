@@ -170,7 +170,9 @@ impl ShareCollector {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{BlsSigner, ByteArray, NodeKeys, Parameters, Peer, ShareSigner, generate_genesis};
+    use wildgate_types::{
+        ByteArray, FormatVersion, NodeKeys, Parameters, Peer, ShareSigner, VoteSigner, generate_genesis,
+    };
 
     use super::*;
 
@@ -180,7 +182,11 @@ mod tests {
         let (committee, message) = (Committee::new(genesis).unwrap(), ByteArray([1; 32]));
         let mut collector = ShareCollector::new(message);
         for signer in committee.list_validators() {
-            let key = BlsSigner::new(&NodeKeys::derive_from_seed(7, Peer::Validator(signer)).bls).unwrap();
+            let key = VoteSigner::new(
+                FormatVersion::V2,
+                &NodeKeys::derive_from_seed(7, Peer::Validator(signer)).bls,
+            )
+            .unwrap();
             let signed = if [0, 3].contains(&signer.0) { Digest::default() } else { message };
             collector.offer_share(signer, key.sign_share(&signed), signer.0 >= 4);
         }

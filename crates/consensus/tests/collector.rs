@@ -4,8 +4,8 @@ use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
 use wildgate_consensus::ShareCollector;
 use wildgate_types::{
-    BlsSignature, BlsSigner, ByteArray, Committee, Digest, NodeKeys, Parameters, Peer, ShareSigner,
-    ValidatorIndex, generate_genesis,
+    BlsSignature, ByteArray, Committee, Digest, FormatVersion, NodeKeys, Parameters, Peer, ShareSigner,
+    ValidatorIndex, VoteSigner, generate_genesis,
 };
 
 const SEED: u64 = 7;
@@ -13,7 +13,7 @@ const VALIDATOR_COUNT: u16 = 10;
 
 fn sign_share(index: u16, message: &Digest) -> BlsSignature {
     let keys = NodeKeys::derive_from_seed(SEED, Peer::Validator(ValidatorIndex(index)));
-    BlsSigner::new(&keys.bls).unwrap().sign_share(message)
+    VoteSigner::new(FormatVersion::V2, &keys.bls).unwrap().sign_share(message)
 }
 
 proptest! {

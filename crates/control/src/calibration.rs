@@ -3,9 +3,9 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use wildgate_types::{BlsSigner, ByteArray, ShareSigner, Tuning};
+use wildgate_types::{BEACON_DST, BlsSigner, ByteArray, Tuning};
 
-/// How many times longer this machine takes for a vote than the one that `Tuning::new` assumes, at least 1.
+/// How many times longer this machine takes for a signature than the one that `Tuning::new` assumes, at least 1.
 /// Blocks at the assumed rate would overload a slower machine, and time its honest leaders out.
 fn measure_slowdown() -> f64 {
     const ASSUMED_SIGNING_TIME: Duration = Duration::from_micros(250);
@@ -14,7 +14,7 @@ fn measure_slowdown() -> f64 {
     let signer = BlsSigner::new(&ByteArray([1; 32])).expect("the key is a non-zero scalar");
     let measure_signing = |index| {
         let start_time = Instant::now();
-        black_box(signer.sign_share(&ByteArray([index as u8; 32])));
+        black_box(signer.sign_message(&[index as u8; 32], BEACON_DST));
         start_time.elapsed()
     };
     // The minimum, because a moment of contention must not slow the network for its whole life.

@@ -48,7 +48,9 @@ mod tests {
             let vote = VoteData { height: Height(height), ..VoteData::default() };
             let sign_vote = |index| {
                 let keys = NodeKeys::derive_from_seed(1, Peer::Validator(ValidatorIndex(index)));
-                BlsSigner::new(&keys.bls).unwrap().sign_share(&vote.hash_message(&committee))
+                VoteSigner::new(FormatVersion::V2, &keys.bls)
+                    .unwrap()
+                    .sign_share(&vote.hash_message(&committee))
             };
             let signature =
                 committee.get_scheme().aggregate_shares(&Vec::from_iter((0..signer_count).map(sign_vote)));

@@ -12,6 +12,8 @@ pub enum Operation {
     Signature,
     /// The verification of an aggregate, a share or a beacon round.
     Pairing,
+    /// Each aggregate after the first in one verification.
+    FurtherClaim,
     /// The decoding of one share and its addition to an aggregate.
     Aggregation,
     /// The verification of a writer's or an operator's signature.
@@ -39,6 +41,7 @@ impl Operation {
         Duration::from_micros(match self {
             Self::Signature => 230,
             Self::Pairing => 1_250,
+            Self::FurtherClaim => 1_250,
             Self::Aggregation => 19,
             Self::Ed25519Check => 60,
             Self::Sync => 100,

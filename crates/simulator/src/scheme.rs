@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, Genesis, GenesisOperator, GenesisValidator,
-    GenesisWriter, OperatorIndex, Peer, ProducerId, Round, ShareSigner, SignatureScheme, SignerSet,
-    ValidatorIndex, hash_parts, hash_round,
+    AggregateClaim, BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, Genesis, GenesisOperator,
+    GenesisValidator, GenesisWriter, OperatorIndex, Peer, ProducerId, Round, ShareSigner, SignatureScheme,
+    SignerSet, ValidatorIndex, hash_parts, hash_round,
 };
 
 use crate::ClusterConfig;
@@ -91,9 +91,10 @@ impl SignatureScheme for CheapScheme {
         shares.iter().try_fold(0, add_share).filter(|_| !shares.is_empty()).map(encode_tag)
     }
 
-    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
+    fn verify_claims(&self, claims: &[AggregateClaim]) -> bool {
         self.operations.add_count(Operation::Pairing, 1);
-        is_aggregate_valid(message, signers, signature)
+        self.operations.add_count(Operation::FurtherClaim, claims.len().saturating_sub(1));
+        claims.iter().all(|claim| is_aggregate_valid(&claim.message, claim.signers, claim.signature))
     }
 
     fn verify_writer(&self, producer: ProducerId, message: &Digest, signature: &Ed25519Signature) -> bool {

@@ -1,5 +1,5 @@
-//! BLS12-381 signing and verification. Every validator does both once per block, so this is most of
-//! a network's CPU time; `journal/certificate-cost.md` has the gain of each step.
+//! BLS12-381 signing and verification, for the beacon and for the votes of format version 1.
+//! `journal/certificate-cost.md` has the gain of each step.
 
 use std::cell::RefCell;
 
@@ -9,9 +9,7 @@ use ff::Field;
 use group::prime::PrimeCurveAffine;
 use group::{Curve, Group};
 
-use crate::{
-    BlsPublicKey, BlsSignature, ByteArray, Digest, SecretKey, ShareSigner, SignerSet, VALIDATOR_DST,
-};
+use crate::{BlsPublicKey, BlsSignature, ByteArray, GenesisError, SecretKey, SignerSet};
 
 /// A validator verifies a certificate over the message that it signed last, and a leader's search
 /// for invalid shares verifies one message many times, so the last result is kept.
@@ -44,14 +42,13 @@ impl BlsSigner {
     }
 }
 
-impl ShareSigner for BlsSigner {
-    fn sign_share(&self, message: &Digest) -> BlsSignature {
-        self.sign_message(&message.0, VALIDATOR_DST)
-    }
-}
-
 /// Verifies one signature, with subgroup and identity checks on the key and on the signature.
-pub fn verify_bls(public_key: &BlsPublicKey, message: &[u8], dst: &[u8], signature: &BlsSignature) -> bool {
+pub(crate) fn verify_bls(
+    public_key: &BlsPublicKey,
+    message: &[u8],
+    dst: &[u8],
+    signature: &BlsSignature,
+) -> bool {
     min_sig::PublicKey::key_validate(&public_key.0)
         .is_ok_and(|key| verify_pairing(&key, message, dst, signature))
 }
@@ -73,8 +70,19 @@ pub(crate) fn verify_pairing(
         && blst_fp12::miller_loop_n(&g2_points, &g1_points).final_exp() == blst_fp12::default()
 }
 
+/// Returns `None` if `shares` is empty or has a malformed element.
+pub(crate) fn aggregate_shares(shares: &[BlsSignature]) -> Option<BlsSignature> {
+    let shares: Vec<&[u8]> = shares.iter().map(|share| &share.0[..]).collect();
+    let aggregate = min_sig::AggregateSignature::aggregate_serialized(&shares, false).ok()?;
+    Some(ByteArray(aggregate.to_signature().compress()))
+}
+
+pub(crate) fn decode_key(key: &BlsPublicKey) -> Result<min_sig::PublicKey, GenesisError> {
+    min_sig::PublicKey::uncompress(&key.0).map_err(|_| GenesisError::MalformedKey(key.to_string()))
+}
+
 /// The validators' public keys, with their sum.
-pub(crate) struct VotingKeys {
+pub(crate) struct KeySet {
     keys: Vec<min_sig::PublicKey>,
     total: Option<min_sig::AggregatePublicKey>,
 }
@@ -83,12 +91,12 @@ fn add_keys(keys: &[min_sig::PublicKey]) -> Option<min_sig::AggregatePublicKey> 
     (!keys.is_empty()).then(|| keys.add())
 }
 
-impl VotingKeys {
+impl KeySet {
     pub fn new(keys: Vec<min_sig::PublicKey>) -> Self {
         Self { total: add_keys(&keys), keys }
     }
 
-    /// Returns `None` if `signers` is empty or names an unknown validator. For a majority it
+    /// Returns `None` if `signers` is empty. For a majority it
     /// subtracts the absent keys from the total, which is fewer additions.
     pub fn sum_keys(&self, signers: &SignerSet) -> Option<min_sig::PublicKey> {
         let is_signer = |&(index, _): &(usize, _)| signers.contains(crate::ValidatorIndex(index as u16));
@@ -100,9 +108,6 @@ impl VotingKeys {
                 .map(|(_, key)| *key)
                 .collect()
         };
-        if signers.iter().any(|signer| signer.to_usize() >= self.keys.len()) {
-            return None;
-        }
         if 2 * signers.count_signers() <= self.keys.len() {
             return add_keys(&select_keys(true)).map(|sum| sum.to_public_key());
         }

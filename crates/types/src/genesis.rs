@@ -10,18 +10,16 @@ use serde::{Deserialize, Serialize};
 use crate::limits::{
     MAX_EXPANSION_FACTOR, MAX_VALIDATOR_COUNT, MAX_WRITER_COUNT, MIN_VALIDATOR_COUNT, OPERATOR_COUNT,
 };
-use crate::{
-    BlsPublicKey, BlsSignature, ByteArray, Digest, Domain, Ed25519PublicKey, POSSESSION_DST, Peer,
-    hash_value, verify_bls,
-};
+use crate::voting_keys::verify_possession_proofs;
+use crate::{BlsPublicKey, BlsSignature, ByteArray, Digest, Domain, Ed25519PublicKey, Peer, hash_value};
 
 /// Selects every rule and encoding that differs between networks. It is fixed at genesis.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::FromRepr)]
 #[repr(u32)]
 pub enum FormatVersion {
-    /// Time in the chain is the leaders' claim.
+    /// Time in the chain is the leaders' claim, and votes are on BLS12-381.
     V1 = 1,
-    /// Time in the chain comes from the writers.
+    /// Time in the chain comes from the writers, and votes are on BN254.
     V2 = 2,
 }
 
@@ -196,9 +194,12 @@ impl Genesis {
         }
     }
 
+    pub(crate) fn parse_format_version(&self) -> Result<FormatVersion, GenesisError> {
+        FormatVersion::from_repr(self.format_version).ok_or(GenesisError::FormatVersion(self.format_version))
+    }
+
     pub(crate) fn check_structure(&self) -> Result<FormatVersion, GenesisError> {
-        let version = FormatVersion::from_repr(self.format_version)
-            .ok_or(GenesisError::FormatVersion(self.format_version))?;
+        let version = self.parse_format_version()?;
         if version == FormatVersion::V1
             && (self.parameters.is_on_demand() || self.parameters.allow_forced_draws)
         {
@@ -210,15 +211,11 @@ impl Genesis {
         repeated.map_or(Ok(version), |index| Err(GenesisError::RepeatedKey(index)))
     }
 
-    /// Rules out rogue voting keys, at one pairing check per validator, and invalid beacon keys. Whoever accepts
+    /// Rules out rogue voting keys and invalid beacon keys. Whoever accepts
     /// a genesis from a file or a peer calls this once; the nodes receive a checked genesis from their supervisor.
     pub fn verify_keys(&self) -> Result<(), GenesisError> {
         self.verify_beacon_keys()?;
-        let invalid =
-            self.validators.iter().position(|GenesisValidator { voting_key, possession_proof, .. }| {
-                !verify_bls(voting_key, &voting_key.0, POSSESSION_DST, possession_proof)
-            });
-        invalid.map_or(Ok(()), |index| Err(GenesisError::PossessionProof(index)))
+        verify_possession_proofs(self)
     }
 
     /// The group key and the three shares are the values of one line at `x` = 0 to 3. A slope of 0 would give

@@ -5,9 +5,9 @@ use curve25519_dalek::MontgomeryPoint;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlsSigner, ByteArray, Digest, Domain, Ed25519Signer, GENESIS_FORMAT_VERSION, Genesis, GenesisOperator,
-    GenesisValidator, GenesisWriter, OperatorIndex, POSSESSION_DST, Parameters, Peer, ProducerId, SecretKey,
-    TransportKey, ValidatorIndex, hash_value,
+    BlsSigner, ByteArray, Digest, Domain, Ed25519Signer, FormatVersion, GENESIS_FORMAT_VERSION, Genesis,
+    GenesisOperator, GenesisValidator, GenesisWriter, OperatorIndex, Parameters, Peer, ProducerId, SecretKey,
+    TransportKey, ValidatorIndex, VoteSigner, hash_value,
 };
 
 /// The secrets of one node. Each role uses the keys that genesis lists for it.
@@ -52,6 +52,13 @@ impl NodeKeys {
     pub fn derive_transport_key(&self) -> TransportKey {
         ByteArray(MontgomeryPoint::mul_base_clamped(self.transport.0).0)
     }
+
+    /// The genesis entry of the validator that has these keys, which must be derived ones.
+    pub fn build_validator(&self, version: FormatVersion) -> GenesisValidator {
+        let signer = VoteSigner::new(version, &self.bls).expect("a derived scalar is not zero");
+        let (voting_key, possession_proof) = signer.prove_possession();
+        GenesisValidator { voting_key, possession_proof, transport_key: self.derive_transport_key() }
+    }
 }
 
 /// The genesis whose secret keys are `NodeKeys::derive_from_seed(seed, _)`.
@@ -63,11 +70,8 @@ pub fn generate_genesis(
     writer_count: u16,
 ) -> Genesis {
     let generate_validator = |index| {
-        let keys = NodeKeys::derive_from_seed(seed, Peer::Validator(ValidatorIndex(index)));
-        let signer = create_signer(&keys.bls);
-        let voting_key = signer.derive_public_key();
-        let possession_proof = signer.sign_message(&voting_key.0, POSSESSION_DST);
-        GenesisValidator { voting_key, possession_proof, transport_key: keys.derive_transport_key() }
+        NodeKeys::derive_from_seed(seed, Peer::Validator(ValidatorIndex(index)))
+            .build_validator(FormatVersion::V2)
     };
     let generate_writer = |index| {
         let keys = NodeKeys::derive_from_seed(seed, Peer::Producer(ProducerId(index)));

@@ -1,16 +1,17 @@
-//! Signature types, and their production scheme: BLS12-381 for validators, Ed25519 for the others.
+//! Signature types, and their production scheme: BLS for validators and the beacon, Ed25519 for the others.
 
 use std::cell::Cell;
 
 use blst::min_sig;
 use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 
-use crate::bls::{VotingKeys, verify_pairing};
+use crate::bls::{decode_key, verify_pairing};
+use crate::voting_keys::VotingKeys;
 use crate::{
     ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignerSet, hash_parts,
 };
 
-/// A compressed G1 point. The type admits no other encoding of a point.
+/// A compressed G1 point, of either curve. The type admits no other encoding of a point.
 pub type BlsSignature = ByteArray<48>;
 /// A compressed G2 point.
 pub type BlsPublicKey = ByteArray<96>;
@@ -18,16 +19,26 @@ pub type Ed25519Signature = ByteArray<64>;
 pub type Ed25519PublicKey = ByteArray<32>;
 pub type SecretKey = ByteArray<32>;
 
-pub const VALIDATOR_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
-pub const POSSESSION_DST: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 /// The domain separation tag of drand's quicknet.
 pub const BEACON_DST: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_NUL_";
+
+/// The claim that exactly `signers` signed `message`.
+#[derive(Clone, Copy)]
+pub struct AggregateClaim<'a> {
+    pub message: Digest,
+    pub signers: &'a SignerSet,
+    pub signature: &'a BlsSignature,
+}
 
 /// Checks signatures against the keys of one network. The simulator substitutes a cheap scheme.
 pub trait SignatureScheme: Send + Sync {
     /// Returns `None` if `shares` is empty or has a malformed element.
     fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature>;
-    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool;
+    /// Whether all `claims` hold. One call costs less than a call for each.
+    fn verify_claims(&self, claims: &[AggregateClaim]) -> bool;
+    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
+        self.verify_claims(&[AggregateClaim { message: *message, signers, signature }])
+    }
     fn verify_writer(&self, producer: ProducerId, message: &Digest, signature: &Ed25519Signature) -> bool;
     fn verify_operator(
         &self,
@@ -75,18 +86,13 @@ pub struct GenesisKeys {
 
 impl GenesisKeys {
     pub fn new(genesis: &Genesis) -> Result<Self, GenesisError> {
-        let decode_bls = |key: &BlsPublicKey| {
-            min_sig::PublicKey::uncompress(&key.0).map_err(|_| GenesisError::MalformedKey(key.to_string()))
-        };
         let decode_ed25519 = |key: &Ed25519PublicKey| {
             let decoded = VerifyingKey::from_bytes(&key.0).ok().filter(|decoded| !decoded.is_weak());
             decoded.ok_or_else(|| GenesisError::MalformedKey(key.to_string()))
         };
-        let Genesis { validators, writers, operators, .. } = genesis;
+        let Genesis { writers, operators, .. } = genesis;
         Ok(Self {
-            validators: VotingKeys::new(
-                validators.iter().map(|entry| decode_bls(&entry.voting_key)).collect::<Result<_, _>>()?,
-            ),
+            validators: VotingKeys::new(genesis)?,
             writers: writers
                 .iter()
                 .map(|entry| decode_ed25519(&entry.signing_key))
@@ -95,30 +101,30 @@ impl GenesisKeys {
                 .iter()
                 .map(|entry| decode_ed25519(&entry.signing_key))
                 .collect::<Result<_, _>>()?,
-            beacon: decode_bls(&genesis.beacon_public_key)?,
+            beacon: decode_key(&genesis.beacon_public_key)?,
         })
     }
 }
 
 impl SignatureScheme for GenesisKeys {
     fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature> {
-        let shares: Vec<&[u8]> = shares.iter().map(|share| &share.0[..]).collect();
-        let aggregate = min_sig::AggregateSignature::aggregate_serialized(&shares, false).ok()?;
-        Some(ByteArray(aggregate.to_signature().compress()))
+        self.validators.aggregate_shares(shares)
     }
 
-    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
+    fn verify_claims(&self, claims: &[AggregateClaim]) -> bool {
         thread_local! {
             /// A commit proof's first certificate is usually the previous proof's second.
             static LAST_VALID: Cell<Digest> = const { Cell::new(ByteArray([0; 32])) };
         }
-        // `message` includes the network id, which determines the keys.
-        let statement = hash_parts(&[&message.0, &signature.0, &signers.0]);
-        let verify_with_key = |key| verify_pairing(&key, &message.0, VALIDATOR_DST, signature);
-        let is_valid =
-            LAST_VALID.get() == statement || self.validators.sum_keys(signers).is_some_and(verify_with_key);
+        // The message includes the network id, which determines the keys.
+        let hash_claim =
+            |claim: &AggregateClaim| hash_parts(&[&claim.message.0, &claim.signature.0, &claim.signers.0]);
+        let claims: Vec<_> =
+            claims.iter().copied().filter(|claim| hash_claim(claim) != LAST_VALID.get()).collect();
+        let Some(last_claim) = claims.last() else { return true };
+        let is_valid = self.validators.verify_claims(&claims);
         if is_valid {
-            LAST_VALID.set(statement);
+            LAST_VALID.set(hash_claim(last_claim));
         }
         is_valid
     }

@@ -15,7 +15,7 @@ use wildgate_storage::LogReader;
 use wildgate_transport::{Event as TransportEvent, Poller};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
-    BlockData, BlsSigner, CommittedSegment, Committee, Message, Peer, SyncResponse, ValidatorIndex,
+    BlockData, CommittedSegment, Committee, Message, Peer, SyncResponse, ValidatorIndex, VoteSigner,
 };
 
 use crate::Validator;
@@ -67,7 +67,10 @@ pub(crate) fn create_participant(
     let replica_config = ReplicaConfig {
         committee: committee.clone(),
         index,
-        signer: Box::new(BlsSigner::new(&config.keys.bls).context("keys.bls is not a valid secret key")?),
+        signer: Box::new(
+            VoteSigner::new(committee.get_format_version(), &config.keys.bls)
+                .context("keys.bls is not a valid secret key")?,
+        ),
         tuning: config.tuning,
         nonce: rand::random(),
         is_first_start: config.is_first_start,

@@ -140,7 +140,10 @@ impl TestChain {
     pub fn certify_block(&mut self, block: Block, shards: Vec<ShardSet>, signer_count: u16) {
         let (vote, signers) = (block.build_vote_data(), (0..signer_count).map(ValidatorIndex));
         let sign_vote = |signer| {
-            create_bls_signer(Peer::Validator(signer)).sign_share(&vote.hash_message(&self.committee))
+            let keys = NodeKeys::derive_from_seed(SEED, Peer::Validator(signer));
+            VoteSigner::new(FormatVersion::V2, &keys.bls)
+                .unwrap()
+                .sign_share(&vote.hash_message(&self.committee))
         };
         let shares: Vec<_> = signers.clone().map(sign_vote).collect();
         let aggregate = AggregateSignature {

@@ -72,7 +72,9 @@ pub fn compute_value(round: u64) -> Digest {
 
 pub fn create_ledger(format_version: u32, parameters: Parameters) -> BeaconLedger {
     static GENESIS: LazyLock<Genesis> = LazyLock::new(|| create_committee().get_genesis().clone());
-    BeaconLedger::new(&Committee::new(Genesis { format_version, parameters, ..GENESIS.clone() }).unwrap())
+    let (genesis, keys) =
+        (Genesis { format_version, parameters, ..GENESIS.clone() }, GenesisKeys::new(&GENESIS).unwrap());
+    BeaconLedger::new(&Committee::with_scheme(genesis, Box::new(keys)).unwrap())
 }
 
 /// The next block of `ledger`. Its first position is 100 times its height.

@@ -7,8 +7,8 @@ use wildgate_beacon::{
     AttestationPool, MAX_ATTESTATIONS_PER_OPERATOR, MAX_CHECKS_PER_SELECTION, verify_entry,
 };
 use wildgate_types::{
-    BeaconAttestation, BlsSignature, Committee, Digest, Ed25519Signature, GenesisKeys, Misconduct,
-    OperatorIndex, ProducerId, Round, SignatureScheme, SignerSet,
+    AggregateClaim, BeaconAttestation, BlsSignature, Committee, Digest, Ed25519Signature, GenesisKeys,
+    Misconduct, OperatorIndex, ProducerId, Round, SignatureScheme,
 };
 
 use crate::fixture::{build_attestation, build_entry, create_committee, get_time_ms, sign_round};
@@ -23,8 +23,8 @@ impl SignatureScheme for CountingScheme {
         self.keys.aggregate_shares(shares)
     }
 
-    fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
-        self.keys.verify_aggregate(message, signers, signature)
+    fn verify_claims(&self, claims: &[AggregateClaim]) -> bool {
+        self.keys.verify_claims(claims)
     }
 
     fn verify_writer(&self, producer: ProducerId, message: &Digest, signature: &Ed25519Signature) -> bool {

@@ -28,7 +28,7 @@ fn build_closure(committee: &Committee, round: u64, signer_count: u16) -> Messag
         let vote = block.build_vote_data();
         let sign_vote = |index| {
             let keys = NodeKeys::derive_from_seed(SEED, get_validator(index));
-            BlsSigner::new(&keys.bls).unwrap().sign_share(&vote.hash_message(committee))
+            VoteSigner::new(FormatVersion::V2, &keys.bls).unwrap().sign_share(&vote.hash_message(committee))
         };
         let signature = committee
             .get_scheme()

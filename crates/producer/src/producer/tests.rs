@@ -1,8 +1,8 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, BlsSigner, CommitProof, Ed25519Signer, Epoch, Evidence, NodeKeys, OperatorSignature,
-    Parameters, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, TimeoutCertificate,
-    WriterClock, generate_genesis,
+    AggregateSignature, CommitProof, Ed25519Signer, Epoch, Evidence, FormatVersion, NodeKeys,
+    OperatorSignature, Parameters, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet,
+    TimeoutCertificate, VoteSigner, WriterClock, generate_genesis,
 };
 
 use super::*;
@@ -65,7 +65,7 @@ impl Fixture {
     fn sign_with_quorum(&self, message: &Digest) -> AggregateSignature {
         let signers = [0, 1, 2].map(ValidatorIndex);
         let shares = signers.map(|index| {
-            BlsSigner::new(&NodeKeys::derive_from_seed(SEED, Peer::Validator(index)).bls)
+            VoteSigner::new(FormatVersion::V2, &NodeKeys::derive_from_seed(SEED, Peer::Validator(index)).bls)
                 .unwrap()
                 .sign_share(message)
         });

@@ -1,0 +1,83 @@
+//! Montgomery multiplication with the two carry chains of ADX, which no compiler emits.
+
+#![allow(unsafe_code)]
+
+use std::arch::{asm, is_x86_feature_detected};
+
+use ark_bn254::FqConfig;
+use ark_ff::MontConfig;
+
+use crate::field::Limbs;
+
+/// The modulus, then the negated inverse of its low limb.
+static CONSTANTS: [u64; 5] = {
+    let [p0, p1, p2, p3] = FqConfig::MODULUS.0;
+    [p0, p1, p2, p3, FqConfig::INV]
+};
+
+/// Adds `rdx` times the four limbs at `$factor` to the five registers.
+#[rustfmt::skip]
+macro_rules! add_row {
+    ($factor:literal, $t0:literal $t1:literal $t2:literal $t3:literal $t4:literal) => { concat!(
+        "xor eax, eax\n",
+        "mulx rcx, rax, [", $factor, "]\n      adox ", $t0, ", rax\n adcx ", $t1, ", rcx\n",
+        "mulx rcx, rax, [", $factor, " + 8]\n  adox ", $t1, ", rax\n adcx ", $t2, ", rcx\n",
+        "mulx rcx, rax, [", $factor, " + 16]\n adox ", $t2, ", rax\n adcx ", $t3, ", rcx\n",
+        "mulx rcx, rax, [", $factor, " + 24]\n adox ", $t3, ", rax\n adcx ", $t4, ", rcx\n",
+        "mov eax, 0\n adox ", $t4, ", rax\n",
+    )};
+}
+
+/// Adds one limb of each left factor times its right factor, then the multiple of the modulus that clears `$t0`.
+#[rustfmt::skip]
+macro_rules! add_and_reduce {
+    ([$(($left:literal, $right:literal))+], $offset:literal, $t0:literal $t1:literal $t2:literal $t3:literal $t4:literal) => { concat!(
+        $("mov rdx, [", $left, " + ", $offset, "]\n", add_row!($right, $t0 $t1 $t2 $t3 $t4),)+
+        "mov rdx, ", $t0, "\n imul rdx, [{constants} + 32]\n",
+        add_row!("{constants}", $t0 $t1 $t2 $t3 $t4),
+    )};
+}
+
+/// The Montgomery reduction of a sum of at most two products. The accumulator stays below `3p * 2^64 < 2^320`,
+/// and ends below `2p`.
+macro_rules! sum_products {
+    ($pairs:tt, $left:expr, $right:expr) => {{
+        let mut limbs = [0u64; 4];
+        asm!(
+            add_and_reduce!($pairs, 0, "r8" "r9" "r10" "r11" "r12"),
+            add_and_reduce!($pairs, 8, "r9" "r10" "r11" "r12" "r8"),
+            add_and_reduce!($pairs, 16, "r10" "r11" "r12" "r8" "r9"),
+            add_and_reduce!($pairs, 24, "r11" "r12" "r8" "r9" "r10"),
+            "mov rax, r12", "mov rcx, r8", "mov rdx, r9", "mov r11, r10",
+            "sub rax, [{constants}]", "sbb rcx, [{constants} + 8]",
+            "sbb rdx, [{constants} + 16]", "sbb r11, [{constants} + 24]",
+            "cmovnc r12, rax", "cmovnc r8, rcx", "cmovnc r9, rdx", "cmovnc r10, r11",
+            left = in(reg) $left, right = in(reg) $right, constants = in(reg) &CONSTANTS,
+            inout("r12") limbs[0], inout("r8") limbs[1], inout("r9") limbs[2], inout("r10") limbs[3],
+            inout("r11") 0u64 => _, out("rax") _, out("rcx") _, out("rdx") _,
+            options(pure, readonly, nostack),
+        );
+        limbs
+    }};
+}
+
+#[inline(always)]
+fn is_supported() -> bool {
+    is_x86_feature_detected!("adx") & is_x86_feature_detected!("bmi2")
+}
+
+/// `None` if the CPU lacks ADX or BMI2.
+#[inline(always)]
+pub fn multiply_limbs(left: &Limbs, right: &Limbs) -> Option<Limbs> {
+    // SAFETY: the CPU has the instructions, and they read only the 32 bytes of each operand and `CONSTANTS`.
+    is_supported().then(|| unsafe { sum_products!([("{left}", "{right}")], left, right) })
+}
+
+/// `left[0] * right[0] + left[1] * right[1]`; `None` if the CPU lacks ADX or BMI2.
+#[inline(always)]
+pub fn sum_two_products(left: &[Limbs; 2], right: &[Limbs; 2]) -> Option<Limbs> {
+    // SAFETY: the CPU has the instructions, and they read only the 64 bytes of each operand and `CONSTANTS`.
+    is_supported().then(|| unsafe {
+        sum_products!([("{left}", "{right}")("{left} + 32", "{right} + 32")], left, right)
+    })
+}

@@ -1,0 +1,134 @@
+//! The base field. It has the representation of `ark_bn254::Fq`, without its data-dependent branches, and selects
+//! the multiplication at run time.
+
+use std::array;
+use std::hint::select_unpredictable;
+
+use ark_bn254::{Fq as PortableFq, FqConfig as PortableConfig};
+use ark_ff::{BigInt, BigInteger, Field, Fp256, MontBackend, MontConfig, PrimeField};
+
+pub type Limbs = [u64; 4];
+pub type Fq = Fp256<MontBackend<FqConfig, 4>>;
+
+pub struct FqConfig;
+
+pub const fn convert_fq(element: PortableFq) -> Fq {
+    Fq::new_unchecked(element.0)
+}
+
+#[inline(always)]
+fn select_limbs(condition: bool, if_true: BigInt<4>, if_false: BigInt<4>) -> BigInt<4> {
+    BigInt(array::from_fn(|index| select_unpredictable(condition, if_true.0[index], if_false.0[index])))
+}
+
+impl MontConfig<4> for FqConfig {
+    const MODULUS: BigInt<4> = PortableConfig::MODULUS;
+    const GENERATOR: Fq = convert_fq(PortableConfig::GENERATOR);
+    const TWO_ADIC_ROOT_OF_UNITY: Fq = convert_fq(PortableConfig::TWO_ADIC_ROOT_OF_UNITY);
+
+    #[inline(always)]
+    fn add_assign(left: &mut Fq, right: &Fq) {
+        let mut sum = left.0;
+        sum.add_with_carry(&right.0);
+        let mut reduced = sum;
+        left.0 = select_limbs(reduced.sub_with_borrow(&Self::MODULUS), sum, reduced);
+    }
+
+    #[inline(always)]
+    fn sub_assign(left: &mut Fq, right: &Fq) {
+        let mut difference = left.0;
+        let is_negative = difference.sub_with_borrow(&right.0);
+        difference.add_with_carry(&select_limbs(is_negative, Self::MODULUS, BigInt::zero()));
+        left.0 = difference;
+    }
+
+    #[inline(always)]
+    fn double_in_place(element: &mut Fq) {
+        Self::add_assign(element, &element.clone());
+    }
+
+    /// Not inlined: each validator signs with cold caches, so the size of the code counts.
+    #[inline(never)]
+    fn mul_assign(left: &mut Fq, right: &Fq) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(product) = crate::assembly::multiply_limbs(&left.0.0, &right.0.0) {
+            return left.0.0 = product;
+        }
+        *left = sum_portable_products(&[*left], &[*right]);
+    }
+
+    #[inline(always)]
+    fn square_in_place(element: &mut Fq) {
+        Self::mul_assign(element, &element.clone());
+    }
+
+    #[inline(never)]
+    fn sum_of_products<const COUNT: usize>(left: &[Fq; COUNT], right: &[Fq; COUNT]) -> Fq {
+        #[cfg(target_arch = "x86_64")]
+        if let ([a, b], [c, d]) = (&left[..], &right[..])
+            && let Some(sum) = crate::assembly::sum_two_products(&[a.0.0, b.0.0], &[c.0.0, d.0.0])
+        {
+            return Fq::new_unchecked(BigInt(sum));
+        }
+        sum_portable_products(left, right)
+    }
+}
+
+#[cfg_attr(target_arch = "x86_64", cold, inline(never))]
+pub fn sum_portable_products<const COUNT: usize>(left: &[Fq; COUNT], right: &[Fq; COUNT]) -> Fq {
+    let convert = |element: Fq| PortableFq::new_unchecked(element.0);
+    convert_fq(match (&left[..], &right[..]) {
+        ([left], [right]) => convert(*left) * convert(*right),
+        _ => PortableFq::sum_of_products(&left.map(convert), &right.map(convert)),
+    })
+}
+
+/// `element^((p - 3) / 4)`. For a square, that is the inverse of the square root that is itself a square.
+pub fn compute_inverse_root(element: Fq) -> Fq {
+    let exponent = Fq::MODULUS >> 2;
+    let square = element.square();
+    let mut odd_powers = [element; 8];
+    for index in 1..odd_powers.len() {
+        odd_powers[index] = odd_powers[index - 1] * square;
+    }
+    let (mut power, mut end) = (Fq::ONE, exponent.num_bits() as usize);
+    while end > 0 {
+        // A window of at most 4 bits that starts and ends with a 1, or a single 0.
+        let find_start = || (end.saturating_sub(4)..end).find(|&bit| exponent.get_bit(bit));
+        let start = exponent.get_bit(end - 1).then(find_start).flatten().unwrap_or(end - 1);
+        let mut window = 0;
+        for bit in (start..end).rev() {
+            power.square_in_place();
+            window = 2 * window + usize::from(exponent.get_bit(bit));
+        }
+        if window > 0 {
+            power *= &odd_powers[window / 2];
+        }
+        end = start;
+    }
+    power
+}
+
+/// Whether `element` is a non-zero square, by the binary algorithm for the Jacobi symbol, which is several times
+/// faster than an exponentiation. The Montgomery factor `2^256` is a square, so it need not be removed.
+pub fn is_square(element: Fq) -> bool {
+    let split = |BigInt([a, b, c, d]): BigInt<4>| {
+        (u128::from(c) | u128::from(d) << 64, u128::from(a) | u128::from(b) << 64)
+    };
+    let (mut top, mut bottom) = (split(element.0), split(Fq::MODULUS));
+    // Bit 1 is set while the symbol of `top` over `bottom` is the negation of the result.
+    let mut sign = 0;
+    while top != (0, 0) {
+        let shift = top.1.trailing_zeros().min(63);
+        top = (top.0 >> shift, top.1 >> shift | top.0 << 1 << (127 - shift));
+        sign ^= u128::from(shift << 1) & (bottom.1 ^ bottom.1 >> 1);
+        if top.1 & 1 == 1 {
+            let is_lower = top < bottom;
+            sign ^= select_unpredictable(is_lower, top.1 & bottom.1, 0);
+            (top, bottom) = select_unpredictable(is_lower, (bottom, top), (top, bottom));
+            let (low, borrow) = top.1.overflowing_sub(bottom.1);
+            top = (top.0 - bottom.0 - u128::from(borrow), low);
+        }
+    }
+    bottom == (0, 1) && sign & 2 == 0
+}

@@ -1,0 +1,20 @@
+//! BLS signatures on BN254 (`alt_bn128`), with signatures in G1 and keys in G2.
+//!
+//! The curve and pairing algorithms are those of arkworks. Every validator signs once per block, so this crate
+//! replaces their base field arithmetic and their scalar multiplication; `journal/vote-scheme.md` has the gain of
+//! each step. Nothing here runs in constant time. `docs/formats.md` specifies the encodings and the hash.
+
+#[cfg(target_arch = "x86_64")]
+mod assembly;
+mod curve;
+mod encoding;
+mod field;
+mod hashing;
+mod secret_key;
+#[cfg(test)]
+mod tests;
+mod verification;
+
+pub use encoding::{PUBLIC_KEY_BYTES, PublicKey, SIGNATURE_BYTES, Signature};
+pub use secret_key::SecretKey;
+pub use verification::{KeySet, Statement, verify_statements};

@@ -1,0 +1,120 @@
+//! Compares each replaced algorithm with unmodified `ark_bn254`.
+
+use ark_ec::{AffineRepr, CurveGroup};
+use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
+use proptest::prelude::*;
+
+use crate::curve::{Fq2, G2Affine};
+use crate::field::{Fq, convert_fq, is_square, sum_portable_products};
+use crate::hashing::HashedMessage;
+use crate::*;
+
+const DST: &[u8] = b"test";
+
+/// Montgomery representations, with the limbs that stress carries and the values next to the modulus.
+fn generate_element() -> impl Strategy<Value = ark_bn254::Fq> {
+    let limb = || prop_oneof![Just(0), Just(1), Just(u64::MAX), any::<u64>()];
+    ([limb(), limb(), limb(), limb()], any::<bool>()).prop_map(|([a, b, c, d], is_negated)| {
+        let element = ark_bn254::Fq::new_unchecked(BigInt([a, b, c, d >> 3]));
+        if is_negated { -element } else { element }
+    })
+}
+
+fn create_key(seed: u8) -> SecretKey {
+    SecretKey::decode_bytes(&[seed; 32]).unwrap()
+}
+
+fn create_statement(seed: u8, message: &[u8]) -> Statement<'_> {
+    let key = create_key(seed);
+    Statement { key: key.derive_public_key(), message, signature: key.sign_message(message, DST) }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 4_000, rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn field_matches_the_library([a, b, c, d] in [(); 4].map(|()| generate_element())) {
+        let [w, x, y, z] = [a, b, c, d].map(convert_fq);
+        prop_assert_eq!([w + x, w - x, w.double(), w * x, w.square()], [a + b, a - b, a.double(), a * b, a * a].map(convert_fq));
+        prop_assert_eq!(Fq::sum_of_products(&[w, x], &[y, z]), convert_fq(a * c + b * d));
+        prop_assert_eq!(sum_portable_products(&[w, x], &[y, z]), w * y + x * z);
+        prop_assert_eq!(sum_portable_products(&[w], &[x]), w * x);
+        prop_assert_eq!(is_square(w), a.legendre().is_qr());
+    }
+
+    #[test]
+    fn signature_is_the_hashed_point_times_the_key(element in generate_element(), message in any::<[u8; 32]>()) {
+        let scalar = ark_bn254::Fr::from_le_bytes_mod_order(&element.0.to_bytes_le());
+        let Some(key) = SecretKey::decode_bytes(&scalar.into_bigint().to_bytes_be().try_into().unwrap()) else {
+            prop_assert_eq!(scalar, ark_bn254::Fr::ZERO);
+            return Ok(());
+        };
+        let point = HashedMessage::new(&message, DST).compute_point();
+        let [x, y] = [point.x, point.y].map(|part| ark_bn254::Fq::new_unchecked(part.0));
+        let expected = (ark_bn254::G1Affine::new(x, y) * scalar).into_affine();
+        let signature = key.sign_message(&message, DST);
+        prop_assert!(y.legendre().is_qr());
+        prop_assert_eq!((signature.0.x, signature.0.y), (convert_fq(expected.x), convert_fq(expected.y)));
+        prop_assert_eq!(Signature::decode_bytes(&signature.encode_bytes()), Some(signature));
+    }
+}
+
+#[test]
+fn no_altered_bit_of_a_signature_or_key_verifies() {
+    let statement = || create_statement(1, b"message");
+    let Statement { key, message, signature } = statement();
+    assert!(verify_statements(&[statement()], DST) && !verify_statements(&[statement()], b"other"));
+    for bit in 0..SIGNATURE_BYTES * 8 {
+        let mut bytes = signature.encode_bytes();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        let is_valid = |signature| verify_statements(&[Statement { key, message, signature }], DST);
+        assert!(!Signature::decode_bytes(&bytes).is_some_and(is_valid), "bit {bit}");
+    }
+    assert_eq!(PublicKey::decode_keys([&key.encode_bytes()]), Ok(vec![key]));
+    for bit in 0..PUBLIC_KEY_BYTES * 8 {
+        let mut bytes = key.encode_bytes();
+        bytes[bit / 8] ^= 1 << (bit % 8);
+        assert_eq!(PublicKey::decode_keys([&key.encode_bytes(), &bytes]), Err(1), "bit {bit}");
+    }
+}
+
+#[test]
+fn coordinate_above_the_modulus_is_refused() {
+    let signature = create_key(1).sign_message(b"message", DST);
+    let (mut bytes, mut x) = (signature.encode_bytes(), signature.0.x.into_bigint());
+    x.add_with_carry(&Fq::MODULUS);
+    bytes[16..].copy_from_slice(&x.to_bytes_be());
+    assert_eq!(Signature::decode_bytes(&bytes), None);
+}
+
+#[test]
+fn identity_is_neither_a_signature_nor_a_key() {
+    let Statement { key, signature, .. } = create_statement(1, b"message");
+    let shares = [signature, Signature(-signature.0)].map(|share| share.encode_bytes());
+    assert_eq!(Signature::aggregate_shares(&shares), None);
+    assert_eq!(Signature::aggregate_shares([]), None);
+    assert_eq!(Signature::decode_bytes(&[0; SIGNATURE_BYTES]), None);
+    assert_eq!(PublicKey::decode_keys([&[0; PUBLIC_KEY_BYTES]]), Err(0));
+    let keys = KeySet::new(vec![key, PublicKey(-key.0)]);
+    assert_eq!([keys.sum_keys(|_| true), keys.sum_keys(|_| false)], [None, None]);
+}
+
+#[test]
+fn point_outside_the_subgroup_is_detected() {
+    let find_point = |x: u64| G2Affine::get_point_from_x_unchecked(Fq2::from(x), true);
+    assert!(!PublicKey((1..).find_map(find_point).unwrap()).is_in_subgroup());
+    assert!(PublicKey(G2Affine::generator()).is_in_subgroup());
+}
+
+#[test]
+fn invalid_signatures_do_not_cancel_in_one_check() {
+    for second_seed in [1, 2] {
+        let mut statements = [create_statement(1, b"first"), create_statement(second_seed, b"second")];
+        assert!(verify_statements(&statements, DST));
+        let error = create_key(3).sign_message(b"error", DST).0;
+        for (statement, error) in statements.iter_mut().zip([error, -error]) {
+            statement.signature.0 = (statement.signature.0 + error).into_affine();
+        }
+        assert!(!verify_statements(&statements, DST));
+    }
+}
