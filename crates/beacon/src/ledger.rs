@@ -156,23 +156,24 @@ impl BeaconLedger {
         self.clock_round
     }
 
-    /// The highest round that is due at `unix_ms` or, on demand, closed.
+    /// The highest round that is due at `unix_ms` or, on demand, closed. After a clock has stepped back it is
+    /// at least the candidate, which two operators and a writer have all seen fall due.
     pub fn get_due_round(&self, unix_ms: u64) -> Round {
         if self.parameters.is_on_demand() {
-            self.clock_round
-        } else {
-            get_current_round(&self.parameters, unix_ms)
+            return self.clock_round;
         }
+        let proven_round = self.candidate.filter(|_| self.format_version >= FormatVersion::V2);
+        get_current_round(&self.parameters, unix_ms).max(proven_round.unwrap_or_default())
     }
 
     /// The round for a new draw of a writer that refuses the rounds up to `closed_round`.
     pub fn find_next_draw_round(&self, unix_ms: u64, closed_round: Round) -> Round {
-        let first_round = match self.parameters.is_on_demand() {
-            true => self.clock_round.get_next(),
-            false => get_next_draw_round(&self.parameters, unix_ms),
-        };
-        // Rounds are committed ahead of the clock after it has stepped back.
-        let mut rounds = (first_round.max(closed_round.get_next()).0..=u64::MAX).map(Round);
+        let mut first_round = closed_round.max(self.get_due_round(unix_ms)).get_next();
+        if !self.parameters.is_on_demand() {
+            first_round = first_round.max(get_next_draw_round(&self.parameters, unix_ms));
+        }
+        // Two operators and a leader can commit a round early.
+        let mut rounds = (first_round.0..=u64::MAX).map(Round);
         rounds.find(|round| !self.contains_round(*round)).unwrap_or(Round(u64::MAX))
     }
 

@@ -171,6 +171,20 @@ fn the_next_draw_round_skips_what_is_committed_ahead_of_the_clock() {
 }
 
 #[test]
+fn a_round_stays_due_after_the_clock_steps_back_only_if_operators_and_a_writer_agreed() {
+    let (mut chain, unix_ms) = (TestChain::new(BeaconMode::Periodic), get_time_ms(3));
+    let get_rounds = |chain: &TestChain| {
+        [chain.0.get_due_round(unix_ms).0, chain.0.find_next_draw_round(unix_ms, Round(0)).0]
+    };
+    chain.append_clock(&[], 50);
+    chain.append_clock(&[1 << 40], 3);
+    assert_eq!(get_rounds(&chain), [3, 4]);
+    chain.append_clock(&[20], 20);
+    chain.append_clock(&[], 3);
+    assert_eq!(get_rounds(&chain), [20, 21]);
+}
+
+#[test]
 fn an_unverified_repetition_of_a_round_is_not_a_first_entry() {
     let mut chain = TestChain::new(BeaconMode::Periodic);
     let false_entry = BeaconEntry { round: Round(1), ..build_unsigned_entry(2) };

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 
-use crate::beacon::wait_for_draw;
+use crate::beacon::{submit_draw, wait_for_draw};
 use crate::harness::{TestNetwork, create_http_client, expect_failure, expect_success, wait_until};
 
 const WRITE_TOKEN: &str = "a-write-token-for-this-test";
@@ -215,4 +215,48 @@ fn the_test_controls_are_off_by_default() {
     );
     network.run_successfully(&["down"]);
     expect_failure(network.run_command(&["up", "--detach", "--allow-forced-draws"]), "allow_forced_draws");
+}
+
+/// Moves the wall clock of the processes that preload it 10 s back, once the file `MARKER_PATH` exists.
+const CLOCK_STEP_SOURCE: &str = r#"
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock_id, struct timespec *value) {
+    long status = syscall(SYS_clock_gettime, clock_id, value);
+    value->tv_sec -= clock_id == CLOCK_REALTIME && !access(MARKER_PATH, F_OK) ? 10 : 0;
+    return status;
+}
+"#;
+
+#[test]
+fn a_public_round_stays_refused_after_the_clock_steps_back() {
+    let (network, directory) = (TestNetwork::new(), tempfile::tempdir().unwrap());
+    let [source_path, library_path, marker_path, scenario_path] =
+        ["step.c", "step.so", "marker", "scenario.toml"].map(|name| directory.path().join(name));
+    std::fs::write(&source_path, CLOCK_STEP_SOURCE).unwrap();
+    std::fs::write(&scenario_path, PERIODIC_SCENARIO).unwrap();
+    let mut compiler = std::process::Command::new("cc");
+    compiler.args(["-shared", "-fPIC", &format!("-DMARKER_PATH={marker_path:?}"), "-o"]);
+    expect_success(compiler.args([&library_path, &source_path]).output().unwrap());
+    let mut command = network.create_command(&["up", "--detach", "--scenario"]);
+    expect_success(command.arg(scenario_path).env("LD_PRELOAD", library_path).output().unwrap());
+    let round = wait_for_draw(&network, &submit_draw(&network))["round"].as_u64().unwrap();
+    std::fs::write(marker_path, "").unwrap();
+
+    let check_rounds = || {
+        assert!(get_next_draw_round(&network) > round);
+        for public_round in 1..=round {
+            assert_eq!(
+                post_draw(&network, 0, "", &build_draw("b", public_round)).0,
+                422,
+                "round {public_round}"
+            );
+        }
+    };
+    check_rounds();
+    network.end_fault(network.start_fault(json!({"type": "gateway_crash", "disk": "wipe"})));
+    network.wait_until_settled();
+    check_rounds();
+    assert!(network.get_json("/drand/public/latest")["round"].as_u64() >= Some(round));
 }
