@@ -24,6 +24,10 @@ use crate::remote_logs::RemoteLogs;
 use crate::report::Failure;
 use crate::{AuditReport, Promise, Verdict};
 
+/// The outcomes of one batch that are in memory at one time: at most 10 MB.
+const WINDOW_DRAW_COUNT: usize = 128;
+const MIN_TASK_DRAW_COUNT: usize = 8;
+
 const PROMISES: [Promise; 8] = [
     Promise::Saved,
     Promise::Agreement,
@@ -180,10 +184,14 @@ fn total_batch(chain: &VerifiedChain, batch: &LocatedBatch, records: &DecodedBat
     let mut totals = RecordTotals::default();
     totals.add_batch(batch.header, records.is_placeholder());
     totals.add_requests(batch, records.list_requests());
-    for index in records.list_draw_indexes() {
-        if let Some((record, request)) = records.get_record(index).zip(records.parse_draw(index)) {
-            totals.add_draw(&chain.resolve_draw(batch.get_position(index), batch.height, record, &request));
-        }
+    let resolve_draw = |&index: &usize| {
+        let (record, request) = records.get_record(index).zip(records.parse_draw(index))?;
+        Some(chain.resolve_draw(batch.get_position(index), batch.height, record, &request))
+    };
+    for indexes in Vec::from_iter(records.list_draw_indexes()).chunks(WINDOW_DRAW_COUNT) {
+        let draws: Vec<_> =
+            indexes.par_iter().with_min_len(MIN_TASK_DRAW_COUNT).filter_map(resolve_draw).collect();
+        draws.iter().for_each(|draw| totals.add_draw(draw));
     }
     totals
 }

@@ -83,3 +83,46 @@ impl Pools {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use wildgate_beacon::sign_attestation;
+    use wildgate_types::*;
+
+    use super::*;
+
+    #[test]
+    fn only_the_first_entry_of_a_round_is_evidence_against_an_operator() {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        let (round, operator, group_signature) = (Round(1), OperatorIndex(0), ByteArray([1; 48]));
+        let signer = Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Operator(operator)).ed25519);
+        let attestation = sign_attestation(&committee, operator, &signer, round, group_signature);
+        let mut chain = ChainState::new(committee.clone());
+        let attestations = AttestationPool::new(committee.clone());
+        let mut pools = Pools { batches: BatchPool::default(), attestations, work: PendingWork::default() };
+        let mut parent_certificate = QuorumCertificate::create_genesis(&committee).into_inner();
+        for group_signature in [group_signature, ByteArray([2; 48])] {
+            let beacon_entries =
+                vec![BeaconEntry { round, group_signature, signers: [attestation.signer; 2] }];
+            let header = BatchHeader { beacon_entries, ..BatchHeader::default() };
+            let block = Block {
+                rank: Rank::default(),
+                proposer: ValidatorIndex(0),
+                proposer_time_ms: 0,
+                first_position: Position(0),
+                parent_certificate: parent_certificate.clone(),
+                beacon_entries: Vec::new(),
+                batches: vec![SignedBatchHeader { header, signature: Default::default() }],
+            };
+            parent_certificate.vote = block.build_vote_data();
+            chain.append_block(&block);
+            pools.attestations.insert(attestation);
+            let proof = CommitProof { child: block.clone(), certificate: parent_certificate.clone() };
+            pools.remove_committed(&chain, &CommittedSegment { blocks: vec![block], proof });
+        }
+        assert_eq!(pools.attestations.take_misconduct(), []);
+    }
+}

@@ -2,7 +2,7 @@
 //! choose among them, and that stretch their turns, must neither keep the lead nor raise the latency.
 
 use wildgate_simulator::{Cluster, ServiceBounds};
-use wildgate_types::{Behavior, Height};
+use wildgate_types::{BeaconMode, Behavior, FormatVersion, Height};
 
 use crate::measurement::*;
 use crate::support::*;
@@ -107,4 +107,14 @@ fn honest_network_with_a_past_genesis_shows_current_rounds() {
         (get_replica(&cluster, 0).get_chain(), cluster.get_config().parameters.beacon_period_s);
     let state = chain.get_ledger().get_state(chain.get_height()).expect("the beacon is healthy");
     assert!(state.round.0 > 86_400 / u64::from(period_s), "{state:?}");
+}
+
+#[test]
+fn version_1_network_and_on_demand_network_serve_writes_under_grinding() {
+    let (mut version_1, mut on_demand) = (build_default_config(1, 10), build_default_config(1, 10));
+    version_1.format_version = FormatVersion::V1;
+    on_demand.parameters.beacon_mode = BeaconMode::OnDemand;
+    for config in [version_1, on_demand] {
+        assert_bounded_delays(&mut start_coalition(config, 3, &[Behavior::GrindSchedule]), 30 * SECOND);
+    }
 }
