@@ -178,6 +178,7 @@ impl Cluster {
         let send_time = process.pending_send_times.pop_front().expect("each receipt has a request");
         process.last_saved_send_time = Some(send_time);
         self.receipts.push(RequestTimes { producer_index, send_time, receipt_time: self.get_time() });
+        self.record_trace(format_args!("receipt for the request of {:.6}", send_time.as_secs_f64()));
     }
 
     pub(super) fn run_producer(&mut self, index: usize, work: Work) {

@@ -54,9 +54,15 @@ fn build_config(seed: u64, validator_count: usize, options: &LoadOptions) -> Clu
     let (base, core_count) = (ClusterConfig::new(seed, validator_count), options.core_count.into());
     let mut costs = CostTable::default();
     options.costs.iter().for_each(|&(operation, cost)| costs.set_cost(operation, cost));
+    let mut parameters = Parameters::new(validator_count, base.parameters.beacon_genesis_time_s);
+    parameters.epoch_length = options.epoch_length.map_or(parameters.epoch_length, u32::from);
+    let tuning = match options.block_interval_ms {
+        Some(interval_ms) => Tuning { block_interval: Duration::from_millis(interval_ms.into()) },
+        None => Tuning::new(validator_count, core_count),
+    };
     ClusterConfig {
-        parameters: Parameters::new(validator_count, base.parameters.beacon_genesis_time_s),
-        tuning: Tuning::new(validator_count, core_count),
+        parameters,
+        tuning,
         max_latency: LOOPBACK_LATENCY,
         load: LoadShape {
             records_per_request: options.rate.div_ceil(REQUESTS_PER_S) as usize,

@@ -40,6 +40,12 @@ pub struct LoadOptions {
     /// The simulated duration of the load, in seconds
     #[arg(long, value_name = "N", default_value_t = 60, value_parser = value_parser!(u16).range(1..=3_600), requires = "load")]
     pub duration_s: u16,
+    /// The least time between blocks, in milliseconds [default: as for real validators on those cores]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..), requires = "load")]
+    pub block_interval_ms: Option<u16>,
+    /// The heights per epoch [default: as for a real network]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(2..), requires = "load")]
+    pub epoch_length: Option<u16>,
     /// Replace the CPU time of operations, in microseconds, such as signature=80,pairing=800
     #[arg(long, value_name = "LIST", value_delimiter = ',', value_parser = parse_cost, requires = "load")]
     pub costs: Vec<(Operation, Duration)>,
