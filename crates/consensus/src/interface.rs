@@ -133,6 +133,8 @@ pub enum TimeoutCause {
     FastSkip,
     /// The leader sent a message that no honest validator sends.
     InvalidProposal,
+    /// A producer has received an invalid report from the leader.
+    Complaint,
     /// The leader cannot propose and has said so.
     LeaderResigned,
     /// At least `f + 1` validators have timed out.

@@ -143,9 +143,10 @@ impl Pacemaker {
         if is_synced && !work.is_empty() {
             let start_time = self.get_work_start_time(context, work);
             let commit_time = work.get_deadline(start_time, timing.scale_base_timeout(WORK_FACTOR));
-            add_deadline(commit_time, TimeoutCause::WorkDeadline);
+            let allowance = timing.get_load_allowance();
+            add_deadline(commit_time.map(|time| time + allowance), TimeoutCause::WorkDeadline);
             add_deadline(
-                self.get_next_proposal_deadline(context, work, start_time),
+                self.get_next_proposal_deadline(context, work, start_time).map(|time| time + allowance),
                 TimeoutCause::NoProposal,
             );
             add_deadline(self.get_censorship_time(context, work), TimeoutCause::Censorship);

@@ -141,7 +141,10 @@ impl Replica {
                 self.context.timing.set_round_trip(round_trip);
                 self.pools.work.is_local = self.context.timing.is_network_local();
             }
-            Input::VoteDelayMeasured(delay) => self.context.timing.record_vote_delay(delay),
+            Input::VoteDelayMeasured(delay) => {
+                self.context.timing.record_vote_delay(delay);
+                self.publisher.publish_block_interval(&self.context, &mut self.effects);
+            }
             Input::ShardsRepaired => self.startup.finish_repair(),
         }
         while self.run_step(source, proposal.take()) {}
@@ -316,6 +319,11 @@ impl Replica {
             Message::Acknowledgement(next) => {
                 if self.pools.work.remove_batches_below(producer, next) {
                     self.pacemaker.record_commit(now);
+                }
+            }
+            Message::Complaint { view } => {
+                if view == self.context.view {
+                    self.pacemaker.force_timeout(TimeoutCause::Complaint);
                 }
             }
             Message::Announcement(announcement) => {

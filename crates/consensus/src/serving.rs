@@ -13,6 +13,12 @@ use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::interface::Envelope;
+use crate::rate_limiter::RateLimiter;
+
+/// A validator reports its block interval once it has changed by this fraction.
+const INTERVAL_TOLERANCE_DIVISOR: u32 = 5;
+/// The least time between those reports, per producer.
+const INTERVAL_REPORT_COST: Duration = Duration::from_millis(500);
 
 /// The stored chain with the commits that the driver has not yet taken.
 struct PendingHistory<'a> {
@@ -90,12 +96,16 @@ pub(crate) fn send_progress(
     messages.insert(index, Envelope { recipients, message });
 }
 
-/// The reports that a leader sends to all producers unasked.
+/// The reports that a validator sends to all producers unasked.
 #[derive(Default)]
 pub(crate) struct ProgressPublisher {
     producers: BTreeSet<ProducerId>,
     commits: Vec<CommittedSegment>,
     is_report_due: bool,
+    /// The block interval that the producers know, once it has differed from the least one; zero if one of
+    /// them does not know it.
+    published_interval: Option<Duration>,
+    interval_reports: RateLimiter,
 }
 
 impl ProgressPublisher {
@@ -103,6 +113,7 @@ impl ProgressPublisher {
         if is_connected {
             self.producers.insert(producer);
             self.request_report();
+            self.published_interval = self.published_interval.map(|_| Duration::ZERO);
         } else {
             self.producers.remove(&producer);
         }
@@ -119,6 +130,24 @@ impl ProgressPublisher {
         }
     }
 
+    /// Tells the producers of a large change in the block interval, which their own timers follow.
+    pub fn publish_block_interval(&mut self, context: &Context, effects: &mut Effects) {
+        let interval = context.timing.get_block_interval();
+        let published = self.published_interval.unwrap_or(context.timing.get_min_block_interval());
+        let cost = INTERVAL_REPORT_COST * self.producers.len() as u32;
+        if interval.abs_diff(published) > interval / INTERVAL_TOLERANCE_DIVISOR
+            && self.interval_reports.reserve_cost(context.now, cost, Duration::ZERO)
+        {
+            self.published_interval = Some(interval);
+            let message = Message::BlockInterval { interval_us: interval.as_micros() as u32 };
+            effects.output.messages.push(Envelope { recipients: self.list_producers(), message });
+        }
+    }
+
+    fn list_producers(&self) -> Vec<Peer> {
+        self.producers.iter().copied().map(Peer::Producer).collect()
+    }
+
     /// Call last, so that the reports have the resulting view.
     pub fn publish_reports(
         &mut self,
@@ -133,7 +162,7 @@ impl ProgressPublisher {
             reports.push(None);
         }
         for committed in reports {
-            let recipients = self.producers.iter().copied().map(Peer::Producer).collect();
+            let recipients = self.list_producers();
             send_progress(context, certificates, recipients, committed, next_proposal_time, effects);
         }
     }

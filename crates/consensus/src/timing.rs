@@ -66,7 +66,9 @@ const MIN_PAYLOAD_BYTES_PER_S: f64 = 10e6;
 
 /// The least block interval, in the validator's median delays from a proposal's arrival to its vote. That delay
 /// is about half a round on a shared machine, so the network leaves part of its cores unused.
-const VOTE_DELAY_FACTOR: u32 = 4;
+const VOTE_DELAY_FACTOR: f64 = 4.0;
+/// The deadlines for work grow by this multiple of the time that the validator's own last vote was late.
+const LATE_VOTE_FACTOR: f64 = 2.0;
 const VOTE_DELAY_SAMPLE_COUNT: usize = 15;
 /// The least base timeout, in network round trips. A block takes one, but TCP's slow start needs several more
 /// to bring a batch to a new leader.
@@ -115,6 +117,7 @@ pub(crate) struct Timing {
     step: u32,
     block_interval: Duration,
     base_timeout: Duration,
+    load_allowance: Duration,
 }
 
 impl Timing {
@@ -131,6 +134,7 @@ impl Timing {
             step: 0,
             block_interval: min_block_interval,
             base_timeout: timeout,
+            load_allowance: Duration::ZERO,
         }
     }
 
@@ -156,6 +160,11 @@ impl Timing {
         self.base_timeout.mul_f64(factor)
     }
 
+    /// The extra time that the leader gets because this machine was busy during the last round of its view.
+    pub fn get_load_allowance(&self) -> Duration {
+        self.load_allowance
+    }
+
     /// Whether the peers are on this machine, where a small backlog takes no time to transfer.
     pub fn is_network_local(&self) -> bool {
         self.round_trip <= MAX_LOOPBACK_ROUND_TRIP
@@ -167,11 +176,14 @@ impl Timing {
     }
 
     pub fn record_vote_delay(&mut self, delay: Duration) {
-        self.vote_delays[self.next_sample_index] = delay.min(MAX_MEASURED_TIMEOUT / VOTE_DELAY_FACTOR);
+        self.vote_delays[self.next_sample_index] = delay.min(MAX_MEASURED_TIMEOUT);
         self.next_sample_index = (self.next_sample_index + 1) % VOTE_DELAY_SAMPLE_COUNT;
         let mut delays = self.vote_delays;
         let (_, median, _) = delays.select_nth_unstable(VOTE_DELAY_SAMPLE_COUNT / 2);
-        self.block_interval = self.min_block_interval.max(*median * VOTE_DELAY_FACTOR);
+        self.block_interval =
+            self.min_block_interval.max(median.mul_f64(VOTE_DELAY_FACTOR).min(MAX_MEASURED_TIMEOUT));
+        let late_time = delay.saturating_sub(self.block_interval.div_f64(VOTE_DELAY_FACTOR));
+        self.load_allowance = late_time.mul_f64(LATE_VOTE_FACTOR).min(MAX_MEASURED_TIMEOUT);
         self.update_base_timeout();
     }
 
@@ -192,6 +204,7 @@ impl Timing {
     pub fn start_view(&mut self, view: View, overdue_time: Duration) {
         self.backoff.timeout = self.compute_backoff(0);
         self.backoff.height = self.committed_height;
+        self.load_allowance = Duration::ZERO;
         self.record_step(0);
         if view.attempt == 0 {
             return;

@@ -13,6 +13,7 @@ mod deferral;
 mod draw_gate;
 mod forcing;
 mod model;
+mod network_pace;
 mod pacer;
 mod poller;
 mod producer;

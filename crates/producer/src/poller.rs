@@ -28,7 +28,7 @@ struct ValidatorState {
 }
 
 pub(crate) struct ProgressPoller {
-    block_interval: Duration,
+    pub block_interval: Duration,
     /// These two shrink the polls of a writer with a high index. Otherwise 60 gateways that wait for one late
     /// block would keep the validators too busy to produce it.
     max_poll_width: usize,

@@ -17,6 +17,7 @@ use wildgate_types::{
 use crate::clock::HeaderClock;
 use crate::deferral::{ReportDeferral, list_blocks};
 use crate::forcing::assign_outcomes;
+use crate::network_pace::NetworkPace;
 use crate::pacer::SealPacer;
 use crate::poller::ProgressPoller;
 use crate::rounds::{ROUND_POLL_INTERVAL, RoundTracker};
@@ -88,6 +89,7 @@ pub struct Producer<Reply> {
     committee: Arc<Committee>,
     producer: ProducerId,
     block_interval: Duration,
+    network_pace: NetworkPace,
     /// See `compute_writer_spacing`.
     spacing: Duration,
     follower: Follower,
@@ -137,6 +139,7 @@ impl<Reply> Producer<Reply> {
                 now.elapsed,
             ),
             pacer: SealPacer::new(block_interval),
+            network_pace: NetworkPace::new(committee.get_validator_count(), block_interval),
             running_job_count: 0,
             sealed_batches: VecDeque::new(),
             seal_time: None,
@@ -300,6 +303,12 @@ impl<Reply> Producer<Reply> {
             {
                 self.handle_progress(now, sender, progress);
             }
+            (Peer::Validator(sender), Message::BlockInterval { interval_us }) => {
+                self.block_interval =
+                    self.network_pace.record_interval(sender, Duration::from_micros(interval_us.into()));
+                self.pacer.block_interval = self.block_interval;
+                self.poller.block_interval = self.block_interval;
+            }
             (Peer::Operator(sender), Message::Attestation(attestation))
                 if attestation.signer.operator == sender =>
             {
@@ -362,6 +371,10 @@ impl<Reply> Producer<Reply> {
         self.follow_leader(now);
         if !is_valid {
             self.counters.invalid_reports += 1;
+            if self.follower.get_leader() == Some(sender) && self.has_uncommitted_batch() {
+                let message = Message::Complaint { view: self.follower.get_view() };
+                self.output.messages.push(Envelope { recipients: self.list_validators(), message });
+            }
             return self.poller.penalize_validator(now.elapsed, sender);
         }
         // The claim is not verified: all that it causes is a bounded number of requests.

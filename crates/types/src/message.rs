@@ -50,6 +50,14 @@ pub enum Message {
         first_height: Height,
     },
     Progress(Progress),
+    /// The leader of `view` has sent the producer an invalid report.
+    Complaint {
+        view: View,
+    },
+    /// The block interval that the validator's machine allows has changed.
+    BlockInterval {
+        interval_us: u32,
+    },
 
     // Between a validator and another validator or a producer, in either direction.
     ShardRequest {

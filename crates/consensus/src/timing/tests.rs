@@ -59,7 +59,7 @@ fn block_interval_follows_the_median_vote_delay() {
     (0..7).for_each(|_| timing.record_vote_delay(HOUR));
     assert_eq!(timing.get_block_interval(), INTERVAL);
     timing.record_vote_delay(INTERVAL);
-    let expected = INTERVAL * VOTE_DELAY_FACTOR;
+    let expected = INTERVAL.mul_f64(VOTE_DELAY_FACTOR);
     assert_eq!([timing.get_block_interval(), timing.get_base_timeout()], [expected; 2]);
     timing.record_vote_delay(HOUR);
     assert_eq!(timing.get_block_interval(), MAX_MEASURED_TIMEOUT);
