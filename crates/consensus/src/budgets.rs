@@ -100,7 +100,7 @@ impl Budgets {
         }
     }
 
-    /// Runs `commit_blocks`, which returns whether it did any pairing check, unless readers are over their budget.
+    /// Runs `commit_blocks`, which returns whether it committed any, unless readers are over their budget.
     pub fn limit_read_commit(&mut self, context: &Context, commit_blocks: impl FnOnce() -> bool) {
         let cost = READ_COMMIT_INTERVAL * context.committee.get_validator_count() as u32;
         if self.read_commits.get_ready_time(cost * READ_COMMIT_BURST_COUNT) <= context.now && commit_blocks()

@@ -29,8 +29,6 @@ pub(crate) struct Certificates {
     highest_claimed_view: View,
     /// For the replica, which passes them on to the other parts.
     pub new_commits: Vec<CommittedSegment>,
-    /// Set by each pairing check; the replica resets it.
-    pub has_checked: bool,
 }
 
 impl Certificates {
@@ -50,7 +48,6 @@ impl Certificates {
             target: None,
             highest_claimed_view: View::default(),
             new_commits: Vec::new(),
-            has_checked: false,
         };
         if let Some(CommitProof { child, certificate }) = history.get_latest_proof() {
             certificates.safety.record_certificate(&Verified::assume_verified(certificate.clone()), effects);
@@ -163,7 +160,6 @@ impl Certificates {
         &mut self,
         certificate: &TimeoutCertificate,
     ) -> Result<(), CertificateError> {
-        self.has_checked = true;
         self.safety.record_timeout_certificate(certificate.verify_quorum(&self.committee)?);
         Ok(())
     }
@@ -191,7 +187,6 @@ impl Certificates {
         effects: &mut Effects,
     ) -> Result<(), CertificateError> {
         let is_verified = certificate == self.get_highest() || self.target.as_deref() == Some(certificate);
-        self.has_checked |= !is_verified;
         let certificate = if is_verified {
             Verified::assume_verified(certificate.clone())
         } else {
@@ -307,10 +302,12 @@ impl Certificates {
         self.verify_deferred_above(Rank::default(), effects);
     }
 
-    /// Brings the committed chain up to date, normally with two pairing checks.
-    pub fn verify_commit(&mut self, effects: &mut Effects) {
+    /// Brings the committed chain up to date, normally with two pairing checks. Returns whether it has grown.
+    pub fn verify_commit(&mut self, effects: &mut Effects) -> bool {
+        let previous_height = self.chain.get_height();
         self.verify_deferred(effects);
         self.commit_with(&Verified::assume_verified(self.get_highest().clone()), effects);
+        self.chain.get_height() > previous_height
     }
 
     fn commit_with(&mut self, certificate: &Verified<QuorumCertificate>, effects: &mut Effects) {

@@ -8,8 +8,8 @@ use crate::context::Context;
 use crate::interface::TimeoutCause;
 use crate::timing::{
     BATCH_DELIVERY_FACTOR, BURST_BLOCK_COUNT, BURST_PROPOSAL_FACTOR, FIRST_PROPOSAL_FACTOR,
-    LAUNCH_GRACE_PERIOD, MIN_NO_COMMIT_TIMEOUT, NEXT_PROPOSAL_FACTOR, NO_COMMIT_FACTOR, PAIRING_CHECK_FACTOR,
-    RESTART_GRACE_PERIOD, WORK_FACTOR,
+    GRACE_PERIOD_FACTOR, LATE_TIMER_FACTOR, LAUNCH_GRACE_PERIOD, MAX_GRACE_FACTOR, MIN_NO_COMMIT_TIMEOUT,
+    NEXT_PROPOSAL_FACTOR, NO_COMMIT_FACTOR, RESTART_GRACE_PERIOD, WORK_FACTOR,
 };
 use crate::work::PendingWork;
 
@@ -37,12 +37,15 @@ struct ViewProgress {
     forced_cause: Option<TimeoutCause>,
     /// When a deadline first passed, since the view's last commit.
     overdue_start_time: Option<Duration>,
+    /// No deadline passes before this time, because the machine was busy.
+    grace_end_time: Duration,
+    /// Since the view's last commit.
+    total_grace_time: Duration,
 }
 
 pub(crate) struct Pacemaker {
     earliest_start_time: Duration,
     progress: ViewProgress,
-    last_check_time: Duration,
 }
 
 impl Pacemaker {
@@ -51,7 +54,6 @@ impl Pacemaker {
         Self {
             earliest_start_time: start_time,
             progress: ViewProgress { start_time, ..ViewProgress::default() },
-            last_check_time: start_time,
         }
     }
 
@@ -65,9 +67,16 @@ impl Pacemaker {
         context.now < self.progress.start_time + context.timing.scale_base_timeout(FIRST_PROPOSAL_FACTOR)
     }
 
-    /// The other validators probably do the same check, which slows the leader's round.
-    pub fn record_pairing_check(&mut self, now: Duration) {
-        self.last_check_time = self.last_check_time.max(now);
+    /// The view's timer has fired `delay` late.
+    pub fn record_timer_delay(&mut self, context: &Context, delay: Duration) {
+        let (progress, timing) = (&mut self.progress, &context.timing);
+        if delay > timing.scale_base_timeout(LATE_TIMER_FACTOR) {
+            let remaining_time =
+                timing.scale_base_timeout(MAX_GRACE_FACTOR).saturating_sub(progress.total_grace_time);
+            let grace_time = delay.mul_f64(GRACE_PERIOD_FACTOR).min(remaining_time);
+            progress.total_grace_time += grace_time;
+            progress.grace_end_time = context.now + grace_time;
+        }
     }
 
     pub fn has_proposal(&self) -> bool {
@@ -99,6 +108,7 @@ impl Pacemaker {
         if self.has_proposal() {
             self.progress.commit_time = Some(now);
             self.progress.overdue_start_time = None;
+            self.progress.total_grace_time = Duration::ZERO;
         }
     }
 
@@ -141,7 +151,7 @@ impl Pacemaker {
             add_deadline(Some(progress.start_time + timeout), TimeoutCause::NoProposal);
         }
         if is_synced && !work.is_empty() {
-            let start_time = self.get_work_start_time(context, work);
+            let start_time = progress.start_time + work.get_view_credit();
             let commit_time = work.get_deadline(start_time, timing.scale_base_timeout(WORK_FACTOR));
             let allowance = timing.get_load_allowance();
             add_deadline(commit_time.map(|time| time + allowance), TimeoutCause::WorkDeadline);
@@ -151,16 +161,7 @@ impl Pacemaker {
             );
             add_deadline(self.get_censorship_time(context, work), TimeoutCause::Censorship);
         }
-        earliest
-    }
-
-    fn has_checked_in_view(&self) -> bool {
-        self.last_check_time >= self.progress.start_time
-    }
-
-    fn get_work_start_time(&self, context: &Context, work: &PendingWork) -> Duration {
-        let check_factor = if self.has_checked_in_view() { PAIRING_CHECK_FACTOR } else { 0.0 };
-        self.progress.start_time + context.timing.scale_base_timeout(check_factor) + work.get_view_credit()
+        (earliest.0.max(progress.grace_end_time), earliest.1)
     }
 
     fn get_next_proposal_deadline(
@@ -169,8 +170,7 @@ impl Pacemaker {
         work: &PendingWork,
         start_time: Duration,
     ) -> Option<Duration> {
-        let is_burst = self.progress.is_burst && !self.has_checked_in_view();
-        let factor = if is_burst { BURST_PROPOSAL_FACTOR } else { NEXT_PROPOSAL_FACTOR };
+        let factor = if self.progress.is_burst { BURST_PROPOSAL_FACTOR } else { NEXT_PROPOSAL_FACTOR };
         work.get_deadline(
             self.progress.proposal_time?.max(start_time),
             context.timing.scale_base_timeout(factor),

@@ -33,7 +33,7 @@ use crate::startup::Startup;
 use crate::sync::{BlockSync, request_blocks};
 use crate::timeouts::Timeouts;
 use crate::timers::{Timer, Timers};
-use crate::timing::Timing;
+use crate::timing::{BURST_BLOCK_COUNT, Timing};
 use crate::view::{EvidenceSource, ViewTracker};
 use crate::voter::{HeldProposal, Verdict, Voter};
 use crate::work::PendingWork;
@@ -112,6 +112,9 @@ impl Replica {
     pub fn handle_input(&mut self, now: Now, input: Input, history: &dyn History) {
         self.context.now = now.elapsed;
         self.context.unix_ms = now.unix_ms;
+        if let Some(delay) = now.elapsed.checked_sub(self.effects.timers.get_deadline(Timer::View)) {
+            self.pacemaker.record_timer_delay(&self.context, delay);
+        }
         let (mut source, mut proposal) = (EvidenceSource::Other, None);
         match input {
             Input::Message(peer, _) if self.budgets.is_muted(now.elapsed, peer) => {}
@@ -133,10 +136,10 @@ impl Replica {
             Input::Connected(peer) => self.handle_connection(peer, true),
             Input::Disconnected(peer) => self.handle_connection(peer, false),
             Input::Timer => {}
-            Input::ReadRequested => self.budgets.limit_read_commit(&self.context, || {
-                self.certificates.verify_commit(&mut self.effects);
-                self.certificates.has_checked || !self.certificates.new_commits.is_empty()
-            }),
+            Input::ReadRequested => {
+                self.budgets
+                    .limit_read_commit(&self.context, || self.certificates.verify_commit(&mut self.effects));
+            }
             Input::RoundTripMeasured(round_trip) => {
                 self.context.timing.set_round_trip(round_trip);
                 self.pools.work.is_local = self.context.timing.is_network_local();
@@ -615,7 +618,7 @@ impl Replica {
         Some(EvidenceSource::OwnTimeouts)
     }
 
-    /// Passes the commits, pairing checks and violations that parts have found to the parts that depend on them.
+    /// Passes the commits and violations that parts have found to the parts that depend on them.
     fn distribute_results(&mut self) {
         let (now, chain) = (self.context.now, self.certificates.get_chain());
         for segment in &self.certificates.new_commits {
@@ -630,9 +633,6 @@ impl Replica {
             }
         }
         self.effects.output.committed.append(&mut self.certificates.new_commits);
-        if std::mem::take(&mut self.certificates.has_checked) && !self.context.is_leader() {
-            self.pacemaker.record_pairing_check(now);
-        }
         for (peer, violation) in self.effects.violations.drain(..) {
             self.budgets.record_violation(now, peer, &violation);
             if peer == Peer::Validator(self.context.leader) {
@@ -757,7 +757,12 @@ impl Replica {
 
     /// `block` is the leader's latest valid one.
     fn record_block(&mut self, block: &Block, data: &VoteData) {
-        self.signer_history.record_block(block);
+        // A leader that forges bitmaps is deposed within a few blocks.
+        let is_established = block.rank.step
+            > (2 * BURST_BLOCK_COUNT).min(self.context.committee.get_parameters().epoch_length - 1);
+        if is_established || block.rank.view.epoch.0 == 0 {
+            self.signer_history.record_block(block);
+        }
         self.context.timing.record_step(block.rank.step);
         self.pacemaker.record_block(self.context.now, block, || {
             let ancestors = self.certificates.find_path(data.block).unwrap_or_default();

@@ -46,6 +46,10 @@ impl Timers {
         time <= self.now
     }
 
+    pub fn get_deadline(&self, timer: Timer) -> Duration {
+        self.deadlines[timer as usize]
+    }
+
     pub fn get_next_deadline(&self) -> Duration {
         self.deadlines.iter().copied().min().unwrap_or(Duration::MAX)
     }

@@ -16,9 +16,13 @@ pub(crate) const NEXT_PROPOSAL_FACTOR: f64 = 2.0;
 /// The same after each of a view's first blocks, whose successors the block interval does not delay.
 pub(crate) const BURST_PROPOSAL_FACTOR: f64 = 1.35;
 /// From the sending of a batch to its commit.
-pub(crate) const WORK_FACTOR: f64 = 4.0;
-/// Added to the deadlines for work in a view in which the validators had to do a pairing check.
-pub(crate) const PAIRING_CHECK_FACTOR: f64 = 1.0;
+pub(crate) const WORK_FACTOR: f64 = 3.0;
+/// A validator that notices a deadline later than this was waiting for a core, and so probably was the leader.
+pub(crate) const LATE_TIMER_FACTOR: f64 = 0.1;
+/// It then waits this multiple of its own delay,
+pub(crate) const GRACE_PERIOD_FACTOR: f64 = 1.5;
+/// and at most this many base timeouts in all between two commits.
+pub(crate) const MAX_GRACE_FACTOR: f64 = 4.0;
 /// For an announced batch to reach the leader, after which proposals should include it.
 pub(crate) const BATCH_DELIVERY_FACTOR: f64 = 0.5;
 /// Without any commit; at least `MIN_NO_COMMIT_TIMEOUT`.
@@ -29,7 +33,7 @@ pub(crate) const EVIDENCE_BROADCAST_FACTOR: f64 = 0.35;
 /// From the first group of timeout relays to the second; it doubles with each group.
 pub(crate) const RELAY_GROUP_FACTOR: f64 = 0.75;
 /// For the remaining timeouts, before a relay makes every validator check `f + 1` of them.
-pub(crate) const AMPLIFICATION_FACTOR: f64 = 1.0;
+pub(crate) const AMPLIFICATION_FACTOR: f64 = 2.0;
 /// Per earlier relay, before a search for invalid shares, so that one relay searches at a time.
 pub(crate) const SHARE_SEARCH_FACTOR: f64 = 2.0;
 /// For the shares of recent signers, before a collector uses the others.
