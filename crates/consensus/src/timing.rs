@@ -20,9 +20,9 @@ pub(crate) const WORK_FACTOR: f64 = 3.0;
 /// A validator that notices a deadline later than this was waiting for a core, and so probably was the leader.
 pub(crate) const LATE_TIMER_FACTOR: f64 = 0.1;
 /// It then waits this multiple of its own delay,
-pub(crate) const GRACE_PERIOD_FACTOR: f64 = 1.5;
+pub(crate) const GRACE_PERIOD_FACTOR: f64 = 3.0;
 /// and at most this many base timeouts in all between two commits.
-pub(crate) const MAX_GRACE_FACTOR: f64 = 4.0;
+pub(crate) const MAX_GRACE_FACTOR: f64 = 8.0;
 /// For an announced batch to reach the leader, after which proposals should include it.
 pub(crate) const BATCH_DELIVERY_FACTOR: f64 = 0.5;
 /// Without any commit; at least `MIN_NO_COMMIT_TIMEOUT`.

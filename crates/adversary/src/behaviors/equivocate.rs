@@ -20,6 +20,8 @@ struct Split {
     fork_side: Vec<ValidatorIndex>,
     can_certify_both: bool,
     fork: Option<ConflictingBlock>,
+    /// The fork does not run ahead of this, or colluders would leave the replica's side before it commits.
+    replica_step: u32,
 }
 
 impl Split {
@@ -28,7 +30,14 @@ impl Split {
         let required_count = context.get_committee().get_quorum().saturating_sub(colluders.len() + 1);
         let fork_side = honest.split_off(required_count.max(1).min(honest.len()));
         let can_certify_both = fork_side.len() >= required_count;
-        Self { view: context.replica.get_view(), colluders, fork_side, can_certify_both, fork: None }
+        Self {
+            view: context.replica.get_view(),
+            colluders,
+            fork_side,
+            can_certify_both,
+            fork: None,
+            replica_step: 0,
+        }
     }
 
     fn propose_fork(&mut self, context: &mut Context<'_>, block: Block) {
@@ -47,6 +56,7 @@ impl Split {
 
     fn route_proposal(&mut self, context: &mut Context<'_>, mut recipients: Vec<Peer>, proposal: Proposal) {
         let block = &proposal.block;
+        self.replica_step = block.rank.step;
         let is_outdated =
             |fork: &ConflictingBlock| !self.can_certify_both && fork.proposal.block.rank < block.rank;
         if self.fork.as_ref().is_none_or(is_outdated) {
@@ -61,11 +71,12 @@ impl Split {
         context
             .send_envelope(Envelope { recipients: recipients.clone(), message: Message::Proposal(proposal) });
         self.share_fork(context, &recipients);
+        self.extend_fork(context);
     }
 
     fn extend_fork(&mut self, context: &mut Context<'_>) {
-        let Some(fork) = self.fork.as_mut().filter(|fork| fork.proposal.block.rank.step < MAX_FORK_STEP)
-        else {
+        let last_step = self.replica_step.min(MAX_FORK_STEP);
+        let Some(fork) = self.fork.as_mut().filter(|fork| fork.proposal.block.rank.step < last_step) else {
             return;
         };
         let Some(parent_certificate) = fork.build_certificate(context) else { return };
