@@ -132,10 +132,13 @@ impl OwnTimeout {
             Recipients::RelayGroup(index) => {
                 let start = index.checked_sub(1).map_or(0, |previous| RELAY_GROUP_ENDS[previous]);
                 recipients = recipients.into_iter().take(RELAY_GROUP_ENDS[index]).skip(start).collect();
-                pause = pause.min(context.timing.scale_base_timeout(RELAY_GROUP_FACTOR) * (1 << index));
-                let is_last = index + 1 == RELAY_GROUP_ENDS.len();
-                self.next_recipients =
-                    if is_last { Recipients::All } else { Recipients::RelayGroup(index + 1) };
+                // Broadcasts by all validators would saturate a shared machine, and a hostile third seldom fills
+                // every group, so they are left for views that are really stuck.
+                self.next_recipients = Recipients::All;
+                if index + 1 < RELAY_GROUP_ENDS.len() {
+                    pause = pause.min(context.timing.scale_base_timeout(RELAY_GROUP_FACTOR) * (1 << index));
+                    self.next_recipients = Recipients::RelayGroup(index + 1);
+                }
             }
             Recipients::All => {
                 self.last_broadcast_time = context.now;

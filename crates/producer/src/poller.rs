@@ -11,7 +11,9 @@ use crate::share::compute_writer_spacing;
 
 const INITIAL_POLL_WIDTH: usize = 4;
 /// A poll costs each validator up to three pairing checks, and most polls fail because nothing has committed.
-const POLLS_PER_WIDTH: u32 = 2;
+/// Wider polls would add that load to a view change, so the width grows only after the delay has.
+const POLLS_PER_DELAY: u32 = 2;
+const NARROW_POLL_COUNT: u32 = 8;
 /// An idle leader commits about once a second.
 const IDLE_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// The pause between polls of all validators stops growing here.
@@ -29,8 +31,9 @@ struct ValidatorState {
 
 pub(crate) struct ProgressPoller {
     pub block_interval: Duration,
-    /// These two shrink the polls of a writer with a high index. Otherwise 60 gateways that wait for one late
+    /// These three shrink the polls of a writer with a high index. Otherwise 60 gateways that wait for one late
     /// block would keep the validators too busy to produce it.
+    initial_poll_width: usize,
     max_poll_width: usize,
     min_poll_delay: Duration,
     validators: Vec<ValidatorState>,
@@ -50,10 +53,12 @@ impl ProgressPoller {
         block_interval: Duration,
         now: Duration,
     ) -> Self {
+        let min_poll_delay = compute_writer_spacing(producer, block_interval);
         Self {
             block_interval,
+            initial_poll_width: if min_poll_delay.is_zero() { INITIAL_POLL_WIDTH } else { 1 },
             max_poll_width: INITIAL_POLL_WIDTH.max(validator_count / producer.to_usize().max(1)),
-            min_poll_delay: compute_writer_spacing(producer, block_interval),
+            min_poll_delay,
             validators: vec![ValidatorState::default(); validator_count],
             cursor: 0,
             last_progress_time: now,
@@ -112,10 +117,7 @@ impl ProgressPoller {
         leader: Option<ValidatorIndex>,
     ) -> Duration {
         if let Some((last_poll_time, poll_count)) = self.polls {
-            let widening_count =
-                self.validators.len().div_ceil(INITIAL_POLL_WIDTH).next_power_of_two().ilog2()
-                    * POLLS_PER_WIDTH;
-            let factor = 2_u32.saturating_pow(poll_count.saturating_sub(widening_count));
+            let factor = 2_u32.saturating_pow((poll_count - 1) / POLLS_PER_DELAY);
             return last_poll_time
                 + self.block_interval.saturating_mul(factor).min(MAX_POLL_DELAY).max(self.min_poll_delay);
         }
@@ -131,14 +133,14 @@ impl ProgressPoller {
         })
     }
 
-    /// The next validators in rotation; twice as many after `POLLS_PER_WIDTH` polls without progress.
+    /// The next validators in rotation; twice as many each time after `NARROW_POLL_COUNT` polls without progress.
     pub fn select_validators(&mut self, now: Duration) -> Vec<ValidatorIndex> {
         let poll_count = self.polls.map_or(0, |(_, poll_count)| poll_count);
         self.polls = Some((now, poll_count.saturating_add(1)));
         self.rotate_validators(
             now,
-            INITIAL_POLL_WIDTH
-                .saturating_mul(2_usize.saturating_pow(poll_count / POLLS_PER_WIDTH))
+            self.initial_poll_width
+                .saturating_mul(2_usize.saturating_pow(poll_count.saturating_sub(NARROW_POLL_COUNT - 1)))
                 .min(self.max_poll_width),
         )
     }
@@ -169,15 +171,15 @@ mod tests {
     }
 
     #[test]
-    fn widens_to_all_validators_and_then_backs_off() {
+    fn backs_off_and_then_widens_to_all_validators() {
         let (mut poller, start) = create_connected_poller();
         let (mut widths, mut times) = (Vec::new(), Vec::new());
         for _ in 0..100 {
             times.push(poller.compute_poll_time(Some(start), None));
             widths.push(poller.select_validators(*times.last().unwrap()).len());
         }
-        assert_eq!(widths[..12], [4, 4, 8, 8, 16, 16, 32, 32, 64, 64, 100, 100]);
-        assert_eq!(times[10] - times[0], INTERVAL * 10);
+        assert_eq!(widths[..14], [4, 4, 4, 4, 4, 4, 4, 4, 8, 16, 32, 64, 100, 100]);
+        assert_eq!(times[6] - times[0], INTERVAL * 14);
         assert_eq!(times[99] - times[98], MAX_POLL_DELAY);
         poller.record_progress(times[99]);
         assert_eq!(poller.compute_poll_time(None, None), times[99] + IDLE_TIMEOUT);
