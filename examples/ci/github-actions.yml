@@ -1,4 +1,5 @@
-# Copy to .github/workflows/, and set the repository variable WILDGATE_GIT_URL to your copy of Wildgate.
+# Copy to .github/workflows/. Set the repository variable WILDGATE_WHEEL to the URL, or the path in your
+# repository, of the wheel from `scripts/package`. For Node.js, `npm install` the .tgz and use `npx wildgate`.
 name: Game tests
 
 on: [push, pull_request]
@@ -9,33 +10,21 @@ permissions:
 jobs:
   hostile-network:
     runs-on: ubuntu-latest
-    timeout-minutes: 30
-    env:
-      WILDGATE_GIT_URL: ${{ vars.WILDGATE_GIT_URL }}
+    timeout-minutes: 15
     steps:
-      - uses: actions/checkout@v4
-      - uses: actions/setup-python@v5
+      - uses: actions/checkout@v6
+      - uses: actions/setup-python@v6
         with:
           python-version: "3.11"
-      - name: Resolve the Wildgate revision
-        id: wildgate
-        run: echo "revision=$(git ls-remote "$WILDGATE_GIT_URL" HEAD | cut -f 1)" >> "$GITHUB_OUTPUT"
-      - uses: actions/cache@v4
-        with:
-          path: ~/wildgate
-          key: wildgate-${{ runner.os }}-${{ runner.arch }}-${{ steps.wildgate.outputs.revision }}
       - name: Install Wildgate
         env:
-          REVISION: ${{ steps.wildgate.outputs.revision }}
-        run: |
-          cargo install --locked --root ~/wildgate --git "$WILDGATE_GIT_URL" --rev "$REVISION" wildgate
-          echo ~/wildgate/bin >> "$GITHUB_PATH"
-          pip install pytest "git+$WILDGATE_GIT_URL@$REVISION#subdirectory=sdks/python"
-      # Exits with 3 if the tests end before the preset's beacon outage, which starts after 15 s.
-      - name: Test against 100 validators, 33 of them hostile
-        run: wildgate run --scenario hostile --fail-on-inconclusive --report-dir wildgate-report -- pytest
-      - uses: actions/upload-artifact@v4
-        if: ${{ !cancelled() }}
+          WILDGATE_WHEEL: ${{ vars.WILDGATE_WHEEL }}
+        run: pip install pytest "${WILDGATE_WHEEL:?set this repository variable to the URL or path of the wheel}"
+      # Exits with 4 on a finding about the app, and with 3 if a fault met no request.
+      - name: Test against 33 hostile validators, lost responses and withheld rounds
+        run: wildgate run --scenario app-hostile --fail-on-findings --fail-on-inconclusive --report-dir wildgate-report -- pytest
+      - uses: actions/upload-artifact@v6
+        if: always()
         with:
           name: wildgate-report
           path: wildgate-report

@@ -1,19 +1,13 @@
-# Add to .gitlab-ci.yml, and set the CI/CD variable WILDGATE_GIT_URL to your copy of Wildgate.
+# Add to .gitlab-ci.yml. Set the CI/CD variable WILDGATE_WHEEL to the URL, or the path in your repository,
+# of the wheel from `scripts/package`. For Node.js, `npm install` the .tgz and use `npx wildgate`.
 hostile-network:
-  image: rust:1.95-bookworm
-  timeout: 30m
-  cache:
-    key: wildgate
-    paths: [.wildgate-install]
+  image: python:3.11-slim
+  timeout: 15m
   before_script:
-    - apt-get update && apt-get install -y python3-venv
-    - cargo install --locked --root .wildgate-install --git "$WILDGATE_GIT_URL" wildgate
-    - python3 -m venv .venv
-    - export PATH="$PWD/.wildgate-install/bin:$PWD/.venv/bin:$PATH"
-    - pip install pytest "git+$WILDGATE_GIT_URL#subdirectory=sdks/python"
+    - pip install pytest "${WILDGATE_WHEEL:?set this variable to the URL or path of the wheel}"
   script:
-    # Exits with 3 if the tests end before the preset's beacon outage, which starts after 15 s.
-    - wildgate run --scenario hostile --fail-on-inconclusive --report-dir wildgate-report -- pytest
+    # Exits with 4 on a finding about the app, and with 3 if a fault met no request.
+    - wildgate run --scenario app-hostile --fail-on-findings --fail-on-inconclusive --report-dir wildgate-report -- pytest
   artifacts:
     when: always
     paths: [wildgate-report]
