@@ -9,5 +9,5 @@ mod test_controls;
 
 pub use model::*;
 pub use problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode};
-pub use proof::{PROOF_FORMAT_VERSION, ProofError, RecordProof, verify_record_proof};
+pub use proof::{DrawProof, PROOF_FORMAT_VERSION, ProofError, RecordProof, verify_record_proof};
 pub use test_controls::*;

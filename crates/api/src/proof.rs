@@ -1,17 +1,21 @@
-//! The proof that a record is saved at a position, and its offline check.
+//! The proof that a record is saved at a position and that its draw has an outcome, and its offline check.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use wildgate_beacon::{DrawRequest, DrawState, find_forced_outcome};
 use wildgate_types::merkle::{compute_root, hash_leaf};
 use wildgate_types::{
-    BatchError, Block, CommittedSegment, Committee, Digest, Genesis, GenesisError, Height, Position,
-    SegmentError, SignedBatchHeader,
+    BatchError, BatchHeader, Block, BlsSignature, CommittedSegment, Committee, Digest, Genesis, GenesisError,
+    Height, Position, Round, SegmentError, SignedBatchHeader, compute_beacon_value,
 };
+
+use crate::Draw;
 
 pub const PROOF_FORMAT_VERSION: u32 = 1;
 
 /// Links a record to its writer's signed batch header, and that header to a quorum's commit proof.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct RecordProof {
     pub format_version: u32,
     #[schema(value_type = String)]
@@ -29,6 +33,55 @@ pub struct RecordProof {
     #[serde(with = "hex")]
     #[schema(value_type = String)]
     pub segment: Vec<u8>,
+    /// Present if the record is a draw that is ready.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub draw: Option<DrawProof>,
+}
+
+/// A round has one valid signature, which with the record's text and its batch header fixes the outcome.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct DrawProof {
+    #[schema(value_type = u64)]
+    pub round: Round,
+    /// The beacon's signature of `round`, in hex.
+    #[schema(value_type = String)]
+    pub signature: BlsSignature,
+    pub outcome: Vec<i64>,
+    pub forced: bool,
+}
+
+impl DrawProof {
+    fn verify_against(
+        &self,
+        committee: &Committee,
+        record: &str,
+        header: &BatchHeader,
+        index: usize,
+    ) -> Result<(), ProofError> {
+        #[derive(Deserialize)]
+        struct DrawRecord {
+            draw: DrawRequest,
+        }
+        let request = serde_json::from_str::<DrawRecord>(record).ok().map(|record| record.draw);
+        let request = request
+            .filter(|request| request.validate().is_ok() && request.round == self.round)
+            .ok_or(ProofError::DrawRound(self.round))?;
+        if !committee.get_scheme().verify_beacon_round(self.round, &self.signature) {
+            return Err(ProofError::DrawSignature(self.round));
+        }
+        let state = DrawState {
+            value: Some(compute_beacon_value(&self.signature)),
+            forced_outcome: find_forced_outcome(header, index).map(<[i64]>::to_vec),
+            ..DrawState::default()
+        };
+        let draw = Draw::new(Position::default(), record.as_bytes(), &request, state);
+        if draw.outcome.as_ref() != Some(&self.outcome) || draw.forced != self.forced {
+            return Err(ProofError::DrawOutcome(self.round));
+        }
+        Ok(())
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -49,6 +102,12 @@ pub enum ProofError {
     Batch(#[from] BatchError),
     #[error("the proof's record and path do not give the records_root of the batch at position {0}")]
     Path(Position),
+    #[error("the proof's draw.round is {0}, but its record is not a draw on that round")]
+    DrawRound(Round),
+    #[error("the proof's draw.signature is not the beacon's signature of round {0}")]
+    DrawSignature(Round),
+    #[error("the proof's draw.outcome or draw.forced does not follow from its record and round {0}")]
+    DrawOutcome(Round),
 }
 
 impl RecordProof {
@@ -70,11 +129,17 @@ impl RecordProof {
         batch.verify_signature(committee)?;
         let leaf_hash = hash_leaf(self.record.as_bytes());
         let root = compute_root(leaf_hash, index, batch.header.record_count as usize, &self.path);
-        (root == Some(batch.header.records_root)).then_some(()).ok_or(ProofError::Path(position))
+        if root != Some(batch.header.records_root) {
+            return Err(ProofError::Path(position));
+        }
+        self.draw
+            .iter()
+            .try_for_each(|draw| draw.verify_against(committee, &self.record, &batch.header, index))
     }
 }
 
-/// Checks that `proof.record` is saved at `proof.position` and `proof.height` of the network of `genesis`.
+/// Checks that `proof.record` is saved at `proof.position` and `proof.height` of the network of `genesis`,
+/// and that `proof.draw`, if present, is its outcome.
 pub fn verify_record_proof(genesis: &Genesis, proof: &RecordProof) -> Result<(), ProofError> {
     let committee = Committee::new(genesis.clone())?;
     genesis.verify_keys()?;

@@ -147,7 +147,7 @@ impl Client {
         self.get_json(&format!("/drand/public/{round}")).await
     }
 
-    /// Check the result with [`crate::verify_record_proof`].
+    /// Check the result with [`crate::verify_proof`].
     pub async fn get_proof(&self, position: Position) -> Result<RecordProof, Error> {
         self.get_json(&format!("/v1/proofs/{position}")).await
     }

@@ -17,10 +17,15 @@ pub use network::{FaultGuard, Network};
 pub use record::{Record, SavedRecord, build_request_body};
 pub use stream::RecordStream;
 pub use wildgate_api::{
-    BeaconState, Draw, DrawStatus, HeightSummary, LeaderSource, Problem, ProblemCode, ProofError, Receipt,
-    RecordProof, Status, verify_record_proof,
+    BeaconState, Draw, DrawProof, DrawStatus, HeightSummary, LeaderSource, Problem, ProblemCode, ProofError,
+    Receipt, RecordProof, Status, verify_record_proof,
 };
 pub use wildgate_beacon::{DrandRound, DrawKind, DrawRequest};
 pub use wildgate_control::{Fault, FaultId, FaultRecord, LaunchOptions, NetworkOptions};
-pub use wildgate_types::{Genesis, Height, Position, Round};
+pub use wildgate_types::{BeaconMode, Genesis, Height, Position, Round};
 pub use write::{WriteIdentity, generate_idempotency_key};
+
+/// [`verify_record_proof`], with the name and the argument order of the other SDKs.
+pub fn verify_proof(proof: &RecordProof, genesis: &Genesis) -> Result<(), ProofError> {
+    verify_record_proof(genesis, proof)
+}

@@ -10,7 +10,7 @@ use wildgate_control::{
 };
 
 use crate::endpoint::Endpoint;
-use crate::{Client, Error};
+use crate::{Client, Error, Round};
 
 /// A running network. One that this handle started stops when the handle is dropped or the process exits.
 pub struct Network {
@@ -153,6 +153,16 @@ impl Network {
         let value = body().await;
         guard.end_fault().await?;
         Ok(value)
+    }
+
+    /// Releases the next round of a network with on-demand rounds, and returns it.
+    pub async fn advance_round(&self) -> Result<Round, Error> {
+        Ok(self.control.advance_round().await?.round)
+    }
+
+    /// Gives `outcome` to the next draw on `key`, if its parameters permit it. Needs `allow_forced_draws`.
+    pub async fn force_draw(&self, key: &str, outcome: &[i64]) -> Result<(), Error> {
+        Ok(self.control.force_draw(key, outcome).await.map(drop)?)
     }
 
     pub async fn export_log(&self, path: &Path) -> Result<(), Error> {

@@ -128,6 +128,7 @@ impl Client {
         let mut earlier_round = identity.round.or_else(|| *self.unresolved_rounds.lock().get(key)?);
         let mut records =
             [Record { draw: Some(DrawRequest { id: id.into(), round: Round(0), kind, count }), ..record }];
+        let mut refused_round = None;
         loop {
             let round = match earlier_round {
                 Some(round) => round,
@@ -157,12 +158,12 @@ impl Client {
                 if earlier_round.is_none_or(|saved_round| saved_round == round) {
                     return Err(problem.into());
                 }
-            } else if deadline.get_remaining() > 2 * FIRST_RETRY_DELAY {
-                tokio::time::sleep(FIRST_RETRY_DELAY).await;
-            } else {
+            } else if deadline.get_remaining() <= 2 * FIRST_RETRY_DELAY {
                 return Err(deadline
                     .create_error(self.get_url(), problem.into())
                     .with_write(key, earlier_round));
+            } else if refused_round.replace(round) == Some(round) {
+                tokio::time::sleep(FIRST_RETRY_DELAY).await;
             }
         }
     }

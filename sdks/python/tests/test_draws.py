@@ -3,7 +3,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from wildgate import ApiError, Client, DrawParameters, Network, Record, UnknownOutcomeError
+from wildgate import ApiError, Client, DrawParameters, Network, Record, UnknownOutcomeError, WildgateError, verify_proof
 
 DEAL: Record = {"kind": "card_draw", "key": "table/1", "data": {}}
 SHUFFLE: DrawParameters = {"type": "shuffle", "size": 52, "count": 5}
@@ -57,3 +57,34 @@ def test_lost_draw_keeps_its_round_and_is_saved_late(wildgate_network: Network, 
     )
     draw = client.wait_for_draw(position)
     assert (draw["round"], draw["late"]) == (error.round, True)
+
+
+def test_proof_covers_a_weighted_draw_and_refuses_another_outcome(wildgate_client: Client) -> None:
+    position = wildgate_client.submit_draw(DEAL, "slot-1", {"type": "weighted", "weights": [0, 2**63, 0], "count": 2})
+    draw = wildgate_client.wait_for_draw(position)
+    proof, genesis = wildgate_client.get_proof(position), wildgate_client.get_genesis()
+    verified = verify_proof(proof, genesis)
+    assert verified["record"]["draw"]["id"] == "slot-1"
+    assert verified["draw"]
+    assert verified["draw"]["outcome"] == draw["outcome"] == [1, 1]
+    assert verified["draw"]["signature"] == wildgate_client.get_beacon_round(draw["round"])["signature"]
+    proof["draw"]["outcome"] = [1, 0]
+    with pytest.raises(WildgateError, match=r"invalid: .*draw\.outcome"):
+        verify_proof(proof, genesis)
+
+
+def test_rounds_on_demand_and_forced_draws() -> None:
+    with Network.start(validators=4, beacon_mode="on_demand", allow_forced_draws=True) as network:
+        client = network.client
+        assert network.advance_round() == 1
+        network.force_draw("table/1", [12, 25, 38, 51, 11])
+        draw = client.wait_for_draw(client.submit_draw(DEAL, "hand-1", SHUFFLE))
+        assert (draw["round"], draw["outcome"], draw["forced"]) == (2, [12, 25, 38, 51, 11], True)
+        verified_draw = verify_proof(client.get_proof(0), client.get_genesis())["draw"]
+        assert verified_draw
+        assert (verified_draw["outcome"], verified_draw["forced"]) == (draw["outcome"], True)
+
+        with ThreadPoolExecutor(20) as executor:
+            positions = list(executor.map(lambda index: client.submit_draw(DEAL, str(index), SHUFFLE), range(100)))
+        assert sorted(positions) == list(range(1, 101))
+        assert not any(draw["late"] or draw["forced"] for draw in map(client.wait_for_draw, positions))

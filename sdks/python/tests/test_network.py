@@ -88,6 +88,15 @@ def test_data_directory_is_resumed(tmp_path: Path) -> None:
         assert [record["data"] for record in network.client.read_records()] == [1]
 
 
+def test_copies_of_a_stopped_network_are_independent(tmp_path: Path) -> None:
+    with Network.start(validators=4, data_dir=tmp_path) as network:
+        network.client.submit_records([{"kind": "bet", "data": 0}])
+    with Network.start(from_dir=tmp_path) as first, Network.start(from_dir=tmp_path, hostile=1) as second:
+        for data, copy in enumerate([first, second], 1):
+            copy.client.submit_records([{"kind": "bet", "data": data}])
+            assert [record["data"] for record in copy.client.read_records()] == [0, data]
+
+
 def test_attached_network_keeps_running(wildgate_network: Network) -> None:
     Network.attach(wildgate_network.data_dir).close()
     assert all(map(is_running, list_pids(wildgate_network)))
@@ -142,10 +151,13 @@ def test_fresh_networks_are_separate_and_a_failure_shows_its_faults(pytester: py
 
         @pytest.mark.wildgate(seed=12)
         def test_failure(wildgate_fresh_network):
+            wildgate_fresh_network.force_draw("table/1", [wildgate_fresh_network.advance_round()])
             wildgate_fresh_network.start_fault("beacon_stall", operators=[1])
             with wildgate_fresh_network.inject_fault("pause", validators=[3]):
                 assert False
     """)
-    result = pytester.runpytest_subprocess("--strict-markers")
+    result = pytester.runpytest_subprocess(
+        "--strict-markers", "--wildgate-beacon-mode=on_demand", "--wildgate-allow-forced-draws"
+    )
     result.assert_outcomes(passed=2, failed=1)
     result.stdout.fnmatch_lines(["seed 12, 4 validators", "fault in force: *beacon_stall*", "fault ended *pause*"])

@@ -68,4 +68,5 @@ export interface FaultRecord {
   targets: number[];
   start_unix_ms: number;
   end_unix_ms: number | null;
+  request_count: number | null;
 }

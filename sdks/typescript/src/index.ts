@@ -6,5 +6,6 @@ export { ApiError, TimeoutError, UnknownOutcomeError, WildgateError } from "./er
 export type * from "./faults.js";
 export type * from "./model.js";
 export { Network, type NetworkOptions } from "./network.js";
+export { verifyProof } from "./proof.js";
 export { runWithDiagnostics, runWithFreshNetwork } from "./testing.js";
 export type { DrawOptions, WriteOptions } from "./writer.js";

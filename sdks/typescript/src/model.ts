@@ -7,7 +7,9 @@ export type DrawParameters =
   /** `count` distinct values from 0 to `size - 1`. */
   | { type: "shuffle"; size: number; count: number }
   /** `count` independent values from `min` to `max`, both inclusive. */
-  | { type: "integers"; min: Integer; max: Integer; count: number };
+  | { type: "integers"; min: Integer; max: Integer; count: number }
+  /** `count` independent indexes into `weights`, each with a probability in proportion to its weight. */
+  | { type: "weighted"; weights: readonly Integer[]; count: number };
 
 export type DrawRequest = DrawParameters & { id: string; round: number };
 
@@ -30,7 +32,7 @@ export interface Receipt {
   height: number;
 }
 
-export type Draw = { position: number; round: number; late: boolean } & (
+export type Draw = { position: number; round: number; late: boolean; forced: boolean } & (
   | { status: "pending"; outcome: null; beacon_height: null }
   | { status: "ready"; outcome: Integer[]; beacon_height: number }
 );
@@ -78,6 +80,13 @@ export interface BeaconRound {
 /** The network's public keys and parameters. */
 export type Genesis = Record<string, unknown>;
 
+export interface DrawProof {
+  round: number;
+  signature: string;
+  outcome: Integer[];
+  forced: boolean;
+}
+
 export interface Proof {
   format_version: number;
   network_id: string;
@@ -86,4 +95,15 @@ export interface Proof {
   record: string;
   path: string[];
   segment: string;
+  draw?: DrawProof;
+}
+
+/** What a valid proof establishes. */
+export interface VerifiedRecord {
+  network_id: string;
+  position: number;
+  height: number;
+  record: LogRecord;
+  /** Null unless the proof is that of a ready draw. */
+  draw: DrawProof | null;
 }

@@ -18,6 +18,10 @@ export interface NetworkOptions {
   validators?: number;
   hostile?: number;
   seed?: Integer;
+  beaconMode?: "periodic" | "on_demand";
+  allowForcedDraws?: boolean;
+  /** The directory of a stopped network, of which a copy is started. */
+  fromDir?: string;
   /** Without it, the data is in a temporary directory that is removed when the network ends. */
   dataDir?: string;
   timeoutMs?: number;
@@ -28,13 +32,17 @@ const OPTION_FLAGS = {
   validators: "--validators",
   hostile: "--hostile",
   seed: "--seed",
+  beaconMode: "--beacon-mode",
+  allowForcedDraws: "--allow-forced-draws",
+  fromDir: "--from",
   dataDir: "--data-dir",
 } as const;
 
 function formatArguments(options: NetworkOptions): string[] {
   const upArguments = Object.entries(OPTION_FLAGS).flatMap(([name, flag]) => {
     const value = options[name as keyof typeof OPTION_FLAGS];
-    return value === undefined ? [] : [`${flag}=${value}`];
+    if (value === undefined || value === false) return [];
+    return [value === true ? flag : `${flag}=${value}`];
   });
   return options.dataDir === undefined ? ["--temporary", ...upArguments] : upArguments;
 }
@@ -152,6 +160,16 @@ export class Network {
     const path = sinceUnixMs === Infinity ? "/v1/faults" : "/v1/timeline";
     const { faults } = await this.#callControl<{ faults: FaultRecord[] }>("GET", path);
     return faults.filter((record) => (record.end_unix_ms ?? Infinity) >= sinceUnixMs);
+  }
+
+  /** Releases the next round of a network with `beaconMode: "on_demand"`, and returns it. */
+  async advanceRound(): Promise<number> {
+    return (await this.#callControl<{ round: number }>("POST", "/v1/rounds")).round;
+  }
+
+  /** Gives `outcome` to the next draw on `key`, if its parameters permit it. Needs `allowForcedDraws`. */
+  async forceDraw(key: string, outcome: readonly Integer[]): Promise<void> {
+    await this.#callControl("POST", "/v1/forced-draws", { key, outcome });
   }
 
   async exportLog(path: string): Promise<void> {

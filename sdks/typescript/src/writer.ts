@@ -102,6 +102,7 @@ export class Writer {
   ): Promise<number> {
     const idempotencyKey = selectIdempotencyKey(options.idempotencyKey);
     let earlierRound = options.round ?? this.#unresolvedRounds.get(idempotencyKey);
+    let refusedRound: number | undefined;
     for (;;) {
       const round =
         earlierRound ?? (await this.#endpoint.getJson<Status>("/v1/status", deadline)).next_draw_round;
@@ -118,11 +119,12 @@ export class Writer {
           // the gateway answers the next attempt with its receipt.
           earlierRound = await this.#readDrawRound(error.receipt.first_position, deadline);
           if (earlierRound === undefined || earlierRound === round) throw error;
-        } else if (deadline.getRemainingMs() > 2 * FIRST_RETRY_DELAY_MS) {
-          await sleep(FIRST_RETRY_DELAY_MS);
-        } else {
+        } else if (deadline.getRemainingMs() <= 2 * FIRST_RETRY_DELAY_MS) {
           throw new UnknownOutcomeError(idempotencyKey, error, earlierRound);
+        } else if (round === refusedRound) {
+          await sleep(FIRST_RETRY_DELAY_MS);
         }
+        refusedRound = round;
       }
     }
   }

@@ -64,7 +64,7 @@ test("a missing binary names the variable", async (context) => {
   await assert.rejects(Network.start(), /WILDGATE_BINARY/);
 });
 
-test("a stopped network, a copy and another network at the same URL are refused", async (context) => {
+test("a stopped network can be copied but not attached, and another network at its URL refuses", async (context) => {
   const directory = await mkdtemp(join(tmpdir(), "sdk-test-"));
   context.after(() => rm(directory, { recursive: true }));
   const dataDir = join(directory, "original");
@@ -81,6 +81,10 @@ test("a stopped network, a copy and another network at the same URL are refused"
       /HTTP 421/,
     );
     await assert.rejects(Network.attach(directory).healFaults(), /HTTP 421/);
+    await network.client.submitRecords([{ kind: "bet", data: 1 }]);
+  });
+  await runWithFreshNetwork({ fromDir: dataDir }, async ({ client }) => {
+    assert.equal((await client.submitRecords([{ kind: "bet", data: 2 }])).first_position, 1);
   });
   assert.throws(() => Network.attach(dataDir), /is stopped/);
 });

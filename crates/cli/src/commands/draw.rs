@@ -17,7 +17,7 @@ use crate::output::OutputArguments;
 const MIN_RECEIPT_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
-#[command(group = ArgGroup::new("draw").required(true).args(["position", "shuffle", "min"]))]
+#[command(group = ArgGroup::new("draw").required(true).args(["position", "shuffle", "min", "weights"]))]
 pub struct Arguments {
     /// Replay the draw that is saved at this position
     #[arg(conflicts_with_all = ["max", "count", "id", "kind", "key", "data", "idempotency_key", "round"])]
@@ -30,6 +30,9 @@ pub struct Arguments {
     min: Option<i64>,
     #[arg(long, requires = "min", allow_negative_numbers = true)]
     max: Option<i64>,
+    /// Draw indexes into this list, with replacement, each in proportion to its weight
+    #[arg(long, value_delimiter = ',', value_name = "N,...", conflicts_with = "max")]
+    weights: Option<Vec<u64>>,
     /// The number of values
     #[arg(long, default_value_t = 1, value_name = "N")]
     count: u32,
@@ -74,7 +77,8 @@ pub async fn run_draw(arguments: Arguments) -> Result<ExitCode> {
 async fn submit_draw(client: &Client, arguments: &Arguments) -> Result<Position> {
     let integers = arguments.min.zip(arguments.max).map(|(min, max)| DrawKind::Integers { min, max });
     let kind = arguments.shuffle.map(|size| DrawKind::Shuffle { size }).or(integers);
-    let kind = kind.context("expected --shuffle, or --min and --max")?;
+    let kind = kind.or_else(|| arguments.weights.clone().map(|weights| DrawKind::Weighted { weights }));
+    let kind = kind.context("expected --shuffle, --weights, or --min and --max")?;
     let data = RawValue::from_string(arguments.data.clone())
         .with_context(|| format!("--data is {:?}; expected JSON", arguments.data))?;
     let record = Record { kind: arguments.kind.clone(), key: arguments.key.clone(), data, draw: None };
@@ -100,6 +104,7 @@ fn describe_retry(error: wildgate_sdk::Error) -> anyhow::Error {
 
 fn format_draw(draw: &Draw) -> String {
     let values: Vec<_> = draw.outcome.iter().flatten().map(i64::to_string).collect();
+    let forced = if draw.forced { ", forced" } else { "" };
     let late = if draw.late { ", saved late" } else { "" };
-    format!("{} (position {}, round {}{late})", values.join(" "), draw.position, draw.round)
+    format!("{} (position {}, round {}{late}{forced})", values.join(" "), draw.position, draw.round)
 }

@@ -18,6 +18,7 @@ mod submit;
 mod tail;
 mod test_controls;
 mod up;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -55,6 +56,8 @@ pub enum Command {
     Audit(audit::Arguments),
     /// Write the verified log, with its proofs, to one file
     Export(export::Arguments),
+    /// Check the proof of a record, and of its draw's outcome, offline
+    Verify(verify::Arguments),
 
     /// Write one directory per machine, for a network on several machines
     Init(init::Arguments),
@@ -97,6 +100,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Simulate(arguments) => simulate::run_simulate(&arguments),
         Command::Audit(arguments) => Ok(audit::run_audit(&arguments)),
         Command::Export(arguments) => Ok(export::run_export(&arguments)),
+        Command::Verify(arguments) => Ok(verify::run_verify(&arguments)),
 
         Command::Init(arguments) => init::run_init(arguments),
         Command::AdoptGateway(arguments) => block_on(adopt_gateway::run_adopt_gateway(arguments)),

@@ -26,5 +26,6 @@ mod run_report;
 mod run_signals;
 mod rust_sdk;
 mod validator_api;
+mod verify;
 mod version_1;
 mod writes;

@@ -5,8 +5,8 @@ use std::time::Duration;
 use serde_json::json;
 use serde_json::value::RawValue;
 use wildgate_sdk::{
-    Batcher, Client, DrawKind, DrawRequest, Error, Fault, LaunchOptions, Network, NetworkOptions, Position,
-    Record, RecordFilter, Round, WriteIdentity,
+    Batcher, BeaconMode, Client, DrawKind, DrawRequest, Error, Fault, LaunchOptions, Network, NetworkOptions,
+    Position, Record, RecordFilter, Round, WriteIdentity, verify_proof,
 };
 
 use crate::harness::{TIMEOUT, acquire_permit};
@@ -194,4 +194,75 @@ async fn a_connected_network_writes_and_injects_faults() {
     started.export_log(&directory.path().join("log.jsonl")).await.unwrap();
     assert!(std::fs::read_to_string(directory.path().join("log.jsonl")).unwrap().contains("bet"));
     started.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn no_fault_that_selects_requests_loses_or_repeats_a_draw() {
+    let _permit = acquire_permit();
+    let network = start_network().await;
+    let client = network.get_client();
+    let faults = [
+        json!({"type": "lose_response", "mode": "reset", "retry_window": "500ms"}),
+        json!({"type": "lose_response", "mode": "504"}),
+        json!({"type": "refuse_write", "status": 503}),
+        json!({"type": "hold_write", "delay": "5500ms"}),
+        json!({"type": "withhold_round", "delay": "1s"}),
+        json!({"type": "leak_round"}),
+    ];
+    let submit_draw = async |(index, mut fault): (usize, serde_json::Value)| {
+        let key = format!("fault/{index}");
+        fault["key"] = json!(key);
+        fault["count"] = json!(1);
+        network.start_fault(&parse_fault(fault)).await.unwrap();
+        let record = Record::new("deal", &1).unwrap().with_key(&key);
+        client.request_draw(record, &key, DrawKind::Shuffle { size: 2 }, 1).await.unwrap()
+    };
+    let positions = futures::future::join_all(faults.into_iter().enumerate().map(submit_draw)).await;
+    assert_eq!(client.get_status().await.unwrap().record_count, positions.len() as u64);
+    // The gateway reports the counts with a delay.
+    let wait_for_counts = async {
+        while network.list_faults(Some(0)).await.unwrap().iter().any(|record| record.request_count != Some(1))
+        {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait_for_counts).await.unwrap();
+
+    network.start_fault(&parse_fault(json!({"type": "break_stream", "after_events": 2}))).await.unwrap();
+    let mut stream = client.follow_records(Position(0));
+    for position in 0..positions.len() as u64 {
+        assert_eq!(stream.read_record().await.unwrap().position, Position(position));
+    }
+    network.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_forced_draw_on_demand_has_a_proof() {
+    let _permit = acquire_permit();
+    let network = NetworkOptions {
+        validators: Some(4),
+        beacon_mode: Some(BeaconMode::OnDemand),
+        allow_forced_draws: true,
+        ..NetworkOptions::default()
+    };
+    let executable = Some(env!("CARGO_BIN_EXE_wildgate").into());
+    let network =
+        Network::launch(LaunchOptions { network, executable, ..LaunchOptions::default() }).await.unwrap();
+    let client = network.get_client();
+    assert_eq!(network.advance_round().await.unwrap(), Round(1));
+    network.force_draw("slot/1", &[0, 0]).await.unwrap();
+    let record = Record::new("spin", &1).unwrap().with_key("slot/1");
+    let kind = DrawKind::Weighted { weights: vec![1, 1 << 60] };
+    let position = client.request_draw(record, "spin-1", kind, 2).await.unwrap();
+    assert_eq!(client.wait_for_draw(position, TIMEOUT).await.unwrap().outcome, Some(vec![0, 0]));
+
+    let (mut proof, genesis) =
+        (client.get_proof(position).await.unwrap(), client.get_genesis().await.unwrap());
+    verify_proof(&proof, &genesis).unwrap();
+    let draw = proof.draw.as_mut().unwrap();
+    assert_eq!((&draw.outcome[..], draw.forced), (&[0, 0][..], true));
+    draw.outcome = vec![1, 1];
+    draw.forced = false;
+    assert!(verify_proof(&proof, &genesis).is_err());
+    network.stop().await.unwrap();
 }

@@ -15,7 +15,7 @@ use crate::scheduler::ReadSize;
 const MAX_PAGE_DRAW_COUNT: usize = 5_000;
 
 /// The draw of the record at `index`, if it has one.
-fn resolve_draw(reader: &LogReader, batch: &LoadedBatch, index: usize) -> Option<Draw> {
+pub(super) fn resolve_draw(reader: &LogReader, batch: &LoadedBatch, index: usize) -> Option<Draw> {
     let (record, request) = (batch.records.get_record(index)?, batch.records.parse_draw(index)?);
     let state = reader
         .index

@@ -5,14 +5,16 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use wildgate_api::PROOF_FORMAT_VERSION;
 use wildgate_api::schema::ProblemResponse;
-use wildgate_api::{Problem, RecordProof};
+use wildgate_api::{DrawProof, Problem, RecordProof};
 use wildgate_types::{Position, encode_value};
 
+use super::draws::resolve_draw;
+use crate::RoundSource;
 use crate::query::parse_integer;
 use crate::reader::{LoadedBatch, LogReader, create_unreadable};
 use crate::scheduler::ReadSize;
 
-/// Reads a proof of one record, which verifies offline against `GET /v1/genesis`.
+/// Reads a proof of one record, and of its outcome if it is a ready draw. It verifies offline against `GET /v1/genesis`.
 #[utoipa::path(get, path = "/v1/proofs/{position}", tag = "records", params(("position" = u64, Path)), responses(
     (status = 200, description = "The proof", body = RecordProof),
     (status = 404, response = ProblemResponse),
@@ -58,7 +60,14 @@ fn build_proof(reader: &LogReader, batch: &LoadedBatch, position: Position) -> R
         record: String::from_utf8_lossy(edited.as_deref().unwrap_or(record)).into_owned(),
         path: batch.records.build_tree().build_path(index),
         segment: encode_value(&segment),
+        draw: build_draw_proof(reader, batch, index),
     })
+}
+
+fn build_draw_proof(reader: &LogReader, batch: &LoadedBatch, index: usize) -> Option<DrawProof> {
+    let draw = resolve_draw(reader, batch, index)?;
+    let signature = reader.get_signature(draw.round)?;
+    Some(DrawProof { round: draw.round, signature, outcome: draw.outcome?, forced: draw.forced })
 }
 
 #[cfg(test)]

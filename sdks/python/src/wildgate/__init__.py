@@ -8,6 +8,7 @@ from wildgate.model import (
     BeaconRound,
     Draw,
     DrawParameters,
+    DrawProof,
     DrawRequest,
     Genesis,
     Height,
@@ -17,8 +18,10 @@ from wildgate.model import (
     Record,
     SavedRecord,
     Status,
+    VerifiedRecord,
 )
 from wildgate.network import Network, NetworkOptions
+from wildgate.proof import verify_proof
 
 __all__ = [
     "ApiError",
@@ -27,6 +30,7 @@ __all__ = [
     "Client",
     "Draw",
     "DrawParameters",
+    "DrawProof",
     "DrawRequest",
     "FaultOptions",
     "FaultRecord",
@@ -43,5 +47,7 @@ __all__ = [
     "SavedRecord",
     "Status",
     "UnknownOutcomeError",
+    "VerifiedRecord",
     "WildgateError",
+    "verify_proof",
 ]

@@ -75,6 +75,7 @@ class Writer:
         deadline: Deadline,
     ) -> int:
         earlier_round = earlier_round or self._unresolved_rounds.get(key)
+        refused_round = None
         while True:
             draw_round = earlier_round or self._endpoint.get_json("/v1/status", deadline)["next_draw_round"]
             encoded = encode_json({**record, "draw": {"id": draw_id, "round": draw_round, **parameters}})
@@ -91,10 +92,11 @@ class Writer:
                     earlier_round = self._read_draw_round(error.receipt["first_position"], deadline)
                     if earlier_round in (None, draw_round):
                         raise
-                elif deadline.get_remaining_s() > 2 * FIRST_RETRY_DELAY_S:
-                    time.sleep(FIRST_RETRY_DELAY_S)
-                else:
+                elif deadline.get_remaining_s() <= 2 * FIRST_RETRY_DELAY_S:
                     raise UnknownOutcomeError(key, error, earlier_round) from error
+                elif draw_round == refused_round:
+                    time.sleep(FIRST_RETRY_DELAY_S)
+                refused_round = draw_round
 
     def _read_draw_round(self, position: int, deadline: Deadline) -> int | None:
         [record] = self._endpoint.get_json(f"/v1/records?from={position}&limit=1", deadline)["records"]

@@ -86,3 +86,4 @@ class FaultRecord(TypedDict):
     targets: list[int]
     start_unix_ms: int
     end_unix_ms: int | None
+    request_count: int | None

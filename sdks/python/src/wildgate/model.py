@@ -20,6 +20,14 @@ class IntegersParameters(TypedDict):
     count: int
 
 
+class WeightedParameters(TypedDict):
+    """`count` independent indexes into `weights`, each with a probability in proportion to its weight."""
+
+    type: Literal["weighted"]
+    weights: list[int]
+    count: int
+
+
 class ShuffleRequest(ShuffleParameters):
     id: str
     round: int
@@ -30,8 +38,13 @@ class IntegersRequest(IntegersParameters):
     round: int
 
 
-DrawParameters = ShuffleParameters | IntegersParameters
-DrawRequest = ShuffleRequest | IntegersRequest
+class WeightedRequest(WeightedParameters):
+    id: str
+    round: int
+
+
+DrawParameters = ShuffleParameters | IntegersParameters | WeightedParameters
+DrawRequest = ShuffleRequest | IntegersRequest | WeightedRequest
 
 
 class Record(TypedDict):
@@ -59,6 +72,7 @@ class Draw(TypedDict):
     outcome: list[int] | None
     beacon_height: int | None
     late: bool
+    forced: bool
 
 
 class ReadyDraw(TypedDict):
@@ -68,6 +82,7 @@ class ReadyDraw(TypedDict):
     outcome: list[int]
     beacon_height: int
     late: bool
+    forced: bool
 
 
 class View(TypedDict):
@@ -120,6 +135,13 @@ Genesis = dict[str, Any]
 """The network's public keys and parameters."""
 
 
+class DrawProof(TypedDict):
+    round: int
+    signature: str
+    outcome: list[int]
+    forced: bool
+
+
 class Proof(TypedDict):
     format_version: int
     network_id: str
@@ -128,3 +150,14 @@ class Proof(TypedDict):
     record: str
     path: list[str]
     segment: str
+    draw: NotRequired[DrawProof]
+
+
+class VerifiedRecord(TypedDict):
+    """What a valid proof establishes. `draw` is `None` unless the proof is that of a ready draw."""
+
+    network_id: str
+    position: int
+    height: int
+    record: Record
+    draw: DrawProof | None

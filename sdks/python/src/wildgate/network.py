@@ -1,11 +1,11 @@
 """Starts, attaches or connects to a network, and controls its faults."""
 
 import os
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, Self, TypedDict, Unpack, cast
+from typing import Any, Literal, Self, TypedDict, Unpack, cast
 
 import urllib3
 
@@ -20,20 +20,27 @@ from wildgate.faults import FaultOptions, FaultRecord, FaultType
 
 
 class NetworkOptions(TypedDict, total=False):
-    """The options of `wildgate up` with the same names. `scenario` is a file or a preset."""
+    """The options of `wildgate up` with the same names. `scenario` is a file or a preset.
+
+    `from_dir` is `--from`: the directory of a stopped network, of which a copy is started.
+    """
 
     scenario: str | Path | None
     validators: int | None
     hostile: int | None
     seed: int | None
+    beacon_mode: Literal["periodic", "on_demand"] | None
+    allow_forced_draws: bool | None
+    from_dir: str | Path | None
 
 
 def format_arguments(options: NetworkOptions) -> Iterator[str]:
     for name, value in options.items():
         if name not in NetworkOptions.__annotations__:
             raise TypeError(f"{name!r} is not a network option; expected one of {list(NetworkOptions.__annotations__)}")
-        if value is not None:
-            yield f"--{name.replace('_', '-')}={value}"
+        flag = "--" + name.removesuffix("_dir").replace("_", "-")
+        if value is not None and value is not False:
+            yield flag if value is True else f"{flag}={value}"
 
 
 def is_inside_run() -> bool:
@@ -167,6 +174,14 @@ class Network:
             return list(self._call_control("GET", "/v1/faults")["faults"])
         records = self._call_control("GET", "/v1/timeline")["faults"]
         return [record for record in records if (record["end_unix_ms"] or since_unix_ms) >= since_unix_ms]
+
+    def advance_round(self) -> int:
+        """Releases the next round of a network with `beacon_mode="on_demand"`, and returns it."""
+        return int(self._call_control("POST", "/v1/rounds")["round"])
+
+    def force_draw(self, key: str, outcome: Sequence[int]) -> None:
+        """Gives `outcome` to the next draw on `key`, if its parameters permit it. Needs `allow_forced_draws`."""
+        self._call_control("POST", "/v1/forced-draws", {"key": key, "outcome": list(outcome)})
 
     def export_log(self, path: str | Path) -> None:
         run_command("export", Path(path).absolute(), "--data-dir", self.data_dir)

@@ -10,19 +10,21 @@ from wildgate.client import Client
 from wildgate.errors import WildgateError
 from wildgate.network import Network, has_enclosing_network
 
-NETWORK_OPTIONS = {
-    "scenario": (str, "scenario file or preset"),
-    "validators": (int, "number of validators"),
-    "hostile": (int, "number of hostile validators"),
-    "seed": (int, "seed of the keys, the beacon values and the faults"),
+NETWORK_OPTIONS: dict[str, dict[str, Any]] = {
+    "scenario": {"metavar": "SCENARIO", "help": "scenario file or preset"},
+    "validators": {"type": int, "metavar": "N", "help": "number of validators"},
+    "hostile": {"type": int, "metavar": "N", "help": "number of hostile validators"},
+    "seed": {"type": int, "metavar": "N", "help": "seed of the keys, the beacon values and the faults"},
+    "beacon_mode": {"metavar": "MODE", "help": "periodic, or on_demand for fast and repeatable draws"},
+    "allow_forced_draws": {"action": "store_true", "help": "permit Network.force_draw"},
 }
 TEST_START_UNIX_MS = pytest.StashKey[float]()
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     group = parser.getgroup("wildgate", "the networks that the wildgate fixtures start")
-    for name, (value_type, description) in NETWORK_OPTIONS.items():
-        group.addoption(f"--wildgate-{name.replace('_', '-')}", type=value_type, metavar=name.upper(), help=description)
+    for name, attributes in NETWORK_OPTIONS.items():
+        group.addoption(f"--wildgate-{name.replace('_', '-')}", default=None, **attributes)
 
 
 def pytest_configure(config: pytest.Config) -> None:
