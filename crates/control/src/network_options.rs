@@ -143,12 +143,12 @@ impl NetworkOptions {
             let mut scenario = self.override_keys(scenario);
             scenario.seed = scenario.seed.or(defaults.seed);
             scenario.validators.get_or_insert(defaults.get_node_count(Role::Validator));
-            scenario
+            scenario.expand_preset()
         };
         let name = self.scenario.as_deref().unwrap_or("healthy");
         match parse_name::<Preset>(name) {
             Ok(preset) => {
-                let scenario = preset.apply_to(complete_scenario(Scenario::default()));
+                let scenario = complete_scenario(Scenario { preset: Some(preset), ..Scenario::default() });
                 validate_scenario(&scenario)?;
                 Ok(scenario)
             }

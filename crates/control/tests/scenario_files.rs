@@ -109,6 +109,32 @@ fn request_faults_refuse_contradictory_fields() {
 }
 
 #[test]
+fn file_extends_a_preset() {
+    let options =
+        NetworkOptions { scenario: Some("app-hostile".into()), seed: Some(1), ..Default::default() };
+    let preset = options.create_scenario().unwrap();
+    assert_eq!(
+        (preset.hostile, load_bytes("seed = 1\npreset = 'App_Hostile'").unwrap()),
+        (Some(33), preset.clone())
+    );
+    let text = "preset = 'app-hostile'\nvalidators = 7\nfaults = [{type = 'leak_round'}]\n[findings]\nscope = '/hand'";
+    let scenario = load_bytes(text).unwrap();
+    assert_eq!((scenario.hostile, scenario.faults[0].get_type()), (Some(2), FaultType::LeakRound));
+    assert_eq!(
+        (&scenario.faults[1..], scenario.findings.scope.as_deref()),
+        (&preset.faults[..], Some("/hand"))
+    );
+    for (original, replacement, expected) in [
+        ("app-hostile", "app-hostil", "did you mean `app-hostile`?"),
+        ("/hand", "hand", "expected a JSON pointer"),
+        ("scope = '/hand'", "ignore = ['redraws']", "did you mean `redraw`?"),
+    ] {
+        let error = load_bytes(text.replace(original, replacement)).unwrap_err().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
 fn every_field_survives_parsing() {
     let faults = serde_json::json!([
         {"type": "hostile", "validators": [1], "behaviors": ["censor"], "censored_key": "a", "at": "1s"},

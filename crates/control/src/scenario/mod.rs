@@ -25,6 +25,9 @@ pub const MAX_GATEWAY_COUNT: u16 = MAX_WRITER_COUNT as u16 - SPARE_WRITER_COUNT;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Scenario {
+    /// A preset whose faults are added to `faults`, and whose keys apply where this scenario has none
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub preset: Option<presets::Preset>,
     /// Fixes keys, beacon values, the hostile set and the fault schedule [default: random]
     pub seed: Option<u64>,
     /// The validator count, 4 to 1000 [default: 100]

@@ -1,12 +1,14 @@
 //! The built-in scenarios. Their counts scale with the fault limit.
 
+use schemars::JsonSchema;
+use serde::{Deserialize, Deserializer, Serialize};
 use strum::VariantArray;
 use wildgate_node::Delay;
 use wildgate_types::Behavior;
 
 use super::{Scenario, app_hostile};
 use crate::fault::{Disk, Effect, Fault, Selector};
-use crate::input::TimeSpan;
+use crate::input::{Name, TimeSpan};
 use crate::seeded::{derive_number, shuffle_items};
 
 const CHAOS_EPOCH_LENGTH: u32 = 8;
@@ -14,9 +16,10 @@ const CHAOS_EPOCH_LENGTH: u32 = 8;
 const CHAOS_CYCLE_MS: u64 = 30_000;
 const BEACON_STALL: Effect = Effect::BeaconStall { release_backlog: true };
 
-#[derive(Clone, Copy, Debug, strum::Display, strum::VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, JsonSchema, strum::Display, strum::VariantArray)]
+#[serde(rename_all = "kebab-case")]
 #[strum(serialize_all = "kebab-case")]
-pub(crate) enum Preset {
+pub enum Preset {
     Healthy,
     BeaconOutage,
     Chaos,
@@ -24,9 +27,26 @@ pub(crate) enum Preset {
     AppHostile,
 }
 
+impl<'de> Deserialize<'de> for Preset {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Name::deserialize(deserializer).map(|name| name.0)
+    }
+}
+
+impl Scenario {
+    /// Replaces `preset` with what it stands for. The scenario's own faults keep their indexes.
+    pub(crate) fn expand_preset(mut self) -> Self {
+        let Some(preset) = self.preset.take() else { return self };
+        let own_faults = std::mem::take(&mut self.faults);
+        let mut scenario = preset.apply_to(self);
+        scenario.faults.splice(..0, own_faults);
+        scenario
+    }
+}
+
 impl Preset {
-    /// Completes `base`, which has the seed and the counts from the command line.
-    pub(crate) fn apply_to(self, base: Scenario) -> Scenario {
+    /// Completes `base`, which has the seed and the counts, and no faults.
+    fn apply_to(self, base: Scenario) -> Scenario {
         let fault_limit = base.get_fault_limit();
         let outage = Fault {
             at: Some(TimeSpan::from_seconds(15)),
@@ -55,7 +75,7 @@ impl Preset {
                 let faults = generate_chaos(base.get_seed(), fault_limit.saturating_sub(hostile_count));
                 Scenario {
                     hostile: Some(hostile_count),
-                    epoch_length: Some(CHAOS_EPOCH_LENGTH),
+                    epoch_length: base.epoch_length.or(Some(CHAOS_EPOCH_LENGTH)),
                     faults,
                     ..base
                 }
