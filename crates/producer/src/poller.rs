@@ -187,7 +187,7 @@ mod tests {
     }
 
     #[test]
-    fn sixty_writers_poll_a_stalled_network_at_most_ten_times_as_much_as_one() {
+    fn sixty_writers_send_a_stalled_network_fewer_than_300_polls_per_second() {
         let count_requests = |producer| {
             let mut poller = ProgressPoller::new(100, ProducerId(producer), INTERVAL, Duration::ZERO);
             (0..100).for_each(|index| poller.set_connected(ValidatorIndex(index), true));
@@ -197,7 +197,7 @@ mod tests {
             };
             std::iter::from_fn(poll_validators).sum::<usize>()
         };
-        assert!((0..60).map(count_requests).sum::<usize>() < 10 * count_requests(0));
+        assert!((0..60).map(count_requests).sum::<usize>() < 5 * 300);
     }
 
     #[test]
