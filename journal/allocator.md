@@ -51,8 +51,8 @@ kernel, which cancels most of the machine's noise:
 | 1.20, 1.11, 1.21 | 1.02, 0.99, 1.04 |
 
 That is 13% of that code, and about 4% of a validator. The binary shrinks from 17.6 to 12.5 MB. A clean build took
-7 min 16 s against 2 min 27 s, both on busy cores. Fat is the default, because CI runs a binary far more often
-than it builds one. To iterate, set `CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`.
+7 min 16 s against 2 min 27 s, both on busy cores. Fat was the default, because CI runs a binary far more often
+than it builds one. It is now [only for the packages](build-time.md).
 
 The rest of a validator at 20,000 records/s is curve arithmetic (47 to 52%) and the kernel (about 23%: wake-ups,
 TCP and the fsync). No other function has 2%.
