@@ -30,7 +30,7 @@ pub(crate) trait Attack: Send {
 }
 
 /// What the stages of one participant produce.
-pub(crate) struct Effects {
+pub(crate) struct AttackEffects {
     pub generator: ChaCha8Rng,
     pub envelopes: Vec<Envelope>,
     /// Reach the replica without passing any stage.
@@ -46,7 +46,7 @@ pub(crate) struct Context<'a> {
     pub hostility: &'a Hostility,
     pub signer: &'a dyn ShareSigner,
     pub counters: &'a BehaviorCounters,
-    pub effects: &'a mut Effects,
+    pub effects: &'a mut AttackEffects,
 }
 
 impl<'a> Context<'a> {

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Now, Output, Replica, ReplicaConfig, Restored};
 use wildgate_types::{Behavior, BlsSignature, Digest, Height, History, Hostility, Shard, ShareSigner};
 
-use crate::attack::{Attack, Context, Effects};
+use crate::attack::{Attack, AttackEffects, Context};
 use crate::behaviors::{create_attack, withhold_shards};
 use crate::{BehaviorCounters, ResponseForger};
 
@@ -40,7 +40,7 @@ pub struct Participant {
     /// behavior, `silent`, is next to the network.
     stages: BTreeMap<Behavior, Stage>,
     counters: BehaviorCounters,
-    effects: Effects,
+    effects: AttackEffects,
 }
 
 impl Deref for Participant {
@@ -63,7 +63,7 @@ impl Participant {
             hostility: Hostility::default(),
             stages: BTreeMap::new(),
             counters: BehaviorCounters::default(),
-            effects: Effects {
+            effects: AttackEffects {
                 generator: ChaCha8Rng::seed_from_u64(config.nonce),
                 envelopes: Vec::new(),
                 injected_inputs: VecDeque::new(),

@@ -29,7 +29,7 @@ pub struct Status {
     #[schema(value_type = u64)]
     pub committed_height: Height,
     pub record_count: u64,
-    #[schema(value_type = crate::schema::View)]
+    #[schema(value_type = crate::schema::ViewSchema)]
     pub view: View,
     /// The leader of `view`; null until the node has entered a view.
     #[schema(value_type = Option<u16>, required = true)]
@@ -47,7 +47,7 @@ pub struct HeightSummary {
     pub height: Height,
     #[schema(value_type = String)]
     pub hash: Digest,
-    #[schema(value_type = crate::schema::View)]
+    #[schema(value_type = crate::schema::ViewSchema)]
     pub view: View,
     /// 0 at height 0, which has no leader.
     #[schema(value_type = u16)]
@@ -58,7 +58,7 @@ pub struct HeightSummary {
     #[schema(value_type = u64)]
     pub first_position: Position,
     pub record_count: u64,
-    #[schema(value_type = crate::schema::BeaconState)]
+    #[schema(value_type = crate::schema::BeaconStateSchema)]
     pub beacon: BeaconState,
 }
 

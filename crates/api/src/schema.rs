@@ -38,14 +38,16 @@ pub struct FilterParameters {
 
 /// One leader's turn.
 #[derive(ToSchema)]
-pub struct View {
+#[schema(as = View)]
+pub struct ViewSchema {
     epoch: u64,
     attempt: u32,
 }
 
 /// The beacon state at a height. The optional fields are present if `status` is `value`.
 #[derive(ToSchema)]
-pub struct BeaconState {
+#[schema(as = BeaconState)]
+pub struct BeaconStateSchema {
     status: BeaconStatus,
     round: Option<u64>,
     value: Option<String>,
@@ -63,14 +65,15 @@ enum BeaconStatus {
 /// A request for random integers that a future beacon round decides.
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct DrawRequest {
+#[schema(as = DrawRequest)]
+struct DrawRequestSchema {
     /// Chosen by the app, and distinct for each draw.
     #[schema(min_length = 1, max_length = 256)]
     id: String,
     /// A round that is not yet due, such as `next_draw_round` of the status.
     #[schema(minimum = 1)]
     round: u64,
-    r#type: DrawType,
+    r#type: DrawTypeSchema,
     /// Required for `shuffle`: the outcome has distinct values from 0 to `size - 1`.
     size: Option<u64>,
     /// Required for `integers`: the inclusive lower bound.
@@ -87,7 +90,8 @@ struct DrawRequest {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
-enum DrawType {
+#[schema(as = DrawType)]
+enum DrawTypeSchema {
     Shuffle,
     Integers,
     Weighted,
@@ -95,7 +99,8 @@ enum DrawType {
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-struct Record {
+#[schema(as = Record)]
+struct RecordSchema {
     /// A short name, such as `bet`, `card_draw` or `tournament_result`.
     #[schema(min_length = 1, max_length = 64)]
     kind: String,
@@ -104,37 +109,41 @@ struct Record {
     key: Option<String>,
     /// Any JSON value. It is stored and returned byte for byte.
     data: Value,
-    draw: Option<DrawRequest>,
+    draw: Option<DrawRequestSchema>,
 }
 
 #[derive(ToSchema)]
-struct SavedRecord {
+#[schema(as = SavedRecord)]
+struct SavedRecordSchema {
     position: u64,
     height: u64,
     kind: String,
     key: Option<String>,
     data: Value,
     #[schema(nullable = false)]
-    draw: Option<DrawRequest>,
+    draw: Option<DrawRequestSchema>,
 }
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct WriteRequest {
+#[schema(as = WriteRequest)]
+pub struct WriteRequestSchema {
     #[schema(min_items = 1)]
-    records: Vec<Record>,
+    records: Vec<RecordSchema>,
 }
 
 #[derive(ToSchema)]
-pub struct RecordPage {
-    records: Vec<SavedRecord>,
+#[schema(as = RecordPage)]
+pub struct RecordPageSchema {
+    records: Vec<SavedRecordSchema>,
     /// With `key` or `kind`: the `from` of the next page.
     #[schema(nullable = false)]
     next_position: Option<u64>,
 }
 
 #[derive(ToSchema)]
-pub struct DrandRound {
+#[schema(as = DrandRound)]
+pub struct DrandRoundSchema {
     round: u64,
     randomness: String,
     signature: String,

@@ -13,17 +13,17 @@ use wildgate_types::{
 };
 
 use crate::export::ExportedDraw;
-use crate::report::Failure;
+use crate::report::AuditError;
 use crate::{AuditReport, LeaderTotals, Promise, Verdict};
 
 /// The blocks whose certificates are verified in parallel.
 const WINDOW_BLOCK_COUNT: usize = 512;
 
 /// An unknown format version cannot be checked; any other defect makes every certificate meaningless.
-pub fn verify_genesis(genesis: Genesis) -> Result<Arc<Committee>, Failure> {
+pub fn verify_genesis(genesis: Genesis) -> Result<Arc<Committee>, AuditError> {
     let convert_error = |error| match error {
-        GenesisError::FormatVersion(_) => Failure::from(error),
-        _ => Failure::Violation(Promise::Saved, format!("the genesis is invalid: {error}")),
+        GenesisError::FormatVersion(_) => AuditError::from(error),
+        _ => AuditError::Violation(Promise::Saved, format!("the genesis is invalid: {error}")),
     };
     let committee = Committee::new(genesis).map_err(convert_error)?;
     committee.get_genesis().verify_keys().map_err(convert_error)?;
@@ -31,10 +31,13 @@ pub fn verify_genesis(genesis: Genesis) -> Result<Arc<Committee>, Failure> {
 }
 
 /// Verifies that a quorum committed the parent of `proof.child`.
-fn verify_proof(committee: &Committee, proof: &CommitProof) -> Result<(), Failure> {
+fn verify_proof(committee: &Committee, proof: &CommitProof) -> Result<(), AuditError> {
     proof.verify_commit(committee).map_err(|error| {
         let height = proof.get_committed_height();
-        Failure::Violation(Promise::Saved, format!("the commit proof of height {height} is invalid: {error}"))
+        AuditError::Violation(
+            Promise::Saved,
+            format!("the commit proof of height {height} is invalid: {error}"),
+        )
     })
 }
 
@@ -66,9 +69,9 @@ impl VerifiedChain {
     pub fn verify_blocks<Attachment: Sync>(
         committee: &Arc<Committee>,
         proof: Option<&CommitProof>,
-        mut read_block: impl FnMut(Height) -> Result<(Block, Attachment), Failure>,
-        mut visit_block: impl FnMut(&Block, HeightSummary, &Attachment) -> Result<(), Failure>,
-    ) -> Result<Self, Failure> {
+        mut read_block: impl FnMut(Height) -> Result<(Block, Attachment), AuditError>,
+        mut visit_block: impl FnMut(&Block, HeightSummary, &Attachment) -> Result<(), AuditError>,
+    ) -> Result<Self, AuditError> {
         let mut chain = Self {
             follower: Follower::new(committee.clone()),
             hashes: vec![committee.get_network_id()],
@@ -112,11 +115,11 @@ impl VerifiedChain {
         &mut self,
         child: &Block,
         error: Option<CertificateError>,
-    ) -> Result<Option<Failure>, Failure> {
+    ) -> Result<Option<AuditError>, AuditError> {
         let Some(error) = error else { return Ok(None) };
         // Not the height in the certificate, which may be the altered field.
         let height = self.hashes.len();
-        let failure = Failure::Violation(
+        let failure = AuditError::Violation(
             Promise::Saved,
             format!("the certificate of height {height} is invalid: {error}"),
         );
@@ -137,17 +140,17 @@ impl VerifiedChain {
         block: &Block,
         certificate: &QuorumCertificate,
         is_forged: bool,
-    ) -> Result<HeightSummary, Failure> {
+    ) -> Result<HeightSummary, AuditError> {
         let height = self.hashes.len();
         let convert_error =
-            |error| Failure::Violation(get_broken_promise(&error), format!("height {height}: {error}"));
+            |error| AuditError::Violation(get_broken_promise(&error), format!("height {height}: {error}"));
         self.follower.get_chain().check_block(block).map_err(convert_error)?;
         if block.build_vote_data() != certificate.vote {
             let detail = format!(
                 "height {height}: the block is not the one that its certificate names; a field, a beacon \
                  entry or a batch was altered or removed"
             );
-            return Err(Failure::Violation(Promise::Agreement, detail));
+            return Err(AuditError::Violation(Promise::Agreement, detail));
         }
         self.follower.apply_trusted_block(block).map_err(convert_error)?;
         self.hashes.push(certificate.vote.block);

@@ -6,7 +6,7 @@ use wildgate_control::{ConfirmedBlock, DataDir};
 use crate::Promise;
 use crate::chain::VerifiedChain;
 use crate::network_logs::NetworkLogs;
-use crate::report::Failure;
+use crate::report::AuditError;
 
 /// Those of gateway processes that have ended. Call it before the logs are opened, so that it lists no block
 /// that is newer than they are.
@@ -22,7 +22,7 @@ pub(crate) fn check_confirmations(
     blocks: &[ConfirmedBlock],
     chain: &VerifiedChain,
     logs: &dyn NetworkLogs,
-) -> Result<(), Failure> {
+) -> Result<(), AuditError> {
     let is_lost = |block: &&ConfirmedBlock| match chain.get_hash(block.height) {
         Some(hash) => hash != block.hash,
         // The commit proof may have reached only the gateway; the validators will then commit the block again.
@@ -35,5 +35,5 @@ pub(crate) fn check_confirmations(
         "confirmed records are lost: a gateway verified {record_count} records up to block {hash} at height \
          {height}, and the log no longer has that block"
     );
-    Err(Failure::Violation(Promise::Durable, detail))
+    Err(AuditError::Violation(Promise::Durable, detail))
 }

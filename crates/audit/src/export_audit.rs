@@ -13,7 +13,7 @@ use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Heigh
 use crate::chain::{VerifiedChain, verify_genesis};
 use crate::export::{ChainLine, LineReader, convert_to_json};
 use crate::export_records::verify_records;
-use crate::report::Failure;
+use crate::report::AuditError;
 use crate::{AuditReport, Promise, Verdict};
 
 /// An export holds neither shards nor idempotency keys.
@@ -32,7 +32,7 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
     let mut reader = LineReader::new(input);
     let header = read_header(&mut reader)?;
     AuditReport::collect_verdicts(&PROMISES, |report| {
-        let create_violation = |detail| Failure::Violation(Promise::Saved, detail);
+        let create_violation = |detail| AuditError::Violation(Promise::Saved, detail);
         let (network_id, genesis) = match parse_chain_line(&header) {
             Ok(ChainLine::Header { format_version, network_id, genesis })
                 if format_version == genesis.format_version =>
@@ -133,21 +133,24 @@ fn read_chain_line<Content>(
     promise: Promise,
     expected: &str,
     select_content: impl FnOnce(ChainLine<'static>) -> Option<Content>,
-) -> Result<Content, Failure> {
+) -> Result<Content, AuditError> {
     let mut line = Vec::new();
     if !reader.read_line(&mut line)? {
-        return Err(Failure::Violation(promise, format!("{expected} is missing: the export ends before it")));
+        return Err(AuditError::Violation(
+            promise,
+            format!("{expected} is missing: the export ends before it"),
+        ));
     }
     let content = parse_chain_line(&line).map_err(Some).and_then(|line| select_content(line).ok_or(None));
     content.map_err(|error| {
-        Failure::Violation(promise, describe_unexpected(reader.get_line_number(), expected, error))
+        AuditError::Violation(promise, describe_unexpected(reader.get_line_number(), expected, error))
     })
 }
 
 fn read_height(
     reader: &mut LineReader<impl BufRead>,
     height: Height,
-) -> Result<(Block, HeightSummary), Failure> {
+) -> Result<(Block, HeightSummary), AuditError> {
     read_chain_line(reader, Promise::Agreement, &format!("height {height}"), |line| match line {
         ChainLine::Height { summary, block } if summary.height == height => {
             Some((block.into_owned(), summary))
@@ -156,7 +159,7 @@ fn read_height(
     })
 }
 
-fn check_summary(_: &Block, expected: HeightSummary, actual: &HeightSummary) -> Result<(), Failure> {
+fn check_summary(_: &Block, expected: HeightSummary, actual: &HeightSummary) -> Result<(), AuditError> {
     if *actual == expected {
         return Ok(());
     }
@@ -170,5 +173,5 @@ fn check_summary(_: &Block, expected: HeightSummary, actual: &HeightSummary) -> 
     };
     let detail =
         format!("height {height}: summary.{field} is {}; the chain gives {}", actual[field], expected[field]);
-    Err(Failure::Violation(promise, detail))
+    Err(AuditError::Violation(promise, detail))
 }

@@ -14,7 +14,7 @@ use crate::app_findings::inspect_record;
 use crate::chain::VerifiedChain;
 use crate::export::{ExportedDraw, LineReader, RecordLine, convert_to_json, get_checksum};
 use crate::records::{CHUNK_BYTES, LocatedBatch, RecordTotals, WINDOW_CHUNK_COUNT, locate_batches};
-use crate::report::Failure;
+use crate::report::AuditError;
 
 /// Consecutive unparsed lines of one batch.
 struct LineChunk<'a> {
@@ -32,14 +32,14 @@ struct LineResults {
     leaf_hashes: Vec<Digest>,
     has_other_than_placeholders: bool,
     /// Reported after the root, because an altered record also alters its outcome.
-    draw_failure: Option<Failure>,
+    draw_failure: Option<AuditError>,
 }
 
 pub fn verify_records(
     reader: &mut LineReader<impl BufRead>,
     chain: &VerifiedChain,
     inspector: &mut Inspector,
-) -> Result<RecordTotals, Failure> {
+) -> Result<RecordTotals, AuditError> {
     let mut batches = locate_batches(chain.list_batch_blocks());
     let mut next_chunk = batches.next().map(|batch| (batch, 0));
     let (mut totals, mut batch_totals, mut batch_results) =
@@ -79,13 +79,13 @@ pub fn verify_records(
     }
     if reader.read_line(&mut Vec::new())? {
         let detail = format!("line {} follows the last committed record", reader.get_line_number());
-        return Err(Failure::Violation(Promise::Integrity, detail));
+        return Err(AuditError::Violation(Promise::Integrity, detail));
     }
     Ok(totals)
 }
 
-fn create_record_violation(position: Position, problem: &str) -> Failure {
-    Failure::Violation(Promise::Integrity, format!("the record at position {position} {problem}"))
+fn create_record_violation(position: Position, problem: &str) -> AuditError {
+    AuditError::Violation(Promise::Integrity, format!("the record at position {position} {problem}"))
 }
 
 impl<'a> LineChunk<'a> {
@@ -93,7 +93,7 @@ impl<'a> LineChunk<'a> {
         reader: &mut LineReader<impl BufRead>,
         batch: LocatedBatch<'a>,
         first_index: usize,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, AuditError> {
         let mut chunk =
             Self { batch, indexes: first_index..first_index, text: Vec::new(), lines: Vec::new() };
         while !chunk.ends_batch() && chunk.text.len() < CHUNK_BYTES {
@@ -112,7 +112,7 @@ impl<'a> LineChunk<'a> {
     }
 
     /// Checks one line by itself, and returns it with its leaf hash.
-    fn parse_line(&self, index: usize) -> Result<(RecordLine<'_>, Digest), Failure> {
+    fn parse_line(&self, index: usize) -> Result<(RecordLine<'_>, Digest), AuditError> {
         let position = self.batch.get_position(index);
         let create_violation = |problem: &str| create_record_violation(position, problem);
         let (number, range) = self
@@ -138,7 +138,7 @@ impl<'a> LineChunk<'a> {
     fn verify_lines(
         &self,
         chain: &VerifiedChain,
-    ) -> Result<(LineResults, Vec<(ExportedDraw, String)>), Failure> {
+    ) -> Result<(LineResults, Vec<(ExportedDraw, String)>), AuditError> {
         let (mut results, mut draws) = (LineResults::default(), Vec::new());
         for index in self.indexes.clone() {
             let (line, leaf_hash) = self.parse_line(index)?;
@@ -152,7 +152,7 @@ impl<'a> LineChunk<'a> {
         Ok((results, draws))
     }
 
-    fn verify_draw(&self, chain: &VerifiedChain, line: &RecordLine) -> Result<(), Failure> {
+    fn verify_draw(&self, chain: &VerifiedChain, line: &RecordLine) -> Result<(), AuditError> {
         let (position, record) = (line.position, line.record.as_bytes());
         let request =
             (self.batch.header.draw_count > 0).then(|| RecordFields::parse_json(record).ok()?.draw).flatten();
@@ -162,7 +162,7 @@ impl<'a> LineChunk<'a> {
         }
         let (draw, expected) = (convert_to_json(&line.draw), convert_to_json(&expected));
         let detail = format!("the draw at position {position} is {draw}; the chain gives {expected}");
-        Err(Failure::Violation(Promise::Draws, detail))
+        Err(AuditError::Violation(Promise::Draws, detail))
     }
 }
 
@@ -174,7 +174,7 @@ impl LineResults {
     }
 
     /// Returns whether the batch is exported as undecodable.
-    fn verify_batch(self, batch: LocatedBatch) -> Result<bool, Failure> {
+    fn verify_batch(self, batch: LocatedBatch) -> Result<bool, AuditError> {
         let LocatedBatch { header, height, first_position } = batch;
         let record_count = self.leaf_hashes.len();
         let matches_root = MerkleTree::new(self.leaf_hashes).get_root() == header.records_root;
@@ -185,7 +185,7 @@ impl LineResults {
                 batch.get_position(record_count - 1),
                 header.producer
             );
-            return Err(Failure::Violation(Promise::Integrity, detail));
+            return Err(AuditError::Violation(Promise::Integrity, detail));
         }
         self.draw_failure.map_or(Ok(!matches_root && record_count > 0), Err)
     }

@@ -12,7 +12,7 @@ use wildgate_types::merkle::hash_leaf;
 use crate::chain::VerifiedChain;
 use crate::export::{ChainLine, RecordLine, RecordTag, append_line, get_checksum};
 use crate::records::{CHUNK_BYTES, LocatedBatch, WINDOW_CHUNK_COUNT};
-use crate::report::Failure;
+use crate::report::AuditError;
 
 /// A signed 64-bit integer and a comma.
 const MAX_VALUE_BYTES: usize = 21;
@@ -23,12 +23,12 @@ const LINE_OVERHEAD_BYTES: usize = 100;
 pub struct ExportWriter<'a>(pub Option<&'a mut dyn Write>);
 
 impl ExportWriter<'_> {
-    fn write_text(&mut self, text: &[u8]) -> Result<(), Failure> {
+    fn write_text(&mut self, text: &[u8]) -> Result<(), AuditError> {
         let result = self.0.as_mut().map_or(Ok(()), |output| output.write_all(text));
         Ok(result.context("cannot write the export")?)
     }
 
-    pub fn write_line(&mut self, line: &ChainLine) -> Result<(), Failure> {
+    pub fn write_line(&mut self, line: &ChainLine) -> Result<(), AuditError> {
         let mut text = Vec::new();
         if self.0.is_some() {
             append_line(&mut text, line);
@@ -40,7 +40,7 @@ impl ExportWriter<'_> {
         &mut self,
         chain: &VerifiedChain,
         batches: &[(LocatedBatch, DecodedBatch)],
-    ) -> Result<(), Failure> {
+    ) -> Result<(), AuditError> {
         if self.0.is_none() {
             return Ok(());
         }

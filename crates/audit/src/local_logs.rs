@@ -18,7 +18,7 @@ use wildgate_types::{
 use crate::Promise;
 use crate::log_chain::LogChain;
 use crate::network_logs::{Head, NetworkLogs};
-use crate::report::Failure;
+use crate::report::AuditError;
 
 struct NodeLog {
     owner: Peer,
@@ -48,7 +48,7 @@ fn open_log(
     committee: &Committee,
     data_dir: &DataDir,
     owner: Peer,
-) -> Result<Result<NodeLog, String>, Failure> {
+) -> Result<Result<NodeLog, String>, AuditError> {
     match LogReader::open(&data_dir.get_node_dir(owner), committee.get_network_id()) {
         Ok(reader) => Ok(Ok(NodeLog { owner, reader })),
         Err(StorageError::Io { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => {
@@ -79,7 +79,7 @@ impl LocalLogs {
         descriptor: &NetworkDescriptor,
         hostile_validators: &[ValidatorIndex],
         notes: &mut Vec<String>,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, AuditError> {
         let gateways = descriptor.gateways.iter().map(|gateway| Peer::Producer(ProducerId(gateway.index)));
         let owners: Vec<_> = committee.list_validators().map(Peer::Validator).chain(gateways).collect();
         let mut logs = Vec::new();
@@ -133,7 +133,7 @@ impl LocalLogs {
         });
     }
 
-    fn restore_block(&self, block: &Block) -> Result<Vec<Blob>, Failure> {
+    fn restore_block(&self, block: &Block) -> Result<Vec<Blob>, AuditError> {
         let (height, hash) = (block.get_height(), block.compute_hash());
         let required_count = usize::from(self.committee.get_parameters().data_shards);
         let mut shards_by_batch = vec![Vec::new(); block.batches.len()];
@@ -155,7 +155,7 @@ impl LocalLogs {
                     "batch {} of producer {} at height {height} is lost: {error}",
                     header.number, header.producer
                 );
-                Failure::Violation(Promise::Durable, detail)
+                AuditError::Violation(Promise::Durable, detail)
             })
         };
         block.list_headers().zip(shards_by_batch).map(restore_batch).collect()
@@ -180,7 +180,7 @@ impl NetworkLogs for LocalLogs {
         holders.count() >= self.committee.get_parameters().data_shards.into()
     }
 
-    fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, Failure> {
+    fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError> {
         // Collected in order, so that the lowest lost height is the one reported.
         let results: Vec<_> = blocks.par_iter().map(|block| self.restore_block(block)).collect();
         Ok(results.into_iter().collect::<Result<Vec<_>, _>>()?.concat())

@@ -21,7 +21,7 @@ use crate::local_logs::LocalLogs;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::records::{LocatedBatch, RecordTotals, locate_batches, split_windows};
 use crate::remote_logs::RemoteLogs;
-use crate::report::Failure;
+use crate::report::AuditError;
 use crate::{AuditReport, Promise, Verdict};
 
 /// The outcomes of one batch that are in memory at one time: at most 10 MB.
@@ -120,7 +120,7 @@ fn verify_chain(
     committee: &Arc<Committee>,
     logs: &dyn NetworkLogs,
     output: &mut ExportWriter,
-) -> Result<VerifiedChain, Failure> {
+) -> Result<VerifiedChain, AuditError> {
     let proof = logs.get_proof();
     output.write_line(&ChainLine::Header {
         format_version: committee.get_genesis().format_version,
@@ -143,7 +143,7 @@ fn verify_chain(
 }
 
 /// Returns the detail of the verdict. A node that lags agrees.
-fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, Failure> {
+fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, AuditError> {
     if let Some(Head { owner, height, hash }) =
         heads.iter().find(|head| chain.get_hash(head.height) != Some(head.hash))
     {
@@ -151,7 +151,7 @@ fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, Failur
         let detail = format!(
             "{owner} committed block {hash} at height {height}, where the longest chain has {expected}"
         );
-        return Err(Failure::Violation(Promise::Agreement, detail));
+        return Err(AuditError::Violation(Promise::Agreement, detail));
     }
     let lowest_height = heads.iter().map(|head| head.height).min().unwrap_or_default();
     Ok(format!("{} logs hold the same blocks; the shortest ends at height {lowest_height}", heads.len()))
@@ -162,7 +162,7 @@ fn verify_records(
     chain: &VerifiedChain,
     inspector: &mut Inspector,
     output: &mut ExportWriter,
-) -> Result<RecordTotals, Failure> {
+) -> Result<RecordTotals, AuditError> {
     let mut totals = RecordTotals::default();
     for blocks in split_windows(chain.list_batch_blocks()) {
         let payloads: Vec<_> = locate_batches(blocks).zip(logs.restore_payloads(blocks)?).collect();

@@ -2,7 +2,7 @@
 
 use wildgate_types::{Blob, Block, CommitProof, Digest, Height, Peer};
 
-use crate::report::Failure;
+use crate::report::AuditError;
 
 /// The highest block that a node has committed. Its hash covers all earlier ones.
 pub(crate) struct Head {
@@ -27,5 +27,5 @@ pub(crate) trait NetworkLogs {
     }
 
     /// The payload of each batch of `blocks`, restored from verified shards.
-    fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, Failure>;
+    fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError>;
 }

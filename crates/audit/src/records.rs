@@ -5,7 +5,7 @@ use wildgate_payload::RequestSpan;
 use wildgate_types::{BatchHeader, Block, Digest, Height, Position, ProducerId, encode_value, hash_parts};
 
 use crate::export::ExportedDraw;
-use crate::report::Failure;
+use crate::report::AuditError;
 use crate::{AuditReport, DrawTotals, LateDraw, MAX_LISTED_LATE_DRAW_COUNT, Promise, Verdict};
 
 /// Enough batches per thread to even out their sizes, and few enough to bound memory.
@@ -123,7 +123,7 @@ impl RecordTotals {
     }
 
     /// Returns the number of keys. Sorting needs 24 bytes per key, which is half of a hash table's.
-    pub fn check_keys(&mut self) -> Result<usize, Failure> {
+    pub fn check_keys(&mut self) -> Result<usize, AuditError> {
         self.key_uses.par_sort_unstable();
         let Some([first, second]) = self.key_uses.array_windows().find(|[first, second]| first.0 == second.0)
         else {
@@ -133,7 +133,7 @@ impl RecordTotals {
             "the requests at positions {} and {} have the same producer and idempotency key",
             first.1, second.1
         );
-        Err(Failure::Violation(Promise::Idempotency, detail))
+        Err(AuditError::Violation(Promise::Idempotency, detail))
     }
 
     /// Adds the totals of the whole log, and the verdicts on its records and draws.

@@ -19,7 +19,7 @@ use wildgate_types::{
 };
 
 use crate::network_logs::{Head, NetworkLogs};
-use crate::report::Failure;
+use crate::report::AuditError;
 
 /// After this long, a validator that has not reported its height is left out of the comparison.
 const HEAD_TIMEOUT: Duration = Duration::from_secs(5);
@@ -192,7 +192,7 @@ impl RemoteLogs {
         descriptor: &NetworkDescriptor,
         hostile_validators: &[ValidatorIndex],
         notes: &mut Vec<String>,
-    ) -> Result<Self, Failure> {
+    ) -> Result<Self, AuditError> {
         let identity = Peer::Producer(ProducerId(committee.get_genesis().writers.len() as u16 - 1));
         let (keys, addresses) =
             (KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, descriptor.build_address_book());
@@ -227,7 +227,7 @@ impl NetworkLogs for RemoteLogs {
     }
 
     /// A shortage is no violation here, because the shards may be on validators that are down.
-    fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, Failure> {
+    fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError> {
         let payloads = self.runtime.block_on(self.fetcher.fetch_payloads(blocks));
         Ok(payloads.map_err(|error| anyhow!("cannot fetch the records: {error}"))?.concat())
     }

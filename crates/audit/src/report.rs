@@ -4,23 +4,11 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use wildgate_control::Finding;
-use wildgate_types::{Digest, Height, Position, Round};
+pub use wildgate_control::{LateDraw, Verdict};
+use wildgate_types::{Digest, Height};
 
 pub const MAX_LISTED_LATE_DRAW_COUNT: usize = 1_000;
 const MAX_PRINTED_FINDING_COUNT: usize = 20;
-
-/// Ordered by severity.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display,
-)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Verdict {
-    Passed,
-    #[default]
-    Inconclusive,
-    Failed,
-}
 
 /// The promises that stored data can show to be broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
@@ -50,13 +38,6 @@ pub struct PromiseResult {
     pub promise: Promise,
     pub verdict: Verdict,
     pub detail: String,
-}
-
-/// A draw whose value may have been public before it was saved. It breaks no promise.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LateDraw {
-    pub position: Position,
-    pub round: Round,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -109,13 +90,13 @@ pub struct AuditReport {
 
 /// Why an audit ended early.
 #[derive(Debug)]
-pub(crate) enum Failure {
+pub(crate) enum AuditError {
     Violation(Promise, String),
     /// An IO error or the like, which says nothing about the promises.
     Unchecked(anyhow::Error),
 }
 
-impl<Error: Into<anyhow::Error>> From<Error> for Failure {
+impl<Error: Into<anyhow::Error>> From<Error> for AuditError {
     fn from(error: Error) -> Self {
         Self::Unchecked(error.into())
     }
@@ -130,7 +111,7 @@ impl AuditReport {
     /// Runs `audit`, which sets the verdicts of `promises` as it establishes them.
     pub(crate) fn collect_verdicts(
         promises: &[Promise],
-        audit: impl FnOnce(&mut Self) -> Result<(), Failure>,
+        audit: impl FnOnce(&mut Self) -> Result<(), AuditError>,
     ) -> anyhow::Result<Self> {
         let mut report = Self::default();
         for &promise in promises {
@@ -138,8 +119,10 @@ impl AuditReport {
         }
         match audit(&mut report) {
             Ok(()) => {}
-            Err(Failure::Violation(promise, detail)) => report.set_verdict(promise, Verdict::Failed, detail),
-            Err(Failure::Unchecked(error)) => return Err(error),
+            Err(AuditError::Violation(promise, detail)) => {
+                report.set_verdict(promise, Verdict::Failed, detail)
+            }
+            Err(AuditError::Unchecked(error)) => return Err(error),
         }
         report.promises.sort_by_key(|result| result.promise);
         report.verdict = report.promises.iter().map(|result| result.verdict).max().unwrap_or_default();

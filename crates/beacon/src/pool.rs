@@ -20,7 +20,7 @@ pub const MAX_CHECKS_PER_SELECTION: usize = 2;
 pub const MAX_MISCONDUCT_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Verdict {
+enum ShareStatus {
     Unchecked,
     /// The operator's signature is valid; the group signature is unchecked.
     Signed,
@@ -31,7 +31,7 @@ enum Verdict {
 #[derive(Clone, Copy, Debug)]
 struct Slot {
     attestation: BeaconAttestation,
-    verdict: Verdict,
+    status: ShareStatus,
 }
 
 /// One round's attestations, by operator index.
@@ -39,7 +39,7 @@ type Slots = [Option<Slot>; OPERATOR_COUNT];
 
 /// The first two slots, in ascending operator order, that agree and are not known to be invalid.
 fn find_pair(slots: &Slots) -> Option<[Slot; 2]> {
-    let get_usable = |index: usize| slots[index].filter(|slot| slot.verdict != Verdict::Invalid);
+    let get_usable = |index: usize| slots[index].filter(|slot| slot.status != ShareStatus::Invalid);
     [(0, 1), (0, 2), (1, 2)]
         .into_iter()
         .filter_map(|(first, second)| Some([get_usable(first)?, get_usable(second)?]))
@@ -48,7 +48,7 @@ fn find_pair(slots: &Slots) -> Option<[Slot; 2]> {
 }
 
 fn is_valid_pair(pair: &[Slot; 2]) -> bool {
-    pair.iter().all(|slot| slot.verdict == Verdict::Valid)
+    pair.iter().all(|slot| slot.status == ShareStatus::Valid)
 }
 
 pub struct AttestationPool {
@@ -82,11 +82,11 @@ impl AttestationPool {
         }
         let slot = &mut self.rounds.entry(round).or_default()[operator];
         match slot {
-            Some(old) if old.verdict == Verdict::Valid || old.attestation == attestation => return,
+            Some(old) if old.status == ShareStatus::Valid || old.attestation == attestation => return,
             Some(_) => {}
             None => self.arrivals[operator].push_back(round),
         }
-        *slot = Some(Slot { attestation, verdict: Verdict::Unchecked });
+        *slot = Some(Slot { attestation, status: ShareStatus::Unchecked });
         self.update_round(round);
         if self.arrivals[operator].len() > MAX_ATTESTATIONS_PER_OPERATOR
             && let Some(evicted) = self.arrivals[operator].pop_front()
@@ -130,7 +130,7 @@ impl AttestationPool {
     /// contradict it become evidence, which takes no pairing check.
     pub fn remove_committed(&mut self, entry: &BeaconEntry) {
         for slot in self.rounds.get(&entry.round).into_iter().flat_map(|slots| slots.iter().flatten()) {
-            if slot.verdict != Verdict::Invalid
+            if slot.status != ShareStatus::Invalid
                 && slot.attestation.group_signature != entry.group_signature
                 && verify_attestation_signature(&self.committee, &slot.attestation)
             {
@@ -157,16 +157,16 @@ impl AttestationPool {
         let slots = self.rounds.entry(claim.round).or_default().iter_mut().flatten();
         let mut slots: Vec<_> =
             slots.filter(|slot| slot.attestation.group_signature == claim.group_signature).collect();
-        for slot in slots.iter_mut().filter(|slot| slot.verdict == Verdict::Unchecked) {
+        for slot in slots.iter_mut().filter(|slot| slot.status == ShareStatus::Unchecked) {
             let is_signed = verify_attestation_signature(&self.committee, &slot.attestation);
-            slot.verdict = if is_signed { Verdict::Signed } else { Verdict::Invalid };
+            slot.status = if is_signed { ShareStatus::Signed } else { ShareStatus::Invalid };
         }
-        slots.retain(|slot| slot.verdict != Verdict::Invalid);
+        slots.retain(|slot| slot.status != ShareStatus::Invalid);
         if slots.len() >= 2 {
-            let is_true = slots.iter().any(|slot| slot.verdict == Verdict::Valid)
+            let is_true = slots.iter().any(|slot| slot.status == ShareStatus::Valid)
                 || self.committee.get_scheme().verify_beacon_round(claim.round, &claim.group_signature);
             for slot in slots {
-                slot.verdict = if is_true { Verdict::Valid } else { Verdict::Invalid };
+                slot.status = if is_true { ShareStatus::Valid } else { ShareStatus::Invalid };
                 if !is_true {
                     record_false_value(&mut self.misconduct, slot.attestation);
                 }

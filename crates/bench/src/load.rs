@@ -16,7 +16,7 @@ use crate::connection::{ConnectionPool, Target, WriteResponse};
 use crate::draws::DrawTracker;
 use crate::latency::WriteStatistics;
 use crate::ledger::Ledger;
-use crate::workload::{GeneratedRequest, Generator};
+use crate::workload::{GeneratedRequest, RecordGenerator};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Without a backoff, the requests that pile up in an outage would keep a starting gateway busy refusing them.
@@ -53,7 +53,7 @@ pub(crate) struct Load {
     clock: DrawClock,
     /// The position after the highest one that has a receipt.
     saved_end: AtomicU64,
-    pub generator: Generator,
+    pub generator: RecordGenerator,
     pub statistics: Mutex<WriteStatistics>,
     pub ledger: Ledger,
     pub draws: DrawTracker,
@@ -71,7 +71,7 @@ pub(crate) struct ScheduledRequest {
 impl Load {
     pub fn new(options: LoadOptions, target: Target, clock: DrawClock) -> Self {
         Self {
-            generator: Generator::new(options.workload, options.record_size),
+            generator: RecordGenerator::new(options.workload, options.record_size),
             options,
             target,
             clock,

@@ -24,7 +24,7 @@ const RECORDS_PER_THREAD_PER_S: f64 = 150_000.0;
 const REQUESTS_PER_THREAD_PER_S: f64 = 12_000.0;
 
 #[derive(Clone)]
-struct Schedule {
+struct RequestSchedule {
     load: Arc<Load>,
     start_time: Instant,
     thread_count: usize,
@@ -40,7 +40,7 @@ pub(crate) async fn offer_load(load: &Arc<Load>) -> Result<()> {
             + series.record_rate / series.batch_size as f64 / REQUESTS_PER_THREAD_PER_S
     };
     let thread_demand: f64 = load.options.list_series().into_iter().map(estimate_threads).sum();
-    let schedule = Schedule {
+    let schedule = RequestSchedule {
         load: load.clone(),
         start_time: Instant::now(),
         thread_count: (thread_demand.ceil() as usize).min(std::thread::available_parallelism()?.get()),
@@ -57,7 +57,7 @@ pub(crate) async fn offer_load(load: &Arc<Load>) -> Result<()> {
     futures::future::try_join_all(results).await?.into_iter().collect()
 }
 
-impl Schedule {
+impl RequestSchedule {
     fn run_thread(&self, thread_index: usize) -> Result<()> {
         let client_count = (self.load.options.get_client_count() as usize).div_ceil(self.thread_count);
         let pool = Arc::new(ConnectionPool::new(self.load.target.clone(), client_count));

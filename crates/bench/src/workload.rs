@@ -37,7 +37,7 @@ pub(crate) struct GeneratedDraw {
     pub request: DrawRequest,
 }
 
-pub(crate) struct Generator {
+pub(crate) struct RecordGenerator {
     workload: Workload,
     record_size: usize,
     /// In every record, to tell this run's records from those of other writers.
@@ -45,7 +45,7 @@ pub(crate) struct Generator {
     tables: Zipf<f64>,
 }
 
-impl Generator {
+impl RecordGenerator {
     pub fn new(workload: Workload, record_size: Option<u32>) -> Self {
         let default_size = if workload == Workload::Random { RANDOM_RECORD_BYTES } else { 0 };
         Self {
@@ -79,7 +79,7 @@ impl Generator {
 }
 
 struct RecordWriter<'a> {
-    generator: &'a Generator,
+    generator: &'a RecordGenerator,
     rng: SmallRng,
     body: Vec<u8>,
 }
@@ -194,7 +194,7 @@ mod tests {
     use super::*;
 
     fn generate_sizes(workload: Workload, record_size: Option<u32>) -> Vec<usize> {
-        let request = Generator::new(workload, record_size).generate_request(20_000, Round(9));
+        let request = RecordGenerator::new(workload, record_size).generate_request(20_000, Round(9));
         let records = parse_request_body(&request.body).unwrap();
         let hashes: Vec<_> = records.iter().map(|record| hash_record(&record.as_bytes()[1..])).collect();
         assert_eq!(hashes, request.record_hashes, "the generated text is canonical");

@@ -7,7 +7,7 @@ use crate::run_report::FinishedRun;
 /// A failed command or audit explains an empty log by itself.
 fn check_records(run: &FinishedRun) -> Option<Check> {
     let audit = run.audit.as_ref().ok()?;
-    let has_passed = run.command_exit_code == 0 && audit.verdict == wildgate_audit::Verdict::Passed;
+    let has_passed = run.command_exit_code == 0 && audit.verdict == Verdict::Passed;
     (has_passed && audit.record_count <= run.initial_record_count).then(|| {
         Check::new(CheckKind::Command, "records", Verdict::Inconclusive, "the command saved no record")
     })

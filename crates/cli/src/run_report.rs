@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::Result;
 use wildgate_audit::AuditReport;
 use wildgate_control::{DataDir, NetworkState, NodeState, Timeline};
-use wildgate_report::{Check, CheckKind, LateDraw, RunInput, RunReport, Verdict};
+use wildgate_report::{Check, CheckKind, RunInput, RunReport, Verdict};
 
 use crate::repeat_command::create_repeat_command;
 use crate::run_checks::list_coverage_checks;
@@ -31,12 +31,7 @@ fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
     let create_check =
         |name: String, verdict, detail: String| Check::new(CheckKind::Promise, name, verdict, detail);
     let convert_result = |result: &wildgate_audit::PromiseResult| {
-        let verdict = match result.verdict {
-            wildgate_audit::Verdict::Passed => Verdict::Passed,
-            wildgate_audit::Verdict::Inconclusive => Verdict::Inconclusive,
-            wildgate_audit::Verdict::Failed => Verdict::Failed,
-        };
-        create_check(result.promise.to_string(), verdict, result.detail.clone())
+        create_check(result.promise.to_string(), result.verdict, result.detail.clone())
     };
     match audit {
         Ok(audit) => audit.promises.iter().map(convert_result).collect(),
@@ -76,8 +71,6 @@ fn check_process(run: &FinishedRun, node: &NodeState) -> Option<Check> {
 
 pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
     let draws = run.audit.as_ref().map(|audit| audit.draws.clone()).unwrap_or_default();
-    let late_draws =
-        draws.late.iter().map(|draw| LateDraw { position: draw.position.0, round: draw.round.0 });
     let mut checks = list_promise_checks(run.audit);
     checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
     checks.extend(list_coverage_checks(run));
@@ -94,7 +87,7 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             fails_on_findings: run.fails_on_findings,
             forced_draw_count: draws.forced_count,
             late_draw_count: draws.late_count,
-            late_draws: late_draws.collect(),
+            late_draws: draws.late,
         },
     ))
 }

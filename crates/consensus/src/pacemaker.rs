@@ -14,7 +14,7 @@ use crate::timing::{
 use crate::work::PendingWork;
 
 /// When a validator gives up on the view unless there is progress, and why.
-pub(crate) type Deadline = (Duration, TimeoutCause);
+pub(crate) type ViewDeadline = (Duration, TimeoutCause);
 
 /// The latest proposals, if they had no batches. A leader that omits a delivered batch from two in a row censors
 /// it; unlike a deadline, that count does not depend on the machine's load.
@@ -129,7 +129,7 @@ impl Pacemaker {
     }
 
     /// The earliest of the view's deadlines. A validator that `is_synced` can judge pending work.
-    pub fn get_deadline(&self, context: &Context, work: &PendingWork, is_synced: bool) -> Deadline {
+    pub fn get_deadline(&self, context: &Context, work: &PendingWork, is_synced: bool) -> ViewDeadline {
         let (progress, timing) = (&self.progress, &context.timing);
         if let Some(cause) = progress.forced_cause {
             return (Duration::ZERO, cause);

@@ -26,6 +26,7 @@ pub mod signals;
 pub mod state;
 mod temporary_dir;
 pub mod timeline;
+mod verdict;
 
 use wildgate_node::role;
 
@@ -43,6 +44,7 @@ pub use scenario::{Scenario, TuningOverrides, generate_scenario_schema};
 pub use signals::{StopSignal, StopSignals, signal_process_and_group};
 pub use state::{NetworkState, NodeState, ProcessState};
 pub use timeline::{Sample, Timeline};
+pub use verdict::{LateDraw, Verdict};
 pub use wildgate_node::ConfirmedBlock;
 pub use wildgate_node::data_dir::{DataDir, KeyFile};
 pub use wildgate_node::role::Role;

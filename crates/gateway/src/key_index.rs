@@ -34,7 +34,7 @@ const FILTER_BITS_PER_KEY: usize = 6;
 const READ_BUFFER_BYTES: usize = 1 << 16;
 
 /// One more than an entry's index in its segment; 0 ends a chain.
-type Link = u32;
+type ChainPointer = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checkpoint {
@@ -47,7 +47,7 @@ pub(crate) struct Checkpoint {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Entry {
+enum KeyIndexEntry {
     /// The first entry. Its encoding is the same in every version.
     Header {
         format_version: u32,
@@ -59,11 +59,11 @@ enum Entry {
         first_position: Position,
         record_count: u32,
         height: Height,
-        previous: Link,
+        previous: ChainPointer,
     },
 }
 
-impl Entry {
+impl KeyIndexEntry {
     /// The checksum is seeded with `entry_index`, so an entry is valid only at its own offset.
     fn compute_checksum(entry_index: u64, body: &[u8]) -> [u8; 4] {
         let mut hasher = crc32fast::Hasher::new_with_initial(entry_index as u32);
@@ -99,7 +99,7 @@ pub(crate) enum IndexError {
 
 struct Segment {
     filters: Vec<u128>,
-    heads: Vec<Link>,
+    heads: Vec<ChainPointer>,
 }
 
 /// A key's bucket, and its bits in that bucket's filter.
@@ -110,32 +110,34 @@ fn locate_key(key_hash: ShortHash) -> (usize, u128) {
 }
 
 /// The index of an entry's segment, and the link to the entry.
-fn locate_entry(entry_index: u64) -> (usize, Link) {
-    ((entry_index / SEGMENT_ENTRY_COUNT) as usize, (entry_index % SEGMENT_ENTRY_COUNT) as Link + 1)
+fn locate_entry(entry_index: u64) -> (usize, ChainPointer) {
+    ((entry_index / SEGMENT_ENTRY_COUNT) as usize, (entry_index % SEGMENT_ENTRY_COUNT) as ChainPointer + 1)
 }
 
 /// What the entries of the file add up to.
 #[derive(Default)]
-struct Summary {
+struct IndexSummary {
     entry_count: u64,
     checkpoint: Option<Checkpoint>,
     draw_rounds: BTreeSet<Round>,
     segments: Vec<Segment>,
 }
 
-impl Summary {
+impl IndexSummary {
     /// Covers the entries up to the last checkpoint before any damage.
     fn read_file(file: &File) -> Result<Self, IndexError> {
         let (mut summary, mut uncovered) = (Self::default(), Vec::new());
         let (mut reader, mut bytes) = (BufReader::with_capacity(READ_BUFFER_BYTES, file), [0; ENTRY_BYTES]);
         for entry_index in 0..file.metadata()?.len() / ENTRY_BYTES as u64 {
             reader.read_exact(&mut bytes)?;
-            match Entry::decode_entry(entry_index, &bytes) {
-                Some(Entry::Header { format_version }) if format_version > INDEX_FORMAT_VERSION => {
+            match KeyIndexEntry::decode_entry(entry_index, &bytes) {
+                Some(KeyIndexEntry::Header { format_version }) if format_version > INDEX_FORMAT_VERSION => {
                     return Err(IndexError::FormatVersion(format_version));
                 }
-                Some(Entry::Header { format_version }) if format_version < INDEX_FORMAT_VERSION => break,
-                Some(entry @ Entry::Checkpoint(_)) => {
+                Some(KeyIndexEntry::Header { format_version }) if format_version < INDEX_FORMAT_VERSION => {
+                    break;
+                }
+                Some(entry @ KeyIndexEntry::Checkpoint(_)) => {
                     uncovered.drain(..).chain([entry]).for_each(|entry| summary.apply_entry(&entry));
                 }
                 Some(entry) => uncovered.push(entry),
@@ -151,7 +153,7 @@ impl Summary {
         Ok(summary)
     }
 
-    fn apply_entry(&mut self, entry: &Entry) {
+    fn apply_entry(&mut self, entry: &KeyIndexEntry) {
         let (segment_index, link) = locate_entry(self.entry_count);
         self.entry_count += 1;
         if segment_index == self.segments.len() {
@@ -161,10 +163,10 @@ impl Summary {
             });
         }
         match entry {
-            Entry::Header { .. } => {}
-            Entry::Checkpoint(checkpoint) => self.checkpoint = Some(*checkpoint),
-            Entry::DrawRound(round) => _ = self.draw_rounds.insert(*round),
-            Entry::Request { identity, .. } => {
+            KeyIndexEntry::Header { .. } => {}
+            KeyIndexEntry::Checkpoint(checkpoint) => self.checkpoint = Some(*checkpoint),
+            KeyIndexEntry::DrawRound(round) => _ = self.draw_rounds.insert(*round),
+            KeyIndexEntry::Request { identity, .. } => {
                 let (segment, (bucket_index, mask)) =
                     (&mut self.segments[segment_index], locate_key(identity.key_hash));
                 segment.filters[bucket_index] |= mask;
@@ -177,7 +179,7 @@ impl Summary {
 struct SharedIndex {
     file: File,
     /// Covers only entries that are already in `file`.
-    summary: RwLock<Summary>,
+    summary: RwLock<IndexSummary>,
     /// Held for a whole update, whereas `summary` is never locked for writing during IO.
     writer: Mutex<()>,
 }
@@ -189,16 +191,16 @@ impl KeyIndex {
     /// Creates the file if needed, and drops what follows its last intact checkpoint. Blocks on the disk.
     pub fn open(path: &Path) -> Result<Self, IndexError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let summary = Summary::read_file(&file)?;
+        let summary = IndexSummary::read_file(&file)?;
         Self::resume_file(file, summary)
     }
 
     /// An empty index in the same file. Blocks on the disk.
     pub fn clear_entries(self) -> Result<Self, IndexError> {
-        Self::resume_file(self.0.file.try_clone()?, Summary::default())
+        Self::resume_file(self.0.file.try_clone()?, IndexSummary::default())
     }
 
-    fn resume_file(file: File, summary: Summary) -> Result<Self, IndexError> {
+    fn resume_file(file: File, summary: IndexSummary) -> Result<Self, IndexError> {
         let byte_count = summary.entry_count * ENTRY_BYTES as u64;
         if byte_count < file.metadata()?.len() {
             // After a power loss, the dropped entries must not reappear behind new ones.
@@ -208,7 +210,7 @@ impl KeyIndex {
         let index =
             Self(Arc::new(SharedIndex { file, summary: RwLock::new(summary), writer: Mutex::new(()) }));
         if byte_count == 0 {
-            index.append_entries(&[Entry::Header { format_version: INDEX_FORMAT_VERSION }])?;
+            index.append_entries(&[KeyIndexEntry::Header { format_version: INDEX_FORMAT_VERSION }])?;
         }
         Ok(index)
     }
@@ -242,16 +244,16 @@ impl KeyIndex {
                 let entry_index = segment_index as u64 * SEGMENT_ENTRY_COUNT + u64::from(link - 1);
                 let mut bytes = [0; ENTRY_BYTES];
                 self.0.file.read_exact_at(&mut bytes, entry_index * ENTRY_BYTES as u64)?;
-                match Entry::decode_entry(entry_index, &bytes) {
-                    Some(Entry::Request { identity, first_position, record_count, height, .. })
-                        if identity.key_hash == key_hash =>
-                    {
+                match KeyIndexEntry::decode_entry(entry_index, &bytes) {
+                    Some(KeyIndexEntry::Request {
+                        identity, first_position, record_count, height, ..
+                    }) if identity.key_hash == key_hash => {
                         return Ok(Some((
                             identity.records_hash,
                             Receipt { first_position, record_count, height },
                         )));
                     }
-                    Some(Entry::Request { previous, .. }) if previous < link => link = previous,
+                    Some(KeyIndexEntry::Request { previous, .. }) if previous < link => link = previous,
                     _ => return Err(IndexError::Damage(entry_index)),
                 }
             }
@@ -271,16 +273,18 @@ impl KeyIndex {
             let previous =
                 new_heads.insert((segment_index, bucket_index), link).or_else(get_old_head).unwrap_or(0);
             let Receipt { first_position, record_count, height } = receipt;
-            Entry::Request { identity, first_position, record_count, height, previous }
+            KeyIndexEntry::Request { identity, first_position, record_count, height, previous }
         };
         let mut entries: Vec<_> = (summary.entry_count..).zip(&update.requests).map(link_request).collect();
-        entries.extend(update.draw_rounds.difference(&summary.draw_rounds).copied().map(Entry::DrawRound));
-        entries.push(Entry::Checkpoint(checkpoint));
+        entries.extend(
+            update.draw_rounds.difference(&summary.draw_rounds).copied().map(KeyIndexEntry::DrawRound),
+        );
+        entries.push(KeyIndexEntry::Checkpoint(checkpoint));
         drop(summary);
         self.append_entries(&entries)
     }
 
-    fn append_entries(&self, entries: &[Entry]) -> Result<(), IndexError> {
+    fn append_entries(&self, entries: &[KeyIndexEntry]) -> Result<(), IndexError> {
         const ENTRIES_PER_LOCK: usize = 1_024;
         let first_index = self.0.summary.read().entry_count;
         let encoded: Vec<_> =
@@ -373,7 +377,7 @@ pub(crate) mod tests {
         complete_index(file.path());
         let intact = std::fs::read(&file).unwrap();
         let version_1 =
-            [&Entry::Header { format_version: 1 }.encode_entry(0), &intact[ENTRY_BYTES..]].concat();
+            [&KeyIndexEntry::Header { format_version: 1 }.encode_entry(0), &intact[ENTRY_BYTES..]].concat();
         for bytes in [&intact[..9 * ENTRY_BYTES], &version_1] {
             std::fs::write(&file, bytes).unwrap();
             let index = KeyIndex::open(file.path()).unwrap();
@@ -386,7 +390,7 @@ pub(crate) mod tests {
     #[test]
     fn refuses_an_unknown_format_version() {
         let file = tempfile::NamedTempFile::new().unwrap();
-        std::fs::write(&file, Entry::Header { format_version: 7 }.encode_entry(0)).unwrap();
+        std::fs::write(&file, KeyIndexEntry::Header { format_version: 7 }.encode_entry(0)).unwrap();
         assert!(matches!(KeyIndex::open(file.path()), Err(IndexError::FormatVersion(7))));
     }
 }

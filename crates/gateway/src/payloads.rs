@@ -26,7 +26,7 @@ const MAX_CACHED_BATCH_COUNT: usize = 64;
 const READER_LIFETIME: Duration = Duration::from_secs(10);
 
 /// A height, and a batch's index in its block.
-type BatchKey = (Height, usize);
+type PayloadKey = (Height, usize);
 
 pub(crate) struct PayloadStore {
     committee: Arc<Committee>,
@@ -35,7 +35,7 @@ pub(crate) struct PayloadStore {
     /// The groups of blocks that are decoded at once.
     pub thread_count: usize,
     /// Oldest first.
-    cache: Mutex<VecDeque<(BatchKey, Arc<DecodedBatch>)>>,
+    cache: Mutex<VecDeque<(PayloadKey, Arc<DecodedBatch>)>>,
     /// Makes the readers of one missing block share a fetch.
     fetch_lock: tokio::sync::Mutex<()>,
     fetched_block_count: AtomicU64,

@@ -11,12 +11,12 @@ const FALSE_VALUE_COUNT: u64 = 2;
 
 /// Identifies a false value of a round. Colluders share the `group`, and so sign the same values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Forgery {
+pub struct FalseValueId {
     group: OperatorIndex,
     variant: u8,
 }
 
-impl Forgery {
+impl FalseValueId {
     /// Validators are split three ways, between the true value (`None`) and two false ones, and the
     /// split rotates each round. Producers and HTTP clients always receive a false value.
     pub fn select_for_recipient(

@@ -11,9 +11,9 @@ use wildgate_types::{
 };
 
 use crate::clock::{convert_to_real_ms, read_clock};
-use crate::equivocation::Forgery;
+use crate::equivocation::FalseValueId;
 use crate::exchange::{Exchange, PartialOutcome};
-use crate::outbox::{Outbox, Recipient};
+use crate::outbox::{Recipient, RoundOutbox};
 
 /// The newest rounds that are published after a stall or a clock jump. Older ones are served on request.
 pub const MAX_BACKLOG_ROUND_COUNT: u64 = 128;
@@ -26,7 +26,7 @@ pub struct Operator {
     signer: Ed25519Signer,
     faults: BeaconFaults,
     exchange: Exchange,
-    outbox: Outbox,
+    outbox: RoundOutbox,
     /// The last round that was started or skipped.
     last_round: Round,
     last_retry_unix_ms: u64,
@@ -42,7 +42,7 @@ impl Operator {
         keys: &NodeKeys,
         unix_ms: u64,
     ) -> Option<Self> {
-        let outbox = Outbox::new(*committee.get_parameters(), index);
+        let outbox = RoundOutbox::new(*committee.get_parameters(), index);
         Some(Self {
             exchange: Exchange::new(committee.clone(), index, BlsSigner::new(&keys.bls)?),
             last_round: Round(outbox.timetable.get_due_round(unix_ms).0.saturating_sub(1)),
@@ -250,11 +250,11 @@ impl Operator {
         }
     }
 
-    fn select_forgery(&self, round: Round, recipient: Recipient) -> Option<Forgery> {
-        Forgery::select_for_recipient(self.faults.equivocation.as_ref()?, self.index, round, recipient)
+    fn select_forgery(&self, round: Round, recipient: Recipient) -> Option<FalseValueId> {
+        FalseValueId::select_for_recipient(self.faults.equivocation.as_ref()?, self.index, round, recipient)
     }
 
-    fn build_signature(&self, round: Round, forgery: Option<Forgery>) -> Option<BlsSignature> {
+    fn build_signature(&self, round: Round, forgery: Option<FalseValueId>) -> Option<BlsSignature> {
         let signature = self.exchange.get_signature(round)?;
         Some(forgery.map_or(signature, |forgery| forgery.forge_signature(round)))
     }

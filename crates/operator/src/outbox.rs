@@ -22,7 +22,7 @@ pub enum Recipient {
     Http,
 }
 
-pub struct Outbox {
+pub struct RoundOutbox {
     pub timetable: Timetable,
     selected: SelectedRounds,
     operator: OperatorIndex,
@@ -31,7 +31,7 @@ pub struct Outbox {
     deliveries: BTreeSet<(u64, Round, Recipient)>,
 }
 
-impl Outbox {
+impl RoundOutbox {
     pub fn new(parameters: Parameters, operator: OperatorIndex) -> Self {
         Self {
             timetable: Timetable::new(parameters),

@@ -17,7 +17,7 @@ use crate::behaviors::{count_actions, describe_behavior};
 use crate::chart::{compute_records_per_second, render_chart};
 use crate::events::{classify_beacon, list_events};
 use crate::health::assess_health;
-use crate::history::History;
+use crate::history::RunHistory;
 use crate::sampler::outages::{compute_quorum, count_voters, is_restarting};
 use crate::sampler::series::sum_samples;
 
@@ -111,7 +111,7 @@ fn describe_upcoming_fault(UpcomingFault { fault, start_ms }: &UpcomingFault, no
     json!({"description": fault.describe_on(&fault.selector), "wait_ms": start_ms.saturating_sub(now_ms)})
 }
 
-fn summarize_recent_samples(history: &History) -> Value {
+fn summarize_recent_samples(history: &RunHistory) -> Value {
     let recent = sum_samples(&history.samples[history.samples.len().saturating_sub(RECENT_SAMPLE_COUNT)..]);
     json!({
         "records_per_second": compute_records_per_second(&recent),
@@ -131,7 +131,7 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
         timeline.samples.iter().flat_map(|sample| sample.failed_write_counts.values()).sum();
     let upcoming_faults: Vec<_> =
         timeline.upcoming_faults.iter().map(|upcoming| describe_upcoming_fault(upcoming, now_ms)).collect();
-    let history = History::new(timeline, window_ms.start);
+    let history = RunHistory::new(timeline, window_ms.start);
     json!({
         "network_id": state.network_id,
         "seed": state.seed.to_string(),

@@ -6,7 +6,7 @@ use wildgate_control::timeline::{Outage, OutageCause, Sample};
 use wildgate_control::{FaultType, Role};
 
 use crate::format::{format_count, format_nodes};
-use crate::history::{FaultSummary, History, IrregularTurn, has_overlap};
+use crate::history::{FaultSummary, IrregularTurn, RunHistory, has_overlap};
 
 /// A network has no beacon value until its first round is committed, which takes less than this.
 const BEACON_STARTUP_MS: u64 = 10_000;
@@ -24,7 +24,7 @@ pub(crate) enum EventKind {
 }
 
 #[derive(Clone, Debug)]
-pub(crate) struct Event {
+pub(crate) struct TimelineEvent {
     pub kind: EventKind,
     pub lane: String,
     pub span_ms: Range<u64>,
@@ -50,7 +50,7 @@ pub(crate) fn describe_outage(cause: &OutageCause) -> String {
     }
 }
 
-fn convert_outage(outage: &Outage, now_ms: u64) -> Event {
+fn convert_outage(outage: &Outage, now_ms: u64) -> TimelineEvent {
     let (kind, lane, class) = match outage.cause {
         OutageCause::NoQuorum { .. } => (EventKind::Outage, "no quorum", "bad"),
         OutageCause::GatewayUnavailable { .. } => (EventKind::Outage, "gateway down", "bad"),
@@ -58,15 +58,15 @@ fn convert_outage(outage: &Outage, now_ms: u64) -> Event {
         OutageCause::Restart { .. } => (EventKind::Restart, "restarts", "accent"),
     };
     let span_ms = outage.start_ms..outage.end_ms.unwrap_or(now_ms);
-    Event { kind, lane: lane.to_owned(), span_ms, class, description: describe_outage(&outage.cause) }
+    TimelineEvent { kind, lane: lane.to_owned(), span_ms, class, description: describe_outage(&outage.cause) }
 }
 
-fn convert_turn(IrregularTurn { turn, behaviors, fault_types }: &IrregularTurn) -> Event {
+fn convert_turn(IrregularTurn { turn, behaviors, fault_types }: &IrregularTurn) -> TimelineEvent {
     let names: Vec<_> =
         behaviors.iter().map(ToString::to_string).chain(fault_types.iter().cloned()).collect();
     let state = if names.is_empty() { "honest".to_owned() } else { names.join(", ") };
     let outcome = if turn.is_timed_out { "was deposed in" } else { "led" };
-    Event {
+    TimelineEvent {
         kind: EventKind::LeaderTurn,
         lane: format!("leader: {state}"),
         span_ms: turn.start_ms..turn.end_ms,
@@ -76,10 +76,10 @@ fn convert_turn(IrregularTurn { turn, behaviors, fault_types }: &IrregularTurn) 
 }
 
 /// A `hostile` fault is drawn as the turns of its validators.
-fn convert_fault(fault: &FaultSummary, now_ms: u64) -> Option<Event> {
+fn convert_fault(fault: &FaultSummary, now_ms: u64) -> Option<TimelineEvent> {
     let is_on_beacon = fault.fault_type.get_target_role() == Role::Operator
         || matches!(fault.fault_type, FaultType::WithholdRound | FaultType::LeakRound);
-    (fault.fault_type != FaultType::Hostile).then_some(Event {
+    (fault.fault_type != FaultType::Hostile).then_some(TimelineEvent {
         kind: if is_on_beacon { EventKind::BeaconFault } else { EventKind::Fault },
         lane: fault.fault_type.to_string(),
         span_ms: fault.start_ms?..fault.end_ms.unwrap_or(now_ms),
@@ -88,11 +88,11 @@ fn convert_fault(fault: &FaultSummary, now_ms: u64) -> Option<Event> {
     })
 }
 
-fn convert_failed_writes(sample: &Sample) -> Option<Event> {
+fn convert_failed_writes(sample: &Sample) -> Option<TimelineEvent> {
     let describe_count =
         |(outcome, count): (&String, &u64)| format!("{}: {outcome}", format_count(*count, "write"));
     let counts: Vec<_> = sample.failed_write_counts.iter().map(describe_count).collect();
-    (!counts.is_empty()).then(|| Event {
+    (!counts.is_empty()).then(|| TimelineEvent {
         kind: EventKind::FailedWrites,
         lane: "failed writes".to_owned(),
         span_ms: sample.start_ms..sample.end_ms,
@@ -110,7 +110,7 @@ pub(crate) enum BeaconCondition {
 }
 
 /// `None` if the sample has no height.
-pub(crate) fn classify_beacon(sample: &Sample, history: &History) -> Option<BeaconCondition> {
+pub(crate) fn classify_beacon(sample: &Sample, history: &RunHistory) -> Option<BeaconCondition> {
     let is_stalled = |fault: &FaultSummary| {
         let span_ms = fault.start_ms.unwrap_or(u64::MAX)..fault.end_ms.unwrap_or(u64::MAX);
         fault.fault_type == FaultType::BeaconStall && has_overlap(&span_ms, &(0..sample.end_ms))
@@ -133,7 +133,7 @@ pub(crate) fn classify_beacon(sample: &Sample, history: &History) -> Option<Beac
 }
 
 /// A sample without a height keeps the state of the one before, as the chain does.
-fn list_beacon_events(history: &History) -> Vec<Event> {
+fn list_beacon_events(history: &RunHistory) -> Vec<TimelineEvent> {
     let mut spans = Vec::<(BeaconCondition, Range<u64>)>::new();
     for sample in &history.samples {
         match (classify_beacon(sample, history), spans.last_mut()) {
@@ -150,13 +150,13 @@ fn list_beacon_events(history: &History) -> Vec<Event> {
             BeaconCondition::Missing => ("beacon missing", "bad", "heights showed no beacon value"),
         };
         let (lane, description) = (lane.to_owned(), description.to_owned());
-        Some(Event { kind: EventKind::BeaconState, lane, span_ms, class, description })
+        Some(TimelineEvent { kind: EventKind::BeaconState, lane, span_ms, class, description })
     };
     spans.into_iter().filter_map(create_event).collect()
 }
 
 /// What has not ended is drawn up to `now_ms`.
-pub(crate) fn list_events(history: &History, now_ms: u64) -> Vec<Event> {
+pub(crate) fn list_events(history: &RunHistory, now_ms: u64) -> Vec<TimelineEvent> {
     let mut events = list_beacon_events(history);
     events.extend(history.samples.iter().filter_map(convert_failed_writes));
     events.extend(history.outages.iter().map(|outage| convert_outage(outage, now_ms)));
@@ -173,7 +173,7 @@ mod tests {
     use crate::fixtures::{create_fault, create_timeline};
 
     fn list_missing_spans(timeline: Timeline) -> Vec<(u64, u64)> {
-        let events = list_beacon_events(&History::new(timeline, 0));
+        let events = list_beacon_events(&RunHistory::new(timeline, 0));
         let missing = events.iter().filter(|event| event.lane == "beacon missing");
         missing.map(|event| (event.span_ms.start, event.span_ms.end)).collect()
     }

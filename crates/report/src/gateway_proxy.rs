@@ -29,12 +29,12 @@ fn find_gateway_path(resource: &str) -> Option<String> {
 /// Gives each field of each record as its stored JSON text, which a browser's parser would change.
 fn quote_record_fields(body: &[u8]) -> serde_json::Result<Response> {
     #[derive(Deserialize)]
-    struct RecordPage<'a> {
+    struct RawRecordPage<'a> {
         #[serde(borrow)]
         records: Vec<BTreeMap<String, &'a RawValue>>,
         next_position: Option<u64>,
     }
-    let RecordPage { records, next_position } = serde_json::from_slice(body)?;
+    let RawRecordPage { records, next_position } = serde_json::from_slice(body)?;
     let records: Vec<BTreeMap<_, _>> = records
         .iter()
         .map(|fields| fields.iter().map(|(name, value)| (name, value.get())).collect())

@@ -41,7 +41,7 @@ pub struct IrregularTurn {
 }
 
 #[derive(Clone, Debug, Serialize)]
-pub struct History {
+pub struct RunHistory {
     pub faults: Vec<FaultSummary>,
     pub outages: Vec<Outage>,
     pub leader_turns: Vec<IrregularTurn>,
@@ -79,7 +79,7 @@ fn classify_turn(turn: LeaderTurn, faults: &[(&FaultRecord, Range<u64>)]) -> Opt
     is_irregular.then_some(IrregularTurn { turn, behaviors, fault_types })
 }
 
-impl History {
+impl RunHistory {
     /// Leaves out what ended before `start_ms`.
     pub(crate) fn new(timeline: Timeline, start_ms: u64) -> Self {
         let Timeline { ready_unix_ms, mut samples, mut outages, leader_turns, .. } = timeline;

@@ -8,7 +8,7 @@ use wildgate_control::timeline::{OutageCause, Sample};
 use crate::behaviors::describe_behavior;
 use crate::chart::render_chart;
 use crate::dashboard::THEME_CSS;
-use crate::events::{Event, describe_outage, list_events};
+use crate::events::{TimelineEvent, describe_outage, list_events};
 use crate::format::{
     escape_forbidden_characters, format_count, format_latency, format_nodes, format_seconds,
 };
@@ -167,7 +167,7 @@ fn render_failed_writes(total: &Sample) -> Markup {
     render_table("Writes without a receipt", note, ["Outcome", "Requests", "Meaning"], rows)
 }
 
-fn render_spikes(report: &RunReport, events: &[Event]) -> Markup {
+fn render_spikes(report: &RunReport, events: &[TimelineEvent]) -> Markup {
     let rows = list_spikes(&report.history.samples, events).into_iter().map(|spike| {
         let causes = html! {
             @for event in &spike.causes { p { (event.description) } }
@@ -243,7 +243,7 @@ fn render_late_draws(report: &RunReport) -> Markup {
         report.late_draws.len(),
         format_count(report.late_draw_count, "draw")
     );
-    let rows = report.late_draws.iter().map(|draw| [render_word(draw.position), render_word(draw.round)]);
+    let rows = report.late_draws.iter().map(|draw| [render_word(draw.position.0), render_word(draw.round.0)]);
     render_table("Late draws", &note, ["Position", "Round"], rows)
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use wildgate_control::timeline::{Sample, SlowWrite};
 
-use crate::events::{Event, EventKind};
+use crate::events::{EventKind, TimelineEvent};
 use crate::history::has_overlap;
 
 const MAX_SPIKE_COUNT: usize = 8;
@@ -16,7 +16,7 @@ const MIN_SPIKE_RATIO: f64 = 3.0;
 pub(crate) struct Spike<'a> {
     pub write: SlowWrite,
     /// The most likely first.
-    pub causes: Vec<&'a Event>,
+    pub causes: Vec<&'a TimelineEvent>,
 }
 
 fn get_wait_ms(write: &SlowWrite) -> Range<u64> {
@@ -24,8 +24,8 @@ fn get_wait_ms(write: &SlowWrite) -> Range<u64> {
 }
 
 /// Ordering never waits on the beacon, so its faults are no cause.
-fn list_causes<'a>(wait_ms: &Range<u64>, events: &'a [Event]) -> Vec<&'a Event> {
-    let can_delay = |event: &&Event| (EventKind::Outage..=EventKind::Fault).contains(&event.kind);
+fn list_causes<'a>(wait_ms: &Range<u64>, events: &'a [TimelineEvent]) -> Vec<&'a TimelineEvent> {
+    let can_delay = |event: &&TimelineEvent| (EventKind::Outage..=EventKind::Fault).contains(&event.kind);
     let mut causes: Vec<_> =
         events.iter().filter(can_delay).filter(|event| has_overlap(&event.span_ms, wait_ms)).collect();
     let measure_overlap_ms =
@@ -36,7 +36,7 @@ fn list_causes<'a>(wait_ms: &Range<u64>, events: &'a [Event]) -> Vec<&'a Event> 
 }
 
 /// The slowest first. Writes that waited at the same time form one spike.
-pub(crate) fn list_spikes<'a>(samples: &[Sample], events: &'a [Event]) -> Vec<Spike<'a>> {
+pub(crate) fn list_spikes<'a>(samples: &[Sample], events: &'a [TimelineEvent]) -> Vec<Spike<'a>> {
     let mut medians_ms: Vec<_> = samples.iter().filter_map(|sample| sample.latency_p50_ms).collect();
     medians_ms.sort_by(f64::total_cmp);
     // The lower quartile, because a stall can cover most of a run.
@@ -64,7 +64,7 @@ mod tests {
     use super::*;
     use crate::events::list_events;
     use crate::fixtures::{create_fault, create_timeline};
-    use crate::history::History;
+    use crate::history::RunHistory;
 
     #[test]
     fn spike_names_the_hostile_leader_and_not_the_beacon_fault() {
@@ -86,7 +86,7 @@ mod tests {
             ..Default::default()
         };
         timeline.leader_turns = [(0, 2_000, 1), (2_000, 3_400, 5), (3_400, 9_000, 2)].map(create_turn).into();
-        let history = History::new(timeline, 0);
+        let history = RunHistory::new(timeline, 0);
         let events = list_events(&history, 9_000);
         let spikes: Vec<(_, Vec<_>)> = list_spikes(&history.samples, &events)
             .iter()

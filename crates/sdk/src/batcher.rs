@@ -12,7 +12,7 @@ use crate::{Client, Error, Record, build_request_body, generate_idempotency_key}
 /// The records that are queued or in flight. Half a request, so that any subset fits in one.
 const MAX_PENDING_BYTES: usize = MAX_REQUEST_BYTES / 2;
 
-struct Entry {
+struct QueuedRecord {
     record: wildgate_payload::Record,
     reply: oneshot::Sender<Result<Receipt, Error>>,
     _permit: OwnedSemaphorePermit,
@@ -24,7 +24,7 @@ struct Entry {
 #[derive(Clone)]
 pub struct Batcher {
     /// Bounded by `capacity`.
-    queue: mpsc::UnboundedSender<Entry>,
+    queue: mpsc::UnboundedSender<QueuedRecord>,
     capacity: Arc<Semaphore>,
 }
 
@@ -50,7 +50,7 @@ impl Batcher {
         let record = wildgate_payload::Record::parse_json(&serde_json::to_vec(record)?)?;
         let permit = self.capacity.clone().acquire_many_owned(record.as_bytes().len() as u32).await;
         let (reply, receiver) = oneshot::channel();
-        let entry = Entry { record, reply, _permit: permit.map_err(|_| Error::BatcherClosed)? };
+        let entry = QueuedRecord { record, reply, _permit: permit.map_err(|_| Error::BatcherClosed)? };
         self.queue.send(entry).map_err(|_| Error::BatcherClosed)?;
         Ok(PendingReceipt(receiver))
     }
@@ -60,7 +60,7 @@ impl Batcher {
     }
 }
 
-async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<Entry>) {
+async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedRecord>) {
     let mut entries = Vec::new();
     while queue.recv_many(&mut entries, usize::MAX).await > 0 {
         let mut requests = vec![std::mem::take(&mut entries)];
@@ -78,7 +78,7 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<Entry>) 
     }
 }
 
-fn send_replies(entries: Vec<Entry>, result: Result<Receipt, Arc<Error>>) {
+fn send_replies(entries: Vec<QueuedRecord>, result: Result<Receipt, Arc<Error>>) {
     for (index, entry) in (0..).zip(entries) {
         let select_record = |receipt: Receipt| Receipt {
             first_position: Position(receipt.first_position.0 + index),

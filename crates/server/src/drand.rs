@@ -128,7 +128,7 @@ async fn get_drand_info(State(state): State<DrandState>) -> Json<ChainInfo> {
 
 /// Reads the latest round.
 #[utoipa::path(get, path = "/public/latest", tag = "drand", responses(
-    (status = 200, description = "The round", body = schema::DrandRound),
+    (status = 200, description = "The round", body = schema::DrandRoundSchema),
     (status = 404, response = schema::ProblemResponse),
 ))]
 async fn get_latest_drand_round(State(state): State<DrandState>) -> Result<Json<DrandRound>, Problem> {
@@ -139,7 +139,7 @@ async fn get_latest_drand_round(State(state): State<DrandState>) -> Result<Json<
 ///
 /// A request for a round up to the next one waits up to two periods for it.
 #[utoipa::path(get, path = "/public/{round}", tag = "drand", params(("round" = u64, Path)), responses(
-    (status = 200, description = "The round", body = schema::DrandRound),
+    (status = 200, description = "The round", body = schema::DrandRoundSchema),
     (status = 404, response = schema::ProblemResponse),
 ))]
 async fn get_drand_round(

@@ -3,7 +3,7 @@
 use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{self, Ref, RefOr};
-use wildgate_api::schema::{ProblemResponse, WriteRequest};
+use wildgate_api::schema::{ProblemResponse, WriteRequestSchema};
 use wildgate_api::{Problem, Receipt};
 
 use crate::drand::DrandApi;
@@ -30,7 +30,7 @@ struct RootApi;
 /// Waits until the records are saved at consecutive positions, all or none. After 504 or a lost connection
 /// the result is unknown: retry with the same `Idempotency-Key`. After any other error, this attempt is
 /// never saved.
-#[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequest, params(
+#[utoipa::path(post, path = "/v1/records", tag = "records", request_body = WriteRequestSchema, params(
     ("Idempotency-Key" = Option<String>, Header, nullable = false, min_length = 1, max_length = 255,
      description = "The same key and records always give the same receipt. Keys are scoped to a gateway."),
     ("allow_late" = Option<bool>, Query, nullable = false,

@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use clap::Parser;
-use wildgate_simulator::{LoadOptions, simulate_load};
+use wildgate_simulator::{SimulatedLoadOptions, simulate_load};
 
 #[derive(Parser)]
 struct Arguments {
@@ -14,7 +14,7 @@ struct Arguments {
     #[arg(long)]
     trace: bool,
     #[command(flatten)]
-    options: LoadOptions,
+    options: SimulatedLoadOptions,
 }
 
 fn main() {

@@ -21,11 +21,11 @@ pub use checkers::{Failure, Invariant, RequestTimes, ServiceBounds, ServiceRepor
 pub use cluster::{Cluster, ClusterConfig, CrashPoint, LoadShape, LocalDelay};
 pub use costs::{CostTable, Operation};
 pub use disk::DiskFault;
-pub use load::{LoadFigures, LoadOptions, LoadReport, LoadScenario, simulate_load};
+pub use load::{LoadFigures, LoadReport, LoadScenario, SimulatedLoadOptions, simulate_load};
 pub use machine::MachineConfig;
 pub use network::{Endpoint, Noise, Partition};
 pub use operator::OperatorMode;
-pub use report::{FailureGroup, Recovery, Statistics, Summary};
+pub use report::{FailureGroup, SlowestRecovery, Statistics, Summary};
 pub use scenario::{Profile, SimulationOptions, simulate_seed, simulate_seeds};
 pub use scheme::CheapSigner;
 

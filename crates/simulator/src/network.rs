@@ -54,7 +54,7 @@ pub(crate) enum Event {
     Resume,
 }
 
-pub(crate) struct Network {
+pub(crate) struct SimulatedNetwork {
     pub now: Duration,
     pub noise: Noise,
     pub partition: Partition,
@@ -69,7 +69,7 @@ pub(crate) struct Network {
     sequence: u64,
 }
 
-impl Network {
+impl SimulatedNetwork {
     pub fn new(latencies: Vec<Duration>) -> Self {
         Self {
             now: Duration::ZERO,

@@ -70,7 +70,7 @@ pub struct FailureGroup {
 
 /// The longest time from the end of the faults until every node had made progress.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-pub struct Recovery {
+pub struct SlowestRecovery {
     pub duration_ms: u64,
     pub seed: u64,
 }
@@ -79,7 +79,7 @@ pub struct Recovery {
 pub struct Summary {
     pub seed_count: u64,
     pub failures: BTreeMap<Invariant, FailureGroup>,
-    pub slowest_recovery: Recovery,
+    pub slowest_recovery: SlowestRecovery,
     pub statistics: Statistics,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub trace: Vec<String>,
@@ -93,7 +93,7 @@ impl Summary {
         Self {
             seed_count: 1,
             failures: cluster.get_failures().iter().map(group_failure).collect(),
-            slowest_recovery: Recovery {
+            slowest_recovery: SlowestRecovery {
                 duration_ms: recovery_time.as_millis() as u64,
                 seed: cluster.get_config().seed,
             },
@@ -120,7 +120,7 @@ impl Summary {
 
 impl fmt::Display for Summary {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (totals, Recovery { duration_ms, seed }) = (&self.statistics, self.slowest_recovery);
+        let (totals, SlowestRecovery { duration_ms, seed }) = (&self.statistics, self.slowest_recovery);
         self.trace.iter().try_for_each(|line| writeln!(formatter, "{line}"))?;
         writeln!(formatter, "seeds             {}", self.seed_count)?;
         writeln!(formatter, "simulated time    {} s", totals.simulated_ms / 1_000)?;

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use clap::Parser;
 use wildgate_simulator::{
-    Cluster, ClusterConfig, CostTable, Invariant, LoadFigures, LoadOptions, LoadReport, LocalDelay,
-    MachineConfig, Operation, ServiceBounds, simulate_load,
+    Cluster, ClusterConfig, CostTable, Invariant, LoadFigures, LoadReport, LocalDelay, MachineConfig,
+    Operation, ServiceBounds, SimulatedLoadOptions, simulate_load,
 };
 use wildgate_types::{Message, Peer};
 
@@ -15,10 +15,10 @@ const BOUNDS: ServiceBounds = ServiceBounds { max_stall: SECOND, max_p99_latency
 #[derive(Debug, Parser)]
 struct Arguments {
     #[command(flatten)]
-    options: LoadOptions,
+    options: SimulatedLoadOptions,
 }
 
-fn parse_options(flags: &str) -> Result<LoadOptions, clap::Error> {
+fn parse_options(flags: &str) -> Result<SimulatedLoadOptions, clap::Error> {
     let words = "load --duration-s 10 --rate 400".split(' ').chain(flags.split(' '));
     Ok(Arguments::try_parse_from(words)?.options)
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anyhow::{Context, Result};
 use clap::builder::{PossibleValuesParser, RangedU64ValueParser, TypedValueParser};
 use strum::VariantNames;
-use wildgate_simulator::{LoadOptions, Profile, SimulationOptions, simulate_load, simulate_seeds};
+use wildgate_simulator::{Profile, SimulatedLoadOptions, SimulationOptions, simulate_load, simulate_seeds};
 use wildgate_types::limits::{MAX_VALIDATOR_COUNT, MIN_VALIDATOR_COUNT};
 
 use crate::output::OutputArguments;
@@ -32,7 +32,7 @@ pub struct Arguments {
     #[command(flatten)]
     output: OutputArguments,
     #[command(flatten)]
-    load_options: LoadOptions,
+    load_options: SimulatedLoadOptions,
 }
 
 pub fn run_simulate(arguments: &Arguments) -> Result<ExitCode> {

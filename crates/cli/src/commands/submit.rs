@@ -37,14 +37,14 @@ pub struct Arguments {
 
 /// The positions are not consecutive if another writer was active.
 #[derive(Default, Serialize)]
-struct Summary {
+struct SubmitSummary {
     record_count: u64,
     first_position: Option<Position>,
     last_position: Option<Position>,
     height: Option<Height>,
 }
 
-impl fmt::Display for Summary {
+impl fmt::Display for SubmitSummary {
     fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
         match (self.record_count, self.first_position.zip(self.last_position)) {
             (_, None) => write!(output, "saved no records"),
@@ -67,7 +67,7 @@ pub async fn run_submit(arguments: Arguments) -> Result<ExitCode> {
         RecordLines::new(input)
             .try_for_each(|record| sender.blocking_send(record?).context("the submission failed"))
     });
-    let mut summary = Summary::default();
+    let mut summary = SubmitSummary::default();
     let result = async {
         submit_records(&client, records, &mut summary).await?;
         reader.await?
@@ -90,7 +90,7 @@ fn open_checked_file(path: &Path) -> Result<File> {
 async fn submit_records(
     client: &Client,
     mut records: mpsc::Receiver<NumberedRecord>,
-    summary: &mut Summary,
+    summary: &mut SubmitSummary,
 ) -> Result<()> {
     while let Some(first) = records.recv().await {
         let (first_line, mut last_line) = (first.line_number, first.line_number);

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, watch};
 use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
 
 use self::operators::OperatorClient;
-use self::selection::Selector;
+use self::selection::RequestSelector;
 pub(crate) use self::streams::break_streams;
 pub(crate) use self::writes::answer_write;
 use self::writes::{Hold, LossWindow};
@@ -25,7 +25,7 @@ const MAX_HELD_BYTES: usize = 128 << 20;
 
 pub(crate) struct RequestFaults {
     faults: watch::Receiver<NodeFaults>,
-    selector: Arc<Selector>,
+    selector: Arc<RequestSelector>,
     operators: OperatorClient,
     /// By idempotency key, so that a retry does not overtake its held first attempt.
     holds: Mutex<HashMap<ShortHash, Hold>>,
@@ -41,7 +41,7 @@ impl RequestFaults {
         recorder: AppRecorder,
     ) -> reqwest::Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            selector: Arc::new(Selector::new(faults.clone(), recorder)),
+            selector: Arc::new(RequestSelector::new(faults.clone(), recorder)),
             faults,
             operators: OperatorClient::new(config)?,
             holds: Mutex::default(),

@@ -30,26 +30,26 @@ struct DrawSummary {
 /// Empty for a malformed body, which admission then refuses with its cause.
 pub(super) fn summarize_records(body: &[u8]) -> Vec<RecordSummary<'_>> {
     #[derive(Deserialize)]
-    struct Body<'a> {
+    struct WriteBodySummary<'a> {
         #[serde(borrow)]
         records: Vec<RecordSummary<'a>>,
     }
     let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    serde_json::from_slice::<Body>(text).map_or(Vec::new(), |body| body.records)
+    serde_json::from_slice::<WriteBodySummary>(text).map_or(Vec::new(), |body| body.records)
 }
 
 #[derive(Default)]
-struct Progress {
+struct SelectionProgress {
     match_count: u64,
     /// Includes the selections that are not confirmed yet.
     selected_count: u64,
     kinds: BTreeSet<String>,
 }
 
-pub(super) struct Selector {
+pub(super) struct RequestSelector {
     faults: watch::Receiver<NodeFaults>,
     recorder: AppRecorder,
-    progress: Mutex<BTreeMap<FaultId, Progress>>,
+    progress: Mutex<BTreeMap<FaultId, SelectionProgress>>,
 }
 
 /// A request that a fault has selected. It counts once it is confirmed; otherwise a later request takes its turn.
@@ -58,13 +58,13 @@ pub(super) struct Selection {
     pub action: RequestAction,
     /// The rounds that the matching draws name.
     pub rounds: BTreeSet<Round>,
-    selector: Arc<Selector>,
+    selector: Arc<RequestSelector>,
     new_kinds: BTreeSet<String>,
     has_count: bool,
     is_confirmed: bool,
 }
 
-impl Selector {
+impl RequestSelector {
     pub fn new(faults: watch::Receiver<NodeFaults>, recorder: AppRecorder) -> Self {
         Self { faults, recorder, progress: Mutex::default() }
     }
@@ -163,15 +163,15 @@ mod tests {
 
     use super::*;
 
-    fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> Arc<Selector> {
+    fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> Arc<RequestSelector> {
         let requests = vec![RequestFault { id: 1, seed, filter, action, is_exhausted: false }];
-        Arc::new(Selector::new(
+        Arc::new(RequestSelector::new(
             watch::channel(NodeFaults { requests, ..Default::default() }).1,
             AppRecorder::default(),
         ))
     }
 
-    fn select_records(selector: &Arc<Selector>, records: &str) -> Option<Selection> {
+    fn select_records(selector: &Arc<RequestSelector>, records: &str) -> Option<Selection> {
         selector
             .select_write(&summarize_records(format!(r#"{{"records":[{records}]}}"#).as_bytes()), |_| true)
     }

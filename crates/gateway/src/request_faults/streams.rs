@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use wildgate_node::{FaultId, NodeFaults, RequestAction};
 
 use super::RequestFaults;
-use super::selection::Selector;
+use super::selection::RequestSelector;
 
 const STREAM_PATH: &str = "/v1/records/stream";
 
@@ -44,7 +44,7 @@ struct BreakableStream {
     /// Each has whole events.
     chunks: BodyDataStream,
     faults: watch::Receiver<NodeFaults>,
-    selector: Arc<Selector>,
+    selector: Arc<RequestSelector>,
     /// The events that this stream has delivered under each fault.
     event_counts: BTreeMap<FaultId, u64>,
     is_broken: bool,

@@ -12,7 +12,7 @@ use maud::{Markup, html};
 use wildgate_control::timeline::Sample;
 
 use self::scale::{TimeAxis, ValueAxis};
-use crate::events::Event;
+use crate::events::TimelineEvent;
 use crate::format::format_seconds;
 use crate::sampler::series::merge_samples;
 
@@ -122,7 +122,7 @@ fn render_plot(axis: &TimeAxis, samples: &[Sample], plot: &Plot) -> Markup {
 }
 
 /// The stylesheet gives each interval an outline, which keeps a short one visible.
-fn render_event(axis: &TimeAxis, event: &Event) -> Markup {
+fn render_event(axis: &TimeAxis, event: &TimelineEvent) -> Markup {
     let Range { start, end } = event.span_ms;
     let (left, right) = (axis.compute_x(start), axis.compute_x(end));
     html! {
@@ -132,7 +132,7 @@ fn render_event(axis: &TimeAxis, event: &Event) -> Markup {
     }
 }
 
-fn render_lanes(axis: &TimeAxis, events: &[Event]) -> Markup {
+fn render_lanes(axis: &TimeAxis, events: &[TimelineEvent]) -> Markup {
     let mut lanes = BTreeMap::<_, Vec<_>>::new();
     events.iter().for_each(|event| lanes.entry((event.kind, &event.lane)).or_default().push(event));
     let legend = [("warning", "leader deposed"), ("muted", "leader kept its turn"), ("fault", "fault")];
@@ -148,7 +148,7 @@ fn render_lanes(axis: &TimeAxis, events: &[Event]) -> Markup {
     }
 }
 
-pub(crate) fn render_chart(samples: &[Sample], events: &[Event], window_ms: Range<u64>) -> Markup {
+pub(crate) fn render_chart(samples: &[Sample], events: &[TimelineEvent], window_ms: Range<u64>) -> Markup {
     let samples = merge_samples(samples, samples.len().div_ceil(MAX_POINT_COUNT).max(1));
     let axis = TimeAxis(window_ms);
     html! {

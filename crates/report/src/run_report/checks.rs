@@ -3,19 +3,10 @@
 use std::cmp::Reverse;
 
 use serde::Serialize;
+pub use wildgate_control::Verdict;
 
 use crate::format::{format_count, format_seconds};
 use crate::history::FaultSummary;
-
-/// Ordered by severity: a run has the highest verdict of its checks.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
-#[serde(rename_all = "snake_case")]
-#[strum(serialize_all = "snake_case")]
-pub enum Verdict {
-    Passed,
-    Inconclusive,
-    Failed,
-}
 
 /// Among checks of one verdict, an earlier kind explains the later ones: lost data makes tests fail.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]

@@ -9,6 +9,7 @@ use std::path::Path;
 
 use anyhow::Context;
 use serde::Serialize;
+pub use wildgate_control::LateDraw;
 use wildgate_control::timeline::{OutageCause, Sample};
 use wildgate_control::{Finding, NetworkState, NodeState, Timeline};
 use wildgate_types::Behavior;
@@ -17,18 +18,11 @@ pub(crate) use self::checks::sort_by_severity;
 pub use self::checks::{Check, CheckKind, Verdict};
 use self::checks::{check_command, check_fault, explain_verdict};
 use crate::behaviors::count_actions;
-use crate::history::History;
+use crate::history::RunHistory;
 use crate::{html, junit};
 
 const REPORT_FORMAT_VERSION: u32 = 1;
 const FILE_NAMES: [&str; 3] = ["report.json", "junit.xml", "report.html"];
-
-/// A draw whose outcome may have been known before it was saved.
-#[derive(Clone, Debug, Serialize)]
-pub struct LateDraw {
-    pub position: u64,
-    pub round: u64,
-}
 
 #[derive(Clone, Debug, Serialize)]
 pub struct HostileValidator {
@@ -78,7 +72,7 @@ pub struct RunReport {
     pub late_draw_count: u64,
     pub late_draws: Vec<LateDraw>,
     #[serde(flatten)]
-    pub(crate) history: History,
+    pub(crate) history: RunHistory,
 }
 
 fn summarize_hostility(validator: &NodeState) -> Option<HostileValidator> {
@@ -109,7 +103,7 @@ impl RunReport {
     pub fn new(state: &NetworkState, input: RunInput) -> Self {
         let RunInput { mut timeline, command_exit_code, .. } = input;
         add_unsampled_records(&mut timeline, input.log_record_count);
-        let history = History::new(timeline, 0);
+        let history = RunHistory::new(timeline, 0);
         let duration_ms = history.samples.last().map_or(0, |sample| sample.end_ms);
         let mut checks = vec![check_command(command_exit_code)];
         checks.extend(input.checks);

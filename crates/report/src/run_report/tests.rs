@@ -64,7 +64,10 @@ fn files_list_findings_hostile_actions_draws_and_unfired_faults() {
         findings: vec![create_finding("a second draw")],
         forced_draw_count: 2,
         late_draw_count: 1,
-        late_draws: vec![LateDraw { position: 8_812, round: 3 }],
+        late_draws: vec![LateDraw {
+            position: wildgate_types::Position(8_812),
+            round: wildgate_types::Round(3),
+        }],
         ..create_input(0, Failed, false)
     };
     let [json, xml, html] = write_and_read_files(&state, input.clone());

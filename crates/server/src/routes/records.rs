@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
 use tokio::time::Instant;
 use wildgate_api::Problem;
-use wildgate_api::schema::{FilterParameters, PageParameters, RecordPage};
+use wildgate_api::schema::{FilterParameters, PageParameters, RecordPageSchema};
 use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
@@ -55,7 +55,7 @@ fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record:
 ///
 /// The page starts at position `from`. It may be shorter than `limit`, and is empty only at the end of the log.
 #[utoipa::path(get, path = "/v1/records", tag = "records", params(PageParameters, FilterParameters), responses(
-    (status = 200, description = "Records in position order", body = RecordPage),
+    (status = 200, description = "Records in position order", body = RecordPageSchema),
 ))]
 pub(super) async fn list_records(
     State(reader): State<LogReader>,

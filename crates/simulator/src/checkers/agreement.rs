@@ -2,7 +2,7 @@
 
 use wildgate_types::{Block, CommittedSegment, Digest, Height};
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 
 #[derive(Default)]
 pub(crate) struct AgreementChecker {
@@ -19,7 +19,7 @@ impl AgreementChecker {
         self.chain.iter().map(|(_, block)| block)
     }
 
-    pub fn check_block(&mut self, block: &Block, certified_hash: Digest) -> Verdict {
+    pub fn check_block(&mut self, block: &Block, certified_hash: Digest) -> CheckResult {
         let height = block.get_height();
         if height == self.get_height().get_next() {
             let parent = self.chain.last().map_or(block.get_parent(), |(hash, _)| *hash);
@@ -41,7 +41,7 @@ impl AgreementChecker {
     }
 }
 
-pub(super) fn check_order(previous_height: Height, segment: &CommittedSegment) -> Verdict {
+pub(super) fn check_order(previous_height: Height, segment: &CommittedSegment) -> CheckResult {
     let is_consecutive =
         (previous_height.0 + 1..).zip(&segment.blocks).all(|(height, block)| block.get_height().0 == height);
     require_condition(is_consecutive, || {

@@ -6,7 +6,7 @@ use wildgate_beacon::BeaconValue;
 use wildgate_consensus::ChainState;
 use wildgate_types::{Block, Height};
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 use crate::scheme::sign_round;
 
 #[derive(Default)]
@@ -15,7 +15,7 @@ pub(super) struct BeaconChecker {
 }
 
 impl BeaconChecker {
-    pub fn check_state(&mut self, chain: &ChainState) -> Verdict {
+    pub fn check_state(&mut self, chain: &ChainState) -> CheckResult {
         let height = chain.get_height();
         let state = chain.get_ledger().get_state(height);
         let first = *self.states.entry(height).or_insert(state);
@@ -25,7 +25,7 @@ impl BeaconChecker {
     }
 }
 
-pub(super) fn check_entries(seed: u64, block: &Block) -> Verdict {
+pub(super) fn check_entries(seed: u64, block: &Block) -> CheckResult {
     block.list_beacon_entries().try_for_each(|entry| {
         let [first, second] = entry.signers.map(|signer| signer.operator);
         require_condition(first != second && entry.group_signature == sign_round(seed, entry.round), || {

@@ -2,10 +2,10 @@
 
 use wildgate_types::{ValidatorIndex, VoteData};
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 use crate::disk::Disk;
 
-pub(super) fn check_vote(signer: ValidatorIndex, data: &VoteData, disk: &Disk) -> Verdict {
+pub(super) fn check_vote(signer: ValidatorIndex, data: &VoteData, disk: &Disk) -> CheckResult {
     // The block holds its parent's certificate, from which a restart restores the lock. See
     // `SignatureMonitor::check_restored_lock`.
     let is_state_synced = disk.find_synced_state().is_some_and(|state| state.last_voted >= data.rank);

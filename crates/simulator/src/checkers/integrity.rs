@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_types::{BatchNumber, Block, Committee, Digest, ProducerId};
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 
 #[derive(Default)]
 pub(crate) struct IntegrityChecker {
@@ -19,7 +19,7 @@ impl IntegrityChecker {
         self.unsaved_hashes.insert(hash);
     }
 
-    pub(super) fn check_block(&mut self, committee: &Committee, block: &Block) -> Verdict {
+    pub(super) fn check_block(&mut self, committee: &Committee, block: &Block) -> CheckResult {
         let (height, expected) = (block.get_height(), self.next_position);
         require_condition(block.first_position.0 == expected, || {
             format!("height {height} starts at position {}; expected {expected}", block.first_position)

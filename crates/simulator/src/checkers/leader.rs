@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wildgate_types::{ValidatorIndex, View};
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 
 #[derive(Default)]
 pub(crate) struct LeaderChecker {
@@ -12,7 +12,7 @@ pub(crate) struct LeaderChecker {
 }
 
 impl LeaderChecker {
-    pub fn check_leader(&mut self, view: View, leader: ValidatorIndex) -> Verdict {
+    pub fn check_leader(&mut self, view: View, leader: ValidatorIndex) -> CheckResult {
         let first = *self.leaders.entry(view).or_insert(leader);
         require_condition(first == leader, || format!("view {view} has leaders {first} and {leader}"))
     }

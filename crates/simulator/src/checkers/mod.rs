@@ -50,9 +50,9 @@ pub struct Failure {
 }
 
 /// `Err` describes the violation.
-type Verdict = Result<(), String>;
+type CheckResult = Result<(), String>;
 
-pub(crate) fn require_condition(condition: bool, describe_violation: impl FnOnce() -> String) -> Verdict {
+pub(crate) fn require_condition(condition: bool, describe_violation: impl FnOnce() -> String) -> CheckResult {
     condition.then_some(()).ok_or_else(describe_violation)
 }
 
@@ -68,7 +68,7 @@ pub(crate) struct Checkers {
 }
 
 impl Checkers {
-    pub fn record_verdict(&mut self, invariant: Invariant, verdict: Verdict) {
+    pub fn record_verdict(&mut self, invariant: Invariant, verdict: CheckResult) {
         if let Err(detail) = verdict {
             self.violations.entry(invariant).or_insert(detail);
         }

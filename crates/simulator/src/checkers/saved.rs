@@ -2,7 +2,7 @@
 
 use wildgate_types::{CommitProof, CommittedSegment, Committee, QuorumCertificate, Rank};
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 use crate::scheme::is_aggregate_valid;
 
 pub(super) fn is_signature_valid(committee: &Committee, certificate: &QuorumCertificate) -> bool {
@@ -10,7 +10,7 @@ pub(super) fn is_signature_valid(committee: &Committee, certificate: &QuorumCert
     is_aggregate_valid(&vote.hash_message(committee), &aggregate.signers, &aggregate.signature)
 }
 
-pub(super) fn check_proof(committee: &Committee, segment: &CommittedSegment) -> Verdict {
+pub(super) fn check_proof(committee: &Committee, segment: &CommittedSegment) -> CheckResult {
     let validator_count = committee.get_validator_count();
     let CommitProof { child, certificate } = &segment.proof;
     let (parent_rank, signer_count) =

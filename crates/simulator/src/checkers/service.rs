@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RequestTimes {
@@ -59,7 +59,7 @@ impl ServiceReport {
     pub(crate) fn check_bounds(
         &self,
         ServiceBounds { max_stall, max_p99_latency }: ServiceBounds,
-    ) -> Verdict {
+    ) -> CheckResult {
         let Self { request_count, p99_latency, longest_stall, .. } = *self;
         require_condition(request_count > 0, || "no request was sent".to_owned())?;
         require_condition(longest_stall <= max_stall, || {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use wildgate_types::{Height, Rank, ValidatorIndex, VoteData};
 
-use super::{Verdict, require_condition};
+use super::{CheckResult, require_condition};
 
 #[derive(Default)]
 pub(super) struct SignatureMonitor {
@@ -26,7 +26,7 @@ impl SignatureMonitor {
         parent: &VoteData,
         epoch_length: u32,
         committed_height: Height,
-    ) -> Verdict {
+    ) -> CheckResult {
         let earlier_votes = self.votes.get(&signer).into_iter().flat_map(|votes| votes.range(..rank));
         let mut expected_block = None;
         let continues_votes = earlier_votes.rev().any(|(_, (vote, _))| {
@@ -44,7 +44,7 @@ impl SignatureMonitor {
     }
 
     /// The voting state omits a deferred lock, so a restart must restore it from the stored blocks.
-    pub fn check_restored_lock(&self, signer: ValidatorIndex, restored_rank: Rank) -> Verdict {
+    pub fn check_restored_lock(&self, signer: ValidatorIndex, restored_rank: Rank) -> CheckResult {
         let last_vote = self.votes.get(&signer).and_then(|votes| votes.values().next_back());
         let lock_rank = last_vote.map(|(_, lock)| *lock).unwrap_or_default();
         require_condition(restored_rank >= lock_rank, || {
@@ -61,7 +61,7 @@ impl SignatureMonitor {
         data: &VoteData,
         parent_rank: Rank,
         is_lock: bool,
-    ) -> Verdict {
+    ) -> CheckResult {
         let (votes, rank) = (self.votes.entry(signer).or_default(), data.rank);
         if let Some((vote, _)) = votes.get(&rank) {
             return require_condition(vote.block == data.block, || {

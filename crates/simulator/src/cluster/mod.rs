@@ -32,7 +32,7 @@ use self::validators::ValidatorProcess;
 use crate::checkers::Checkers;
 use crate::costs::OperationCounter;
 use crate::machine::Machine;
-use crate::network::{Event, Network};
+use crate::network::{Event, SimulatedNetwork};
 use crate::scheme::{create_committee, mix_bits};
 use crate::{
     Endpoint, Failure, Generator, Invariant, MachineConfig, Operation, OperatorMode, RequestTimes, Statistics,
@@ -115,7 +115,7 @@ pub struct Cluster {
     /// Of the requests that met a full queue.
     refused_send_times: Vec<Duration>,
     pub(crate) generator: Generator,
-    network: Network,
+    network: SimulatedNetwork,
     filter: Option<MessageFilter>,
     identities: Vec<Peer>,
     /// Each endpoint's earliest timer event in the queue.
@@ -145,7 +145,7 @@ impl Cluster {
             .collect();
         let draw_latency = |_| generator.random_range(config.max_latency / 20..=config.max_latency / 2);
         let mut cluster = Self {
-            network: Network::new(identities.iter().map(draw_latency).collect()),
+            network: SimulatedNetwork::new(identities.iter().map(draw_latency).collect()),
             filter: None,
             timer_times: vec![Duration::MAX; identities.len()],
             pairing_counts: vec![0; identities.len()],

@@ -13,9 +13,9 @@ use strum::VariantArray;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{Behavior, Parameters, Tuning};
 
-pub use self::options::{LoadOptions, LoadScenario};
+pub use self::options::{LoadScenario, SimulatedLoadOptions};
+use self::report::{ClusterTotals, build_figures};
 pub use self::report::{LoadFigures, LoadReport};
-use self::report::{Totals, build_figures};
 use crate::scenario::draw_faulty_validators;
 use crate::{Cluster, ClusterConfig, CostTable, Generator, LoadShape, MachineConfig, OperatorMode, Summary};
 
@@ -35,7 +35,7 @@ pub fn simulate_load(
     seeds: RangeInclusive<u64>,
     validator_count: Option<usize>,
     should_trace: bool,
-    options: &LoadOptions,
+    options: &SimulatedLoadOptions,
 ) -> LoadReport {
     let first_seed = *seeds.start();
     let run_seed = |seed| {
@@ -50,7 +50,7 @@ pub fn simulate_load(
     }
 }
 
-fn build_config(seed: u64, validator_count: usize, options: &LoadOptions) -> ClusterConfig {
+fn build_config(seed: u64, validator_count: usize, options: &SimulatedLoadOptions) -> ClusterConfig {
     let (base, core_count) = (ClusterConfig::new(seed, validator_count), options.core_count.into());
     let mut costs = CostTable::default();
     options.costs.iter().for_each(|&(operation, cost)| costs.set_cost(operation, cost));
@@ -79,7 +79,7 @@ fn build_config(seed: u64, validator_count: usize, options: &LoadOptions) -> Clu
     }
 }
 
-fn assign_behaviors(cluster: &mut Cluster, options: &LoadOptions) {
+fn assign_behaviors(cluster: &mut Cluster, options: &SimulatedLoadOptions) {
     let ClusterConfig { seed, validator_count, .. } = *cluster.get_config();
     let mut generator = Generator::seed_from_u64(seed);
     generator.set_stream(1);
@@ -111,19 +111,20 @@ fn run_with_beacon_faults(cluster: &mut Cluster, duration: Duration) {
     }
 }
 
-fn run_load(config: ClusterConfig, options: &LoadOptions) -> (LoadFigures, Summary) {
+fn run_load(config: ClusterConfig, options: &SimulatedLoadOptions) -> (LoadFigures, Summary) {
     let request_interval = Duration::from_secs(config.load.records_per_request as u64) / options.rate;
     let mut cluster = Cluster::new(config);
     assign_behaviors(&mut cluster, options);
     cluster.set_batch_interval(Some(Duration::from_secs(1)));
     cluster.run_until(RECEIPT_TIMEOUT, |cluster| !cluster.get_receipts().is_empty());
-    let (start, duration) = (Totals::read_from(&cluster), Duration::from_secs(options.duration_s.into()));
+    let (start, duration) =
+        (ClusterTotals::read_from(&cluster), Duration::from_secs(options.duration_s.into()));
     cluster.set_batch_interval(Some(request_interval));
     match options.load {
         Some(LoadScenario::Hostile) => run_with_beacon_faults(&mut cluster, duration),
         _ => cluster.run_for(duration),
     }
-    let end = Totals::read_from(&cluster);
+    let end = ClusterTotals::read_from(&cluster);
     cluster.set_batch_interval(None);
     let drain_time = cluster.require_receipts(RECEIPT_TIMEOUT);
     (build_figures(&cluster, &start, &end), Summary::new(&cluster, drain_time))

@@ -18,7 +18,7 @@ pub enum LoadScenario {
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Latency under load")]
-pub struct LoadOptions {
+pub struct SimulatedLoadOptions {
     /// Predict the latency of this preset under load, on 100 validators unless --validators is given
     #[arg(long, value_name = "PRESET")]
     pub load: Option<LoadScenario>,

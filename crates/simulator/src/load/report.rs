@@ -35,7 +35,7 @@ pub struct LoadReport {
 }
 
 /// Since the start of the cluster.
-pub(super) struct Totals {
+pub(super) struct ClusterTotals {
     time: Duration,
     validator_cpu_time: Duration,
     cpu_time: Duration,
@@ -45,7 +45,7 @@ pub(super) struct Totals {
     hostile_turn_count: usize,
 }
 
-impl Totals {
+impl ClusterTotals {
     pub fn read_from(cluster: &Cluster) -> Self {
         let ((validator_cpu_time, cpu_time), leaders) = (cluster.sum_cpu_times(), cluster.get_leaders());
         Self {
@@ -67,7 +67,7 @@ fn convert_to_ms(duration: Duration) -> f64 {
     if duration == Duration::MAX { f64::INFINITY } else { duration.as_secs_f64() * 1e3 }
 }
 
-pub(super) fn build_figures(cluster: &Cluster, start: &Totals, end: &Totals) -> LoadFigures {
+pub(super) fn build_figures(cluster: &Cluster, start: &ClusterTotals, end: &ClusterTotals) -> LoadFigures {
     let (service, duration) = (cluster.measure_service(start.time), end.time - start.time);
     let block_count = (end.block_count - start.block_count) as f64;
     let [mut input_delays, mut sync_delays, mut vote_delays]: [Vec<_>; 3] = Default::default();
