@@ -10,7 +10,7 @@ use wildgate_types::{
     QuorumCertificate, Rank, Recovery, SegmentError, TimeoutCertificate, Verified, View, VoteData,
 };
 
-use crate::chain::ChainState;
+use crate::chain::{Branch, ChainState};
 use crate::effects::Effects;
 use crate::interface::Event;
 use crate::safety::{DeferredCertificate, Safety};
@@ -95,6 +95,11 @@ impl Certificates {
     /// The uncommitted blocks up to `hash`, oldest first; `None` if `hash` is unknown.
     pub fn find_path(&self, hash: Digest) -> Option<Vec<&Block>> {
         self.tree.find_path(&self.chain, hash)
+    }
+
+    /// The state after the stored block `hash`.
+    pub fn create_branch(&self, hash: Digest) -> Branch<'_> {
+        self.tree.create_branch(&self.chain, hash)
     }
 
     /// The highest view that this validator can prove to others.

@@ -1,6 +1,6 @@
 //! The state that the committed chain determines, and the rules for a block's contents.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use wildgate_beacon::{BeaconLedger, EntryError, verify_entry};
@@ -149,16 +149,18 @@ impl ChainState {
 
     /// The state after `uncommitted`, which must extend the chain.
     pub(crate) fn create_branch(&self, uncommitted: &[&Block]) -> Branch<'_> {
-        let next_position = uncommitted.last().map_or(self.next_position, |block| block.get_end_position());
-        let entries = uncommitted.iter().flat_map(|block| block.list_beacon_entries());
-        let rounds = entries.map(|entry| entry.round).collect();
-        let mut branch = Branch { chain: self, next_position, cursors: self.cursors.clone(), rounds };
-        // Up to an epoch of blocks is uncommitted, and only each producer's last header needs its hash.
-        let headers = uncommitted.iter().flat_map(|block| block.list_headers());
-        let mut last_headers = BTreeMap::new();
-        headers.for_each(|header| _ = last_headers.insert(header.producer, header));
-        last_headers.values().for_each(|header| branch.append_header(header));
-        branch
+        let mut state = BranchState {
+            next_position: self.next_position,
+            cursors: self.cursors.clone(),
+            rounds: BTreeSet::new(),
+        };
+        uncommitted.iter().for_each(|block| state.append_block(&self.committee, block));
+        self.resume_branch(state)
+    }
+
+    /// `state` must be from a branch of the chain at its present height.
+    pub(crate) fn resume_branch(&self, state: BranchState) -> Branch<'_> {
+        Branch { chain: self, state }
     }
 }
 
@@ -169,31 +171,54 @@ fn advance_cursor(cursors: &mut [ProducerCursor], committee: &Committee, header:
     }
 }
 
-/// The committed state with uncommitted blocks on top.
-pub(crate) struct Branch<'a> {
-    chain: &'a ChainState,
-    pub next_position: Position,
+/// What a child block is checked against.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct BranchState {
+    next_position: Position,
     cursors: Vec<ProducerCursor>,
+    /// Of the uncommitted blocks.
     rounds: BTreeSet<Round>,
 }
 
+impl BranchState {
+    pub fn append_block(&mut self, committee: &Committee, block: &Block) {
+        self.next_position = block.get_end_position();
+        self.rounds.extend(block.list_beacon_entries().map(|entry| entry.round));
+        block.list_headers().for_each(|header| advance_cursor(&mut self.cursors, committee, header));
+    }
+}
+
+/// The committed state with uncommitted blocks on top.
+pub(crate) struct Branch<'a> {
+    chain: &'a ChainState,
+    state: BranchState,
+}
+
 impl Branch<'_> {
+    pub fn into_state(self) -> BranchState {
+        self.state
+    }
+
+    pub fn get_next_position(&self) -> Position {
+        self.state.next_position
+    }
+
     pub fn get_cursor(&self, producer: ProducerId) -> Option<&ProducerCursor> {
-        self.cursors.get(producer.to_usize())
+        self.state.cursors.get(producer.to_usize())
     }
 
     /// By producer.
     pub fn list_next_numbers(&self) -> Vec<BatchNumber> {
-        self.cursors.iter().map(|cursor| cursor.next).collect()
+        self.state.cursors.iter().map(|cursor| cursor.next).collect()
     }
 
     pub fn contains_round(&self, round: Round) -> bool {
-        self.rounds.contains(&round) || self.chain.ledger.contains_round(round)
+        self.state.rounds.contains(&round) || self.chain.ledger.contains_round(round)
     }
 
     pub fn append_header(&mut self, header: &BatchHeader) {
-        advance_cursor(&mut self.cursors, &self.chain.committee, header);
-        self.rounds.extend(header.beacon_entries.iter().map(|entry| entry.round));
+        advance_cursor(&mut self.state.cursors, &self.chain.committee, header);
+        self.state.rounds.extend(header.beacon_entries.iter().map(|entry| entry.round));
     }
 
     /// Checks the rank and the contents of a child of this branch.
@@ -203,8 +228,11 @@ impl Branch<'_> {
         if !rank.is_successor_of(parent_rank) {
             return Err(BlockError::Rank { rank, parent_rank });
         }
-        if block.first_position != self.next_position {
-            return Err(BlockError::Position { actual: block.first_position, expected: self.next_position });
+        if block.first_position != self.state.next_position {
+            return Err(BlockError::Position {
+                actual: block.first_position,
+                expected: self.state.next_position,
+            });
         }
         if block.beacon_entries.len() > MAX_BLOCK_BEACON_ENTRY_COUNT
             || !is_within_block_limits(block.batches.len(), block.sum_payload_bytes())
@@ -216,7 +244,7 @@ impl Branch<'_> {
                 return Err(BlockError::RepeatedRound(entry.round));
             }
             verify_entry(committee, entry)?;
-            self.rounds.insert(entry.round);
+            self.state.rounds.insert(entry.round);
         }
         for batch in &block.batches {
             let header = &batch.header;

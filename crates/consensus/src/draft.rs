@@ -70,7 +70,7 @@ impl Pools {
             None
         };
         Some(Draft {
-            first_position: branch.next_position,
+            first_position: branch.get_next_position(),
             beacon_entry,
             batches,
             has_uncommitted_input: ancestors

@@ -765,8 +765,7 @@ impl Replica {
         }
         self.context.timing.record_step(block.rank.step);
         self.pacemaker.record_block(self.context.now, block, || {
-            let ancestors = self.certificates.find_path(data.block).unwrap_or_default();
-            self.certificates.get_chain().create_branch(&ancestors).list_next_numbers()
+            self.certificates.create_branch(data.block).list_next_numbers()
         });
     }
 

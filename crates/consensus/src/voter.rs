@@ -154,8 +154,7 @@ fn check_contents(
     if shard_count != batch_count {
         return Err(Violation::ShardCount { rank: block.rank, shard_count, batch_count });
     }
-    let ancestors = certificates.find_path(block.get_parent()).unwrap_or_default();
-    certificates.get_chain().create_branch(&ancestors).check_block(block)?;
+    certificates.create_branch(block.get_parent()).check_block(block)?;
     for (header, shard) in block.list_headers().zip(shards) {
         shard.verify_path(&context.committee, header, context.index)?;
     }
