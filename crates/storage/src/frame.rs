@@ -100,9 +100,11 @@ impl FrameHeader {
         Self { kind, follows_sync, body_size, body_checksum: crc32fast::hash(body) }
     }
 
-    pub fn encode_header(&self, salt: u32, offset: u64) -> Vec<u8> {
-        let mut bytes = encode_value(self);
-        bytes.extend(compute_header_checksum(salt, offset, &bytes));
+    pub fn encode_header(&self, salt: u32, offset: u64) -> [u8; FRAME_HEADER_BYTES] {
+        let mut bytes = [0; FRAME_HEADER_BYTES];
+        let (fields, checksum) = bytes.split_at_mut(FRAME_HEADER_BYTES - 4);
+        self.serialize(&mut &mut *fields).expect("the fields have a fixed size");
+        checksum.copy_from_slice(&compute_header_checksum(salt, offset, fields));
         bytes
     }
 
@@ -129,6 +131,26 @@ pub enum Entry {
     Data { height: Height, block: Digest },
     VotingState(Option<VotingState>),
     Commit(QuorumCertificate),
+}
+
+impl From<&LogRecord> for Entry {
+    fn from(record: &LogRecord) -> Self {
+        match record {
+            LogRecord::Block(block) => Self::Block(block.clone()),
+            &LogRecord::Data { height, block, .. } => Self::Data { height, block },
+            LogRecord::VotingState(state) => Self::VotingState(Some(state.clone())),
+            LogRecord::Commit(certificate) => Self::Commit(certificate.clone()),
+        }
+    }
+}
+
+/// An upper estimate of the frame of `record`, so that a write's buffer seldom grows.
+pub fn estimate_frame_size(record: &LogRecord) -> usize {
+    const TYPICAL_METADATA_BYTES: usize = 768;
+    match record {
+        LogRecord::Data { data, .. } => TYPICAL_METADATA_BYTES + borsh::object_length(data).unwrap_or(0),
+        _ => TYPICAL_METADATA_BYTES,
+    }
 }
 
 /// Converts between records and frame bodies, which must pass through it in file order.

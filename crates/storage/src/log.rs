@@ -10,6 +10,7 @@ use crate::directory::LockedDirectory;
 use crate::error::IoContext as _;
 use crate::frame::{
     BodyCodec, Entry, FRAME_HEADER_BYTES, FileHeader, FrameFile, FrameHeader, FrameKind, Location,
+    estimate_frame_size,
 };
 use crate::height_table::HeightTable;
 use crate::index::Index;
@@ -112,15 +113,15 @@ impl Log {
         if records.is_empty() {
             return Ok(());
         }
-        let (bytes, entries) = self.encode_frames(records);
+        let (bytes, frames) = self.encode_frames(records);
         let offset = self.end_offset;
         self.run_operation("write", |frames| frames.file.write_all_at(&bytes, offset))?;
         self.end_offset += bytes.len() as u64;
 
         let mut index = self.reader.0.index.lock();
         let mut result = Ok(());
-        for (location, entry) in entries {
-            result = result.and(index.apply_entry(location, entry, |_| {}));
+        for (location, record) in frames {
+            result = result.and(index.apply_entry(location, Entry::from(record), |_| {}));
         }
         result
     }
@@ -157,12 +158,13 @@ impl Log {
         Ok(())
     }
 
-    fn encode_frames(&mut self, records: &[LogRecord]) -> (Vec<u8>, Vec<(Location, Entry)>) {
+    fn encode_frames<'a>(&mut self, records: &'a [LogRecord]) -> (Vec<u8>, Vec<(Location, &'a LogRecord)>) {
+        let mut bytes = Vec::with_capacity(records.iter().map(estimate_frame_size).sum());
+        let mut frames = Vec::with_capacity(records.len());
         // Blocks go first, so that the other frames can omit their certificate.
         let is_block = |record: &&LogRecord| matches!(record, LogRecord::Block(_));
         let records =
             records.iter().filter(is_block).chain(records.iter().filter(|record| !is_block(record)));
-        let (mut bytes, mut entries) = (Vec::new(), Vec::new());
         for record in records {
             let start = bytes.len();
             bytes.extend([0; FRAME_HEADER_BYTES]);
@@ -171,12 +173,9 @@ impl Log {
             let header = FrameHeader::new(kind, start == 0 && self.synced_offset == self.end_offset, body);
             let location = Location { offset: self.end_offset + start as u64, body_size: header.body_size };
             header_bytes.copy_from_slice(&header.encode_header(self.reader.0.frames.salt, location.offset));
-            entries.push((
-                location,
-                self.codec.decode_entry(kind, body).expect("the codec reads what it wrote"),
-            ));
+            frames.push((location, record));
         }
-        (bytes, entries)
+        (bytes, frames)
     }
 
     fn run_operation(
