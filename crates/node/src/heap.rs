@@ -5,43 +5,56 @@
 
 use std::time::{Duration, Instant};
 
-use procfs::FromRead as _;
-use procfs::process::StatM;
+use nix::sys::resource::{UsageWho, getrusage};
+use wildgate_types::Peer;
 
 /// Pages that are still in use periodically are faulted in again this often.
 const TRIM_INTERVAL: Duration = Duration::from_secs(4);
-/// A heap that has grown by this fraction since it was trimmed, as after serving a sync, is trimmed early.
-const MAX_GROWTH: f64 = 0.25;
+/// A heap is steady if it takes fewer page faults than this between two trims, which a follower's does.
+const MAX_STEADY_FAULT_COUNT: u64 = 48;
+/// A validator that takes this many, as for serving a sync, is trimmed without waiting for the interval.
+const MIN_BURST_FAULT_COUNT: u64 = 128;
 
 pub struct HeapTrimmer {
+    /// Whether a burst of growth is trimmed early. A gateway's heap grows and shrinks with each batch.
+    trims_bursts: bool,
     next_trim_time: Instant,
-    trimmed_page_count: Option<u64>,
+    trimmed_fault_count: u64,
+    /// The growth before the last trim may have been in use then, and freed since.
+    had_grown: bool,
 }
 
 impl HeapTrimmer {
-    pub fn new() -> Self {
-        // All validators start together, and should not all trim during one block.
+    pub fn new(identity: Peer) -> Self {
         Self {
+            trims_bursts: matches!(identity, Peer::Validator(_)),
+            // All validators start together, and should not all trim during one block.
             next_trim_time: Instant::now() + TRIM_INTERVAL.mul_f64(rand::random()),
-            trimmed_page_count: None,
+            trimmed_fault_count: 0,
+            had_grown: false,
         }
     }
 
     pub fn trim_if_due(&mut self) {
-        let now = Instant::now();
-        let has_grown = (self.trimmed_page_count.zip(count_anonymous_pages()))
-            .is_some_and(|(trimmed, current)| current as f64 > trimmed as f64 * (1.0 + MAX_GROWTH));
-        if now >= self.next_trim_time || has_grown {
-            self.next_trim_time = now + TRIM_INTERVAL;
+        let fault_count =
+            getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.minor_page_faults() as u64);
+        if self.poll_trim(Instant::now(), fault_count) {
             trim_heap();
-            self.trimmed_page_count = count_anonymous_pages();
         }
     }
-}
 
-fn count_anonymous_pages() -> Option<u64> {
-    let memory = StatM::from_file("/proc/self/statm").ok()?;
-    memory.resident.checked_sub(memory.shared)
+    /// Returns whether to trim now. `fault_count` is the process's total.
+    fn poll_trim(&mut self, now: Instant, fault_count: u64) -> bool {
+        let new_fault_count = fault_count.saturating_sub(self.trimmed_fault_count);
+        let has_grown = new_fault_count > MAX_STEADY_FAULT_COUNT;
+        let is_due = (now >= self.next_trim_time && (has_grown || self.had_grown))
+            || (self.trims_bursts && new_fault_count >= MIN_BURST_FAULT_COUNT);
+        if is_due {
+            (self.next_trim_time, self.trimmed_fault_count, self.had_grown) =
+                (now + TRIM_INTERVAL, fault_count, has_grown);
+        }
+        is_due
+    }
 }
 
 #[allow(unsafe_code)]
@@ -55,11 +68,9 @@ fn trim_heap() {
 
 /// `malloc_trim` releases the free top of the main arena only, so this bounds that of the threads' arenas.
 #[cfg(target_env = "gnu")]
-pub fn configure_heap(identity: wildgate_types::Peer) {
-    use wildgate_types::Peer;
-
+pub fn configure_heap(identity: Peer) {
     let parameters: &[_] = match identity {
-        // Its other threads are temporary.
+        // Its threads seldom allocate at the same time, and each arena would keep its own free pages.
         Peer::Validator(_) => &[(libc::M_ARENA_MAX, 1)],
         // By default the trim threshold rises for good to twice the largest freed buffer. Fixing it also
         // fixes the mmap threshold, which gets the maximum that it would otherwise rise to.
@@ -72,5 +83,23 @@ pub fn configure_heap(identity: wildgate_types::Peer) {
         unsafe {
             libc::mallopt(parameter, value);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::ValidatorIndex;
+
+    use super::*;
+
+    #[test]
+    fn trims_after_growth_and_once_more_but_never_a_steady_heap() {
+        let (mut trimmer, start_time) =
+            (HeapTrimmer::new(Peer::Validator(ValidatorIndex(0))), Instant::now());
+        let polls = [(0, 1_000), (0, 1_001), (1, 1_010), (2, 1_020), (3, 1_030), (4, 1_070)];
+        let trims = polls.map(|(interval_count, fault_count)| {
+            trimmer.poll_trim(start_time + TRIM_INTERVAL * interval_count, fault_count)
+        });
+        assert_eq!(trims, [true, false, true, false, false, true]);
     }
 }

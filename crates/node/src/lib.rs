@@ -51,7 +51,7 @@ pub struct NodeContext {
     pub http_listener: TcpListener,
     /// The faults in force; the initial value applies from the first message.
     pub faults: watch::Receiver<NodeFaults>,
-    /// The node updates this when `is_ready` changes, and otherwise about once a second.
+    /// The node updates this when `is_ready` changes, and within a second of a new height.
     pub report: watch::Sender<NodeReport>,
     pub recorder: AppRecorder,
     /// A gateway updates this with each commit that has records.

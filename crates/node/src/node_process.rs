@@ -159,13 +159,15 @@ async fn serve_role(
     } else {
         AppRecorder::default()
     };
+    let heap = HeapTrimmer::new(config.identity);
     let app_counters = recorder.watch_counters();
     let (confirmed, confirmations) = watch::channel(ConfirmedBlock::default());
     let context =
         NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder, confirmed };
     channel.send_message(&NodeEvent::Acknowledgement).await?;
     // A separate task, so that the relay is not polled whenever the role wakes.
-    let relay = tokio::spawn(relay_messages(channel, fault_sender, reports, app_counters, confirmations));
+    let relay =
+        tokio::spawn(relay_messages(channel, fault_sender, reports, app_counters, confirmations, heap));
     tokio::select! {
         result = run_role(context) => result,
         result = relay => result?,
@@ -187,8 +189,8 @@ async fn relay_messages(
     mut reports: watch::Receiver<NodeReport>,
     mut app_counters: watch::Receiver<BTreeMap<String, u64>>,
     mut confirmations: watch::Receiver<ConfirmedBlock>,
+    mut heap: HeapTrimmer,
 ) -> Result<()> {
-    let mut heap = HeapTrimmer::new();
     loop {
         let event = tokio::select! {
             update = channel.receive_message() => {

@@ -21,7 +21,7 @@ use wildgate_types::{
 use crate::Validator;
 use crate::events::EventRecorder;
 use crate::offload::run_at_low_priority;
-use crate::report::DriverStatus;
+use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
 
 /// The round trip time is measured at doubling intervals between these, since it rarely changes.
@@ -49,6 +49,8 @@ pub(crate) struct Driver {
     start_time: Instant,
     next_round_trip_time: Duration,
     status: Option<DriverStatus>,
+    reports: ReportSchedule,
+    is_hostile: bool,
     recorder: EventRecorder,
 }
 
@@ -99,6 +101,8 @@ impl Driver {
             start_time,
             next_round_trip_time: Duration::ZERO,
             status: None,
+            reports: ReportSchedule::default(),
+            is_hostile: false,
         };
         driver.apply_faults();
         driver
@@ -114,7 +118,7 @@ impl Driver {
                 self.serve_shard_request();
             }
             let deadline = if self.shard_requests.is_empty() {
-                self.participant.get_next_deadline().min(self.next_round_trip_time)
+                self.participant.get_next_deadline().min(self.reports.due_time)
             } else {
                 Duration::ZERO
             };
@@ -152,11 +156,15 @@ impl Driver {
             self.next_round_trip_time = now + now.clamp(MIN_ROUND_TRIP_INTERVAL, MAX_ROUND_TRIP_INTERVAL);
             self.handle_input(Input::RoundTripMeasured(self.validator.transport.measure_round_trip()))?;
         }
+        if self.reports.poll_report(now) {
+            self.validator.status.send_modify(|_| {});
+        }
         Ok(())
     }
 
     #[cold]
     fn handle_request(&mut self, request: DriverRequest) -> anyhow::Result<()> {
+        self.reports.record_change();
         match request {
             DriverRequest::ApplyFaults => {
                 self.apply_faults();
@@ -172,7 +180,9 @@ impl Driver {
     }
 
     fn apply_faults(&mut self) {
-        self.participant.set_hostility(self.faults.borrow().hostility.clone());
+        let hostility = self.faults.borrow().hostility.clone();
+        self.is_hostile = !hostility.behaviors.is_empty();
+        self.participant.set_hostility(hostility);
         *self.validator.forger.lock() = self.participant.get_response_forger();
     }
 
@@ -249,6 +259,9 @@ impl Driver {
         }
         if !committed.is_empty() {
             self.publish_commits(&committed);
+        }
+        if self.is_hostile || !committed.is_empty() || !events.is_empty() {
+            self.reports.record_change();
         }
         // Before the events, so that no report counts a lost voting state and still shows it intact.
         let status = DriverStatus::read_status(&self.participant);

@@ -10,7 +10,34 @@ use wildgate_types::{ValidatorIndex, View};
 
 use crate::Validator;
 
-const REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// After a commit, an event or a request, and always for a hostile validator.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_secs(1);
+/// For the counters that change with any message.
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// A report that is nearly due goes out with any input, which saves the voting thread a wake-up.
+const REPORT_SLACK: Duration = Duration::from_millis(300);
+
+/// When the driver wakes the main thread for a report. That thread has no timer of its own.
+#[derive(Default)]
+pub(crate) struct ReportSchedule {
+    last_time: Duration,
+    pub due_time: Duration,
+}
+
+impl ReportSchedule {
+    pub fn record_change(&mut self) {
+        self.due_time = self.last_time + MIN_REPORT_INTERVAL;
+    }
+
+    /// Returns whether a report is due, which then counts as sent.
+    pub fn poll_report(&mut self, now: Duration) -> bool {
+        let is_due = now + REPORT_SLACK >= self.due_time;
+        if is_due {
+            *self = Self { last_time: now, due_time: now + MAX_REPORT_INTERVAL };
+        }
+        is_due
+    }
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct DriverStatus {
@@ -71,12 +98,26 @@ fn build_report(validator: &Validator) -> Option<NodeReport> {
 
 pub(crate) async fn publish_reports(validator: Arc<Validator>, sender: watch::Sender<NodeReport>) {
     let mut status = validator.status.subscribe();
-    // All validators start together, and should not all report during one block.
-    let mut delay = REPORT_INTERVAL.mul_f64(rand::random());
     loop {
         if let Some(report) = build_report(&validator) {
-            sender.send_if_modified(|previous| std::mem::replace(previous, report) != *previous);
+            sender.send_replace(report);
         }
-        let _ = tokio::time::timeout(std::mem::replace(&mut delay, REPORT_INTERVAL), status.changed()).await;
+        status.changed().await.expect("`validator` holds the sender");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_change_brings_the_next_report_forward() {
+        let mut schedule = ReportSchedule::default();
+        assert!(schedule.poll_report(Duration::ZERO));
+        assert!(!schedule.poll_report(2 * MIN_REPORT_INTERVAL));
+        assert!(schedule.poll_report(MAX_REPORT_INTERVAL));
+        schedule.record_change();
+        assert!(!schedule.poll_report(MAX_REPORT_INTERVAL + MIN_REPORT_INTERVAL / 2));
+        assert!(schedule.poll_report(MAX_REPORT_INTERVAL + MIN_REPORT_INTERVAL));
     }
 }
