@@ -98,7 +98,8 @@ impl NetworkOptions {
             requested.epoch_length = None;
         }
         let (stored_keys, mut keys) = (json!(stored), json!(requested));
-        let default_keys = json!(Scenario::default());
+        let (default_keys, option_keys) =
+            (json!(Scenario::default()), json!(self.override_keys(stored.clone())));
         let describe_genesis = |keys: &Value| -> Result<_> {
             let scenario = Scenario::deserialize(keys)?;
             Ok((
@@ -113,9 +114,9 @@ impl NetworkOptions {
             }
             let mut changed_keys = stored_keys.clone();
             changed_keys[key] = std::mem::replace(&mut keys[key], stored_value.clone());
+            let is_unset = changed_keys[key] == default_keys[key] && option_keys[key] == *stored_value;
             ensure!(
-                changed_keys[key] == default_keys[key]
-                    || describe_genesis(&changed_keys)? == describe_genesis(&stored_keys)?,
+                is_unset || describe_genesis(&changed_keys)? == describe_genesis(&stored_keys)?,
                 "the options require {key} = {}, but the genesis of the network in {} has another value",
                 changed_keys[key],
                 source.display()

@@ -10,7 +10,7 @@ use wildgate_api::{Draw, DrawPage, DrawStatus, HeightPage, HeightSummary, Record
 use wildgate_beacon::DrandRound;
 use wildgate_types::{Genesis, Height, Position, Round};
 
-use crate::endpoint::Endpoint;
+use crate::endpoint::HttpEndpoint;
 use crate::retry::Deadline;
 use crate::write::UnresolvedRounds;
 use crate::{Error, RecordStream, SavedRecord};
@@ -21,7 +21,7 @@ const MAX_DRAW_WAIT: Duration = Duration::from_secs(5);
 /// Clones share their connections. Every call retries through overload, restarts and lost connections.
 #[derive(Clone)]
 pub struct Client {
-    pub(crate) endpoint: Endpoint,
+    pub(crate) endpoint: HttpEndpoint,
     pub(crate) unresolved_rounds: UnresolvedRounds,
     /// Empty, or query parameters that each start with `&`.
     filter_query: Arc<str>,
@@ -43,7 +43,7 @@ impl Client {
     /// `url` is that of a gateway, or of a validator for reads.
     pub fn new(url: &str) -> Result<Self, Error> {
         Ok(Self {
-            endpoint: Endpoint::new(url)?,
+            endpoint: HttpEndpoint::new(url)?,
             unresolved_rounds: UnresolvedRounds::default(),
             filter_query: Arc::default(),
         })

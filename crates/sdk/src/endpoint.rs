@@ -17,7 +17,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(40);
 
 #[derive(Clone)]
-pub(crate) struct Endpoint {
+pub(crate) struct HttpEndpoint {
     http: reqwest::Client,
     pub url: Arc<str>,
     pub token: Option<Arc<str>>,
@@ -31,7 +31,7 @@ fn create_http_client() -> reqwest::Result<reqwest::Client> {
     builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT).build()
 }
 
-impl Endpoint {
+impl HttpEndpoint {
     pub fn new(url: &str) -> Result<Self, Error> {
         if !reqwest::Url::parse(url).is_ok_and(|url| url.scheme() == "http" || url.scheme() == "https") {
             return Err(Error::Url(url.to_owned()));

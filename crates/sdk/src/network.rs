@@ -9,7 +9,7 @@ use wildgate_control::{
     ControlClient, Fault, FaultId, FaultRecord, LaunchOptions, NetworkDescriptor, NetworkOptions,
 };
 
-use crate::endpoint::Endpoint;
+use crate::endpoint::HttpEndpoint;
 use crate::{Client, Error, Round};
 
 /// A running network. One that this handle started stops when the handle is dropped or the process exits.
@@ -72,7 +72,7 @@ impl Network {
 
     /// Uses a network with no shared directory, waiting for it to start, and leaves it running.
     pub async fn connect(control_url: &str, token: &str) -> Result<Self, Error> {
-        let mut control = Endpoint::new(control_url)?;
+        let mut control = HttpEndpoint::new(control_url)?;
         control.token = Some(token.into());
         Self::new(control.get_json("/v1/descriptor", control.create_deadline()).await?, None)
     }

@@ -9,7 +9,7 @@ use sse_core::{SseDecoder, SseEvent};
 use wildgate_types::Position;
 use wildgate_types::limits::MAX_RECORD_BYTES;
 
-use crate::endpoint::{Endpoint, send_request};
+use crate::endpoint::{HttpEndpoint, send_request};
 use crate::retry::{FIRST_RETRY_DELAY, retry_request};
 use crate::{Error, SavedRecord};
 
@@ -17,7 +17,7 @@ use crate::{Error, SavedRecord};
 const MAX_EVENT_BYTES: NonZeroUsize = NonZeroUsize::new(2 * MAX_RECORD_BYTES).unwrap();
 
 pub struct RecordStream {
-    endpoint: Endpoint,
+    endpoint: HttpEndpoint,
     next_position: Position,
     filter_query: Arc<str>,
     response: Option<Response>,
@@ -26,7 +26,7 @@ pub struct RecordStream {
 }
 
 impl RecordStream {
-    pub(crate) fn new(endpoint: Endpoint, from: Position, filter_query: Arc<str>) -> Self {
+    pub(crate) fn new(endpoint: HttpEndpoint, from: Position, filter_query: Arc<str>) -> Self {
         let decoder = SseDecoder::with_limit(MAX_EVENT_BYTES);
         Self { endpoint, next_position: from, filter_query, response: None, decoder, chunk: Bytes::new() }
     }

@@ -30,7 +30,7 @@ const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
 
 /// Whether a connection is within the limit on their count.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Admission {
+pub(crate) enum ConnectionAdmission {
     Accepted,
     /// Its first request is to be answered with an error.
     Refused,
@@ -40,7 +40,7 @@ pub(crate) enum Admission {
 pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'static>(
     listener: std::net::TcpListener,
     max_connection_count: usize,
-    serve: impl Fn(TcpStream, Admission) -> Task,
+    serve: impl Fn(TcpStream, ConnectionAdmission) -> Task,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     let mut listener = TcpListener::from_std(listener)?;
@@ -49,10 +49,10 @@ pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'stati
     loop {
         let (stream, _) = Listener::accept(&mut listener).await;
         if let Ok(permit) = connections.clone().try_acquire_owned() {
-            tokio::spawn(serve(stream, Admission::Accepted).map(|()| drop(permit)));
+            tokio::spawn(serve(stream, ConnectionAdmission::Accepted).map(|()| drop(permit)));
         } else {
             let permit = refusals.clone().acquire_owned().await;
-            let refusal = tokio::time::timeout(REFUSAL_TIMEOUT, serve(stream, Admission::Refused));
+            let refusal = tokio::time::timeout(REFUSAL_TIMEOUT, serve(stream, ConnectionAdmission::Refused));
             tokio::spawn(refusal.map(|_| drop(permit)));
         }
     }
@@ -77,12 +77,12 @@ pub(crate) fn check_reset(response: Response) -> Result<Response, ConnectionRese
 /// `axum::serve` would add protocol detection, upgrades and a shutdown signal to every poll.
 pub(crate) async fn serve_connection(
     mut stream: TcpStream,
-    admission: Admission,
+    admission: ConnectionAdmission,
     service: impl Service<Request<Incoming>, Response = Response, Error = ConnectionReset>,
 ) {
     if configure_socket(&stream).is_ok() {
         let connection = http1::Builder::new()
-            .keep_alive(admission == Admission::Accepted)
+            .keep_alive(admission == ConnectionAdmission::Accepted)
             .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
             .timer(TokioTimer::new())
             .header_read_timeout(IDLE_TIMEOUT)

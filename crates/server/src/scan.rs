@@ -19,7 +19,7 @@ const MAX_STEP_BATCH_COUNT: usize = 256;
 const FILTERED_LOAD_COUNT: usize = 6;
 
 /// A matching record, with what is needed to render it.
-pub(crate) struct Entry<'a> {
+pub(crate) struct ScannedRecord<'a> {
     pub reader: &'a LogReader,
     pub editor: Option<&'a dyn ResponseEditor>,
     pub batch: &'a LoadedBatch,
@@ -35,7 +35,7 @@ pub(crate) struct Scan {
     pub position: Position,
     /// The most entries of one step.
     pub limit: usize,
-    pub write_entry: fn(&mut Vec<u8>, Entry<'_>),
+    pub write_entry: fn(&mut Vec<u8>, ScannedRecord<'_>),
 }
 
 impl Scan {
@@ -106,7 +106,10 @@ impl Scan {
                 break;
             };
             for index in batch.list_matches(self.position, self.kind, &self.filter) {
-                (self.write_entry)(output, Entry { reader, editor: editor.as_deref(), batch: &batch, index });
+                (self.write_entry)(
+                    output,
+                    ScannedRecord { reader, editor: editor.as_deref(), batch: &batch, index },
+                );
                 entry_count += 1;
                 append_position(&mut served, batch.get_position(index));
                 if entry_count == self.limit || output.len() >= max_bytes {

@@ -17,7 +17,7 @@ use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
 use wildgate_node::HttpAccess;
 
-use crate::listener::{Admission, accept_connections, check_reset, serve_connection};
+use crate::listener::{ConnectionAdmission, accept_connections, check_reset, serve_connection};
 use crate::{event_source, guard};
 
 const MAX_REJECTION_BYTES: usize = 16 << 10;
@@ -87,7 +87,7 @@ where
     async fn guard_request(
         &self,
         request: Request<Incoming>,
-        admission: Admission,
+        admission: ConnectionAdmission,
     ) -> Result<Response, Problem> {
         guard::check_host(&self.access, request.headers())?;
         guard::check_origin(&self.access, request.headers())?;
@@ -101,9 +101,9 @@ where
         Ok(response)
     }
 
-    async fn answer_request(&self, request: Request<Incoming>, admission: Admission) -> Response {
+    async fn answer_request(&self, request: Request<Incoming>, admission: ConnectionAdmission) -> Response {
         let is_event_source = event_source::is_event_source(request.headers());
-        let response = if admission == Admission::Refused {
+        let response = if admission == ConnectionAdmission::Refused {
             let limit = self.access.max_connection_count;
             Problem::create_unavailable(format!(
                 "this node already has its limit of {limit} HTTP connections"

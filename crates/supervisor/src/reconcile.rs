@@ -172,7 +172,10 @@ impl Supervisor {
             self.start_faults(start_due_faults).await;
             self.spawn_sync_round();
         }
-        self.sampler.get_or_init(|| wildgate_report::Sampler::start(&self.get_network_state()));
+        self.sampler.get_or_init(|| {
+            tracing::info!("coordinating the network");
+            wildgate_report::Sampler::start(&self.get_network_state())
+        });
     }
 
     pub(crate) fn change_plan<T>(&self, change: impl FnOnce(&mut FaultPlan, Moment) -> T) -> T {

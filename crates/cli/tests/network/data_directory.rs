@@ -160,7 +160,7 @@ fn export_replaces_no_file_of_a_network_and_streams_to_standard_output() {
 
 #[test]
 fn from_starts_independent_copies_with_other_faults() {
-    let source = TestNetwork::start(&["--validators", "7", "--hostile", "2"]);
+    let source = TestNetwork::start(&["--validators", "7", "--hostile", "2", "--beacon-mode", "on_demand"]);
     let (receipt, source_dir) = (source.submit_bet("first"), source.get_data_dir().to_str().unwrap());
     let list_hostile = |network: &TestNetwork| -> Vec<_> {
         network
@@ -180,6 +180,10 @@ fn from_starts_independent_copies_with_other_faults() {
     let source_log = read_source_log();
 
     expect_failure(healthy.run_command(&[&up_from[..], &["--validators", "4"]].concat()), "validators = 4");
+    expect_failure(
+        healthy.run_command(&[&up_from[..], &["--beacon-mode", "periodic"]].concat()),
+        "beacon_mode",
+    );
     healthy.run_successfully(&[&up_from[..], &["--scenario", "healthy"]].concat());
     hostile.run_successfully(&[&up_from[..], &["--scenario", "hostile", "--seed", "1"]].concat());
     assert_eq!((list_hostile(&healthy), list_hostile(&hostile)), (Vec::new(), hostile_indexes));

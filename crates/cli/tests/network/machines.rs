@@ -216,6 +216,10 @@ fn gateway_has_a_machine_of_its_own_and_the_least_busy_machine_coordinates() {
     assert_eq!(cluster.root.submit_bet("first")["first_position"], 0);
 
     // Machine 3 has one validator, and the others two. Without it, the next in rank takes over.
+    let log_path = cluster.machines[3].get_data_dir().join("logs/supervisor.log");
+    wait_until("machine 3 coordinates", || {
+        std::fs::read_to_string(&log_path).unwrap().contains("coordinating")
+    });
     cluster.kill_machine(3);
     cluster.root.start_fault(json!({"type": "hostile", "validators": [0], "behaviors": ["silent"]}));
     assert_eq!(cluster.root.get_state().validators[3].process, ProcessState::Unreachable);

@@ -9,7 +9,7 @@ use wildgate_types::{Height, Position};
 
 use crate::query::{QueryParameters, parse_integer};
 use crate::reader::{EntryKind, LoadedBatch, LogReader, build_json_response};
-use crate::scan::{Entry, Scan};
+use crate::scan::{Scan, ScannedRecord};
 use crate::scheduler::ReadSize;
 
 const MAX_PAGE_DRAW_COUNT: usize = 5_000;
@@ -87,7 +87,7 @@ pub(super) async fn list_draws(
     scan.read_page(&reader, "draws").await.map(build_json_response)
 }
 
-fn write_page_entry(output: &mut Vec<u8>, entry: Entry<'_>) {
+fn write_page_entry(output: &mut Vec<u8>, entry: ScannedRecord<'_>) {
     if let Some(draw) = resolve_draw(entry.reader, entry.batch, entry.index) {
         serde_json::to_writer(&mut *output, &draw).expect("a Vec accepts every write");
         output.push(b',');

@@ -17,22 +17,22 @@ use wildgate_types::{Height, Position};
 use crate::event_source::EVENT_STREAM_HEADERS;
 use crate::query::{QueryParameters, parse_integer};
 use crate::reader::{EntryKind, LogReader, build_json_response};
-use crate::scan::{Entry, Scan};
+use crate::scan::{Scan, ScannedRecord};
 
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(15);
 
 fn write_record(
     output: &mut Vec<u8>,
-    entry: Entry<'_>,
+    entry: ScannedRecord<'_>,
     write_text: impl Fn(&mut Vec<u8>, Position, Height, &[u8]),
 ) {
-    let Entry { editor, batch, index, .. } = entry;
+    let ScannedRecord { editor, batch, index, .. } = entry;
     let (position, record) = (batch.get_position(index), batch.records.get_record(index).unwrap_or_default());
     let edited = editor.and_then(|editor| editor.edit_record(position, record));
     write_text(output, position, batch.height, edited.as_deref().unwrap_or(record));
 }
 
-fn write_page_entry(output: &mut Vec<u8>, entry: Entry<'_>) {
+fn write_page_entry(output: &mut Vec<u8>, entry: ScannedRecord<'_>) {
     write_record(output, entry, write_positioned_record);
     output.push(b',');
 }
