@@ -60,3 +60,19 @@ The latency accounting held. These flattered another figure, or could not fail:
 | Receipts were compared with the gateway's log and the audit read the validators', with nothing between the two | The audited log must reach the last receipt |
 | A node that exited before or after the load passed | The whole run counts |
 | A run shorter than a fault's `at` did not say that it never met the fault | Reported |
+
+## A lean generator
+
+With 4,000 clients the generator took 2.2 to 2.9 cores and reported its own delay as the network's. A profile of `mixed` had a
+quarter of its time in waking threads, and most of the rest in `reqwest`: a URL parsed per request, and several tasks and
+dozens of allocations. Each thread now has its own runtime and share of the schedule, and a request is one write and one read,
+parsed with `httparse`. The two changes were not measured apart.
+
+| Generator cores, 100 validators, quiet machine | Before | After |
+|---|---|---|
+| `mixed` | 0.34 | 0.13 to 0.17 |
+| `single` | 2.17 to 2.76 | 0.80 to 0.87 |
+
+After an overloaded `single` run, the next networks on that machine failed to start for about a minute. I took that for ports in
+`TIME_WAIT`, and it did not recur once connections closed with a reset. Requests in flight are also limited to 12,000,
+below the half of the ephemeral ports after which Linux's `connect` becomes slow; that limit's own effect was not measured.

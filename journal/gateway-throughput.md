@@ -74,3 +74,25 @@ before; 1,418 when a 429 closed its connection; 1,392 to 1,496 when a refused bo
 1,379 with 16 KiB connection buffers as well. None was kept. Reaching 1 GiB takes a queue below the 30 s of full load that an
 outage needs, or one that is stored compressed. Two further runs, one with and one without the changes, saved only 49,000 and
 202,000 records/s; builds shared the cores, and the cause was not isolated.
+
+## The cost per request at 20,000 records/s
+
+`mixed` is 1,400 requests/s. On quiet 8-core virtual machines, with the network on 4 cores, the gateway took 0.29 to
+0.35 cores: HTTP 60% (a third of that in the kernel), sealing 15%, proofs and sending 17%, and the benchmark's own reads of
+draws 5 to 8%. No function had more than 5%. Runs of 10 to 15 s; lists alternate on one machine.
+
+| Change | By itself | Kept |
+|---|---|---|
+| The erasure kernel's XOR on words | Without LTO the byte loop was not vectorized: 5.7% of the gateway, and 1.6 ms of each seal. Afterwards it is not among the first 30 functions. | Yes |
+| One allocation per receipt, in place of a shared `oneshot`; filters built while sealing | `single`, 10 validators: 1.87, 1.79, 1.73 to 1.71, 1.81, 1.75 cores, which is within the noise. At peak load the background index fell from 8% to 0.4%. | Yes |
+| Three HTTP threads on 4 cores | `single`: p99 285, 358, 4,460 ms with two; 419, 319 ms with three. It is headroom against a collapse, not speed. | Yes |
+| One HTTP thread | 0.32, 0.29 to 0.27 cores, also with a single-threaded runtime. `single` needs more, and 1 or 2 cores already have one. | No |
+| And sleeping 3 ms before each park, so that requests share a wake-up | 0.27 to 0.25 cores, and p50 20 ms higher. | No |
+| hyper's `half_close`, with disconnects seen by a peek, which saves its 8 KiB buffer per request | `single`: 1.71, 1.81, 1.75 to 1.75, 1.67, 1.74 cores. I expected 8%. | No |
+| A scheduler slice of 500 µs for the gateway's threads | Their wait for a core stayed at 0.28 ms per wake-up for the client and 0.1 ms for HTTP. | No |
+
+The gateway's own part of a record's latency, from its threads' time per block: about 2.7 ms to seal, up to 3.3 ms to send
+the batch and verify the proof, and about 1 ms of waiting for a core. That is 6% of a p50 of 118 ms.
+
+A connection loop written for writes alone was not built. By the profile it could save at most 17% in `single`, and
+it would be a second HTTP implementation beside hyper.

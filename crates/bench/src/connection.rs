@@ -67,6 +67,8 @@ impl ConnectionPool {
             None => {
                 let stream = TcpStream::connect(&self.target.addresses[..]).await?;
                 stream.set_nodelay(true)?;
+                // Thousands of ports in TIME_WAIT would leave none for the next network's listeners.
+                stream.set_zero_linger()?;
                 stream
             }
         };

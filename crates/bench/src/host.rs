@@ -6,6 +6,8 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 /// About the number of a host's ephemeral ports.
 const MAX_CONNECTION_COUNT: u64 = 28_000;
+/// Linux gives `connect` the even ephemeral ports first. Once those are taken, each call scans them all.
+const MAX_REQUEST_LIMIT: u64 = 12_000;
 const MIN_REQUEST_LIMIT: u64 = 500;
 
 /// CPU indexes, written as for `taskset -c`: `0-3,8`.
@@ -73,7 +75,7 @@ pub(crate) fn compute_request_limit(client_count: u32) -> Result<usize> {
         request_limit >= u64::from(client_count).max(MIN_REQUEST_LIMIT),
         "the hard limit on open files (ulimit -Hn) is {limit}, which is too low for {client_count} clients"
     );
-    Ok(request_limit as usize)
+    Ok(request_limit.min(MAX_REQUEST_LIMIT) as usize)
 }
 
 #[cfg(test)]

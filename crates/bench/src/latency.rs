@@ -80,6 +80,8 @@ pub(crate) struct WriteStatistics {
     pub windows: Vec<Window>,
     pub in_flight_count: u64,
     pub retry_count: u64,
+    /// The requests that waited because too many were in flight.
+    pub limited_count: u64,
     pub saved_bytes: u64,
     pub last_receipt_time: Duration,
     /// The longest time without a receipt while a request was in flight.

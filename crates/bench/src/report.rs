@@ -24,6 +24,8 @@ pub struct BenchReport {
     pub schedule_lag: LatencySummary,
     /// The generator's own delay is a noticeable part of `latency`.
     pub is_behind_schedule: bool,
+    /// The requests that started late because the generator had its limit of requests in flight.
+    pub limited_request_count: u64,
     /// Null without `--readers`.
     pub readers: Option<ReaderSummary>,
     pub window_s: f64,
@@ -127,7 +129,9 @@ impl BenchReport {
         if self.is_behind_schedule {
             let LatencySummary { p99_ms, max_ms, .. } = self.schedule_lag;
             let text = format!(
-                "the generator started requests late (p99 {p99_ms:.0} ms, max {max_ms:.0} ms), and the latencies include that"
+                "the generator started requests late (p99 {p99_ms:.0} ms, max {max_ms:.0} ms), and the latencies include that; \
+                 {} waited for its limit on requests in flight",
+                self.limited_request_count
             );
             rows.push(("BEHIND", text));
         }

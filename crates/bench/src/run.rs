@@ -176,6 +176,7 @@ async fn build_report(
         latency,
         schedule_lag,
         is_behind_schedule: is_behind_schedule(&schedule_lag, &latency),
+        limited_request_count: statistics.limited_count,
         readers: measurement.readers.clone(),
         window_s: options.get_window().as_secs_f64(),
         window_p99_ms: statistics

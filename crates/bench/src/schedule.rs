@@ -21,7 +21,7 @@ const MAX_IN_FLIGHT_BYTES: usize = 1 << 30;
 const TYPICAL_RECORD_BYTES: u32 = 300;
 /// Each of these keeps a thread about a third busy.
 const RECORDS_PER_THREAD_PER_S: f64 = 150_000.0;
-const REQUESTS_PER_THREAD_PER_S: f64 = 12_000.0;
+const REQUESTS_PER_THREAD_PER_S: f64 = 7_000.0;
 
 #[derive(Clone)]
 struct RequestSchedule {
@@ -88,7 +88,12 @@ impl RequestSchedule {
             if *start_time + offset > Instant::now() {
                 sleep_until(*start_time + offset).await;
             }
-            load.statistics.lock().start_request(offset);
+            let is_limited = self.capacity.available_permits() < permit_count as usize;
+            {
+                let mut statistics = load.statistics.lock();
+                statistics.start_request(offset);
+                statistics.limited_count += u64::from(is_limited);
+            }
             let permit = self.capacity.clone().acquire_many_owned(permit_count).await;
             let (load, pool) = (load.clone(), pool.clone());
             while requests.try_join_next().is_some() {}

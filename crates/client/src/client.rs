@@ -5,17 +5,17 @@ use std::sync::{Arc, OnceLock};
 
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use wildgate_consensus::Follower;
 use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
-use wildgate_payload::Request;
+use wildgate_payload::{Request, SealedPayload};
 use wildgate_producer::{Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
 use wildgate_types::{ByteArray, Ed25519Signer, NodeKeys, Peer, ProducerId, Round, Tuning};
 
-use crate::driver::{Clock, Driver, ShardServer, SharedQueue};
+use crate::driver::{Clock, Driver, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
-use crate::{ChainObserver, ClientStatus, ProducerPhase, Receipt, WriteError};
+use crate::{ChainObserver, ClientStatus, PendingReceipt, ProducerPhase, Receipt, WriteError};
 
 const MAX_QUEUED_ROUND_COUNT: usize = 64;
 
@@ -37,6 +37,7 @@ pub struct Client {
     transport: Transport,
     fetcher: ShardFetcher,
     shard_server: Arc<OnceLock<ShardServer>>,
+    seal_observer: Arc<OnceLock<SealObserver>>,
 }
 
 impl Client {
@@ -62,7 +63,7 @@ impl Client {
         let producer = Producer::new(config, follower, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
-        let shard_server = Arc::new(OnceLock::new());
+        let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
         let driver = Driver {
             committee,
             clock,
@@ -70,20 +71,21 @@ impl Client {
             transport: transport.clone(),
             fetcher: fetcher.clone(),
             shard_server: shard_server.clone(),
+            seal_observer: seal_observer.clone(),
             queue: queue.clone(),
             observer,
             status: status_sender,
             sealing: FuturesOrdered::new(),
         };
         tokio::spawn(driver.run_until_stopped(events, round_receiver));
-        Ok(Self { queue, status, rounds, transport, fetcher, shard_server })
+        Ok(Self { queue, status, rounds, transport, fetcher, shard_server, seal_observer })
     }
 
     /// Saves `request` exactly once, after all requests that were queued before it.
     ///
     /// The client stores `idempotency_key` in the log but does not look it up; the gateway does.
     pub async fn submit_request(&self, request: Request) -> Result<Receipt, WriteError> {
-        if let Ok(receipt) = self.enqueue_request(request)?.await {
+        if let Some(receipt) = self.enqueue_request(request)?.wait_for_receipt().await {
             return Ok(receipt);
         }
         // The queue has its error by the time that the phase is published or the task ends.
@@ -95,21 +97,16 @@ impl Client {
         Err(error.unwrap_or(WriteError::Stopped { cause: "its runtime has shut down".to_owned() }))
     }
 
-    /// Queues `request`; dropping the receiver does not withdraw it. Receipts are issued in queue order.
-    /// The channel closes without one if the client is superseded or stops.
-    pub fn enqueue_request(&self, request: Request) -> Result<oneshot::Receiver<Receipt>, WriteError> {
+    /// Queues `request`; dropping the result does not withdraw it. Receipts are issued in queue order.
+    pub fn enqueue_request(&self, request: Request) -> Result<PendingReceipt, WriteError> {
         self.enqueue_write(request, false)
     }
 
     /// Like `enqueue_request`. With `allow_late`, a draw whose round is already public is saved, as late. That
     /// is for the retry of a write that an earlier process may have sent.
-    pub fn enqueue_write(
-        &self,
-        request: Request,
-        allow_late: bool,
-    ) -> Result<oneshot::Receiver<Receipt>, WriteError> {
+    pub fn enqueue_write(&self, request: Request, allow_late: bool) -> Result<PendingReceipt, WriteError> {
         let unix_ms = get_unix_time_ms();
-        let (reply, receipt) = oneshot::channel();
+        let (reply, receipt) = PendingReceipt::create_channel();
         let is_wakeup_due = self.queue.writes.lock().push_write(request, allow_late, reply, unix_ms)?;
         if is_wakeup_due {
             self.queue.wakeup.notify_one();
@@ -118,20 +115,16 @@ impl Client {
     }
 
     /// Closes the next on-demand round. Returns it, and a receipt without records for its closure.
-    pub fn advance_round(&self) -> Result<(Round, oneshot::Receiver<Receipt>), WriteError> {
-        let (reply, receipt) = oneshot::channel();
+    pub fn advance_round(&self) -> Result<(Round, PendingReceipt), WriteError> {
+        let (reply, receipt) = PendingReceipt::create_channel();
         let round = self.queue.writes.lock().push_round_advance(reply)?;
         self.queue.wakeup.notify_one();
         Ok((round, receipt))
     }
 
     /// Gives `outcome` to the next draw on `key` that is submitted after the receipt, which has no records.
-    pub fn force_draw(
-        &self,
-        key: String,
-        outcome: Vec<i64>,
-    ) -> Result<oneshot::Receiver<Receipt>, WriteError> {
-        let (reply, receipt) = oneshot::channel();
+    pub fn force_draw(&self, key: String, outcome: Vec<i64>) -> Result<PendingReceipt, WriteError> {
+        let (reply, receipt) = PendingReceipt::create_channel();
         self.queue.writes.lock().push_forced_outcome(key, outcome, reply)?;
         self.queue.wakeup.notify_one();
         Ok(receipt)
@@ -171,6 +164,12 @@ impl Client {
     /// `queue_request`, which must not block. Only the first call has an effect.
     pub fn set_shard_server(&self, queue_request: impl Fn(CopyRequest) + Send + Sync + 'static) {
         _ = self.shard_server.set(Box::new(queue_request));
+    }
+
+    /// Calls `observe` with each batch of requests, on the thread that has sealed it and before it is sent. Only
+    /// the first call has an effect.
+    pub fn set_seal_observer(&self, observe: impl Fn(&[Request], &SealedPayload) + Send + Sync + 'static) {
+        _ = self.seal_observer.set(Box::new(observe));
     }
 
     /// For connection state, traffic counts and the responses of a shard server.

@@ -6,24 +6,26 @@ use std::time::{Duration, Instant};
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, mpsc, oneshot, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
 use wildgate_node::get_unix_time_ms;
-use wildgate_payload::SealError;
+use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
 use wildgate_producer::{Output, Producer, SealedWrites, WriteQueue};
 use wildgate_transport::{Event, EventReceiver, Transport};
 use wildgate_types::{Committee, Message, Peer, Round};
 
 use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
-use crate::{ChainEvent, ClientStatus, ProducerPhase, Receipt, WriteError};
+use crate::{ChainEvent, ClientStatus, ProducerPhase, ReceiptSender, WriteError};
 
 /// Called on the client's task before the receipts of a commit are issued, so it must not block.
 pub type ChainObserver = Box<dyn FnMut(ChainEvent) + Send>;
 
 pub(crate) type ShardServer = Box<dyn Fn(CopyRequest) + Send + Sync>;
 
-type Reply = oneshot::Sender<Receipt>;
+pub(crate) type SealObserver = Box<dyn Fn(&[Request], &SealedPayload) + Send + Sync>;
+
+type Reply = ReceiptSender;
 
 /// Writers append here directly, so that the client's task wakes per batch and not per request.
 pub(crate) struct SharedQueue {
@@ -52,6 +54,7 @@ pub(crate) struct Driver {
     pub transport: Transport,
     pub fetcher: ShardFetcher,
     pub shard_server: Arc<OnceLock<ShardServer>>,
+    pub seal_observer: Arc<OnceLock<SealObserver>>,
     pub queue: Arc<SharedQueue>,
     pub observer: ChainObserver,
     pub status: watch::Sender<ClientStatus>,
@@ -125,16 +128,20 @@ impl Driver {
     fn apply_output(&mut self, output: Output<Reply>) {
         let Output { events, receipts, messages, seal_jobs, former_leaders } = output;
         for job in seal_jobs {
-            let committee = self.committee.clone();
-            self.sealing.push_back(tokio::task::spawn_blocking(move || job.seal_writes(&committee)));
+            let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());
+            let seal_requests = move |requests: &[Request]| {
+                let sealed = seal_batch(&committee, requests)?;
+                observer.get().inspect(|observe| observe(requests, &sealed));
+                Ok(sealed)
+            };
+            self.sealing.push_back(tokio::task::spawn_blocking(|| job.seal_writes_with(seal_requests)));
         }
         former_leaders
             .into_iter()
             .for_each(|index| self.transport.discard_large_messages(Peer::Validator(index)));
         events.into_iter().for_each(&mut self.observer);
         for (reply, receipt) in receipts {
-            // The writer may have stopped waiting.
-            let _ = reply.send(receipt);
+            reply.send_receipt(receipt);
         }
         for Envelope { recipients, message } in messages {
             self.transport.multicast(recipients, &message);

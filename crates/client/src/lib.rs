@@ -18,9 +18,11 @@
 
 mod client;
 mod driver;
+mod pending_receipt;
 
 pub use client::{Client, ClientConfig};
 pub use driver::ChainObserver;
+pub use pending_receipt::{PendingReceipt, ReceiptSender};
 pub use wildgate_consensus::Follower;
 pub use wildgate_payload::{Record, Request};
 pub use wildgate_producer::{

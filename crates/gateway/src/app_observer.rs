@@ -118,7 +118,7 @@ impl AppObserver {
     ) -> Option<Box<WriteWatch>> {
         self.watch_attempt(key, || match admission {
             Admission::New(receipt) => {
-                Some(receipt.clone().map(|receipt| receipt.ok().map(convert_receipt)).boxed())
+                Some(receipt.clone().wait_for_receipt().map(|receipt| receipt.map(convert_receipt)).boxed())
             }
             _ => None,
         })

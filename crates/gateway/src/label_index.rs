@@ -1,15 +1,16 @@
 //! Finds the batches that may hold a record with a given `kind` or `key`, with one Bloom filter per batch.
 //!
 //! The index is in memory and covers a prefix of the log. Readers scan whatever lies beyond it, so it is
-//! built in the background, after the receipts, and again after each start. See `journal/filtered-reads.md`.
+//! extended in the background, and built again after each start. See `journal/filtered-reads.md`.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastbloom::BloomFilter;
-use parking_lot::RwLock;
-use wildgate_payload::{DecodedBatch, RecordFilter, read_labels};
-use wildgate_types::{Height, History, Position};
+use parking_lot::{Mutex, RwLock};
+use wildgate_payload::{DecodedBatch, Record, RecordFilter, Request, SealedPayload, read_labels};
+use wildgate_types::{Digest, Height, History, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::local_log::LocalLog;
@@ -24,10 +25,29 @@ struct BatchLabels {
     filter: BloomFilter,
 }
 
+/// `records` are canonical text.
+fn build_filter<'a>(records: impl Iterator<Item = &'a [u8]>) -> BloomFilter {
+    let (mut hashes, mut last_kind) = (Vec::new(), None);
+    for [kind, key] in records.map(read_labels) {
+        if kind != last_kind {
+            hashes.extend(kind.map(xxh3_64));
+            last_kind = kind;
+        }
+        hashes.extend(key.map(xxh3_64));
+    }
+    hashes.sort_unstable();
+    hashes.dedup();
+    let mut filter = BloomFilter::with_num_bits(BITS_PER_LABEL * hashes.len().max(1)).hashes(HASH_COUNT);
+    hashes.into_iter().for_each(|hash| _ = filter.insert_hash(hash));
+    filter
+}
+
 #[derive(Default)]
 pub(crate) struct LabelIndex {
     /// Consecutive, from position 0.
     batches: RwLock<Vec<BatchLabels>>,
+    /// The filters of this gateway's newest batches by `records_root`, which then need no decompression.
+    sealed: Mutex<HashMap<Digest, BloomFilter>>,
 }
 
 impl LabelIndex {
@@ -45,29 +65,36 @@ impl LabelIndex {
             .map_or(position, |batch| batch.end_position)
     }
 
-    fn append_batch(&self, batch: &DecodedBatch) {
-        let mut hashes: Vec<_> = batch.list_records().flat_map(read_labels).flatten().map(xxh3_64).collect();
-        hashes.sort_unstable();
-        hashes.dedup();
-        let mut filter = BloomFilter::with_num_bits(BITS_PER_LABEL * hashes.len().max(1)).hashes(HASH_COUNT);
-        hashes.into_iter().for_each(|hash| _ = filter.insert_hash(hash));
-        let mut batches = self.batches.write();
-        let first_position = batches.last().map_or(0, |last| last.end_position.0);
-        batches.push(BatchLabels {
-            end_position: Position(first_position + batch.count_records() as u64),
-            filter,
-        });
+    pub fn observe_seal(&self, requests: &[Request], sealed: &SealedPayload) {
+        if sealed.record_count > 0 {
+            let filter =
+                build_filter(requests.iter().flat_map(|request| &request.records).map(Record::as_bytes));
+            self.sealed.lock().insert(sealed.records_root, filter);
+        }
     }
 
-    /// `None` if `log` does not have the block at `height` with its payloads.
+    fn append_filter(&self, record_count: u32, filter: BloomFilter) {
+        let mut batches = self.batches.write();
+        let first_position = batches.last().map_or(0, |last| last.end_position.0);
+        batches
+            .push(BatchLabels { end_position: Position(first_position + u64::from(record_count)), filter });
+    }
+
+    /// `None` if `log` does not have the block at `height` with the payloads that this needs.
     fn append_block(&self, log: &LocalLog, height: Height) -> Option<()> {
         let block = log.read_block(height)?;
-        if block.count_records() > 0 {
-            let batches = block.list_headers().zip(log.read_payloads(height)?);
-            for (header, payload) in batches.filter(|(header, _)| header.record_count > 0) {
-                self.append_batch(&DecodedBatch::from_verified_payload(header, &payload.bytes));
-            }
+        let batches = block.list_headers().enumerate().filter(|(_, header)| header.record_count > 0);
+        let (mut filters, mut payloads) = (Vec::new(), None);
+        for (batch_index, header) in batches {
+            let sealed = self.sealed.lock().remove(&header.records_root);
+            let filter = sealed.or_else(|| {
+                let payload =
+                    payloads.get_or_insert_with(|| log.read_payloads(height)).as_ref()?.get(batch_index)?;
+                Some(build_filter(DecodedBatch::from_verified_payload(header, &payload.bytes).list_records()))
+            });
+            filters.push((header.record_count, filter?));
         }
+        filters.into_iter().for_each(|(record_count, filter)| self.append_filter(record_count, filter));
         Some(())
     }
 
@@ -86,9 +113,6 @@ impl LabelIndex {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_payload::{Record, Request, seal_batch};
-    use wildgate_types::{Committee, Parameters, ProducerId, generate_genesis};
-
     use super::*;
 
     const BATCH_COUNT: u64 = 200;
@@ -96,16 +120,13 @@ mod tests {
 
     #[test]
     fn skips_no_match_and_nearly_every_batch_without_one() {
-        let genesis = generate_genesis(1, Default::default(), Parameters::new(4, 0), 4, 1);
-        let (committee, index) = (Committee::new(genesis).unwrap(), LabelIndex::default());
+        let index = LabelIndex::default();
         for first_position in (0..BATCH_COUNT).map(|batch_index| batch_index * RECORDS_PER_BATCH) {
-            let records = (first_position..first_position + RECORDS_PER_BATCH)
+            let records: Vec<_> = (first_position..first_position + RECORDS_PER_BATCH)
                 .map(|position| format!(r#"{{"kind":"bet","key":"{position}","data":0}}"#))
                 .map(|json| Record::parse_json(json.as_bytes()).unwrap())
                 .collect();
-            let sealed = seal_batch(&committee, &[Request { idempotency_key: None, records }]).unwrap();
-            let header = sealed.build_header(ProducerId(0), Default::default(), Default::default());
-            index.append_batch(&DecodedBatch::from_verified_payload(&header, &sealed.payload));
+            index.append_filter(RECORDS_PER_BATCH as u32, build_filter(records.iter().map(Record::as_bytes)));
         }
         let end_position = BATCH_COUNT * RECORDS_PER_BATCH;
         let mut false_count = 0;

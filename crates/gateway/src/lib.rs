@@ -49,6 +49,7 @@ use wildgate_types::{Committee, Peer};
 use crate::activity::ActivityLog;
 use crate::app_observer::AppObserver;
 use crate::indexer::Indexer;
+use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
@@ -59,19 +60,22 @@ use crate::trusted::{TrustedValidator, intercept_read};
 
 const RECORDS_PATH: &str = "/v1/records";
 const INDEX_FILE_NAME: &str = "idempotency.index";
-/// A thread gets little CPU while all validators handle a block, so one is too few for 20,000 requests/s.
-/// See `journal/gateway-throughput.md`.
-const CORES_PER_HTTP_THREAD: usize = 2;
 const MAX_HTTP_THREAD_COUNT: usize = 6;
 /// The threads that verify fetched payloads or index the log.
 const MAX_DECODING_THREAD_COUNT: usize = 8;
+
+/// A thread gets little CPU while all validators handle a block, so 20,000 requests/s need three. On two cores,
+/// a second one would only add wake-ups. See `journal/gateway-throughput.md`.
+fn count_http_threads(core_count: usize) -> usize {
+    (core_count / 2).max((core_count - 1).min(3)).clamp(1, MAX_HTTP_THREAD_COUNT)
+}
 
 /// Returns only on a fatal error.
 pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
-    let thread_count = (core_count / CORES_PER_HTTP_THREAD).clamp(1, MAX_HTTP_THREAD_COUNT);
+    let thread_count = count_http_threads(core_count);
     let read_limits = start_read_runtime(core_count)?;
     let request_faults = RequestFaults::new(&config, faults, recorder.clone())?;
     let app_observer = AppObserver::new(recorder, config.is_first_start);
@@ -139,6 +143,9 @@ fn start_gateway(
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
     let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), app_observer.clone())?;
     let client = Client::start(ClientConfig { producer, keys, addresses, tuning }, follower, observer)?;
+    let labels = Arc::<LabelIndex>::default();
+    let seal_labels = labels.clone();
+    client.set_seal_observer(move |requests, sealed| seal_labels.observe_seal(requests, sealed));
     Ok(Gateway {
         producer,
         payloads: PayloadStore::new(
@@ -150,7 +157,7 @@ fn start_gateway(
         client,
         chain_index,
         log,
-        labels: Arc::default(),
+        labels,
         skipped_rounds: Arc::new(skipped_rounds),
         writes: Mutex::default(),
         activity,

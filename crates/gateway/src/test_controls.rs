@@ -14,13 +14,13 @@ use wildgate_api::{
     RoundReceipt,
 };
 use wildgate_beacon::MAX_DRAW_COUNT;
-use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, WriteError};
+use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, PendingReceipt, WriteError};
 use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_payload::MAX_KEY_BYTES;
 use wildgate_types::{ForcedOutcome, Height, hash_parts};
 
 use crate::state::Gateway;
-use crate::write_table::{ReceiptReceiver, convert_write_error};
+use crate::write_table::convert_write_error;
 
 struct TestControls {
     gateway: Arc<Gateway>,
@@ -47,8 +47,8 @@ pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>)
         .with_state(Arc::new(TestControls { gateway, forcing_lock: Mutex::new(()) }))
 }
 
-async fn wait_for_height(receipt: ReceiptReceiver) -> Result<Height, Problem> {
-    let receipt = tokio::time::timeout(RECEIPT_TIMEOUT, receipt).await.ok().and_then(Result::ok);
+async fn wait_for_height(receipt: PendingReceipt) -> Result<Height, Problem> {
+    let receipt = tokio::time::timeout(RECEIPT_TIMEOUT, receipt.wait_for_receipt()).await.ok().flatten();
     receipt.map(|receipt| receipt.height).ok_or_else(|| {
         let detail = format!("the request was not committed within {RECEIPT_TIMEOUT:?} and may still be");
         Problem::new(StatusCode::GATEWAY_TIMEOUT, detail)
@@ -57,6 +57,7 @@ async fn wait_for_height(receipt: ReceiptReceiver) -> Result<Height, Problem> {
 
 async fn advance_round(State(controls): State<Arc<TestControls>>) -> Result<Json<RoundReceipt>, Problem> {
     let gateway = &controls.gateway;
+    gateway.app_observer.recorder.record_beacon_use();
     gateway.chain_index.read_readiness().check_ready()?;
     let (round, receipt) = gateway.client.advance_round().map_err(convert_write_error)?;
     let height = wait_for_height(receipt).await?;

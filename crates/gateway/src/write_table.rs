@@ -7,10 +7,8 @@ use std::collections::{HashMap, VecDeque};
 
 use axum::http::StatusCode;
 use futures::FutureExt;
-use futures::future::Shared;
-use tokio::sync::oneshot;
 use wildgate_api::{Problem, ProblemCode, Receipt};
-use wildgate_client::WriteError;
+use wildgate_client::{PendingReceipt, WriteError};
 use wildgate_types::Round;
 
 use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
@@ -19,25 +17,25 @@ use crate::key_index::{IndexError, KeyIndex};
 /// More than the client's queue holds at 400 bytes a record.
 const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
 
-pub(crate) type ReceiptReceiver = oneshot::Receiver<wildgate_client::Receipt>;
-
 pub(crate) enum Admission {
     /// A retry of a write that is saved.
     Saved(Receipt),
     /// A retry of a write that may not be saved yet.
-    Pending(Shared<ReceiptReceiver>),
-    New(Shared<ReceiptReceiver>),
+    Pending(PendingReceipt),
+    New(PendingReceipt),
 }
 
 impl Admission {
     pub async fn receive_receipt(self) -> Result<Receipt, Problem> {
         match self {
             Self::Saved(receipt) => Ok(receipt),
-            Self::Pending(receipt) | Self::New(receipt) => receipt.await.map(convert_receipt).map_err(|_| {
-                create_unknown_outcome(
-                    "this gateway was superseded or stopped before the write was committed",
-                )
-            }),
+            Self::Pending(receipt) | Self::New(receipt) => {
+                receipt.wait_for_receipt().await.map(convert_receipt).ok_or_else(|| {
+                    create_unknown_outcome(
+                        "this gateway was superseded or stopped before the write was committed",
+                    )
+                })
+            }
         }
     }
 }
@@ -54,9 +52,9 @@ pub(crate) struct WriteTable {
     /// For the indexer, which then opens the index again.
     lookup_error: Option<IndexError>,
     /// The records' hash and the receipt of each keyed write in `unindexed`.
-    by_key: HashMap<ShortHash, (ShortHash, Shared<ReceiptReceiver>)>,
+    by_key: HashMap<ShortHash, (ShortHash, PendingReceipt)>,
     /// In the order of the client's queue, which is the order of the receipts.
-    unindexed: VecDeque<(NewWrite, Shared<ReceiptReceiver>)>,
+    unindexed: VecDeque<(NewWrite, PendingReceipt)>,
 }
 
 pub(crate) fn convert_receipt(receipt: wildgate_client::Receipt) -> Receipt {
@@ -78,7 +76,7 @@ impl WriteTable {
         &mut self,
         write: NewWrite,
         key: Option<&str>,
-        enqueue: impl FnOnce() -> Result<ReceiptReceiver, Problem>,
+        enqueue: impl FnOnce() -> Result<PendingReceipt, Problem>,
     ) -> Result<Admission, Problem> {
         if let Some(identity) = write.identity
             && let Some((records_hash, admission)) = self.find_write(identity.key_hash)?
@@ -89,7 +87,7 @@ impl WriteTable {
             return Err(create_key_conflict(key.unwrap_or_default(), admission));
         }
         self.check_capacity()?;
-        let receipt = enqueue()?.shared();
+        let receipt = enqueue()?;
         self.by_key.extend(
             write.identity.map(|identity| (identity.key_hash, (identity.records_hash, receipt.clone()))),
         );
@@ -129,21 +127,18 @@ impl WriteTable {
     /// Adds the writes that have their receipts to `update`, at most `limit`. Returns whether that was all.
     pub fn take_saved_writes(&mut self, update: &mut IndexUpdate, limit: usize) -> bool {
         for _ in 0..limit {
-            let Some(result) = self.unindexed.front().and_then(|(_, receipt)| receipt.clone().now_or_never())
-            else {
+            let Some(result) = self.unindexed.front().and_then(|(_, receipt)| receipt.get_result()) else {
                 return true;
             };
             let Some((write, _)) = self.unindexed.pop_front() else { return true };
             match result {
-                Ok(receipt) => {
+                Some(receipt) => {
                     update
                         .requests
                         .extend(write.identity.map(|identity| (identity, convert_receipt(receipt))));
                     update.draw_rounds.extend(write.draw_rounds);
                 }
-                Err(_) => {
-                    write.identity.iter().for_each(|identity| _ = self.by_key.remove(&identity.key_hash))
-                }
+                None => write.identity.iter().for_each(|identity| _ = self.by_key.remove(&identity.key_hash)),
             }
         }
         false
@@ -197,7 +192,7 @@ mod tests {
         wildgate_client::Receipt { first_position: Position(8), record_count: 1, height: Height(2) };
 
     /// The status that a write gets at once; 202 stands for a pending receipt.
-    fn admit_write(table: &mut WriteTable, key: &str, record: &str, queued: Option<ReceiptReceiver>) -> u16 {
+    fn admit_write(table: &mut WriteTable, key: &str, record: &str, queued: Option<PendingReceipt>) -> u16 {
         let identity = RequestIdentity {
             key_hash: ShortHash::hash_key(key),
             records_hash: ShortHash::hash_records([wildgate_types::merkle::hash_leaf(record.as_bytes())]),
@@ -220,7 +215,7 @@ mod tests {
             (WriteTable::default(), KeyIndex::open(&directory.path().join("index")).unwrap());
         table.set_index(Some(index.clone()));
         assert_eq!(admit_write(&mut table, "a", "1", None), 429);
-        let (reply, receiver) = oneshot::channel();
+        let (reply, receiver) = PendingReceipt::create_channel();
         assert_eq!(admit_write(&mut table, "a", "1", Some(receiver)), 202);
         let retry_write =
             |table: &mut WriteTable| ["1", "2"].map(|record| admit_write(table, "a", record, None));
@@ -228,7 +223,7 @@ mod tests {
 
         let mut update = IndexUpdate::default();
         assert!(table.take_saved_writes(&mut update, 10) && update.requests.is_empty());
-        reply.send(RECEIPT).unwrap();
+        reply.send_receipt(RECEIPT);
         assert!(table.take_saved_writes(&mut update, 10));
         assert_eq!(retry_write(&mut table), [202, 422]);
         index.write_update(&update, crate::key_index::tests::create_checkpoint(Height(2))).unwrap();

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use memchr::memmem;
 use wildgate_beacon::DrawRequest;
 use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT};
 use wildgate_types::merkle::{MerkleTree, hash_leaf};
@@ -11,7 +12,7 @@ use wildgate_types::{
 
 use crate::erasure::{build_shard_tree, encode_shards};
 use crate::layout::{Content, decode_payload, encode_payload};
-use crate::{MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan};
+use crate::{MAX_BATCH_CONTENT_BYTES, RecordFields, RecordFilter, Request, RequestSpan};
 
 /// What every position of a batch reads as if its writer's shards do not decode to its header.
 pub const PLACEHOLDER_RECORD: &[u8] = br#"{"kind":"wildgate.undecodable","data":null}"#;
@@ -180,6 +181,23 @@ impl DecodedBatch {
     /// The records at `indexes`, up to the end of the batch.
     pub fn list_range(&self, indexes: Range<usize>) -> impl Iterator<Item = &[u8]> {
         indexes.map_while(|index| self.get_record(index))
+    }
+
+    /// The indexes of the records from `first_index` on that pass `filter`, ascending.
+    pub fn list_matches(&self, first_index: usize, filter: &RecordFilter) -> impl Iterator<Item = usize> {
+        // A search of the whole text is several times faster than a look at each record.
+        let search = self.content.as_ref().zip(filter.list_labels().last());
+        let finder = search.map(|(content, label)| (content, memmem::Finder::new(label)));
+        let find_candidate = move |index: usize| match &finder {
+            Some((Content { bytes, offsets, .. }, finder)) => {
+                let start = *offsets.get(index)? as usize;
+                let offset = start + finder.find(&bytes[start..])?;
+                Some(index + offsets[index + 1..].partition_point(|&end| end as usize <= offset))
+            }
+            None => (index < self.record_count).then_some(index),
+        };
+        std::iter::successors(find_candidate(first_index), move |&index| find_candidate(index + 1))
+            .filter(|&index| self.get_record(index).is_some_and(|record| filter.is_match(record)))
     }
 
     pub fn list_requests(&self) -> &[RequestSpan] {

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use wildgate_payload::{Record, Request, SealError, SealedPayload, seal_batch};
-use wildgate_types::{Committee, ForcedOutcome, Round};
+use wildgate_payload::{Record, Request, SealError, SealedPayload};
+use wildgate_types::{ForcedOutcome, Round};
 
 use crate::forcing::list_draw_keys;
 use crate::queue::QueuedWrite;
@@ -38,11 +38,7 @@ pub struct SealedWrites<Reply> {
 }
 
 impl<Reply> SealJob<Reply> {
-    pub fn seal_writes(self, committee: &Committee) -> Result<SealedWrites<Reply>, SealError> {
-        self.seal_writes_with(|requests| seal_batch(committee, requests))
-    }
-
-    /// `seal_requests` replaces `seal_batch`, for a driver that models its cost and does not read payloads.
+    /// `seal_requests` is `seal_batch`, or a model of its cost.
     pub fn seal_writes_with(
         mut self,
         seal_requests: impl FnOnce(&[Request]) -> Result<SealedPayload, SealError>,

@@ -73,13 +73,13 @@ impl LoadedBatch {
         filter: &RecordFilter,
     ) -> impl Iterator<Item = usize> {
         let first_index = self.find_index(position);
-        let indexes = match kind {
-            EntryKind::Record => Either::Left(first_index..self.records.count_records()),
-            EntryKind::Draw => {
-                Either::Right(self.records.list_draw_indexes().skip_while(move |index| *index < first_index))
-            }
-        };
-        indexes.filter(|&index| self.records.get_record(index).is_some_and(|record| filter.is_match(record)))
+        match kind {
+            EntryKind::Record => Either::Left(self.records.list_matches(first_index, filter)),
+            EntryKind::Draw => Either::Right(self.records.list_draw_indexes().filter(move |&index| {
+                index >= first_index
+                    && self.records.get_record(index).is_some_and(|record| filter.is_match(record))
+            })),
+        }
     }
 }
 

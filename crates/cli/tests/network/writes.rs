@@ -176,6 +176,14 @@ fn full_queue_answers_429_and_never_saves_the_refused_write() {
 }
 
 #[test]
+fn draw_type_has_any_letter_case_and_is_stored_in_lowercase() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let draw = json!({"id": "roll", "round": 1_000_000, "type": "Integers", "min": 1, "max": 6, "count": 2});
+    network.submit_records("a", json!([{"kind": "roll", "data": null, "draw": draw}]));
+    assert_eq!(network.get_json("/v1/records")["records"][0]["draw"]["type"], "integers");
+}
+
+#[test]
 fn compressed_body_and_reserved_kind_are_refused_by_name() {
     let network = TestNetwork::start(&["--validators", "4"]);
     let url = network.read_descriptor().gateway_url;

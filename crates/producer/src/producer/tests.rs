@@ -290,7 +290,10 @@ impl Fixture {
     /// Runs the seal jobs of `output`, and returns the headers that are then sent.
     fn seal_batches(&mut self, output: Output<()>) -> Vec<SignedBatchHeader> {
         for job in output.seal_jobs {
-            self.producer.handle_sealed_writes(self.now, job.seal_writes(&self.committee).unwrap());
+            self.producer.handle_sealed_writes(
+                self.now,
+                job.seal_writes_with(|requests| seal_batch(&self.committee, requests)).unwrap(),
+            );
         }
         list_sent_batches(self.poll_output()).into_iter().map(|(_, signed)| signed).collect()
     }
