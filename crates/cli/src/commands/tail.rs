@@ -1,23 +1,31 @@
 //! `wildgate tail`.
 
 use std::io::{self, BufWriter, Write};
+use std::ops::Range;
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_sdk::Position;
+use wildgate_sdk::{Client, Position, RecordFilter, RecordStream, SavedRecord};
 
 use crate::gateway_arguments::GatewayArguments;
 
 const DEFAULT_BACKLOG_COUNT: u64 = 10;
+const PAGE_RECORD_COUNT: usize = 10_000;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The first position [default: the last 10 records]
+    /// The first position [default: the last 10 records, or 0 with --key or --kind]
     #[arg(long, value_name = "P")]
     from: Option<u64>,
     /// Exit after this many records
     #[arg(long, value_name = "N")]
-    limit: Option<u64>,
+    limit: Option<usize>,
+    /// Print only the records with this key
+    #[arg(long)]
+    key: Option<String>,
+    /// Print only the records of this kind
+    #[arg(long)]
+    kind: Option<String>,
     /// Exit at the present end of the log, instead of waiting for new records
     #[arg(long)]
     no_follow: bool,
@@ -29,14 +37,43 @@ pub struct Arguments {
 }
 
 pub async fn run_tail(arguments: Arguments) -> Result<ExitCode> {
-    let client = arguments.gateway.connect_client().await?;
+    let filter = RecordFilter { key: arguments.key.as_deref(), kind: arguments.kind.as_deref() };
+    let client = arguments.gateway.connect_client().await?.select_records(filter);
     let record_count = client.get_status().await?.record_count;
-    let from = arguments.from.unwrap_or(record_count.saturating_sub(DEFAULT_BACKLOG_COUNT));
-    let end = from.saturating_add(arguments.limit.unwrap_or(u64::MAX));
-    let end = if arguments.no_follow { end.min(record_count) } else { end };
-    let (mut stream, mut output) =
-        (client.follow_records(Position(from)), BufWriter::new(io::stdout().lock()));
-    for _ in from..end {
+    let is_filtered = arguments.key.is_some() || arguments.kind.is_some();
+    let default_from = if is_filtered { 0 } else { record_count.saturating_sub(DEFAULT_BACKLOG_COUNT) };
+    let (from, limit) = (arguments.from.unwrap_or(default_from), arguments.limit.unwrap_or(usize::MAX));
+    let mut output = BufWriter::new(io::stdout().lock());
+    if arguments.no_follow {
+        print_pages(&client, from..record_count, limit, &mut output).await?;
+    } else {
+        print_stream(client.follow_records(Position(from)), limit, &mut output).await?;
+    }
+    output.flush()?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// A filtered stream does not show that it has reached the end of the log, but an empty page does.
+async fn print_pages(
+    client: &Client,
+    mut positions: Range<u64>,
+    mut limit: usize,
+    output: &mut impl Write,
+) -> Result<()> {
+    while limit > 0 && !positions.is_empty() {
+        let records = client.read_records(Position(positions.start), limit.min(PAGE_RECORD_COUNT)).await?;
+        let Some(last) = records.last() else { break };
+        for record in records.iter().take_while(|record| record.position.0 < positions.end) {
+            print_record(record, output)?;
+        }
+        positions.start = last.position.0 + 1;
+        limit = limit.saturating_sub(records.len());
+    }
+    Ok(())
+}
+
+async fn print_stream(mut stream: RecordStream, limit: usize, output: &mut impl Write) -> Result<()> {
+    for _ in 0..limit {
         let record = match stream.take_buffered_record()? {
             Some(record) => record,
             None => {
@@ -44,9 +81,12 @@ pub async fn run_tail(arguments: Arguments) -> Result<ExitCode> {
                 stream.read_record().await?
             }
         };
-        // A raw line break in JSON is always whitespace between tokens.
-        writeln!(output, "{}", serde_json::to_string(&record)?.replace('\n', " "))?;
+        print_record(&record, output)?;
     }
-    output.flush()?;
-    Ok(ExitCode::SUCCESS)
+    Ok(())
+}
+
+fn print_record(record: &SavedRecord, output: &mut impl Write) -> Result<()> {
+    // A raw line break in JSON is always whitespace between tokens.
+    Ok(writeln!(output, "{}", serde_json::to_string(record)?.replace(['\r', '\n'], " "))?)
 }

@@ -37,6 +37,26 @@ fn submit_saves_a_file_in_order_and_tail_prints_it() {
 }
 
 #[test]
+fn tail_prints_only_the_selected_records() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let labels = [("bet", "a"), ("fold", "a"), ("bet", "a")].into_iter().chain([("bet", "b"); 20]);
+    let lines: String =
+        labels.map(|(kind, key)| format!("{{\"kind\":\"{kind}\",\"key\":\"{key}\",\"data\":0}}\n")).collect();
+    expect_success(submit_text(&network, &lines));
+    let list_positions = |options: &[&str]| -> Vec<u64> {
+        let output = network.run_successfully(&[&["tail"], options].concat());
+        output
+            .lines()
+            .map(|line| serde_json::from_str::<Value>(line).unwrap()["position"].as_u64().unwrap())
+            .collect()
+    };
+    assert_eq!(list_positions(&["--key", "a", "--no-follow"]), [0, 1, 2]);
+    assert_eq!(list_positions(&["--key", "a", "--kind", "bet", "--limit", "2"]), [0, 2]);
+    assert_eq!(list_positions(&["--kind", "bet", "--from", "1", "--limit", "2", "--no-follow"]), [2, 3]);
+    assert!(list_positions(&["--key", "c", "--no-follow"]).is_empty());
+}
+
+#[test]
 fn a_replayed_draw_has_the_same_outcome() {
     let network = TestNetwork::start(&["--validators", "4"]);
     let output = network.run_successfully(&["draw", "--shuffle", "52", "--count", "5", "--json"]);
