@@ -111,12 +111,16 @@ impl<'a> DrawInspector<'a> {
         }
     }
 
+    /// The draws whose outcome the app could not have from the gateway when it saved the record at `position`.
+    fn list_pending_draws(&self, scope: ScopeId, position: u64) -> impl Iterator<Item = &SavedDraw> {
+        let draws = self.pending.get(&scope).into_iter().flatten();
+        draws.filter(move |draw| !self.observed.was_round_served_before(draw.round, position))
+    }
+
     fn inspect_bet(&mut self, record: &LoggedRecord) {
         let Some(saved_count) = self.observed.find_count_at_last_attempt(record) else { return };
-        let Some(draw) = self.identify_scope(record.text).and_then(|scope| self.pending.get(&scope)?.first())
-        else {
-            return;
-        };
+        let Some(scope) = self.identify_scope(record.text) else { return };
+        let Some(&draw) = self.list_pending_draws(scope, record.position).next() else { return };
         if draw.position < saved_count && !self.observed.was_attempted_before(record, draw.position) {
             let bets = self.late_bets.entry(draw.position).or_default();
             if bets.len() < MAX_POSITION_COUNT {
@@ -138,9 +142,8 @@ impl<'a> DrawInspector<'a> {
             ready_height: timing.ready_height.unwrap_or(Height(u64::MAX)),
             shape: compute_fingerprint(format!("{kind:?} {:?} {}", request.kind, request.count).as_bytes()),
         };
-        let mut earlier_draws = self.pending.get(&scope).into_iter().flatten();
         if self.redraws.len() < MAX_FINDING_COUNT
-            && let Some(first) = earlier_draws.find(|first| self.is_redraw(first, &draw, timing.due_round))
+            && let Some(first) = self.find_repeated_draw(scope, &draw, timing)
         {
             let event = format!(
                 "The draw at position {} on round {} repeats the one at position {} on round {}, which was pending and overdue",
@@ -181,6 +184,12 @@ impl<'a> DrawInspector<'a> {
         }
     }
 
+    fn find_repeated_draw(&self, scope: ScopeId, draw: &SavedDraw, timing: DrawTiming) -> Option<SavedDraw> {
+        self.list_pending_draws(scope, draw.position)
+            .find(|first| self.is_redraw(first, draw, timing.due_round))
+            .copied()
+    }
+
     /// `first` is pending when `second` is saved. A draw of another shape has another purpose, and a round
     /// that is due is pending for a few heights even on a healthy network.
     fn is_redraw(&self, first: &SavedDraw, second: &SavedDraw, due_round: Option<Round>) -> bool {
@@ -195,6 +204,9 @@ impl<'a> DrawInspector<'a> {
                     || self.observed.measure_gap_ms(first.position, second.position) >= Some(OVERDUE_AGE_MS)
             }
         };
-        first.shape == second.shape && first.round < second.round && is_overdue
+        first.shape == second.shape
+            && first.round < second.round
+            && is_overdue
+            && !self.observed.are_awaited_together(first.position, second.position)
     }
 }

@@ -13,8 +13,8 @@ use crate::{LoggedRecord, ObservedRun, create_finding};
 const MIN_TIMEOUT_MS: u64 = 1_000;
 
 /// A saved write that no retry under its key has resolved.
-struct LostWrite {
-    positions: Range<u64>,
+pub(crate) struct LostWrite {
+    pub positions: Range<u64>,
     cause: LossCause,
     end_unix_ms: u64,
     /// The length of the log when the outcome became unknown.
@@ -128,7 +128,7 @@ impl<'a> LostReceipts<'a> {
     }
 }
 
-fn collect_unresolved_writes(run: &ObservedRun) -> BTreeMap<u64, LostWrite> {
+pub(crate) fn collect_unresolved_writes(run: &ObservedRun) -> BTreeMap<u64, LostWrite> {
     if !run.is_complete() {
         return BTreeMap::new();
     }

@@ -197,6 +197,37 @@ fn redraw_needs_an_overdue_draw_of_the_same_shape() {
 }
 
 #[test]
+fn draws_that_the_app_awaits_together_are_no_redraw() {
+    let read_first = |history: History| {
+        let (served, saved_count) = (0..1, history.count_records());
+        history.observe_on(GATEWAY, AppEvent::DrawsServed { positions: vec![served], saved_count })
+    };
+    let save_second = |history: History| history.save_draw(create_draw("b", 8), Some(6), None);
+    let first = History::default().save_draw(create_draw("a", 5), Some(4), None);
+    assert_eq!(read_first(save_second(first.clone())).list_findings(), []);
+    assert_eq!(read_first(save_second(read_first(first.clone()))).list_findings(), [(Redraw, vec![0, 1])]);
+
+    let (positions, cause) = (0..1, LossCause::Fault(1));
+    let loss = AppEvent::ReceiptLost { positions, key_hash: Some(0), cause, end_unix_ms: 0, saved_count: 1 };
+    let lost = read_first(save_second(first.observe_on(GATEWAY, loss))).read_back(0);
+    assert_eq!(lost.clone().list_findings(), [(Redraw, vec![0, 1])]);
+    assert_eq!(lost.observe_on(GATEWAY, AppEvent::RetryAnswered { key_hash: 0 }).list_findings(), []);
+}
+
+#[test]
+fn draw_is_not_pending_once_the_gateway_has_served_its_round() {
+    let list_findings = |round, saved_count| {
+        let history =
+            History::default().save_draw(create_draw("a", 5), Some(4), None).mark_order().save_bets(&[1]);
+        let event = AppEvent::SkippedRoundServed { round: Round(round), saved_count };
+        history.save_draw(create_draw("b", 8), Some(6), None).observe_on(GATEWAY, event).list_findings()
+    };
+    assert_eq!(list_findings(5, 1), []);
+    assert_eq!(list_findings(5, 2), [(BetAfterDraw, vec![0, 1])]);
+    assert_eq!(list_findings(4, 1), [(Redraw, vec![0, 2]), (BetAfterDraw, vec![0, 1])]);
+}
+
+#[test]
 fn bet_is_late_only_if_it_was_first_sent_after_the_draw_was_saved() {
     let save_draw =
         |history: History, ready_height| history.save_draw(create_draw("a", 5), Some(4), ready_height);

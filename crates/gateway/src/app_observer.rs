@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rangemap::RangeSet;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_node::{AppEvent, AppRecorder, LossCause, compute_fingerprint, get_unix_time_ms};
-use wildgate_types::Block;
+use wildgate_types::{Block, Round};
 
 use crate::write_table::{Admission, convert_receipt};
 
@@ -27,7 +27,8 @@ pub(crate) struct AppObserver {
     marked_draw_end: AtomicU64,
     /// Until this time, the first attempt of a write may be unrecorded.
     uncertain_until_unix_ms: AtomicU64,
-    served: Mutex<RangeSet<u64>>,
+    served_records: Mutex<RangeSet<u64>>,
+    served_draws: Mutex<RangeSet<u64>>,
 }
 
 /// Follows one attempt to write. Dropping it before `finish_attempt` means that the client has left.
@@ -56,7 +57,8 @@ impl AppObserver {
             draw_end: AtomicU64::new(0),
             marked_draw_end: AtomicU64::new(0),
             uncertain_until_unix_ms: uncertain_until_unix_ms.into(),
-            served: Mutex::default(),
+            served_records: Mutex::default(),
+            served_draws: Mutex::default(),
         })
     }
 
@@ -72,15 +74,38 @@ impl AppObserver {
     }
 
     pub fn observe_served(&self, positions: &[Range<u64>]) {
+        self.record_first_reads(&self.served_records, positions, |positions, saved_count| {
+            AppEvent::RecordsServed { positions, saved_count }
+        });
+    }
+
+    pub fn observe_served_draws(&self, positions: &[Range<u64>]) {
+        self.record_first_reads(&self.served_draws, positions, |positions, saved_count| {
+            AppEvent::DrawsServed { positions, saved_count }
+        });
+    }
+
+    pub fn observe_skipped_round(&self, round: Round) {
+        let saved_count = self.saved_count.load(Ordering::Relaxed);
+        self.recorder.record_event(AppEvent::SkippedRoundServed { round, saved_count });
+    }
+
+    /// Records an event for those of `positions` that are not in `served` yet.
+    fn record_first_reads(
+        &self,
+        served: &Mutex<RangeSet<u64>>,
+        positions: &[Range<u64>],
+        create_event: fn(Vec<Range<u64>>, u64) -> AppEvent,
+    ) {
         if !self.recorder.is_recording() {
             return;
         }
-        let mut served = self.served.lock();
+        let mut served = served.lock();
         let positions: Vec<_> = positions.iter().flat_map(|range| served.gaps(range)).collect();
         served.extend(positions.iter().cloned());
         if !positions.is_empty() {
             let saved_count = self.saved_count.load(Ordering::Relaxed);
-            self.recorder.record_event(AppEvent::RecordsServed { positions, saved_count });
+            self.recorder.record_event(create_event(positions, saved_count));
         }
     }
 

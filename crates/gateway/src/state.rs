@@ -105,7 +105,11 @@ impl LogSource for Gateway {
     }
 
     fn fetch_skipped_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
-        Box::pin(self.skipped_rounds.fetch_signature(round))
+        Box::pin(async move {
+            let signature = self.skipped_rounds.fetch_signature(round).await?;
+            self.app_observer.observe_skipped_round(round);
+            Some(signature)
+        })
     }
 
     fn get_closed_round(&self) -> Round {
@@ -114,6 +118,10 @@ impl LogSource for Gateway {
 
     fn observe_served(&self, positions: &[Range<u64>]) {
         self.app_observer.observe_served(positions);
+    }
+
+    fn observe_served_draws(&self, positions: &[Range<u64>]) {
+        self.app_observer.observe_served_draws(positions);
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

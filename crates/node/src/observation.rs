@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use wildgate_types::Peer;
+use wildgate_types::{Peer, Round};
 
 use crate::FaultId;
 
@@ -37,6 +37,10 @@ pub enum AppEvent {
     RetryAnswered { key_hash: u64 },
     /// The app read these positions from this gateway for the first time.
     RecordsServed { positions: Vec<Range<u64>>, saved_count: u64 },
+    /// The app asked this gateway for the state of the draws at these positions for the first time.
+    DrawsServed { positions: Vec<Range<u64>>, saved_count: u64 },
+    /// The app got the value of this round, which was not in the log, from the gateway's drand routes.
+    SkippedRoundServed { round: Round, saved_count: u64 },
     /// A fault refused or held an attempt to write the records with these `compute_fingerprint` values.
     WriteDeferred { fingerprints: Vec<u64>, saved_count: u64 },
     /// This gateway's records from `first_position` on were first sent when the log had `saved_count` records.

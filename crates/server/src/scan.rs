@@ -120,6 +120,9 @@ impl Scan {
             self.position = batch.get_end_position();
         }
         reader.source.observe_served(&served);
+        if self.kind == EntryKind::Draw {
+            reader.source.observe_served_draws(&served);
+        }
         Ok(entry_count)
     }
 }

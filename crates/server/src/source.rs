@@ -42,6 +42,9 @@ pub trait LogSource: History + Send + Sync + 'static {
     /// A response has the records or draws at `positions`, which ascend.
     fn observe_served(&self, _positions: &[Range<u64>]) {}
 
+    /// A request has asked for the state of the draws at `positions`, which ascend.
+    fn observe_served_draws(&self, _positions: &[Range<u64>]) {}
+
     /// Totals for `/metrics`. `behavior.censor` is rendered as `wildgate_behavior_total{name="censor"}`.
     fn list_counters(&self) -> BTreeMap<String, u64>;
 

@@ -153,6 +153,33 @@ fn correct_app_gets_no_finding() {
 }
 
 #[test]
+fn second_draw_is_a_redraw_only_if_the_app_waited_for_the_first() {
+    let run = Run::start(TestNetwork::new(), "faults = [{type = 'withhold_round'}]", &[]);
+    let network = &run.network;
+    let keys = ["awaited together", "read by position", "read in a list"];
+    let first_draws = keys.map(|key| {
+        let draw = create_draw(network, key, "1");
+        save_record(network, key, &draw);
+        draw
+    });
+    network.get_json("/v1/draws/1");
+    network.get_json("/v1/draws?from=2");
+    wait_until("the rounds are overdue", || {
+        network.get_json("/v1/status")["next_draw_round"].as_u64().unwrap()
+            > first_draws[2]["draw"]["round"].as_u64().unwrap() + 4
+    });
+    for key in keys {
+        save_record(network, &format!("{key} again"), &create_draw(network, key, "2"));
+    }
+    network.get_json("/v1/draws/0");
+    network.get_json("/v1/draws");
+    assert_eq!(
+        summarize_findings(&run.finish().report),
+        json!([["redraw", [1, 4], "withhold_round"], ["redraw", [2, 5], "withhold_round"]])
+    );
+}
+
+#[test]
 fn concurrent_attempts_with_one_key_resolve_each_other() {
     let run = Run::start(TestNetwork::new(), "faults = [{type = 'lose_response', probability = 0.5}]", &[]);
     // The gateway tells the operators of a draw before it admits it, so both attempts find the key new.

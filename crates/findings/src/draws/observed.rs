@@ -1,12 +1,13 @@
-//! When draws were saved and bets were first sent, and which faults met the draws.
+//! When draws were saved and first read, when bets were first sent, and which faults met the draws.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use wildgate_control::{FaultId, Role};
 use wildgate_node::{AppEvent, LossCause, Observation, compute_fingerprint};
-use wildgate_types::{Peer, ProducerId};
+use wildgate_types::{Peer, ProducerId, Round};
 
+use crate::lost_receipts::collect_unresolved_writes;
 use crate::{LoggedRecord, ObservedRun};
 
 /// Values for ranges of positions that do not overlap.
@@ -29,6 +30,12 @@ pub(super) struct ObservedDraws<'a> {
     admission_counts: BTreeMap<(ProducerId, u64), u64>,
     /// By fingerprint, the length of the log at the first attempt that a fault refused or held.
     deferral_counts: HashMap<u64, u64>,
+    /// By position, the length of the log when the app first asked for a draw's state.
+    read_counts: HashMap<u64, u64>,
+    /// The length of the log when the app first got the value of a round that was not in the log.
+    skipped_round_counts: HashMap<Round, u64>,
+    /// The writes whose receipt the app never got.
+    unresolved_writes: RangeMap<()>,
     save_times: RangeMap<u64>,
     round_faults: RangeMap<FaultId>,
     loss_faults: RangeMap<FaultId>,
@@ -40,11 +47,17 @@ impl<'a> ObservedDraws<'a> {
             run,
             admission_counts: BTreeMap::new(),
             deferral_counts: HashMap::new(),
+            read_counts: HashMap::new(),
+            skipped_round_counts: HashMap::new(),
+            unresolved_writes: RangeMap(BTreeMap::new()),
             save_times: RangeMap(BTreeMap::new()),
             round_faults: RangeMap(BTreeMap::new()),
             loss_faults: RangeMap(BTreeMap::new()),
         };
         run.observations.iter().for_each(|observation| observed.add_observation(observation));
+        for write in collect_unresolved_writes(run).values() {
+            observed.unresolved_writes.insert_first(&write.positions, ());
+        }
         if !run.is_complete() {
             observed.admission_counts.clear();
         }
@@ -61,6 +74,14 @@ impl<'a> ObservedDraws<'a> {
                 for fingerprint in fingerprints {
                     self.deferral_counts.entry(*fingerprint).or_insert(*saved_count);
                 }
+            }
+            AppEvent::DrawsServed { positions, saved_count } => {
+                for position in positions.iter().cloned().flatten() {
+                    self.read_counts.entry(position).or_insert(*saved_count);
+                }
+            }
+            AppEvent::SkippedRoundServed { round, saved_count } => {
+                self.skipped_round_counts.entry(*round).or_insert(*saved_count);
             }
             AppEvent::DrawsSaved { positions } => self.save_times.insert_first(positions, *unix_ms),
             AppEvent::RoundSelected { positions, fault_id } => {
@@ -85,6 +106,17 @@ impl<'a> ObservedDraws<'a> {
         self.deferral_counts
             .get(&compute_fingerprint(record.text))
             .is_some_and(|saved_count| *saved_count <= position)
+    }
+
+    /// Whether the app had the first draw's receipt, and began to wait for its outcome only after it had saved the second.
+    pub fn are_awaited_together(&self, first_position: u64, second_position: u64) -> bool {
+        self.read_counts.get(&first_position).is_some_and(|saved_count| *saved_count > second_position)
+            && self.unresolved_writes.get_value(first_position).is_none()
+    }
+
+    /// Whether the gateway gave the app the value of `round` before the record at `position` was saved.
+    pub fn was_round_served_before(&self, round: Round, position: u64) -> bool {
+        self.skipped_round_counts.get(&round).is_some_and(|saved_count| *saved_count <= position)
     }
 
     pub fn measure_gap_ms(&self, first_position: u64, second_position: u64) -> Option<u64> {
