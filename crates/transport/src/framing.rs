@@ -19,7 +19,7 @@ pub(crate) const MAX_CHUNK_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTE
 const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
 const CHUNK_PREFIX_BYTES: usize = size_of::<u16>();
 
-/// Operators send and receive only single signatures.
+/// Operators send and receive only single signatures, apart from the proof that closes a round on demand.
 const MAX_OPERATOR_FRAME_BYTES: usize = 1 << 10;
 /// The largest shard, which is a whole payload under full replication, or a segment of full blocks.
 const MAX_VALIDATOR_FRAME_BYTES: usize = 2 * MAX_BATCH_PAYLOAD_BYTES;
@@ -32,6 +32,10 @@ pub(crate) fn compute_frame_limit(committee: &Committee, sender: Peer, receiver:
         (Peer::Producer(_), Peer::Validator(_)) => {
             compute_shard_size(MAX_BATCH_PAYLOAD_BYTES, committee) * count_distinct_shards(committee)
                 + MAX_BATCH_OVERHEAD_BYTES
+        }
+        // The producer forwards a segment that it has received from a validator.
+        (Peer::Producer(_), Peer::Operator(_)) if committee.get_parameters().is_on_demand() => {
+            MAX_VALIDATOR_FRAME_BYTES
         }
         _ => MAX_OPERATOR_FRAME_BYTES,
     }

@@ -260,3 +260,14 @@ fn a_public_round_stays_refused_after_the_clock_steps_back() {
     check_rounds();
     assert!(network.get_json("/drand/public/latest")["round"].as_u64() >= Some(round));
 }
+
+/// The proof of a closure holds whole blocks. Many batches in a block enlarge it just as this header does.
+#[test]
+fn a_round_is_released_on_a_large_proof() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    network.run_successfully(&["force-draw", "--key", "a", "--outcome", &vec!["3"; 500].join(",")]);
+    let mut body = build_draw("a", get_next_draw_round(&network));
+    body["records"][0]["draw"]["count"] = json!(500);
+    let draw = resolve_draw(&network, post_draw(&network, 0, "", &body));
+    assert_eq!((&draw["status"], &draw["forced"]), (&json!("ready"), &json!(true)));
+}
