@@ -39,7 +39,7 @@ def test_each_operation_answers_as_documented(tmp_path: Path) -> None:
         descriptor = network.read_descriptor()
         document = read_json(f"{descriptor['control_url']}/openapi.json")
         validate(document)
-        assert not any(keyword in json.dumps(document) for keyword in ["oneOf", "anyOf"])
+        assert not any(keyword in json.dumps(document) for keyword in ["oneOf", "anyOf", '"uint'])
         operations = [
             (method, path, item[method])
             for method in METHOD_ORDER

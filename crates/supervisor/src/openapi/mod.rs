@@ -29,6 +29,13 @@ fn flatten_option(schema: &mut Schema) {
     }
 }
 
+/// OpenAPI has no unsigned formats, and generators take an unknown one for 32 bits.
+fn widen_unsigned(schema: &mut Schema) {
+    if schema.get("format").and_then(Value::as_str).is_some_and(|format| format.starts_with("uint")) {
+        schema.insert("format".into(), "int64".into());
+    }
+}
+
 struct DocumentBuilder {
     generator: SchemaGenerator,
     paths: Map<String, Value>,
@@ -120,6 +127,7 @@ pub(crate) fn build_openapi_document() -> Value {
     let mut settings = SchemaSettings::openapi3();
     settings.transforms.insert(0, Box::new(RecursiveTransform(flatten_union)));
     settings.transforms.insert(0, Box::new(RecursiveTransform(flatten_option)));
+    settings.transforms.push(Box::new(RecursiveTransform(widen_unsigned)));
     let mut builder = DocumentBuilder { generator: settings.into_generator(), paths: Map::new() };
     builder.add_routes();
     builder.add_test_control_routes();
