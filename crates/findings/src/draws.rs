@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use wildgate_control::{Finding, FindingName, FindingSettings};
 use wildgate_node::compute_fingerprint;
-use wildgate_payload::{RecordFields, RecordFilter, read_labels};
+use wildgate_payload::{LabelFilter, RecordFields, read_labels};
 use wildgate_types::{Height, Round};
 
 use self::observed::ObservedDraws;
@@ -33,7 +33,7 @@ struct SavedDraw {
 pub(crate) struct DrawInspector<'a> {
     settings: &'a FindingSettings,
     observed: ObservedDraws<'a>,
-    bet_filters: Vec<RecordFilter>,
+    bet_filters: Vec<LabelFilter>,
     /// The position of the first draw, by a hash of its scope and id.
     first_positions: HashMap<u64, u64>,
     pending: HashMap<ScopeId, Vec<SavedDraw>>,
@@ -49,7 +49,7 @@ impl<'a> DrawInspector<'a> {
         Self {
             settings,
             observed: ObservedDraws::new(run),
-            bet_filters: settings.bet_kinds.iter().map(|kind| RecordFilter::new(Some(kind), None)).collect(),
+            bet_filters: settings.bet_kinds.iter().map(|kind| LabelFilter::new(Some(kind), None)).collect(),
             first_positions: HashMap::new(),
             pending: HashMap::new(),
             ready_heights: BTreeSet::new(),

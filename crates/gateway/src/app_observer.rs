@@ -12,7 +12,7 @@ use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_node::{AppEvent, AppRecorder, LossCause, compute_fingerprint, get_unix_time_ms};
 use wildgate_types::{Block, Round};
 
-use crate::write_table::{Admission, convert_receipt};
+use crate::write_table::Admission;
 
 /// After a refusal that no fault caused, or a restart, a write may be a retry of an unrecorded attempt.
 const UNRECORDED_RETRY_PERIOD_MS: u64 = 30_000;
@@ -143,7 +143,7 @@ impl AppObserver {
     ) -> Option<Box<WriteWatch>> {
         self.watch_attempt(key, || match admission {
             Admission::New(receipt) => {
-                Some(receipt.clone().wait_for_receipt().map(|receipt| receipt.map(convert_receipt)).boxed())
+                Some(receipt.clone().wait_for_receipt().map(|receipt| receipt).boxed())
             }
             _ => None,
         })

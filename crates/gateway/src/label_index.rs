@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use fastbloom::BloomFilter;
 use parking_lot::{Mutex, RwLock};
-use wildgate_payload::{DecodedBatch, Record, RecordFilter, Request, SealedPayload, read_labels};
+use wildgate_payload::{DecodedBatch, LabelFilter, Record, Request, SealedPayload, read_labels};
 use wildgate_types::{Digest, Height, History, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -52,7 +52,7 @@ pub(crate) struct LabelIndex {
 
 impl LabelIndex {
     /// The first position from `position` on that is in a batch with a possible match, or beyond the index.
-    pub fn find_candidate(&self, position: Position, filter: &RecordFilter) -> Position {
+    pub fn find_candidate(&self, position: Position, filter: &LabelFilter) -> Position {
         if filter.is_empty() {
             return position;
         }
@@ -131,14 +131,14 @@ mod tests {
         let end_position = BATCH_COUNT * RECORDS_PER_BATCH;
         let mut false_count = 0;
         for position in (0..end_position).step_by(37) {
-            let filter = RecordFilter::new(Some("bet"), Some(&position.to_string()));
+            let filter = LabelFilter::new(Some("bet"), Some(&position.to_string()));
             assert_eq!(index.find_candidate(Position(position), &filter), Position(position));
             let candidate = index.find_candidate(Position(0), &filter).0;
             assert!(candidate <= position);
             false_count += u64::from(position - candidate >= RECORDS_PER_BATCH);
         }
         assert!(false_count < 40, "false_count is {false_count}");
-        let absent = RecordFilter::new(Some("other"), Some("absent"));
+        let absent = LabelFilter::new(Some("other"), Some("absent"));
         assert_eq!(index.find_candidate(Position(3), &absent), Position(end_position));
         assert_eq!(index.find_candidate(Position(end_position + 9), &absent), Position(end_position + 9));
     }

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use wildgate_api::Problem;
 use wildgate_client::Client;
 use wildgate_node::NodeReport;
-use wildgate_payload::{DecodedBatch, RecordFilter};
+use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_server::{ChainIndex, LatencyHistogram, LogSource, Store};
 use wildgate_types::{
     BatchHeader, Block, BlsSignature, CommitProof, Height, History, Position, ProducerId, Round,
@@ -100,7 +100,7 @@ impl LogSource for Gateway {
         })
     }
 
-    fn find_candidate(&self, position: Position, filter: &RecordFilter) -> Position {
+    fn find_candidate(&self, position: Position, filter: &LabelFilter) -> Position {
         self.labels.find_candidate(position, filter)
     }
 

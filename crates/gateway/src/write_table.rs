@@ -30,7 +30,7 @@ impl Admission {
         match self {
             Self::Saved(receipt) => Ok(receipt),
             Self::Pending(receipt) | Self::New(receipt) => {
-                receipt.wait_for_receipt().await.map(convert_receipt).ok_or_else(|| {
+                receipt.wait_for_receipt().await.ok_or_else(|| {
                     create_unknown_outcome(
                         "this gateway was superseded or stopped before the write was committed",
                     )
@@ -55,11 +55,6 @@ pub(crate) struct WriteTable {
     by_key: HashMap<ShortHash, (ShortHash, PendingReceipt)>,
     /// In the order of the client's queue, which is the order of the receipts.
     unindexed: VecDeque<(NewWrite, PendingReceipt)>,
-}
-
-pub(crate) fn convert_receipt(receipt: wildgate_client::Receipt) -> Receipt {
-    let wildgate_client::Receipt { first_position, record_count, height } = receipt;
-    Receipt { first_position, record_count, height }
 }
 
 impl WriteTable {
@@ -133,9 +128,7 @@ impl WriteTable {
             let Some((write, _)) = self.unindexed.pop_front() else { return true };
             match result {
                 Some(receipt) => {
-                    update
-                        .requests
-                        .extend(write.identity.map(|identity| (identity, convert_receipt(receipt))));
+                    update.requests.extend(write.identity.map(|identity| (identity, receipt)));
                     update.draw_rounds.extend(write.draw_rounds);
                 }
                 None => write.identity.iter().for_each(|identity| _ = self.by_key.remove(&identity.key_hash)),
@@ -188,8 +181,7 @@ mod tests {
 
     use super::*;
 
-    const RECEIPT: wildgate_client::Receipt =
-        wildgate_client::Receipt { first_position: Position(8), record_count: 1, height: Height(2) };
+    const RECEIPT: Receipt = Receipt { first_position: Position(8), record_count: 1, height: Height(2) };
 
     /// The status that a write gets at once; 202 stands for a pending receipt.
     fn admit_write(table: &mut WriteTable, key: &str, record: &str, queued: Option<PendingReceipt>) -> u16 {
@@ -200,7 +192,7 @@ mod tests {
         let write = NewWrite { identity: Some(identity), draw_rounds: Vec::new() };
         match table.admit_write(write, Some(key), || queued.ok_or(create_overload("full"))) {
             Ok(Admission::Saved(receipt)) => {
-                assert_eq!(receipt, convert_receipt(RECEIPT));
+                assert_eq!(receipt, RECEIPT);
                 200
             }
             Ok(Admission::Pending(_) | Admission::New(_)) => 202,

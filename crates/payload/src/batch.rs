@@ -12,7 +12,7 @@ use wildgate_types::{
 
 use crate::erasure::{build_shard_tree, encode_shards};
 use crate::layout::{Content, decode_payload, encode_payload};
-use crate::{MAX_BATCH_CONTENT_BYTES, RecordFields, RecordFilter, Request, RequestSpan};
+use crate::{LabelFilter, MAX_BATCH_CONTENT_BYTES, RecordFields, Request, RequestSpan};
 
 /// What every position of a batch reads as if its writer's shards do not decode to its header.
 pub const PLACEHOLDER_RECORD: &[u8] = br#"{"kind":"wildgate.undecodable","data":null}"#;
@@ -184,7 +184,7 @@ impl DecodedBatch {
     }
 
     /// The indexes of the records from `first_index` on that pass `filter`, ascending.
-    pub fn list_matches(&self, first_index: usize, filter: &RecordFilter) -> impl Iterator<Item = usize> {
+    pub fn list_matches(&self, first_index: usize, filter: &LabelFilter) -> impl Iterator<Item = usize> {
         // A search of the whole text is several times faster than a look at each record.
         let search = self.content.as_ref().zip(filter.list_labels().last());
         let finder = search.map(|(content, label)| (content, memmem::Finder::new(label)));

@@ -28,12 +28,12 @@ pub fn read_labels(record: &[u8]) -> [Option<Label<'_>>; 2] {
 
 /// The default passes every record.
 #[derive(Clone, Debug, Default)]
-pub struct RecordFilter {
+pub struct LabelFilter {
     /// The required labels, in the order of [`read_labels`].
     labels: [Option<Vec<u8>>; 2],
 }
 
-impl RecordFilter {
+impl LabelFilter {
     pub fn new(kind: Option<&str>, key: Option<&str>) -> Self {
         let build_label = |(name, value): (_, Option<&str>)| {
             Some(format!(r#""{name}":{}"#, serde_json::Value::from(value?)).into_bytes())

@@ -1,19 +1,12 @@
 //! What a client reports to its owner.
 
+pub use wildgate_api::Receipt;
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
-use wildgate_types::{CommittedSegment, Height, Position, Round, StoredPayload, ValidatorIndex, View};
+use wildgate_types::{CommittedSegment, Height, Round, StoredPayload, ValidatorIndex, View};
 
 use crate::{
     MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES, MAX_QUEUED_BYTES, MAX_ROUND_ADVANCE, ProducerPhase,
 };
-
-/// States that a request's records are in a block whose commit proof this client has verified.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Receipt {
-    pub first_position: Position,
-    pub record_count: u32,
-    pub height: Height,
-}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WriteError {

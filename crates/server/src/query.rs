@@ -7,7 +7,7 @@ use axum::extract::{FromRequestParts, Query};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use wildgate_api::Problem;
-use wildgate_payload::RecordFilter;
+use wildgate_payload::LabelFilter;
 
 const DEFAULT_LIMIT: u64 = 1_000;
 /// Longer waits are shortened, so that a request does not outlive the proxies on its path.
@@ -58,8 +58,8 @@ impl QueryParameters {
         Ok((self.parse_from()?, limit.min(max_limit as u64) as usize))
     }
 
-    pub fn parse_filter(&self) -> RecordFilter {
-        RecordFilter::new(self.get_value("kind"), self.get_value("key"))
+    pub fn parse_filter(&self) -> LabelFilter {
+        LabelFilter::new(self.get_value("kind"), self.get_value("key"))
     }
 
     /// A duration with a unit, or a number of seconds.

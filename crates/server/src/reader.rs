@@ -11,7 +11,7 @@ use futures::{FutureExt, Stream, TryStreamExt, stream};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 use wildgate_api::Problem;
-use wildgate_payload::{DecodedBatch, RecordFilter};
+use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_types::{BatchHeader, Block, Height, Position};
 
 use crate::budget::ResponseBudget;
@@ -70,7 +70,7 @@ impl LoadedBatch {
         &self,
         position: Position,
         kind: EntryKind,
-        filter: &RecordFilter,
+        filter: &LabelFilter,
     ) -> impl Iterator<Item = usize> {
         let first_index = self.find_index(position);
         match kind {
@@ -149,7 +149,7 @@ impl LogReader {
         &self,
         position: Position,
         kind: EntryKind,
-        filter: &RecordFilter,
+        filter: &LabelFilter,
         load_count: usize,
     ) -> impl Stream<Item = Result<LoadedBatch, Problem>> {
         let locate_batch = move |position| async move {
@@ -171,7 +171,7 @@ impl LogReader {
         &self,
         position: Position,
         kind: EntryKind,
-        filter: &RecordFilter,
+        filter: &LabelFilter,
     ) -> Result<Option<BatchLocation>, Problem> {
         let mut candidate = self.source.find_candidate(position, filter);
         while let Some(location) = self.locate_next_batch(candidate, kind).await? {

@@ -6,7 +6,7 @@ use std::pin::pin;
 use axum::body::Bytes;
 use futures::TryStreamExt;
 use wildgate_api::Problem;
-use wildgate_payload::RecordFilter;
+use wildgate_payload::LabelFilter;
 use wildgate_types::Position;
 
 use crate::ResponseEditor;
@@ -30,7 +30,7 @@ pub(crate) struct ScannedRecord<'a> {
 #[derive(Clone)]
 pub(crate) struct Scan {
     pub kind: EntryKind,
-    pub filter: RecordFilter,
+    pub filter: LabelFilter,
     /// The first position that has not been examined.
     pub position: Position,
     /// The most entries of one step.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use wildgate_api::{Draw, HeightSummary, Problem, Status};
-use wildgate_payload::{DecodedBatch, RecordFilter};
+use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_types::{BatchHeader, BlsSignature, Height, History, Position, Round};
 
 use crate::LatencyHistogram;
@@ -25,7 +25,7 @@ pub trait LogSource: History + Send + Sync + 'static {
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>>;
 
     /// A position from `position` on, such that no record in between passes `filter`.
-    fn find_candidate(&self, position: Position, _filter: &RecordFilter) -> Position {
+    fn find_candidate(&self, position: Position, _filter: &LabelFilter) -> Position {
         position
     }
 

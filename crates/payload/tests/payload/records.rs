@@ -131,7 +131,7 @@ proptest! {
     ) {
         let json = serde_json::json!({"kind": kind, "key": key, "data": {"key": other_key}});
         let record = Record::parse_json(json.to_string().as_bytes()).unwrap();
-        let is_match = |kind, key| RecordFilter::new(kind, key).is_match(record.as_bytes());
+        let is_match = |kind, key| LabelFilter::new(kind, key).is_match(record.as_bytes());
         prop_assert!(is_match(Some(&kind), key.as_deref()));
         prop_assert_eq!(is_match(Some(&other_kind), key.as_deref()), other_kind == kind);
         prop_assert_eq!(is_match(None, other_key.as_deref()), other_key.is_none() || other_key == key);
