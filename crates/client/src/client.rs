@@ -9,9 +9,9 @@ use tokio::sync::{Notify, mpsc, watch};
 use wildgate_consensus::Follower;
 use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
-use wildgate_producer::{Producer, ProducerConfig, WriteQueue};
+use wildgate_producer::{HeaderSigner, Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
-use wildgate_types::{ByteArray, Ed25519Signer, NodeKeys, Peer, ProducerId, Round, Tuning};
+use wildgate_types::{ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
 
 use crate::driver::{Clock, Driver, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
@@ -51,12 +51,12 @@ impl Client {
         let (transport, events) =
             Transport::start(committee.clone(), identity, &keys, addresses, None, faults)?;
         let fetcher = ShardFetcher::new(committee.clone(), transport.clone(), None);
-        let (clock, signer) = (Clock::start_now(), Ed25519Signer::new(&keys.ed25519));
+        let clock = Clock::start_now();
         let writes = Mutex::new(WriteQueue::new(follower.get_chain(), get_unix_time_ms()));
         let queue = Arc::new(SharedQueue { writes, wakeup: Notify::new() });
         let config = ProducerConfig {
             producer,
-            signer: Box::new(move |hash| signer.sign_digest(hash)),
+            signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: ByteArray(rand::random()),
             block_interval: tuning.block_interval,
         };

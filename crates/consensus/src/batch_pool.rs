@@ -123,7 +123,11 @@ mod tests {
         let signer =
             Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Producer(ProducerId(0))).ed25519);
         let signature = signer.sign_digest(&header.compute_hash(committee));
-        Batch { signed_header: SignedBatchHeader { header, signature }, shards: shards.into_shards() }
+        Batch {
+            signed_header: SignedBatchHeader { header, signature },
+            shards: shards.into_shards(),
+            writer_tags: Vec::new(),
+        }
     }
 
     #[test]

@@ -7,7 +7,7 @@ use wildgate_beacon::{BeaconLedger, EntryError, verify_entry};
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_BEACON_ENTRY_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{
     BatchError, BatchHeader, BatchNumber, Block, Committee, Digest, Epoch, Height, Position, ProducerId,
-    Rank, Round, ValidatorIndex, View,
+    Rank, Round, Shard, ValidatorIndex, View, WriterTagKey,
 };
 
 use crate::schedule::{Schedule, get_epoch_start, get_schedule_seed};
@@ -131,7 +131,7 @@ impl ChainState {
         if self.compute_leader(block.rank.view) != Some(block.proposer) {
             return Err(BlockError::Proposer { proposer: block.proposer, view: block.rank.view });
         }
-        self.create_branch(&[]).check_block(block)
+        self.create_branch(&[]).check_block(block, &Shortcuts::default())
     }
 
     pub(crate) fn check_parent(&self, block: &Block) -> Result<(), BlockError> {
@@ -169,6 +169,15 @@ fn advance_cursor(cursors: &mut [ProducerCursor], committee: &Committee, header:
         let next = BatchNumber { sequence: header.number.sequence.saturating_add(1), ..header.number };
         *cursor = ProducerCursor { next, last_hash: header.compute_hash(committee) };
     }
+}
+
+/// What spares a voter some of a block's signature checks. It never changes their result.
+#[derive(Default)]
+pub(crate) struct Shortcuts<'a> {
+    /// By writer.
+    pub tag_keys: &'a [WriterTagKey],
+    /// The voter's shard of each batch, with its tag.
+    pub shards: &'a [Shard],
 }
 
 /// What a child block is checked against.
@@ -222,7 +231,7 @@ impl Branch<'_> {
     }
 
     /// Checks the rank and the contents of a child of this branch.
-    pub fn check_block(mut self, block: &Block) -> Result<(), BlockError> {
+    pub fn check_block(mut self, block: &Block, shortcuts: &Shortcuts) -> Result<(), BlockError> {
         let committee = &self.chain.committee;
         let (rank, parent_rank) = (block.rank, block.parent_certificate.vote.rank);
         if !rank.is_successor_of(parent_rank) {
@@ -246,12 +255,13 @@ impl Branch<'_> {
             verify_entry(committee, entry)?;
             self.state.rounds.insert(entry.round);
         }
-        for batch in &block.batches {
+        for (index, batch) in block.batches.iter().enumerate() {
             let header = &batch.header;
             if !self.get_cursor(header.producer).is_some_and(|cursor| cursor.accepts_header(header)) {
                 return Err(BlockError::Sequence { producer: header.producer, number: header.number });
             }
-            batch.verify_signature(committee)?;
+            let tag = shortcuts.shards.get(index).map(|shard| shard.writer_tag).unwrap_or_default();
+            batch.verify_tag_or_signature(committee, shortcuts.tag_keys, &tag)?;
             for entry in header.beacon_entries.iter().filter(|entry| !self.contains_round(entry.round)) {
                 verify_entry(committee, entry)?;
             }

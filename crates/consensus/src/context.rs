@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_types::{Committee, ValidatorIndex, View};
+use wildgate_types::{Committee, ValidatorIndex, View, WriterTagKey};
 
 use crate::schedule::Schedule;
 use crate::timing::Timing;
@@ -12,6 +12,8 @@ use crate::timing::Timing;
 pub(crate) struct Context {
     pub committee: Arc<Committee>,
     pub index: ValidatorIndex,
+    /// By writer.
+    pub tag_keys: Vec<WriterTagKey>,
     /// See `Now::elapsed`.
     pub now: Duration,
     /// See `Now::unix_ms`.

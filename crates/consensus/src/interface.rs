@@ -6,7 +6,7 @@ use std::time::Duration;
 use wildgate_beacon::EntryError;
 use wildgate_types::{
     BatchError, Block, CertificateError, CommittedSegment, Committee, LogRecord, Message, Misconduct, Peer,
-    Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState,
+    Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState, WriterTagKey,
 };
 
 use crate::chain::{BlockError, ChainState};
@@ -15,6 +15,8 @@ pub struct ReplicaConfig {
     pub committee: Arc<Committee>,
     pub index: ValidatorIndex,
     pub signer: Box<dyn ShareSigner>,
+    /// By writer.
+    pub tag_keys: Vec<WriterTagKey>,
     pub tuning: Tuning,
     /// A value that this validator has never used before, so that old status replies do not count.
     pub nonce: u64,

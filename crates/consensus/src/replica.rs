@@ -62,7 +62,7 @@ pub struct Replica {
 // The interface.
 impl Replica {
     pub fn new(config: ReplicaConfig, restored: Restored, history: &dyn History, now: Now) -> Self {
-        let ReplicaConfig { committee, index, signer, tuning, nonce, is_first_start } = config;
+        let ReplicaConfig { committee, index, signer, tag_keys, tuning, nonce, is_first_start } = config;
         let Restored { chain, voting_state, uncommitted } = restored;
         let voting_state =
             voting_state.or_else(|| is_first_start.then(|| VotingState::create_genesis(&committee)));
@@ -96,6 +96,7 @@ impl Replica {
             context: Context {
                 committee,
                 index,
+                tag_keys,
                 now: now.elapsed,
                 unix_ms: now.unix_ms,
                 timing,

@@ -3,6 +3,7 @@
 use wildgate_types::{Block, BlockData, LogRecord, Message, Proposal, Rank, Shard, Vote, VoteData};
 
 use crate::certificates::Certificates;
+use crate::chain::Shortcuts;
 use crate::context::Context;
 use crate::effects::{Effects, Unsynced};
 use crate::interface::Violation;
@@ -154,7 +155,8 @@ fn check_contents(
     if shard_count != batch_count {
         return Err(Violation::ShardCount { rank: block.rank, shard_count, batch_count });
     }
-    certificates.create_branch(block.get_parent()).check_block(block)?;
+    let shortcuts = Shortcuts { tag_keys: &context.tag_keys, shards };
+    certificates.create_branch(block.get_parent()).check_block(block, &shortcuts)?;
     for (header, shard) in block.list_headers().zip(shards) {
         shard.verify_path(&context.committee, header, context.index)?;
     }

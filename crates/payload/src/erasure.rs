@@ -175,8 +175,8 @@ pub fn rebuild_shard(
         }
     });
     match tree {
-        Some(tree) => Shard { data: data.into(), path: tree.build_path(owned_index) },
-        None => Shard { data: Blob::default(), path: Vec::new() },
+        Some(tree) => Shard::new(data.into(), tree.build_path(owned_index)),
+        None => Shard::new(Blob::default(), Vec::new()),
     }
 }
 

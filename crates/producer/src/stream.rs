@@ -10,12 +10,27 @@ use std::time::Duration;
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::{MAX_IN_FLIGHT_BATCH_COUNT, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 use wildgate_types::{
-    Announcement, Batch, BatchHeader, BatchNumber, Committee, Digest, Ed25519Signature, ProducerId,
-    SignedBatchHeader,
+    Announcement, Batch, BatchHeader, BatchNumber, Committee, Digest, Ed25519Signature, Ed25519Signer,
+    NodeKeys, Peer, ProducerId, SignedBatchHeader, WriterTagKey,
 };
 
-/// Signs the hash of a batch header with the writer's key.
-pub type HeaderSigner = Box<dyn Fn(&Digest) -> Ed25519Signature + Send>;
+/// A writer's keys.
+pub struct HeaderSigner {
+    /// Signs the hash of a batch header.
+    pub sign_hash: Box<dyn Fn(&Digest) -> Ed25519Signature + Send>,
+    /// By validator.
+    pub tag_keys: Vec<WriterTagKey>,
+}
+
+impl HeaderSigner {
+    pub fn new(committee: &Committee, producer: ProducerId, keys: &NodeKeys) -> Self {
+        let signer = Ed25519Signer::new(&keys.ed25519);
+        Self {
+            sign_hash: Box::new(move |hash| signer.sign_digest(hash)),
+            tag_keys: WriterTagKey::derive_keys(committee, Peer::Producer(producer), keys),
+        }
+    }
+}
 
 pub(crate) struct InFlightBatch<Attachment> {
     pub batch: Batch,
@@ -109,8 +124,12 @@ impl<Attachment> BatchStream<Attachment> {
         let hash = header.compute_hash(&self.committee);
         self.previous = hash;
         self.next_number.sequence += 1;
-        let signed_header = SignedBatchHeader { header, signature: (self.signer)(&hash) };
-        let batch = Batch { signed_header, shards: sealed.shards.into_shards() };
+        let signature = (self.signer.sign_hash)(&hash);
+        let batch = Batch {
+            signed_header: SignedBatchHeader { header, signature },
+            shards: sealed.shards.into_shards(),
+            writer_tags: self.signer.tag_keys.iter().map(|key| key.compute_tag(&hash, &signature)).collect(),
+        };
         self.in_flight.push_back(InFlightBatch { batch, send_time: now, hash, attachment });
         &self.in_flight[self.in_flight.len() - 1]
     }
@@ -141,22 +160,16 @@ impl<Attachment> BatchStream<Attachment> {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{ByteArray, Ed25519Signer, NodeKeys, Parameters, Peer, generate_genesis};
+    use wildgate_types::{ByteArray, Parameters, generate_genesis};
 
     use super::*;
 
     fn create_stream(nonce: u8, committed_generation: u64) -> BatchStream<u32> {
         let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
-        let signer =
-            Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Producer(ProducerId(0))).ed25519);
+        let keys = NodeKeys::derive_from_seed(1, Peer::Producer(ProducerId(0)));
         let committee = Arc::new(Committee::new(genesis).unwrap());
-        BatchStream::new(
-            committee,
-            ProducerId(0),
-            Box::new(move |hash| signer.sign_digest(hash)),
-            ByteArray([nonce; 32]),
-            committed_generation,
-        )
+        let signer = HeaderSigner::new(&committee, ProducerId(0), &keys);
+        BatchStream::new(committee, ProducerId(0), signer, ByteArray([nonce; 32]), committed_generation)
     }
 
     fn sign_header(stream: &mut BatchStream<u32>, payload_size: u32) -> BatchHeader {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wildgate_types::{
     AggregateClaim, BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, Genesis, GenesisOperator,
     GenesisValidator, GenesisWriter, OperatorIndex, Peer, ProducerId, Round, ShareSigner, SignatureScheme,
-    SignerSet, ValidatorIndex, hash_parts, hash_round,
+    SignerSet, ValidatorIndex, WriterTagKey, hash_parts, hash_round,
 };
 
 use crate::ClusterConfig;
@@ -54,6 +54,10 @@ pub(crate) fn sign_round(seed: u64, round: Round) -> BlsSignature {
 pub(crate) fn is_aggregate_valid(message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
     let tags = signers.iter().map(|signer| compute_tag(Peer::Validator(signer), message));
     tags.reduce(u64::wrapping_add).map(encode_tag) == Some(*signature)
+}
+
+pub(crate) fn create_tag_key(producer: ProducerId, validator: ValidatorIndex) -> WriterTagKey {
+    WriterTagKey::new(&hash_parts(&[&producer.0.to_le_bytes(), &validator.0.to_le_bytes()]))
 }
 
 pub struct CheapSigner(pub ValidatorIndex);

@@ -99,10 +99,7 @@ fn create_message(nonce: u64) -> Message {
 
 fn create_large_message(request_id: u64, byte_count: usize) -> Message {
     let data: Vec<u8> = (0..byte_count).map(|index| (index % 251) as u8).collect();
-    Message::ShardResponse {
-        request_id,
-        blocks: vec![(Height(1), vec![Shard { data: data.into(), path: vec![] }])],
-    }
+    Message::ShardResponse { request_id, blocks: vec![(Height(1), vec![Shard::new(data.into(), vec![])])] }
 }
 
 #[tokio::test]

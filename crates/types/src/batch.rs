@@ -13,7 +13,7 @@ use crate::limits::{
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
     BeaconEntry, Blob, Committee, Digest, Domain, Ed25519Signature, FormatVersion, Height, ProducerId, Round,
-    ValidatorIndex,
+    ValidatorIndex, WriterTag, WriterTagKey,
 };
 
 /// A batch's index in its producer's stream. Generations start at 1.
@@ -205,6 +205,21 @@ impl SignedBatchHeader {
             committee.get_scheme().verify_writer(producer, &header.compute_hash(committee), &self.signature);
         is_valid.then_some(()).ok_or(BatchError::Signature { producer, number })
     }
+
+    /// The same, but a valid `tag` under the writer's element of `tag_keys` stands for the signature's check.
+    pub fn verify_tag_or_signature(
+        &self,
+        committee: &Committee,
+        tag_keys: &[WriterTagKey],
+        tag: &WriterTag,
+    ) -> Result<(), BatchError> {
+        let Self { header, signature } = self;
+        let key = tag_keys.get(header.producer.to_usize());
+        if key.is_some_and(|key| key.verify_tag(&header.compute_hash(committee), signature, tag)) {
+            return header.check_fields(committee);
+        }
+        self.verify_signature(committee)
+    }
 }
 
 /// One validator's part of a batch, with its path to the header's `shards_root`.
@@ -212,9 +227,16 @@ impl SignedBatchHeader {
 pub struct Shard {
     pub data: Blob,
     pub path: Vec<Digest>,
+    /// The writer's tag for the shard's owner. Only a proposal encodes it.
+    #[borsh(skip)]
+    pub writer_tag: WriterTag,
 }
 
 impl Shard {
+    pub fn new(data: Blob, path: Vec<Digest>) -> Self {
+        Self { data, path, writer_tag: WriterTag::default() }
+    }
+
     pub fn verify_path(
         &self,
         committee: &Committee,
@@ -239,13 +261,15 @@ pub fn count_distinct_shards(committee: &Committee) -> usize {
 pub struct ShardSet {
     shards: Vec<Blob>,
     tree: MerkleTree,
+    /// By validator.
+    writer_tags: Vec<WriterTag>,
 }
 
 impl ShardSet {
     /// `shards` must not be empty.
     pub fn new(shards: Vec<Blob>) -> Self {
         let tree = MerkleTree::new(shards.iter().map(|shard| hash_leaf(shard)).collect());
-        Self { shards, tree }
+        Self { shards, tree, writer_tags: Vec::new() }
     }
 
     pub fn get_root(&self) -> Digest {
@@ -258,7 +282,8 @@ impl ShardSet {
 
     pub fn build_shard(&self, owner: ValidatorIndex) -> Shard {
         let index = owner.to_usize() % self.shards.len();
-        Shard { data: self.shards[index].clone(), path: self.tree.build_path(index) }
+        let writer_tag = self.writer_tags.get(owner.to_usize()).copied().unwrap_or_default();
+        Shard { data: self.shards[index].clone(), path: self.tree.build_path(index), writer_tag }
     }
 
     pub fn into_shards(self) -> Vec<Blob> {
@@ -270,12 +295,15 @@ impl ShardSet {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Batch {
     pub signed_header: SignedBatchHeader,
-    #[borsh(deserialize_with = "decode_batch_shards")]
+    #[borsh(deserialize_with = "decode_validator_list")]
     pub shards: Vec<Blob>,
+    /// By validator. The leader passes each on, and cannot check it.
+    #[borsh(deserialize_with = "decode_validator_list")]
+    pub writer_tags: Vec<WriterTag>,
 }
 
-fn decode_batch_shards(reader: &mut impl std::io::Read) -> std::io::Result<Vec<Blob>> {
-    decode_bounded_list(reader, MAX_VALIDATOR_COUNT, Blob::deserialize_reader)
+fn decode_validator_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
+    decode_bounded_list(reader, MAX_VALIDATOR_COUNT, T::deserialize_reader)
 }
 
 impl Batch {
@@ -286,7 +314,7 @@ impl Batch {
         let is_well_formed = self.shards.len() == count_distinct_shards(committee)
             && self.shards.iter().all(|shard| shard.len() == shard_size);
         is_well_formed
-            .then(|| ShardSet::new(self.shards.clone()))
+            .then(|| ShardSet { writer_tags: self.writer_tags.clone(), ..ShardSet::new(self.shards.clone()) })
             .filter(|shards| shards.get_root() == header.shards_root)
             .ok_or(BatchError::Shards { producer: header.producer, number: header.number })
     }

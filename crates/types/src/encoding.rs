@@ -104,6 +104,7 @@ pub enum Domain {
     BeaconValue,
     Schedule,
     Draw,
+    WriterTagKey,
 }
 
 /// SHA-256 of the concatenation of `parts`.

@@ -22,6 +22,7 @@ mod message;
 mod signature;
 mod tuning;
 mod voting_keys;
+mod writer_tag;
 
 pub use batch::*;
 pub use beacon::*;
@@ -40,3 +41,4 @@ pub use message::*;
 pub use signature::*;
 pub use tuning::*;
 pub use voting_keys::VoteSigner;
+pub use writer_tag::*;

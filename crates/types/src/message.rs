@@ -101,6 +101,17 @@ fn decode_block_shards(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {
     decode_bounded_list(reader, MAX_BLOCK_BATCH_COUNT, Shard::deserialize_reader)
 }
 
+fn encode_tagged_shards(shards: &Vec<Shard>, writer: &mut impl io::Write) -> io::Result<()> {
+    shards.serialize(writer)?;
+    shards.iter().try_for_each(|shard| shard.writer_tag.serialize(writer))
+}
+
+fn decode_tagged_shards(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {
+    let shards = decode_block_shards(reader)?;
+    let add_tag = |shard| Ok(Shard { writer_tag: <_>::deserialize_reader(reader)?, ..shard });
+    shards.into_iter().map(add_tag).collect()
+}
+
 fn decode_shards_by_height(reader: &mut impl io::Read) -> io::Result<Vec<(Height, Vec<Shard>)>> {
     decode_bounded_list(reader, MAX_SHARD_REQUEST_HEIGHT_COUNT, |reader| {
         Ok((Height::deserialize_reader(reader)?, decode_block_shards(reader)?))
@@ -111,7 +122,7 @@ fn decode_shards_by_height(reader: &mut impl io::Read) -> io::Result<Vec<(Height
 pub struct Proposal {
     pub block: Block,
     /// The receiver's shard of each batch.
-    #[borsh(deserialize_with = "decode_block_shards")]
+    #[borsh(serialize_with = "encode_tagged_shards", deserialize_with = "decode_tagged_shards")]
     pub shards: Vec<Shard>,
     /// The leader's own vote. The connection authenticates the proposal, so this is verified only
     /// when it is evidence of a double proposal.

@@ -1,7 +1,7 @@
 //! The lists whose elements are several times larger in memory than on the wire have a length limit.
 
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT, MAX_VALIDATOR_COUNT};
-use wildgate_types::{Batch, Blob, Height, Message, Proposal, Shard, encode_value};
+use wildgate_types::{Batch, Blob, ByteArray, Height, Message, Proposal, Shard, encode_value};
 
 /// The value whose encoding is all zeros: its lists are empty and its options absent.
 fn create_empty<T: borsh::BorshDeserialize>() -> T {
@@ -13,6 +13,14 @@ fn check_limit(max_count: usize, create_message: impl Fn(usize) -> Message) {
     assert_eq!(decode(max_count).unwrap(), create_message(max_count));
     let error = decode(max_count + 1).unwrap_err().to_string();
     assert!(error.contains(&format!("the limit is {max_count}")), "{error}");
+}
+
+#[test]
+fn only_a_proposal_encodes_the_tags_of_its_shards() {
+    let shard = Shard { writer_tag: ByteArray([7; 16]), ..create_empty() };
+    assert_eq!(encode_value(&shard), [0; 8]);
+    let proposal = Proposal { shards: vec![shard, create_empty()], ..create_empty() };
+    assert_eq!(borsh::from_slice::<Proposal>(&encode_value(&proposal)).unwrap(), proposal);
 }
 
 #[test]

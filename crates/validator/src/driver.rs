@@ -16,6 +16,7 @@ use wildgate_transport::{Event as TransportEvent, Poller};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
     BlockData, CommittedSegment, Committee, Message, Peer, SyncResponse, ValidatorIndex, VoteSigner,
+    WriterTagKey,
 };
 
 use crate::Validator;
@@ -73,6 +74,7 @@ pub(crate) fn create_participant(
             VoteSigner::new(committee.get_format_version(), &config.keys.bls)
                 .context("keys.bls is not a valid secret key")?,
         ),
+        tag_keys: WriterTagKey::derive_keys(committee, Peer::Validator(index), &config.keys),
         tuning: config.tuning,
         nonce: rand::random(),
         is_first_start: config.is_first_start,

@@ -66,6 +66,6 @@ impl<'a> SingleShardEncoder<'a> {
         let mut data = sum.into_flattened();
         data.copy_within(aligned_offset..aligned_offset + tail_symbol_count, packed_offset);
         data.truncate(shard_size);
-        Shard { data: data.into(), path: payload.shard_tree.build_path(self.shard_index) }
+        Shard::new(data.into(), payload.shard_tree.build_path(self.shard_index))
     }
 }

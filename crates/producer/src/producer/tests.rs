@@ -1,8 +1,8 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, CommitProof, Ed25519Signer, Epoch, Evidence, FormatVersion, NodeKeys,
-    OperatorSignature, Parameters, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet,
-    TimeoutCertificate, VoteSigner, WriterClock, generate_genesis,
+    AggregateSignature, CommitProof, Epoch, Evidence, FormatVersion, NodeKeys, OperatorSignature, Parameters,
+    QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, TimeoutCertificate, VoteSigner,
+    WriterClock, generate_genesis,
 };
 
 use super::*;
@@ -37,10 +37,10 @@ impl Fixture {
             producer.0 + 1,
         );
         let (committee, now) = (Arc::new(Committee::new(genesis).unwrap()), create_time(Duration::ZERO));
-        let signer = Ed25519Signer::new(&NodeKeys::derive_from_seed(SEED, Peer::Producer(producer)).ed25519);
+        let keys = NodeKeys::derive_from_seed(SEED, Peer::Producer(producer));
         let config = ProducerConfig {
             producer,
-            signer: Box::new(move |hash| signer.sign_digest(hash)),
+            signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: Digest::default(),
             block_interval: INTERVAL,
         };

@@ -226,7 +226,11 @@ impl Cluster {
 
     /// The signature checks of all nodes that would each cost a pairing with real keys.
     pub fn count_pairings(&self) -> u64 {
-        self.operations.read_counts().get_count(Operation::Pairing)
+        self.count_operations(Operation::Pairing)
+    }
+
+    pub fn count_operations(&self, operation: Operation) -> u64 {
+        self.operations.read_counts().get_count(operation)
     }
 
     /// The pairing checks of the process at `endpoint` in the handling of inputs, across its restarts.

@@ -9,7 +9,9 @@ use std::time::Duration;
 use rand::Rng;
 use wildgate_consensus::{Follower, Input};
 use wildgate_payload::{Record, Request, SealedPayload};
-use wildgate_producer::{ChainEvent, Commit, Output, Producer, ProducerConfig, Receipt, SealJob, WriteQueue};
+use wildgate_producer::{
+    ChainEvent, Commit, HeaderSigner, Output, Producer, ProducerConfig, Receipt, SealJob, WriteQueue,
+};
 use wildgate_types::{
     Blob, ByteArray, Committee, Digest, Height, Peer, ProducerId, Round, ShardSet, compute_shard_size,
     count_distinct_shards,
@@ -19,7 +21,7 @@ use super::Cluster;
 use super::threads::{Effect, Work};
 use crate::checkers::{LivenessGoal, RequestTimes};
 use crate::network::Event;
-use crate::scheme::sign_digest;
+use crate::scheme::{create_tag_key, sign_digest};
 use crate::{Endpoint, Operation};
 
 /// Of the mean size in the benchmark's `mixed` workload.
@@ -80,9 +82,11 @@ impl Cluster {
             hash_sender.send(*hash).expect("the receiver lives as long as the producer");
             sign_digest(Peer::Producer(id), hash)
         };
+        let tag_keys =
+            self.committee.list_validators().map(|validator| create_tag_key(id, validator)).collect();
         let config = ProducerConfig {
             producer: id,
-            signer: Box::new(sign_header),
+            signer: HeaderSigner { sign_hash: Box::new(sign_header), tag_keys },
             nonce: ByteArray(self.generator.random()),
             block_interval: self.config.tuning.block_interval,
         };

@@ -6,7 +6,8 @@ use rand::Rng;
 use wildgate_adversary::Participant;
 use wildgate_consensus::{Envelope, Event, Input, Now, Output, Phase, ReplicaConfig};
 use wildgate_types::{
-    CommittedSegment, Committee, Height, Hostility, LogRecord, Message, Peer, ValidatorIndex, VotingState,
+    CommittedSegment, Committee, Height, Hostility, LogRecord, Message, Peer, ProducerId, ValidatorIndex,
+    VotingState,
 };
 
 use super::threads::Work;
@@ -15,7 +16,7 @@ use crate::checkers::{LivenessGoal, require_condition};
 use crate::disk::Disk;
 use crate::mutation::mutate_message;
 use crate::network::Event::Input as InputEvent;
-use crate::scheme::{CountingSigner, read_prefix};
+use crate::scheme::{CountingSigner, create_tag_key, read_prefix};
 use crate::{CheapSigner, DiskFault, Endpoint, Invariant, LocalDelay};
 
 /// A point in the handling of the next output that has a vote, a proposal or a timeout.
@@ -69,6 +70,7 @@ fn is_view_change_message(message: &Message) -> bool {
 impl Cluster {
     pub(super) fn start_validator(&mut self, endpoint: Endpoint, is_first_start: bool) {
         let process = &mut self.validators[endpoint];
+        let producers = (0..self.config.producer_count as u16).map(ProducerId);
         let config = ReplicaConfig {
             committee: self.committee.clone(),
             index: process.index,
@@ -76,6 +78,7 @@ impl Cluster {
                 signer: CheapSigner(process.index),
                 operations: self.operations.clone(),
             }),
+            tag_keys: producers.map(|producer| create_tag_key(producer, process.index)).collect(),
             tuning: self.config.tuning,
             nonce: self.generator.random(),
             is_first_start,

@@ -9,5 +9,6 @@ mod random_forgeries;
 mod recovery;
 mod safety;
 mod seeds;
+mod signature_checks;
 mod support;
 mod view_changes;

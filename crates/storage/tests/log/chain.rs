@@ -34,7 +34,7 @@ fn create_batch() -> SignedBatchHeader {
 
 /// Differs for every block.
 pub fn build_data(block: &Block) -> Option<BlockData> {
-    let shard = Shard { data: block.compute_hash().0.repeat(4).into(), path: vec![block.get_parent()] };
+    let shard = Shard::new(block.compute_hash().0.repeat(4).into(), vec![block.get_parent()]);
     (!block.batches.is_empty()).then(|| BlockData::Shards(vec![shard]))
 }
 
