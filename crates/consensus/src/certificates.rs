@@ -194,11 +194,31 @@ impl Certificates {
         let is_verified = certificate == self.get_highest() || self.target.as_deref() == Some(certificate);
         let certificate = if is_verified {
             Verified::assume_verified(certificate.clone())
+        } else if self.ends_epoch(&certificate.vote)
+            && let Some(certificate) = self.verify_with_parent(certificate)
+        {
+            certificate
         } else {
             certificate.verify_quorum(&self.committee)?
         };
         self.apply_certificate(certificate, effects);
         Ok(())
+    }
+
+    /// Verifies both certificates of a commit proof in one pairing check. `None` if either is invalid, or if
+    /// only `certificate` needs a check.
+    fn verify_with_parent(&mut self, certificate: &QuorumCertificate) -> Option<Verified<QuorumCertificate>> {
+        let node = self.tree.get_node_mut(&certificate.vote.block)?;
+        let parent = &node.block.parent_certificate;
+        if certificate.vote.get_committed_height() <= Some(self.chain.get_height())
+            || node.is_parent_certified.is_some()
+            || parent == self.safety.get_highest_certificate()
+        {
+            return None;
+        }
+        let certificate = certificate.verify_with_parent(parent, &self.committee)?;
+        node.is_parent_certified = Some(true);
+        Some(certificate)
     }
 
     /// Records `certificate`, and commits if that needs no further pairing check or ends the epoch.
@@ -307,9 +327,13 @@ impl Certificates {
         self.verify_deferred_above(Rank::default(), effects);
     }
 
-    /// Brings the committed chain up to date, normally with two pairing checks. Returns whether it has grown.
+    /// Brings the committed chain up to date, normally with one pairing check. Returns whether it has grown.
     pub fn verify_commit(&mut self, effects: &mut Effects) -> bool {
         let previous_height = self.chain.get_height();
+        let deferred = self.safety.get_highest_deferred().cloned();
+        if let Some(certificate) = deferred.and_then(|certificate| self.verify_with_parent(&certificate)) {
+            self.apply_certificate(certificate, effects);
+        }
         self.verify_deferred(effects);
         self.commit_with(&Verified::assume_verified(self.get_highest().clone()), effects);
         self.chain.get_height() > previous_height

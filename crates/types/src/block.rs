@@ -100,6 +100,9 @@ impl CommitProof {
         let Self { child, certificate } = self;
         check_link(child, certificate)?;
         certificate.vote.get_committed_height().ok_or(SegmentError::NotCommitted(certificate.vote.height))?;
+        if certificate.verify_with_parent(&child.parent_certificate, committee).is_some() {
+            return Ok(());
+        }
         for certificate in [&child.parent_certificate, certificate] {
             let height = certificate.vote.height;
             certificate

@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Deref;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlsSignature, Committee, Digest, Domain, Epoch, Height, Rank, ValidatorIndex, View};
+use crate::{
+    AggregateClaim, BlsSignature, Committee, Digest, Domain, Epoch, Height, Rank, ValidatorIndex, View,
+};
 
 /// A bitmap of validators: validator `i` is bit `i % 8` of byte `i / 8`, least significant bit first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -160,6 +162,17 @@ impl QuorumCertificate {
             )?;
         }
         Ok(Verified(self.clone()))
+    }
+
+    /// Verifies this certificate and `parent` in one pairing check. `None` does not tell which is invalid, and
+    /// the certificate of height 0 counts as invalid.
+    pub fn verify_with_parent(&self, parent: &Self, committee: &Committee) -> Option<Verified<Self>> {
+        let [parent_claim, claim] = [parent, self].map(|Self { vote, aggregate }| {
+            aggregate.check_signers(committee, committee.get_quorum()).ok()?;
+            let AggregateSignature { signers, signature } = aggregate;
+            Some(AggregateClaim { message: vote.hash_message(committee), signers, signature })
+        });
+        committee.get_scheme().verify_claims(&[parent_claim?, claim?]).then(|| Verified(self.clone()))
     }
 }
 

@@ -162,6 +162,25 @@ fn certificate_is_valid_only_for_its_network_and_domain() {
 }
 
 #[test]
+fn one_check_of_two_certificates_needs_both() {
+    for version in VERSIONS {
+        let committee = Committee::new(create_genesis(version, 0)).unwrap();
+        let [first, second, minority] = [&[0, 1, 2, 3, 4, 5, 6][..], &[3, 4, 5, 6, 7, 8, 9], &[0, 1]]
+            .map(|signers| sign_certificate(&committee, signers));
+        let is_valid =
+            |child: &QuorumCertificate, parent| child.verify_with_parent(parent, &committee).is_some();
+        // Their sum is still the sum of two valid signatures.
+        let mut swapped = [first.clone(), second.clone()];
+        swapped[0].aggregate.signature = second.aggregate.signature;
+        swapped[1].aggregate.signature = first.aggregate.signature;
+        assert!(!is_valid(&swapped[0], &swapped[1]));
+        for invalid in [&swapped[0], &minority] {
+            assert!(is_valid(&second, &first) && !is_valid(&second, invalid) && !is_valid(invalid, &second));
+        }
+    }
+}
+
+#[test]
 fn only_the_exact_genesis_certificate_needs_no_signers() {
     for version in VERSIONS {
         let committee = Committee::new(create_genesis(version, 0)).unwrap();
