@@ -45,6 +45,15 @@ pub fn verify_attestation_signature(committee: &Committee, attestation: &BeaconA
 /// Two operator signatures accept the value, and the group signature makes it unique. The pairing
 /// check comes last, so a forged entry is cheap to refuse.
 pub fn verify_entry(committee: &Committee, entry: &BeaconEntry) -> Result<(), EntryError> {
+    verify_entry_given(committee, entry, &[])
+}
+
+/// Skips the checks that `valid_attestations` have passed: each has a valid operator and group signature.
+pub(crate) fn verify_entry_given(
+    committee: &Committee,
+    entry: &BeaconEntry,
+    valid_attestations: &[BeaconAttestation],
+) -> Result<(), EntryError> {
     let &BeaconEntry { round, group_signature, signers } = entry;
     let [first, second] = signers.map(|signer| signer.operator);
     if round == Round(0) {
@@ -54,10 +63,16 @@ pub fn verify_entry(committee: &Committee, entry: &BeaconEntry) -> Result<(), En
         return Err(EntryError::Signers { round, first, second });
     }
     for signer in signers {
-        if !verify_attestation_signature(committee, &BeaconAttestation { round, group_signature, signer }) {
+        let attestation = BeaconAttestation { round, group_signature, signer };
+        if !valid_attestations.contains(&attestation)
+            && !verify_attestation_signature(committee, &attestation)
+        {
             return Err(EntryError::OperatorSignature { round, operator: signer.operator });
         }
     }
-    let is_valid = committee.get_scheme().verify_beacon_round(round, &group_signature);
+    let is_valid = valid_attestations
+        .iter()
+        .any(|valid| (valid.round, valid.group_signature) == (round, group_signature))
+        || committee.get_scheme().verify_beacon_round(round, &group_signature);
     is_valid.then_some(()).ok_or(EntryError::GroupSignature { round })
 }

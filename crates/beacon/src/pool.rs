@@ -1,7 +1,7 @@
 //! Holds operators' attestations until two of them make an entry, and keeps evidence of false values.
 //!
-//! Nothing is verified on arrival: every validator receives every attestation, but only a leader
-//! needs an entry.
+//! Nothing is verified on arrival: every validator receives every attestation at the same moment, so the
+//! caller chooses the time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -9,7 +9,8 @@ use std::sync::Arc;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{BeaconAttestation, BeaconEntry, Committee, Misconduct, Round};
 
-use crate::{get_current_round, verify_attestation_signature};
+use crate::entry::verify_entry_given;
+use crate::{EntryError, get_current_round, verify_attestation_signature};
 
 /// Beyond this, an operator's earliest arrival is dropped. Eviction by arrival, and per operator,
 /// keeps far-future rounds from displacing current ones.
@@ -96,12 +97,8 @@ impl AttestationPool {
         }
     }
 
-    /// A verified entry for the newest round that is due and not in the chain.
-    pub fn select_entry(
-        &mut self,
-        now_unix_ms: u64,
-        is_in_chain: impl Fn(Round) -> bool,
-    ) -> Option<BeaconEntry> {
+    /// The due rounds for which two operators agree, in ascending order.
+    fn list_due_rounds(&self, now_unix_ms: u64) -> impl DoubleEndedIterator<Item = Round> {
         let parameters = self.committee.get_parameters();
         // On demand, the operators may have verified a round's closure before the caller has.
         let current_round = if parameters.is_on_demand() {
@@ -109,20 +106,69 @@ impl AttestationPool {
         } else {
             get_current_round(parameters, now_unix_ms)
         };
+        self.candidates.range(..=current_round).copied()
+    }
+
+    /// The newest due round that is not in the chain and whose entry would take a pairing check.
+    pub fn find_unverified_round(
+        &self,
+        now_unix_ms: u64,
+        is_in_chain: impl Fn(Round) -> bool,
+    ) -> Option<Round> {
+        self.list_due_rounds(now_unix_ms)
+            .rfind(|&round| self.build_entry(round).is_none() && !is_in_chain(round))
+    }
+
+    /// The newest due entry that is not excluded and needs no further check.
+    pub fn find_verified_entry(
+        &self,
+        now_unix_ms: u64,
+        is_excluded: impl Fn(Round) -> bool,
+    ) -> Option<BeaconEntry> {
+        self.list_due_rounds(now_unix_ms)
+            .rev()
+            .filter(|&round| !is_excluded(round))
+            .find_map(|round| self.build_entry(round))
+    }
+
+    /// `None` unless two attestations for `round` are verified.
+    fn build_entry(&self, round: Round) -> Option<BeaconEntry> {
+        let pair = find_pair(self.rounds.get(&round)?).filter(is_valid_pair)?;
+        let (group_signature, signers) =
+            (pair[0].attestation.group_signature, pair.map(|slot| slot.attestation.signer));
+        Some(BeaconEntry { round, group_signature, signers })
+    }
+
+    /// Checks the value that two operators claim for `round`, with at most one pairing check.
+    pub fn verify_round(&mut self, round: Round) {
+        if let Some([slot, _]) = self.rounds.get(&round).and_then(|slots| find_pair(slots)) {
+            self.check_value(&slot.attestation);
+        }
+    }
+
+    /// The result of [`crate::verify_entry`], without the checks that the pool has already made.
+    pub fn verify_entry(&self, entry: &BeaconEntry) -> Result<(), EntryError> {
+        let slots = self.rounds.get(&entry.round).into_iter().flat_map(|slots| slots.iter().flatten());
+        let valid: Vec<_> =
+            slots.filter(|slot| slot.status == ShareStatus::Valid).map(|slot| slot.attestation).collect();
+        verify_entry_given(&self.committee, entry, &valid)
+    }
+
+    /// A verified entry for the newest round that is due and not in the chain.
+    pub fn select_entry(
+        &mut self,
+        now_unix_ms: u64,
+        is_in_chain: impl Fn(Round) -> bool,
+    ) -> Option<BeaconEntry> {
         let mut check_count = 0;
         loop {
-            let round = *self.candidates.range(..=current_round).rfind(|round| !is_in_chain(**round))?;
-            let pair = find_pair(self.rounds.get(&round)?)?;
-            let group_signature = pair[0].attestation.group_signature;
-            if is_valid_pair(&pair) {
-                let signers = pair.map(|slot| slot.attestation.signer);
-                return Some(BeaconEntry { round, group_signature, signers });
-            }
-            if check_count == MAX_CHECKS_PER_SELECTION {
-                return None;
+            let round = self.list_due_rounds(now_unix_ms).rfind(|round| !is_in_chain(*round))?;
+            let entry = self.build_entry(round);
+            if entry.is_some() || check_count == MAX_CHECKS_PER_SELECTION {
+                return entry;
             }
             check_count += 1;
-            self.check_value(&pair[0].attestation);
+            self.verify_round(round);
         }
     }
 

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use wildgate_beacon::{BeaconLedger, EntryError, verify_entry};
+use wildgate_beacon::{AttestationPool, BeaconLedger, EntryError, verify_entry};
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_BEACON_ENTRY_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{
-    BatchError, BatchHeader, BatchNumber, Block, Committee, Digest, Epoch, Height, Position, ProducerId,
-    Rank, Round, Shard, ValidatorIndex, View, WriterTagKey,
+    BatchError, BatchHeader, BatchNumber, BeaconEntry, Block, Committee, Digest, Epoch, Height, Position,
+    ProducerId, Rank, Round, Shard, SignedBatchHeader, ValidatorIndex, View, WriterTagKey,
 };
 
 use crate::schedule::{Schedule, get_epoch_start, get_schedule_seed};
@@ -178,6 +178,23 @@ pub(crate) struct Shortcuts<'a> {
     pub tag_keys: &'a [WriterTagKey],
     /// The voter's shard of each batch, with its tag.
     pub shards: &'a [Shard],
+    pub attestations: Option<&'a AttestationPool>,
+}
+
+impl Shortcuts<'_> {
+    fn verify_batch(
+        &self,
+        committee: &Committee,
+        index: usize,
+        batch: &SignedBatchHeader,
+    ) -> Result<(), BatchError> {
+        let tag = self.shards.get(index).map(|shard| shard.writer_tag).unwrap_or_default();
+        batch.verify_tag_or_signature(committee, self.tag_keys, &tag)
+    }
+
+    fn verify_entry(&self, committee: &Committee, entry: &BeaconEntry) -> Result<(), EntryError> {
+        self.attestations.map_or_else(|| verify_entry(committee, entry), |pool| pool.verify_entry(entry))
+    }
 }
 
 /// What a child block is checked against.
@@ -252,7 +269,7 @@ impl Branch<'_> {
             if self.contains_round(entry.round) {
                 return Err(BlockError::RepeatedRound(entry.round));
             }
-            verify_entry(committee, entry)?;
+            shortcuts.verify_entry(committee, entry)?;
             self.state.rounds.insert(entry.round);
         }
         for (index, batch) in block.batches.iter().enumerate() {
@@ -260,10 +277,9 @@ impl Branch<'_> {
             if !self.get_cursor(header.producer).is_some_and(|cursor| cursor.accepts_header(header)) {
                 return Err(BlockError::Sequence { producer: header.producer, number: header.number });
             }
-            let tag = shortcuts.shards.get(index).map(|shard| shard.writer_tag).unwrap_or_default();
-            batch.verify_tag_or_signature(committee, shortcuts.tag_keys, &tag)?;
+            shortcuts.verify_batch(committee, index, batch)?;
             for entry in header.beacon_entries.iter().filter(|entry| !self.contains_round(entry.round)) {
-                verify_entry(committee, entry)?;
+                shortcuts.verify_entry(committee, entry)?;
             }
             self.append_header(header);
         }

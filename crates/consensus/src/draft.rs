@@ -7,16 +7,14 @@ use crate::batch_pool::{BatchPool, PooledBatch};
 use crate::certificates::Certificates;
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::round_checks::RoundChecks;
 use crate::work::PendingWork;
-
-/// An entry costs every validator a pairing check, which doubles its block's cost. Under load, entries are
-/// therefore this many blocks apart, and as far from the start of a view.
-const BEACON_ENTRY_SPACING: usize = 5;
 
 /// What producers and operators have sent for the next blocks.
 pub(crate) struct Pools {
     pub batches: BatchPool,
     pub attestations: AttestationPool,
+    pub round_checks: RoundChecks,
     pub work: PendingWork,
 }
 
@@ -42,33 +40,20 @@ impl Pools {
         self.work.remove_committed(chain);
     }
 
-    /// A child of the highest certified block; `None` while that is missing. `plain_block_count` is the leader's
-    /// blocks since its view started or since one had a beacon entry.
-    pub fn create_draft(
-        &mut self,
-        context: &Context,
-        certificates: &Certificates,
-        is_first_block: bool,
-        plain_block_count: usize,
-    ) -> Option<Draft<'_>> {
+    /// A child of the highest certified block; `None` while that is missing.
+    pub fn create_draft(&mut self, context: &Context, certificates: &Certificates) -> Option<Draft<'_>> {
         let chain = certificates.get_chain();
         let ancestors = certificates.find_path(certificates.get_highest().vote.block)?;
         let mut branch = chain.create_branch(&ancestors);
         let batches = self.batches.select_batches(&mut branch, chain.get_height().to_usize());
-        let is_batch_expected = !batches.is_empty() || is_first_block;
-        let is_loaded = is_batch_expected && ancestors.iter().any(|block| !block.batches.is_empty());
-        let spacing = BEACON_ENTRY_SPACING.min(context.committee.get_parameters().epoch_length as usize / 2);
         let has_batch_entry =
             batches.iter().any(|batch| !batch.signed_header.header.beacon_entries.is_empty());
         let is_work_pending = !self.work.is_empty();
         // Producers submit the rounds that this postpones.
-        let may_add_entry =
-            !has_batch_entry && !is_work_pending && (!is_loaded || plain_block_count >= spacing);
-        let beacon_entry = if may_add_entry {
-            self.attestations.select_entry(context.unix_ms, |round| branch.contains_round(round))
-        } else {
-            None
-        };
+        let may_add_entry = !has_batch_entry && !is_work_pending;
+        let is_in_chain = |round| branch.contains_round(round);
+        let select_entry = || self.round_checks.select_entry(context, &mut self.attestations, is_in_chain);
+        let beacon_entry = may_add_entry.then(select_entry).flatten();
         Some(Draft {
             first_position: branch.get_next_position(),
             beacon_entry,
@@ -102,7 +87,12 @@ mod tests {
         let attestation = sign_attestation(&committee, operator, &signer, round, group_signature);
         let mut chain = ChainState::new(committee.clone());
         let attestations = AttestationPool::new(committee.clone());
-        let mut pools = Pools { batches: BatchPool::default(), attestations, work: PendingWork::default() };
+        let mut pools = Pools {
+            batches: BatchPool::default(),
+            attestations,
+            round_checks: RoundChecks::default(),
+            work: PendingWork::default(),
+        };
         let mut parent_certificate = QuorumCertificate::create_genesis(&committee).into_inner();
         for group_signature in [group_signature, ByteArray([2; 48])] {
             let beacon_entries =

@@ -25,6 +25,7 @@ mod proposer;
 mod rate_limiter;
 mod relay;
 mod replica;
+mod round_checks;
 mod safety;
 mod schedule;
 mod serving;

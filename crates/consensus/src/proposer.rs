@@ -36,8 +36,6 @@ pub(crate) struct Proposer {
     has_proposed_batch: bool,
     pace: RateLimiter,
     open: Option<OpenProposal>,
-    /// The proposals since the view started or since one had a beacon entry.
-    plain_block_count: usize,
     /// Set from the forming of a certificate until the next step has decided whether to broadcast it.
     new_certificate: Option<NewCertificate>,
     /// Their votes are ignored for the rest of the view, so each costs at most one search.
@@ -177,7 +175,7 @@ impl Proposer {
         effects: &mut Effects,
     ) -> Option<(Block, VoteData)> {
         let is_first_block = self.last_proposal_time.is_none();
-        let draft = pools.create_draft(context, certificates, is_first_block, self.plain_block_count)?;
+        let draft = pools.create_draft(context, certificates)?;
         let is_paced = !is_draw_waiting(context, certificates, &draft);
         let time = if is_paced || is_first_block {
             self.get_proposal_time(context, certificates, &draft)
@@ -283,8 +281,6 @@ impl Proposer {
 
         self.last_proposal_time = Some(context.now);
         self.has_proposed_batch |= !block.batches.is_empty();
-        self.plain_block_count =
-            if block.list_beacon_entries().next().is_some() { 0 } else { self.plain_block_count + 1 };
         let timeout_certificate = certificates.get_timeout_certificate(context.view).cloned();
         let open = OpenProposal::new(context, block.clone(), shards, timeout_certificate, own_vote);
         self.open.insert(open).advance_resend(context, effects);

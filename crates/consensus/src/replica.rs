@@ -25,6 +25,7 @@ use crate::interface::{Event, Input, Now, Output, Phase, ReplicaConfig, Restored
 use crate::misconduct::MisconductReporter;
 use crate::pacemaker::Pacemaker;
 use crate::proposer::{Proposer, find_next_rank};
+use crate::round_checks::RoundChecks;
 use crate::safety::Safety;
 use crate::schedule::Schedule;
 use crate::serving::{self, ProgressPublisher};
@@ -85,6 +86,7 @@ impl Replica {
             pools: Pools {
                 batches: BatchPool::default(),
                 attestations: AttestationPool::new(committee.clone()),
+                round_checks: RoundChecks::default(),
                 work: PendingWork::default(),
             },
             sync: BlockSync::new(index),
@@ -592,6 +594,13 @@ impl Replica {
         if self.startup.can_vote(&self.certificates) {
             self.voter.cast_vote(&self.context, &mut self.certificates, &mut self.effects);
         }
+        let Pools { round_checks, attestations, .. } = &mut self.pools;
+        round_checks.advance_window(
+            &self.context,
+            self.certificates.get_chain(),
+            attestations,
+            &mut self.effects.timers,
+        );
         self.advance_leader();
         self.distribute_results();
         self.advance_timeout();
@@ -748,6 +757,7 @@ impl Replica {
             let (block, data) = self.voter.accept_proposal(
                 &self.context,
                 &mut self.certificates,
+                &self.pools.attestations,
                 proposal,
                 &mut self.effects,
             )?;
@@ -763,6 +773,7 @@ impl Replica {
             > (2 * BURST_BLOCK_COUNT).min(self.context.committee.get_parameters().epoch_length - 1);
         if is_established || block.rank.view.epoch.0 == 0 {
             self.signer_history.record_block(block);
+            self.pools.round_checks.record_block(&self.context, block);
         }
         self.context.timing.record_step(block.rank.step);
         self.pacemaker.record_block(self.context.now, block, || {

@@ -20,6 +20,8 @@ pub(crate) enum Timer {
     EvidenceBroadcast,
     SyncRequest,
     StatusResend,
+    /// The validator verifies a new beacon round.
+    RoundCheck,
 }
 
 pub(crate) struct Timers {

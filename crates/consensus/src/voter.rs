@@ -1,5 +1,6 @@
 //! Classifies proposals, and votes for the accepted one.
 
+use wildgate_beacon::AttestationPool;
 use wildgate_types::{Block, BlockData, LogRecord, Message, Proposal, Rank, Shard, Vote, VoteData};
 
 use crate::certificates::Certificates;
@@ -117,11 +118,12 @@ impl Voter {
         &mut self,
         context: &Context,
         certificates: &mut Certificates,
+        attestations: &AttestationPool,
         proposal: Proposal,
         effects: &mut Effects,
     ) -> Result<(Block, VoteData), Violation> {
         let Proposal { block, shards, signature, .. } = proposal;
-        check_contents(context, certificates, &block, &shards)?;
+        check_contents(context, certificates, attestations, &block, &shards)?;
         let data = block.build_vote_data();
         store_proposal(certificates, &data, &block, shards, effects);
         let parent_rank = block.parent_certificate.vote.rank;
@@ -148,6 +150,7 @@ impl Voter {
 fn check_contents(
     context: &Context,
     certificates: &Certificates,
+    attestations: &AttestationPool,
     block: &Block,
     shards: &[Shard],
 ) -> Result<(), Violation> {
@@ -155,7 +158,7 @@ fn check_contents(
     if shard_count != batch_count {
         return Err(Violation::ShardCount { rank: block.rank, shard_count, batch_count });
     }
-    let shortcuts = Shortcuts { tag_keys: &context.tag_keys, shards };
+    let shortcuts = Shortcuts { tag_keys: &context.tag_keys, shards, attestations: Some(attestations) };
     certificates.create_branch(block.get_parent()).check_block(block, &shortcuts)?;
     for (header, shard) in block.list_headers().zip(shards) {
         shard.verify_path(&context.committee, header, context.index)?;

@@ -169,3 +169,26 @@ fn far_future_rounds_are_bounded_and_do_not_displace_other_operators_or_later_ar
     leader.receive_attestation(0, 1, 1);
     assert_eq!(leader.select_round(1, &[]), Some(1));
 }
+
+#[test]
+fn a_verified_round_spares_only_the_checks_that_were_made() {
+    let mut voter = Leader::new();
+    voter.receive_round(1);
+    assert_eq!(voter.pool.find_unverified_round(get_time_ms(1), |_| false), Some(Round(1)));
+    voter.pool.verify_round(Round(1));
+    assert_eq!(voter.pool.find_unverified_round(get_time_ms(1), |_| false), None);
+    let create_entry = |operators, round, signed_round| {
+        build_entry(&voter.committee, operators, round, sign_round(signed_round))
+    };
+    for operators in [[0, 1], [1, 2]] {
+        assert_eq!(voter.pool.verify_entry(&create_entry(operators, 1, 1)), Ok(()));
+    }
+    assert_eq!(voter.count_pairings(), 1);
+    let mut forged = create_entry([0, 1], 1, 1);
+    forged.signers[1].signature = forged.signers[0].signature;
+    for entry in [forged, create_entry([0, 0], 1, 1), create_entry([0, 1], 1, 2), create_entry([0, 1], 2, 1)]
+    {
+        let error = verify_entry(&voter.committee, &entry).unwrap_err();
+        assert_eq!(voter.pool.verify_entry(&entry), Err(error));
+    }
+}
