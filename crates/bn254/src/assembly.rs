@@ -3,6 +3,7 @@
 #![allow(unsafe_code)]
 
 use std::arch::{asm, is_x86_feature_detected};
+use std::sync::LazyLock;
 
 use ark_bn254::FqConfig;
 use ark_ff::MontConfig;
@@ -41,7 +42,7 @@ macro_rules! add_and_reduce {
 /// The Montgomery reduction of a sum of at most two products. The accumulator stays below `3p * 2^64 < 2^320`,
 /// and ends below `2p`.
 macro_rules! sum_products {
-    ($pairs:tt, $left:expr, $right:expr) => {{
+    ($pairs:tt, $($name:ident),+) => {{
         let mut limbs = [0u64; 4];
         asm!(
             add_and_reduce!($pairs, 0, "r8" "r9" "r10" "r11" "r12"),
@@ -52,7 +53,7 @@ macro_rules! sum_products {
             "sub rax, [{constants}]", "sbb rcx, [{constants} + 8]",
             "sbb rdx, [{constants} + 16]", "sbb r11, [{constants} + 24]",
             "cmovnc r12, rax", "cmovnc r8, rcx", "cmovnc r9, rdx", "cmovnc r10, r11",
-            left = in(reg) $left, right = in(reg) $right, constants = in(reg) &CONSTANTS,
+            $($name = in(reg) $name,)+ constants = in(reg) &CONSTANTS,
             inout("r12") limbs[0], inout("r8") limbs[1], inout("r9") limbs[2], inout("r10") limbs[3],
             inout("r11") 0u64 => _, out("rax") _, out("rcx") _, out("rdx") _,
             options(pure, readonly, nostack),
@@ -61,23 +62,19 @@ macro_rules! sum_products {
     }};
 }
 
-#[inline(always)]
-fn is_supported() -> bool {
-    is_x86_feature_detected!("adx") & is_x86_feature_detected!("bmi2")
-}
+static IS_SUPPORTED: LazyLock<bool> =
+    LazyLock::new(|| is_x86_feature_detected!("adx") && is_x86_feature_detected!("bmi2"));
 
 /// `None` if the CPU lacks ADX or BMI2.
 #[inline(always)]
 pub fn multiply_limbs(left: &Limbs, right: &Limbs) -> Option<Limbs> {
     // SAFETY: the CPU has the instructions, and they read only the 32 bytes of each operand and `CONSTANTS`.
-    is_supported().then(|| unsafe { sum_products!([("{left}", "{right}")], left, right) })
+    IS_SUPPORTED.then(|| unsafe { sum_products!([("{left}", "{right}")], left, right) })
 }
 
-/// `left[0] * right[0] + left[1] * right[1]`; `None` if the CPU lacks ADX or BMI2.
+/// `a * c + b * d`; `None` if the CPU lacks ADX or BMI2.
 #[inline(always)]
-pub fn sum_two_products(left: &[Limbs; 2], right: &[Limbs; 2]) -> Option<Limbs> {
-    // SAFETY: the CPU has the instructions, and they read only the 64 bytes of each operand and `CONSTANTS`.
-    is_supported().then(|| unsafe {
-        sum_products!([("{left}", "{right}")("{left} + 32", "{right} + 32")], left, right)
-    })
+pub fn sum_two_products([a, b]: [&Limbs; 2], [c, d]: [&Limbs; 2]) -> Option<Limbs> {
+    // SAFETY: the CPU has the instructions, and they read only the 32 bytes of each operand and `CONSTANTS`.
+    IS_SUPPORTED.then(|| unsafe { sum_products!([("{a}", "{c}")("{b}", "{d}")], a, b, c, d) })
 }

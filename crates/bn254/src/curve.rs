@@ -3,18 +3,23 @@
 use ark_bn254::{self as portable, Fr};
 use ark_ec::CurveConfig;
 use ark_ec::bn::{Bn, BnConfig, TwistType};
+use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ec::short_weierstrass::{Affine, Projective, SWCurveConfig};
-use ark_ff::{AdditiveGroup, Field, Fp2, Fp2Config, Fp6, Fp6Config, Fp12Config};
+use ark_ff::{AdditiveGroup, Field, Fp2, Fp2Config, Fp6, Fp6Config, Fp12, Fp12Config};
 
 use crate::field::{Fq, convert_fq};
 
 pub type Fq2 = Fp2<Fq2Config>;
+pub type Fq12 = Fp12<Fq12Config>;
 pub type G1Affine = Affine<G1Config>;
 pub type G1Projective = Projective<G1Config>;
 pub type G2Affine = Affine<G2Config>;
 pub type G2Projective = Projective<G2Config>;
 pub type G2Prepared = ark_ec::bn::G2Prepared<PairingConfig>;
 pub type Bn254 = Bn<PairingConfig>;
+
+/// `(x, y)` to `(CUBE_ROOT * x, y)` multiplies a point of G1 by the `LAMBDA` of its `GLVConfig`.
+pub const CUBE_ROOT: Fq = convert_fq(portable::g1::Config::ENDO_COEFFS[0]);
 
 const fn convert_fq2(element: portable::Fq2) -> Fq2 {
     Fq2::new(convert_fq(element.c0), convert_fq(element.c1))

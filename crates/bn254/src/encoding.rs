@@ -5,7 +5,7 @@ use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
 
 use crate::curve::{Fq2, G1Affine, G1Projective, G2Affine, G2Config};
-use crate::field::{Fq, compute_inverse_root};
+use crate::field::{Fq, compute_inverse_roots};
 use crate::hashing::evaluate_curve;
 
 /// The sizes are those of BLS12-381, so that every stored format has one layout.
@@ -35,13 +35,26 @@ pub struct Signature(pub(crate) G1Affine);
 
 impl Signature {
     pub fn decode_bytes(bytes: &[u8; SIGNATURE_BYTES]) -> Option<Self> {
-        let (prefix, x) = bytes.split_first_chunk::<PREFIX_BYTES>()?;
-        let prefix = u128::from_be_bytes(*prefix);
-        let x = decode_element(x).filter(|_| prefix & !1 == EVEN_PREFIX)?;
-        let y_squared = evaluate_curve(x);
-        let y = y_squared * compute_inverse_root(y_squared);
-        let y = if y.into_bigint().is_odd() == (prefix & 1 == 1) { y } else { -y };
-        (y.square() == y_squared).then(|| Self(G1Affine::new_unchecked(x, y)))
+        Self::decode_signatures([bytes])?.pop()
+    }
+
+    /// Their square roots are computed together.
+    fn decode_signatures<'a>(
+        encodings: impl IntoIterator<Item = &'a [u8; SIGNATURE_BYTES]>,
+    ) -> Option<Vec<Self>> {
+        let decode_parts = |bytes: &[u8; SIGNATURE_BYTES]| {
+            let (prefix, x) = bytes.split_first_chunk::<PREFIX_BYTES>()?;
+            let prefix = u128::from_be_bytes(*prefix);
+            Some((decode_element(x).filter(|_| prefix & !1 == EVEN_PREFIX)?, prefix & 1 == 1))
+        };
+        let parts: Vec<_> = encodings.into_iter().map(decode_parts).collect::<Option<_>>()?;
+        let squares: Vec<_> = parts.iter().map(|(x, _)| evaluate_curve(*x)).collect();
+        let complete_point = |(((x, is_odd), y_squared), inverse_root): (((Fq, bool), &Fq), Fq)| {
+            let y = inverse_root * y_squared;
+            let y = if y.into_bigint().is_odd() == is_odd { y } else { -y };
+            (y.square() == *y_squared).then(|| Self(G1Affine::new_unchecked(x, y)))
+        };
+        parts.into_iter().zip(&squares).zip(compute_inverse_roots(&squares)).map(complete_point).collect()
     }
 
     pub fn encode_bytes(&self) -> [u8; SIGNATURE_BYTES] {
@@ -54,8 +67,8 @@ impl Signature {
 
     /// `None` if a share is malformed or the sum is the identity.
     pub fn aggregate_shares<'a>(shares: impl IntoIterator<Item = &'a [u8; SIGNATURE_BYTES]>) -> Option<Self> {
-        let add_share = |sum: G1Projective, share| Some(sum + Self::decode_bytes(share)?.0);
-        let sum = shares.into_iter().try_fold(G1Projective::ZERO, add_share)?.into_affine();
+        let sum =
+            Self::decode_signatures(shares)?.iter().map(|share| share.0).sum::<G1Projective>().into_affine();
         (!sum.is_zero()).then_some(Self(sum))
     }
 }

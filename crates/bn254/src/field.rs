@@ -50,28 +50,33 @@ impl MontConfig<4> for FqConfig {
     /// Not inlined: each validator signs with cold caches, so the size of the code counts.
     #[inline(never)]
     fn mul_assign(left: &mut Fq, right: &Fq) {
-        #[cfg(target_arch = "x86_64")]
-        if let Some(product) = crate::assembly::multiply_limbs(&left.0.0, &right.0.0) {
-            return left.0.0 = product;
-        }
-        *left = sum_portable_products(&[*left], &[*right]);
+        *left = multiply_elements(left, right);
     }
 
-    #[inline(always)]
+    #[inline(never)]
     fn square_in_place(element: &mut Fq) {
-        Self::mul_assign(element, &element.clone());
+        *element = multiply_elements(element, element);
     }
 
     #[inline(never)]
     fn sum_of_products<const COUNT: usize>(left: &[Fq; COUNT], right: &[Fq; COUNT]) -> Fq {
         #[cfg(target_arch = "x86_64")]
         if let ([a, b], [c, d]) = (&left[..], &right[..])
-            && let Some(sum) = crate::assembly::sum_two_products(&[a.0.0, b.0.0], &[c.0.0, d.0.0])
+            && let Some(sum) = crate::assembly::sum_two_products([&a.0.0, &b.0.0], [&c.0.0, &d.0.0])
         {
             return Fq::new_unchecked(BigInt(sum));
         }
         sum_portable_products(left, right)
     }
+}
+
+#[inline(always)]
+fn multiply_elements(left: &Fq, right: &Fq) -> Fq {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(product) = crate::assembly::multiply_limbs(&left.0.0, &right.0.0) {
+        return Fq::new_unchecked(BigInt(product));
+    }
+    sum_portable_products(array::from_ref(left), array::from_ref(right))
 }
 
 #[cfg_attr(target_arch = "x86_64", cold, inline(never))]
@@ -85,26 +90,38 @@ pub fn sum_portable_products<const COUNT: usize>(left: &[Fq; COUNT], right: &[Fq
 
 /// `element^((p - 3) / 4)`. For a square, that is the inverse of the square root that is itself a square.
 pub fn compute_inverse_root(element: Fq) -> Fq {
-    let exponent = Fq::MODULUS >> 2;
-    let square = element.square();
-    let mut odd_powers = [element; 8];
-    for index in 1..odd_powers.len() {
-        odd_powers[index] = odd_powers[index - 1] * square;
+    raise_to_inverse_root(element, |power, factor| match factor {
+        Some(factor) => *power *= factor,
+        None => _ = power.square_in_place(),
+    })
+}
+
+pub fn compute_inverse_roots(elements: &[Fq]) -> Vec<Fq> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(unit) = crate::vector::VectorUnit::detect_support().filter(|_| elements.len() > 1) {
+        return unit.compute_inverse_roots(elements);
     }
-    let (mut power, mut end) = (Fq::ONE, exponent.num_bits() as usize);
-    while end > 0 {
-        // A window of at most 4 bits that starts and ends with a 1, or a single 0.
-        let find_start = || (end.saturating_sub(4)..end).find(|&bit| exponent.get_bit(bit));
-        let start = exponent.get_bit(end - 1).then(find_start).flatten().unwrap_or(end - 1);
-        let mut window = 0;
-        for bit in (start..end).rev() {
-            power.square_in_place();
-            window = 2 * window + usize::from(exponent.get_bit(bit));
-        }
+    elements.iter().copied().map(compute_inverse_root).collect()
+}
+
+/// The exponentiation of [`compute_inverse_root`] for any representation, in windows of 4 bits. `multiply` squares
+/// if its factor is `None`.
+#[inline(always)]
+pub fn raise_to_inverse_root<T: Copy>(element: T, multiply: impl Fn(&mut T, Option<&T>)) -> T {
+    const EXPONENT: Limbs = FqConfig::MODULUS.divide_by_2_round_down().divide_by_2_round_down().0;
+    let get_window = |index: usize| (EXPONENT[index / 16] >> (index % 16 * 4) & 15) as usize;
+    let mut powers = [element; 16];
+    for index in 2..powers.len() {
+        powers[index] = powers[index - 1];
+        multiply(&mut powers[index], Some(&element));
+    }
+    // The exponent has 252 bits.
+    let mut power = powers[get_window(62)];
+    for window in (0..62).rev().map(get_window) {
+        (0..4).for_each(|_| multiply(&mut power, None));
         if window > 0 {
-            power *= &odd_powers[window / 2];
+            multiply(&mut power, Some(&powers[window]));
         }
-        end = start;
     }
     power
 }

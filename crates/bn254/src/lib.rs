@@ -10,9 +10,12 @@ mod curve;
 mod encoding;
 mod field;
 mod hashing;
+mod multiplication;
 mod secret_key;
 #[cfg(test)]
 mod tests;
+#[cfg(target_arch = "x86_64")]
+mod vector;
 mod verification;
 
 pub use encoding::{PUBLIC_KEY_BYTES, PublicKey, SIGNATURE_BYTES, Signature};

@@ -1,18 +1,22 @@
 //! Compares each replaced algorithm with unmodified `ark_bn254`.
 
+use ark_ec::pairing::Pairing;
+use ark_ec::scalar_mul::glv::GLVConfig;
 use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, BigInt, BigInteger, Field, PrimeField};
 use proptest::prelude::*;
 
-use crate::curve::{Fq2, G2Affine};
+use crate::curve::{Fq2, G1Affine, G2Affine};
 use crate::field::{Fq, convert_fq, is_square, sum_portable_products};
 use crate::hashing::HashedMessage;
+use crate::multiplication::{RecodedScalar, WINDOW_BITS};
+use crate::verification::compute_portable_pairings;
 use crate::*;
 
 const DST: &[u8] = b"test";
 
 /// Montgomery representations, with the limbs that stress carries and the values next to the modulus.
-fn generate_element() -> impl Strategy<Value = ark_bn254::Fq> {
+pub fn generate_element() -> impl Strategy<Value = ark_bn254::Fq> {
     let limb = || prop_oneof![Just(0), Just(1), Just(u64::MAX), any::<u64>()];
     ([limb(), limb(), limb(), limb()], any::<bool>()).prop_map(|([a, b, c, d], is_negated)| {
         let element = ark_bn254::Fq::new_unchecked(BigInt([a, b, c, d >> 3]));
@@ -53,10 +57,30 @@ proptest! {
         let [x, y] = [point.x, point.y].map(|part| ark_bn254::Fq::new_unchecked(part.0));
         let expected = (ark_bn254::G1Affine::new(x, y) * scalar).into_affine();
         let signature = key.sign_message(&message, DST);
+        let digits = RecodedScalar::with_window(ark_bn254::g1::Config::scalar_decomposition(scalar).into(), WINDOW_BITS);
+        prop_assert_eq!(digits.multiply_portably(point), signature.0);
         prop_assert!(y.legendre().is_qr());
         prop_assert_eq!((signature.0.x, signature.0.y), (convert_fq(expected.x), convert_fq(expected.y)));
         prop_assert_eq!(Signature::decode_bytes(&signature.encode_bytes()), Some(signature));
     }
+}
+
+#[test]
+fn pairing_matches_the_library() {
+    let pairs = [
+        (G1Affine::generator(), -G2Affine::generator()),
+        (G1Affine::generator(), create_key(1).derive_public_key().0),
+    ];
+    let scalar = ark_bn254::Fr::from_be_bytes_mod_order(&[1; 32]) - ark_bn254::Fr::ONE;
+    let expected = ark_bn254::Bn254::pairing(
+        ark_bn254::G1Affine::generator() * scalar,
+        ark_bn254::G2Affine::generator(),
+    )
+    .0;
+    let product = compute_portable_pairings(&pairs).unwrap();
+    assert!(
+        product.to_base_prime_field_elements().eq(expected.to_base_prime_field_elements().map(convert_fq))
+    );
 }
 
 #[test]

@@ -5,15 +5,13 @@ use std::sync::LazyLock;
 use ark_bn254::Fr;
 use ark_ec::pairing::Pairing;
 use ark_ec::{AffineRepr, CurveGroup};
-use ark_ff::Zero;
+use ark_ff::{Field, Zero};
 use sha2::{Digest, Sha256};
 
-use crate::curve::{Bn254, G1Projective, G2Affine, G2Prepared, G2Projective};
+use crate::curve::{Bn254, Fq12, G1Affine, G1Projective, G2Affine, G2Prepared, G2Projective};
 use crate::hashing::HashedMessage;
-use crate::secret_key::RecodedScalar;
+use crate::multiplication::RecodedScalar;
 use crate::{PublicKey, Signature};
-
-static NEGATED_GENERATOR: LazyLock<G2Prepared> = LazyLock::new(|| (-G2Affine::generator()).into());
 
 /// A committee's keys, with their sum.
 pub struct KeySet {
@@ -73,9 +71,30 @@ pub fn verify_statements(statements: &[Statement], dst: &[u8]) -> bool {
         }
     }
     hashes.push(signature_sum);
-    let lines = keys.into_iter().map(G2Prepared::from).chain([NEGATED_GENERATOR.clone()]);
-    let product = Bn254::multi_miller_loop(G1Projective::normalize_batch(&hashes), lines);
-    Bn254::final_exponentiation(product).is_some_and(|output| output.is_zero())
+    keys.push(-G2Affine::generator());
+    let pairs: Vec<_> = G1Projective::normalize_batch(&hashes)
+        .into_iter()
+        .zip(keys)
+        .filter(|(point, _)| !point.is_zero())
+        .collect();
+    #[cfg(target_arch = "x86_64")]
+    if let Some(unit) = crate::vector::VectorUnit::detect_support() {
+        return unit.compute_pairings(&pairs) == Some(Fq12::ONE);
+    }
+    compute_portable_pairings(&pairs) == Some(Fq12::ONE)
+}
+
+/// The product of the pairings.
+pub(crate) fn compute_portable_pairings(pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
+    static NEGATED_GENERATOR_LINES: LazyLock<G2Prepared> = LazyLock::new(|| (-G2Affine::generator()).into());
+    let prepare_lines = |key| {
+        if key == -G2Affine::generator() { NEGATED_GENERATOR_LINES.clone() } else { G2Prepared::from(key) }
+    };
+    let product = Bn254::multi_miller_loop(
+        pairs.iter().map(|pair| pair.0),
+        pairs.iter().map(|pair| prepare_lines(pair.1)),
+    );
+    Some(Bn254::final_exponentiation(product)?.0)
 }
 
 /// Distinct pairs of 64-bit halves are distinct scalars, since the lattice of `LAMBDA` has no vector below `2^126`.

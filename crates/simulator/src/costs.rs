@@ -10,10 +10,12 @@ use strum::{EnumCount, VariantArray};
 pub enum Operation {
     /// A validator's signature on a vote, a proposal or a timeout.
     Signature,
-    /// The verification of an aggregate, a share or a beacon round.
+    /// The verification of an aggregate or a share.
     Pairing,
     /// Each aggregate after the first in one verification.
     FurtherClaim,
+    /// The verification of a beacon round's group signature.
+    BeaconPairing,
     /// The decoding of one share and its addition to an aggregate.
     Aggregation,
     /// The verification of a writer's or an operator's signature.
@@ -39,10 +41,11 @@ pub enum Operation {
 impl Operation {
     fn get_default_cost(self) -> Duration {
         Duration::from_micros(match self {
-            Self::Signature => 230,
-            Self::Pairing => 1_250,
-            Self::FurtherClaim => 1_250,
-            Self::Aggregation => 19,
+            Self::Signature => 35,
+            Self::Pairing => 350,
+            Self::FurtherClaim => 100,
+            Self::BeaconPairing => 1_250,
+            Self::Aggregation => 3,
             Self::Ed25519Check => 60,
             Self::Sync => 100,
             Self::Wakeup => 60,
@@ -85,6 +88,10 @@ pub(crate) struct OperationCounts([u64; Operation::COUNT]);
 impl OperationCounts {
     pub fn get_count(&self, operation: Operation) -> u64 {
         self.0[operation as usize]
+    }
+
+    pub fn count_pairings(&self) -> u64 {
+        self.get_count(Operation::Pairing) + self.get_count(Operation::BeaconPairing)
     }
 
     pub fn subtract_counts(&self, earlier: &Self) -> Self {

@@ -117,7 +117,7 @@ impl SignatureScheme for CheapScheme {
     }
 
     fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool {
-        self.operations.add_count(Operation::Pairing, 1);
+        self.operations.add_count(Operation::BeaconPairing, 1);
         sign_round(self.seed, round) == *signature
     }
 }

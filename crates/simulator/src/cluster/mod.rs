@@ -226,7 +226,7 @@ impl Cluster {
 
     /// The signature checks of all nodes that would each cost a pairing with real keys.
     pub fn count_pairings(&self) -> u64 {
-        self.count_operations(Operation::Pairing)
+        self.operations.read_counts().count_pairings()
     }
 
     pub fn count_operations(&self, operation: Operation) -> u64 {

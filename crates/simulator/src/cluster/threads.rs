@@ -119,7 +119,7 @@ impl Cluster {
         let earlier_counts = self.operations.read_counts();
         let result = handle_input(self);
         let counts = self.operations.read_counts().subtract_counts(&earlier_counts);
-        self.pairing_counts[endpoint] += counts.get_count(Operation::Pairing);
+        self.pairing_counts[endpoint] += counts.count_pairings();
         if let Some(MachineConfig { costs, .. }) = &self.config.machine {
             self.push_step(
                 endpoint,

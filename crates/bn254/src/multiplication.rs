@@ -1,0 +1,86 @@
+//! Multiplication in G1 by a scalar that is split with the curve's endomorphism, and recoded once.
+
+use ark_bn254::Fr;
+use ark_ec::AffineRepr;
+use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
+
+use crate::curve::{CUBE_ROOT, G1Affine, G1Projective};
+use crate::field::Fq;
+#[cfg(target_arch = "x86_64")]
+use crate::vector::VectorUnit;
+
+pub const WINDOW_BITS: usize = 5;
+const TABLE_LENGTH: usize = 1 << (WINDOW_BITS - 2);
+
+/// A scalar `k0 + k1 * LAMBDA`, as the signed digits of both 127-bit halves, least significant first.
+pub(crate) struct RecodedScalar(Vec<[i8; 2]>);
+
+impl RecodedScalar {
+    /// Each half is its absolute value, after whether it is positive.
+    pub fn from_halves(halves: [(bool, Fr); 2]) -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if VectorUnit::detect_support().is_some() {
+            return Self::with_window(halves, 2);
+        }
+        Self::with_window(halves, WINDOW_BITS)
+    }
+
+    pub fn with_window(halves: [(bool, Fr); 2], window_bits: usize) -> Self {
+        let mut digits = Vec::new();
+        for (half_index, (is_positive, half)) in halves.into_iter().enumerate() {
+            let half_digits = half.into_bigint().find_wnaf(window_bits).expect("window_bits is 2 to 63");
+            digits.resize(digits.len().max(half_digits.len()), [0; 2]);
+            for (pair, digit) in digits.iter_mut().zip(half_digits) {
+                pair[half_index] = if is_positive { digit } else { -digit } as i8;
+            }
+        }
+        Self(digits)
+    }
+
+    /// `point` may be on any curve that is isomorphic to G1.
+    pub fn multiply_point(&self, point: G1Affine) -> G1Projective {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(unit) = VectorUnit::detect_support() {
+            return unit.multiply_point(&self.0, point);
+        }
+        self.multiply_portably(point)
+    }
+
+    pub fn multiply_portably(&self, point: G1Affine) -> G1Projective {
+        let (table, common_z) = compute_odd_multiples(point);
+        let tables = [table, table.map(|entry| G1Affine::new_unchecked(entry.x * CUBE_ROOT, entry.y))];
+        let mut product = G1Projective::ZERO;
+        for pair in self.0.iter().rev() {
+            product.double_in_place();
+            for (&digit, table) in pair.iter().zip(&tables).filter(|(digit, _)| **digit != 0) {
+                let entry = table[usize::from(digit.unsigned_abs() / 2)];
+                product += if digit > 0 { entry } else { -entry };
+            }
+        }
+        product.z *= common_z;
+        product
+    }
+}
+
+/// The multiples 1, 3, 5... of `point`, scaled to one Jacobian `z`. They are then affine points of an isomorphic
+/// curve, which gives the cheaper mixed addition without an inversion.
+fn compute_odd_multiples(point: G1Affine) -> ([G1Affine; TABLE_LENGTH], Fq) {
+    let scale_point = |x: Fq, y: Fq, factor: Fq| {
+        let square = factor.square();
+        G1Affine::new_unchecked(x * square, y * square * factor)
+    };
+    let double = point.into_group().double();
+    let step = G1Affine::new_unchecked(double.x, double.y);
+    let mut multiples = [scale_point(point.x, point.y, double.z).into_group(); TABLE_LENGTH];
+    let mut lower_products = [Fq::ONE; TABLE_LENGTH];
+    for index in 1..TABLE_LENGTH {
+        multiples[index] = multiples[index - 1] + step;
+        lower_products[index] = lower_products[index - 1] * multiples[index - 1].z;
+    }
+    let (mut table, mut upper_product) = ([point; TABLE_LENGTH], Fq::ONE);
+    for (index, multiple) in multiples.iter().enumerate().rev() {
+        table[index] = scale_point(multiple.x, multiple.y, lower_products[index] * upper_product);
+        upper_product *= multiple.z;
+    }
+    (table, upper_product * double.z)
+}

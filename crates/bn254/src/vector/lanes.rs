@@ -1,0 +1,221 @@
+//! Eight base field elements in five vectors of 52-bit limbs, in Montgomery form with `R = 2^260`, which is `84.6p`.
+//!
+//! A value is *normalized* if it is not negative and its limbs are below `2^52`, and *reduced* if it is also below
+//! `2p`. The linear operations keep neither property.
+
+use std::arch::x86_64::*;
+use std::array;
+
+use ark_ff::{AdditiveGroup, BigInt, BigInteger, MontConfig, MontFp, PrimeField};
+
+use crate::field::{Fq, FqConfig, Limbs, raise_to_inverse_root};
+
+pub const LANE_COUNT: usize = 8;
+const LIMB_COUNT: usize = 5;
+const LIMB_MASK: u64 = (1 << 52) - 1;
+const MODULUS: [u64; LIMB_COUNT] = split_limbs(FqConfig::MODULUS.0);
+/// `R` over the Montgomery factor of `Fq`, and its inverse.
+const RADIX_RATIO: Fq = MontFp!("16");
+const INVERSE_RADIX_RATIO: Fq =
+    MontFp!("12312136615409592312513603231707217237391675025980025810262583815737939742328");
+
+const fn split_limbs([a, b, c, d]: Limbs) -> [u64; LIMB_COUNT] {
+    let mask = LIMB_MASK;
+    [a & mask, (a >> 52 | b << 12) & mask, (b >> 40 | c << 24) & mask, (c >> 28 | d << 36) & mask, d >> 16]
+}
+
+#[derive(Clone, Copy)]
+pub struct Lanes([__m512i; LIMB_COUNT]);
+
+/// Applies an expression to the corresponding limbs of its operands.
+macro_rules! map_limbs {
+    ($($operand:ident = $lanes:expr),+ => $result:expr) => {{
+        let mut limbs = [_mm512_setzero_si512(); LIMB_COUNT];
+        for (index, limb) in limbs.iter_mut().enumerate() {
+            $(let $operand = $lanes.0[index];)+
+            *limb = $result;
+        }
+        Lanes(limbs)
+    }};
+}
+
+#[inline]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn load_vector(numbers: [i64; LANE_COUNT]) -> __m512i {
+    let [a, b, c, d, e, f, g, h] = numbers;
+    _mm512_setr_epi64(a, b, c, d, e, f, g, h)
+}
+
+impl Lanes {
+    /// Reduced. The lanes after `elements` are 0.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn from_elements(elements: &[Fq]) -> Self {
+        let mut limbs = [[0; LANE_COUNT]; LIMB_COUNT];
+        for (lane, element) in elements.iter().enumerate() {
+            for (limb, number) in limbs.iter_mut().zip(split_limbs((*element * RADIX_RATIO).0.0)) {
+                limb[lane] = number as i64;
+            }
+        }
+        Self(bytemuck::must_cast(limbs))
+    }
+
+    /// `self` must be reduced.
+    pub fn extract_element(&self, lane: usize) -> Fq {
+        let limbs: [[u64; LANE_COUNT]; LIMB_COUNT] = bytemuck::must_cast(self.0);
+        let [a, b, c, d, e] = array::from_fn(|index| limbs[index][lane]);
+        let mut number = BigInt([a | b << 52, b >> 12 | c << 40, c >> 24 | d << 28, d >> 36 | e << 16]);
+        if number >= Fq::MODULUS {
+            number.sub_with_borrow(&Fq::MODULUS);
+        }
+        Fq::new_unchecked(number) * INVERSE_RADIX_RATIO
+    }
+
+    /// `p` in each lane.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn get_modulus() -> Self {
+        map_limbs!(limb = (MODULUS,) => _mm512_set1_epi64(limb as i64))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn add_lanes(self, other: Self) -> Self {
+        map_limbs!(left = self, right = other => _mm512_add_epi64(left, right))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn subtract_lanes(self, other: Self) -> Self {
+        map_limbs!(left = self, right = other => _mm512_sub_epi64(left, right))
+    }
+
+    /// Multiplies each lane by its own small integer.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn scale_lanes(self, factors: [i64; LANE_COUNT]) -> Self {
+        map_limbs!(limb = self => _mm512_mullo_epi64(limb, load_vector(factors)))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn scale_all(self, factor: i64) -> Self {
+        self.scale_lanes([factor; LANE_COUNT])
+    }
+
+    /// Lane `i` of the result is lane `sources[i]` of `self` or, from 8 on, lane `sources[i] - 8` of `other`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn select_lanes(self, other: Self, sources: [i64; LANE_COUNT]) -> Self {
+        map_limbs!(low = self, high = other => _mm512_permutex2var_epi64(low, load_vector(sources), high))
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn permute_lanes(self, sources: [i64; LANE_COUNT]) -> Self {
+        map_limbs!(limb = self => _mm512_permutexvar_epi64(load_vector(sources), limb))
+    }
+
+    /// Propagates the carries of a value from 0 to `84p`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn normalize_limbs(mut self) -> Self {
+        for index in 1..LIMB_COUNT {
+            self.0[index] = _mm512_add_epi64(self.0[index], _mm512_srai_epi64::<52>(self.0[index - 1]));
+            self.0[index - 1] = _mm512_and_si512(self.0[index - 1], _mm512_set1_epi64(LIMB_MASK as i64));
+        }
+        self
+    }
+
+    /// Reduces a value from `-31p` to `52p` whose limbs are within `2^60` of 0. The quotient is estimated from the top
+    /// limb of the value plus `32p`; it is never too high, and less than 1.7 too low.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn reduce_value(self) -> Self {
+        const RECIPROCAL: u64 = (1 << 52) / (MODULUS[4] + 1);
+        let top = _mm512_add_epi64(self.0[4], _mm512_set1_epi64(32 * MODULUS[4] as i64 - (1 << 10)));
+        let quotient =
+            _mm512_madd52hi_epu64(_mm512_set1_epi64(-32), top, _mm512_set1_epi64(RECIPROCAL as i64));
+        let multiple = map_limbs!(limb = Self::get_modulus() => _mm512_mullo_epi64(limb, quotient));
+        self.subtract_lanes(multiple).normalize_limbs()
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn multiply_lanes(&self, other: &Self) -> Self {
+        sum_products(&[[self, other]])
+    }
+}
+
+/// A sum of products before its Montgomery reduction. The low and high halves of the limbs' products have separate
+/// accumulators, which halves the dependency chains.
+pub struct WideSum {
+    low: [__m512i; 2 * LIMB_COUNT],
+    high: [__m512i; 2 * LIMB_COUNT],
+}
+
+impl WideSum {
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn new() -> Self {
+        Self { low: [_mm512_setzero_si512(); _], high: [_mm512_setzero_si512(); _] }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn add_term(&mut self, index: usize, left: __m512i, right: __m512i) {
+        self.low[index] = _mm512_madd52lo_epu64(self.low[index], left, right);
+        self.high[index + 1] = _mm512_madd52hi_epu64(self.high[index + 1], left, right);
+    }
+
+    /// Both factors must be normalized.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn add_product(&mut self, left: &Lanes, right: &Lanes) {
+        for row in 0..LIMB_COUNT {
+            for column in 0..LIMB_COUNT {
+                self.add_term(row + column, left.0[row], right.0[column]);
+            }
+        }
+    }
+
+    /// The result is below `sum / R + p`, and is not normalized.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn divide_by_radix(mut self) -> Lanes {
+        let (modulus, inverse) = (Lanes::get_modulus(), _mm512_set1_epi64(FqConfig::INV as i64));
+        for row in 0..LIMB_COUNT {
+            let limb = _mm512_add_epi64(self.low[row], self.high[row]);
+            let factor = _mm512_madd52lo_epu64(_mm512_setzero_si512(), limb, inverse);
+            // The multiple of `p` rounds `limb` up to a multiple of `2^52`, so the carry need not wait for it.
+            let carry = _mm512_srli_epi64::<52>(_mm512_add_epi64(limb, _mm512_set1_epi64(LIMB_MASK as i64)));
+            self.low[row + 1] = _mm512_add_epi64(self.low[row + 1], carry);
+            for column in 0..LIMB_COUNT {
+                self.add_term(row + column, factor, modulus.0[column]);
+            }
+        }
+        map_limbs!(low = (&self.low[LIMB_COUNT..],), high = (&self.high[LIMB_COUNT..],) => _mm512_add_epi64(low, high))
+    }
+}
+
+/// The factors must be normalized. The result is reduced if the sum of their products is below `84p^2`.
+#[inline(never)]
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn sum_products(pairs: &[[&Lanes; 2]]) -> Lanes {
+    let mut sum = WideSum::new();
+    for [left, right] in pairs {
+        sum.add_product(left, right);
+    }
+    sum.divide_by_radix().normalize_limbs()
+}
+
+#[target_feature(enable = "avx512ifma,avx512dq")]
+pub fn compute_inverse_roots(elements: &[Fq]) -> Vec<Fq> {
+    let mut roots = vec![Fq::ZERO; elements.len()];
+    for (elements, roots) in elements.chunks(LANE_COUNT).zip(roots.chunks_mut(LANE_COUNT)) {
+        let powers = raise_to_inverse_root(Lanes::from_elements(elements), |power, factor| {
+            *power = power.multiply_lanes(factor.unwrap_or(power))
+        });
+        roots.iter_mut().enumerate().for_each(|(lane, root)| *root = powers.extract_element(lane));
+    }
+    roots
+}

@@ -1,0 +1,46 @@
+//! The costly operations on CPUs with AVX-512 IFMA, which multiplies eight field elements in about the time of one.
+//!
+//! Each has a portable counterpart with the same result. This file holds the only calls into code that needs the
+//! instructions.
+
+#![allow(unsafe_code)]
+
+mod lanes;
+mod multiplication;
+mod pairing;
+#[cfg(test)]
+mod tests;
+mod tower;
+
+use std::arch::is_x86_feature_detected;
+
+use crate::curve::{Fq12, G1Affine, G1Projective, G2Affine};
+use crate::field::Fq;
+
+/// Exists only if the CPU has the instructions.
+#[derive(Clone, Copy)]
+pub struct VectorUnit(());
+
+impl VectorUnit {
+    pub fn detect_support() -> Option<Self> {
+        (is_x86_feature_detected!("avx512ifma") && is_x86_feature_detected!("avx512dq")).then_some(Self(()))
+    }
+
+    /// See [`crate::field::compute_inverse_root`].
+    pub fn compute_inverse_roots(self, elements: &[Fq]) -> Vec<Fq> {
+        // SAFETY: `self` shows that the CPU has the instructions.
+        unsafe { lanes::compute_inverse_roots(elements) }
+    }
+
+    /// `digits` are those of both halves of a scalar, least significant first, and each is -1, 0 or 1.
+    pub fn multiply_point(self, digits: &[[i8; 2]], point: G1Affine) -> G1Projective {
+        // SAFETY: as above.
+        unsafe { multiplication::multiply_point(digits, point) }
+    }
+
+    /// The product of the pairings. No point may be the identity.
+    pub fn compute_pairings(self, pairs: &[(G1Affine, G2Affine)]) -> Option<Fq12> {
+        // SAFETY: as above.
+        unsafe { pairing::compute_pairings(pairs) }
+    }
+}

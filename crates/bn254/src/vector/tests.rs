@@ -1,0 +1,50 @@
+//! Compares the vector code with the portable code. A CPU without the instructions never runs it, and skips these.
+
+use ark_bn254::Fr;
+use ark_ec::{AffineRepr, CurveGroup};
+use proptest::prelude::*;
+
+use super::VectorUnit;
+use super::lanes::Lanes;
+use crate::curve::{G1Affine, G2Affine};
+use crate::field::{Fq, compute_inverse_root, convert_fq};
+use crate::tests::generate_element;
+use crate::verification::compute_portable_pairings;
+
+#[target_feature(enable = "avx512ifma,avx512dq")]
+fn reduce_multiple(element: Fq, is_offset: bool, factor: i64) -> Fq {
+    let lanes = Lanes::from_elements(&[element]).add_lanes(Lanes::get_modulus().scale_all(is_offset.into()));
+    lanes.normalize_limbs().scale_all(factor).reduce_value().extract_element(0)
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn reduction_covers_its_whole_range(element in generate_element(), is_offset: bool) {
+        let Some(_unit) = VectorUnit::detect_support() else { return Ok(()) };
+        // The division makes the extreme limbs of `element` those of the lanes.
+        let element = convert_fq(element) / Fq::from(16);
+        for factor in -15..=26 {
+            // SAFETY: `_unit` shows that the CPU has the instructions.
+            prop_assert_eq!(unsafe { reduce_multiple(element, is_offset, factor) }, element * Fq::from(factor));
+        }
+    }
+
+    #[test]
+    fn roots_match(elements in prop::collection::vec(generate_element().prop_map(convert_fq), 0..20)) {
+        let Some(unit) = VectorUnit::detect_support() else { return Ok(()) };
+        let expected: Vec<_> = elements.iter().copied().map(compute_inverse_root).collect();
+        prop_assert_eq!(unit.compute_inverse_roots(&elements), expected);
+    }
+
+    #[test]
+    fn pairings_match(scalars in prop::collection::vec([1..=u128::MAX, 1..=u128::MAX], 1..11)) {
+        let Some(unit) = VectorUnit::detect_support() else { return Ok(()) };
+        let create_pair = |[first, second]: [Fr; 2]| {
+            ((G1Affine::generator() * first).into_affine(), (G2Affine::generator() * second).into_affine())
+        };
+        let pairs: Vec<_> = scalars.iter().map(|scalars| create_pair(scalars.map(Fr::from))).collect();
+        prop_assert_eq!(unit.compute_pairings(&pairs), compute_portable_pairings(&pairs));
+    }
+}
