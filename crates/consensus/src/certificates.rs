@@ -194,10 +194,6 @@ impl Certificates {
         let is_verified = certificate == self.get_highest() || self.target.as_deref() == Some(certificate);
         let certificate = if is_verified {
             Verified::assume_verified(certificate.clone())
-        } else if self.ends_epoch(&certificate.vote)
-            && let Some(certificate) = self.verify_with_parent(certificate)
-        {
-            certificate
         } else {
             certificate.verify_quorum(&self.committee)?
         };

@@ -1,24 +1,24 @@
 //! The signature checks that a healthy network spares its voters.
 
-use wildgate_simulator::{Cluster, ClusterConfig, Operation, OperatorMode};
+use wildgate_consensus::Input;
+use wildgate_simulator::{Cluster, ClusterConfig, Operation};
 
-use crate::support::{SECOND, get_leader, wait_for_height};
+use crate::support::{SECOND, get_leader, get_replica};
 
 const VALIDATOR_COUNT: usize = 31;
 
-fn start_loaded_cluster() -> Cluster {
-    let mut cluster = Cluster::new(ClusterConfig::new(1, VALIDATOR_COUNT));
-    cluster.run_for(SECOND);
+/// Stops just before round 2. For the next two seconds no voter needs to verify a certificate.
+fn start_long_epoch() -> Cluster {
+    let mut config = ClusterConfig::new(1, VALIDATOR_COUNT);
+    (config.parameters.epoch_length, config.load.past_round_probability) = (1_000, 0.0);
+    let mut cluster = Cluster::new(config);
+    cluster.run_for(SECOND * 9 / 10);
     cluster
 }
 
 #[test]
 fn voters_verify_a_round_once_and_at_different_times() {
-    let mut config = ClusterConfig::new(1, VALIDATOR_COUNT);
-    // No epoch ends, and no draw makes the producer submit an old round.
-    (config.parameters.epoch_length, config.load.past_round_probability) = (1_000, 0.0);
-    let mut cluster = Cluster::new(config);
-    cluster.run_for(SECOND * 19 / 10);
+    let mut cluster = start_long_epoch();
     let voters: Vec<_> =
         (0..VALIDATOR_COUNT).filter(|&index| index != get_leader(&cluster).to_usize()).collect();
     let sum_counts =
@@ -38,24 +38,20 @@ fn voters_verify_a_round_once_and_at_different_times() {
 }
 
 #[test]
-fn voter_verifies_the_end_of_an_epoch_in_one_check() {
-    let mut cluster = start_loaded_cluster();
-    (0..3).for_each(|index| cluster.set_operator_mode(index, OperatorMode::Stalled));
-    cluster.run_for(2 * SECOND);
-    let list_counts = |cluster: &Cluster| -> Vec<_> {
-        (0..VALIDATOR_COUNT).map(|endpoint| cluster.count_process_pairings(endpoint)).collect()
-    };
-    let (previous_height, previous_counts) = (cluster.get_committed_height().0, list_counts(&cluster));
-    wait_for_height(&mut cluster, previous_height + 6 * 8);
-    let mut counts: Vec<_> =
-        list_counts(&cluster).iter().zip(previous_counts).map(|(count, previous)| count - previous).collect();
-    counts.sort_unstable();
-    assert!((5..=7).contains(&counts[VALIDATOR_COUNT / 2]), "pairing checks in 6 epochs: {counts:?}");
+fn read_takes_one_pairing_check() {
+    let mut cluster = start_long_epoch();
+    let voter = (get_leader(&cluster).to_usize() + 1) % VALIDATOR_COUNT;
+    let get_height = |cluster: &Cluster| get_replica(cluster, voter).get_chain().get_height();
+    let (previous_height, previous_count) = (get_height(&cluster), cluster.count_process_pairings(voter));
+    cluster.queue_input(voter, Input::ReadRequested);
+    cluster.run_for(SECOND / 100);
+    assert!(get_height(&cluster) > previous_height);
+    assert_eq!(cluster.count_process_pairings(voter) - previous_count, 1);
 }
 
 #[test]
 fn voters_check_tags_instead_of_writer_signatures() {
-    let mut cluster = start_loaded_cluster();
+    let mut cluster = start_long_epoch();
     let read_counts = |cluster: &Cluster| {
         (cluster.get_committed_height().0, cluster.count_operations(Operation::Ed25519Check))
     };
