@@ -16,17 +16,17 @@ use crate::BehaviorCounters;
 /// One stage between the network and the replica. The default of each method changes nothing.
 pub(crate) trait Attack: Send {
     /// Returns the input that the replica receives, if any.
-    fn intercept_input(&mut self, _context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, _context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         Some(input)
     }
 
     /// Takes a message from the replica or from an earlier stage; only what is sent here leaves.
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         context.send_envelope(envelope);
     }
 
     /// Runs after every input, to act on the new state and on timers.
-    fn advance_state(&mut self, _context: &mut Context<'_>) {}
+    fn advance_state(&mut self, _context: &mut AttackContext<'_>) {}
 }
 
 /// What the stages of one participant produce.
@@ -38,7 +38,7 @@ pub(crate) struct AttackEffects {
     pub next_deadline: Duration,
 }
 
-pub(crate) struct Context<'a> {
+pub(crate) struct AttackContext<'a> {
     pub behavior: Behavior,
     pub now: Duration,
     pub block_interval: Duration,
@@ -49,7 +49,7 @@ pub(crate) struct Context<'a> {
     pub effects: &'a mut AttackEffects,
 }
 
-impl<'a> Context<'a> {
+impl<'a> AttackContext<'a> {
     pub fn get_committee(&self) -> &'a Committee {
         self.replica.get_committee()
     }

@@ -5,14 +5,14 @@ use wildgate_types::{
     Block, Evidence, Message, Peer, Proposal, QuorumCertificate, Rank, SyncResponse, VoteData,
 };
 
-use crate::attack::Context;
+use crate::attack::AttackContext;
 
 pub(crate) fn build_evidence(highest_certificate: QuorumCertificate) -> Evidence {
     Evidence { highest_certificate, commit_certificate: None, timeout_certificate: None }
 }
 
 /// An empty block of `rank` on the replica's highest certificate; `None` while an ancestor is missing.
-pub(crate) fn build_empty_child(context: &Context<'_>, rank: Rank) -> Option<Block> {
+pub(crate) fn build_empty_child(context: &AttackContext<'_>, rank: Rank) -> Option<Block> {
     let replica = context.replica;
     let parent = replica.find_certified_path()?.pop();
     Some(Block {
@@ -34,11 +34,11 @@ pub(crate) struct ConflictingBlock {
 
 impl ConflictingBlock {
     /// Signs `block` without its batches and beacon entries, so that it needs no shards.
-    pub fn create_empty(context: &Context<'_>, block: Block) -> Self {
+    pub fn create_empty(context: &AttackContext<'_>, block: Block) -> Self {
         Self::new(context, Block { batches: Vec::new(), beacon_entries: Vec::new(), ..block })
     }
 
-    pub fn new(context: &Context<'_>, block: Block) -> Self {
+    pub fn new(context: &AttackContext<'_>, block: Block) -> Self {
         let proposal = context.sign_proposal(block);
         let data = proposal.block.build_vote_data();
         let mut collector = ShareCollector::new(data.hash_message(context.get_committee()));
@@ -59,7 +59,7 @@ impl ConflictingBlock {
         vote.data == self.data
     }
 
-    pub fn count_missing_votes(&self, context: &Context<'_>) -> usize {
+    pub fn count_missing_votes(&self, context: &AttackContext<'_>) -> usize {
         context.get_committee().get_quorum().saturating_sub(self.collector.count_shares())
     }
 
@@ -70,7 +70,7 @@ impl ConflictingBlock {
 
     /// Once this block has a certificate, gives both to the replica, which continues on them.
     /// Returns whether it did.
-    pub fn inject_certificate(&mut self, context: &mut Context<'_>) -> bool {
+    pub fn inject_certificate(&mut self, context: &mut AttackContext<'_>) -> bool {
         let Some(evidence) = self.build_certificate(context).map(build_evidence) else { return false };
         let uncommitted = vec![self.proposal.block.clone()];
         context.inject_message(Message::Evidence(evidence.clone()));
@@ -82,7 +82,7 @@ impl ConflictingBlock {
         true
     }
 
-    pub fn build_certificate(&mut self, context: &Context<'_>) -> Option<QuorumCertificate> {
+    pub fn build_certificate(&mut self, context: &AttackContext<'_>) -> Option<QuorumCertificate> {
         let committee = context.get_committee();
         let aggregate = self.collector.build_aggregate(committee, committee.get_quorum())?;
         Some(QuorumCertificate { vote: self.data, aggregate })

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{Batch, Block, ShardSet};
 
-use crate::attack::Context;
+use crate::attack::AttackContext;
 
 #[derive(Default)]
 pub(crate) struct LateBatches {
@@ -29,7 +29,7 @@ impl LateBatches {
 
     /// Appends the batches that continue a producer's stream in `block`, which must be a child of the replica's
     /// highest certificate. Returns their shards.
-    pub fn extend_block(&self, context: &Context<'_>, block: &mut Block) -> Vec<ShardSet> {
+    pub fn extend_block(&self, context: &AttackContext<'_>, block: &mut Block) -> Vec<ShardSet> {
         let (committee, mut shards) = (context.get_committee(), Vec::new());
         let ancestors = context.replica.find_certified_path().unwrap_or_default();
         for batch in &self.batches {

@@ -10,7 +10,7 @@ use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Now, Output, Replica, ReplicaConfig, Restored};
 use wildgate_types::{Behavior, BlsSignature, Digest, Height, History, Hostility, Shard, ShareSigner};
 
-use crate::attack::{Attack, AttackEffects, Context};
+use crate::attack::{Attack, AttackContext, AttackEffects};
 use crate::behaviors::{create_attack, withhold_shards};
 use crate::{BehaviorCounters, ResponseForger};
 
@@ -155,8 +155,8 @@ impl Participant {
         output
     }
 
-    fn create_context(&mut self, behavior: Behavior) -> Context<'_> {
-        Context {
+    fn create_context(&mut self, behavior: Behavior) -> AttackContext<'_> {
+        AttackContext {
             behavior,
             now: self.now.elapsed,
             block_interval: self.block_interval,
@@ -169,7 +169,7 @@ impl Participant {
     }
 }
 
-fn run_stage(attack: &mut dyn Attack, context: &mut Context<'_>, envelopes: &mut Vec<Envelope>) {
+fn run_stage(attack: &mut dyn Attack, context: &mut AttackContext<'_>, envelopes: &mut Vec<Envelope>) {
     envelopes.drain(..).for_each(|envelope| attack.intercept_envelope(context, envelope));
     envelopes.append(&mut context.effects.envelopes);
 }

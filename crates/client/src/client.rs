@@ -13,7 +13,7 @@ use wildgate_producer::{HeaderSigner, Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
 use wildgate_types::{ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
 
-use crate::driver::{Clock, Driver, SealObserver, ShardServer, SharedQueue};
+use crate::driver::{ClientDriver, Clock, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
 use crate::{ChainObserver, ClientStatus, PendingReceipt, ProducerPhase, Receipt, WriteError};
 
@@ -64,7 +64,7 @@ impl Client {
         let (status_sender, status) = watch::channel(producer.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
         let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
-        let driver = Driver {
+        let driver = ClientDriver {
             committee,
             clock,
             producer,

@@ -47,7 +47,7 @@ impl Clock {
     }
 }
 
-pub(crate) struct Driver {
+pub(crate) struct ClientDriver {
     pub committee: Arc<Committee>,
     pub clock: Clock,
     pub producer: Producer<Reply>,
@@ -62,7 +62,7 @@ pub(crate) struct Driver {
     pub sealing: FuturesOrdered<JoinHandle<Result<SealedWrites<Reply>, SealError>>>,
 }
 
-impl Driver {
+impl ClientDriver {
     /// Returns when superseded, or when every `Client`, each of which holds a sender of `rounds`, is dropped.
     pub async fn run_until_stopped(mut self, mut events: EventReceiver, mut rounds: mpsc::Receiver<Round>) {
         let queue = self.queue.clone();

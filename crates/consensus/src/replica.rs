@@ -36,7 +36,7 @@ use crate::timeouts::Timeouts;
 use crate::timers::{Timer, Timers};
 use crate::timing::{BURST_BLOCK_COUNT, Timing};
 use crate::view::{EvidenceSource, ViewTracker};
-use crate::voter::{HeldProposal, Verdict, Voter};
+use crate::voter::{HeldProposal, ProposalDecision, Voter};
 use crate::work::PendingWork;
 
 pub struct Replica {
@@ -687,15 +687,15 @@ impl Replica {
         true
     }
 
-    fn classify_proposal(&self, proposal: &Proposal) -> Verdict {
+    fn classify_proposal(&self, proposal: &Proposal) -> ProposalDecision {
         let has_leader_resigned = self.pacemaker.get_forced_cause() == Some(TimeoutCause::LeaderResigned);
         self.voter.classify_proposal(&self.context, &self.certificates, proposal, has_leader_resigned)
     }
 
     fn advance_held_proposal(&mut self, has_entered_view: bool) {
         let is_decidable = match self.held.get_proposal().map(|proposal| self.classify_proposal(proposal)) {
-            None | Some(Verdict::HoldForView) => false,
-            Some(Verdict::HoldForParent) => has_entered_view,
+            None | Some(ProposalDecision::HoldForView) => false,
+            Some(ProposalDecision::HoldForParent) => has_entered_view,
             Some(_) => true,
         };
         if is_decidable && let Some(proposal) = self.held.take_proposal() {
@@ -711,39 +711,39 @@ impl Replica {
             self.pacemaker.record_leader_activity(context.now);
         }
         match verdict {
-            Verdict::Accept => {
+            ProposalDecision::Accept => {
                 if let Err(violation) = self.accept_proposal(proposal) {
                     self.effects.report_violation(sender, violation);
                 }
             }
-            Verdict::RepeatVote => self.voter.send_vote(context, effects),
-            Verdict::HoldForView => {
+            ProposalDecision::RepeatVote => self.voter.send_vote(context, effects),
+            ProposalDecision::HoldForView => {
                 self.held.hold_proposal(context, proposal);
                 self.request_status(sender);
             }
-            Verdict::HoldForParent => {
+            ProposalDecision::HoldForParent => {
                 self.held.hold_proposal(context, proposal);
                 request_blocks(certificates, [sender], effects);
             }
-            Verdict::ReplyWithEvidence => self.reply_with_evidence(sender),
-            Verdict::ReplyWithLock => {
+            ProposalDecision::ReplyWithEvidence => self.reply_with_evidence(sender),
+            ProposalDecision::ReplyWithLock => {
                 if self.budgets.reserve_reply(context.now, Peer::Validator(sender)) {
                     let refusal =
                         serving::build_refusal(context, certificates, &proposal.block.parent_certificate);
                     effects.send_message([sender], refusal);
                 }
             }
-            Verdict::ReplyWithDeferred => self.voter.show_deferred(context, certificates, effects),
-            Verdict::VerifyDeferred => {
+            ProposalDecision::ReplyWithDeferred => self.voter.show_deferred(context, certificates, effects),
+            ProposalDecision::VerifyDeferred => {
                 certificates.verify_deferred_above(proposal.block.parent_certificate.vote.rank, effects);
                 self.process_proposal(proposal);
             }
-            Verdict::DoubleProposal(votes) => {
+            ProposalDecision::DoubleProposal(votes) => {
                 self.misconduct.report_double_proposal(&context.committee, sender, *votes, effects);
                 effects.report_violation(sender, Violation::DoubleProposal(rank));
             }
-            Verdict::NotLeader => effects.report_violation(sender, Violation::NotLeader(rank)),
-            Verdict::IgnoreStale | Verdict::IgnoreResigned => {}
+            ProposalDecision::NotLeader => effects.report_violation(sender, Violation::NotLeader(rank)),
+            ProposalDecision::IgnoreStale | ProposalDecision::IgnoreResigned => {}
         }
     }
 

@@ -10,7 +10,7 @@ use crate::effects::{Effects, Unsynced};
 use crate::interface::Violation;
 use crate::safety::VoteRefusal;
 
-pub(crate) enum Verdict {
+pub(crate) enum ProposalDecision {
     /// Vote if the parent's certificate and the contents are valid.
     Accept,
     /// The leader repeats the accepted proposal, so the vote was lost.
@@ -35,7 +35,7 @@ pub(crate) enum Verdict {
     IgnoreResigned,
 }
 
-impl Verdict {
+impl ProposalDecision {
     /// Whether the proposal shows that the current leader is at work, even if it gets no vote yet.
     pub fn is_leader_activity(&self) -> bool {
         matches!(self, Self::Accept | Self::HoldForParent | Self::ReplyWithLock | Self::ReplyWithDeferred)
@@ -63,47 +63,52 @@ impl Voter {
         certificates: &Certificates,
         proposal: &Proposal,
         has_leader_resigned: bool,
-    ) -> Verdict {
+    ) -> ProposalDecision {
         let block = &proposal.block;
         let parent = &block.parent_certificate.vote;
         if block.rank.view != context.view {
             return if block.rank.view < context.view {
-                Verdict::ReplyWithEvidence
+                ProposalDecision::ReplyWithEvidence
             } else {
-                Verdict::HoldForView
+                ProposalDecision::HoldForView
             };
         }
         if block.proposer != context.leader {
-            return Verdict::NotLeader;
+            return ProposalDecision::NotLeader;
         }
         if let Some(verdict) = self.compare_with_accepted(proposal) {
             return verdict;
         }
         match certificates.safety.check_lock(parent.rank) {
-            Err(VoteRefusal::BelowDeferredLock) if self.has_shown_deferred => Verdict::VerifyDeferred,
-            Err(VoteRefusal::BelowDeferredLock) => Verdict::ReplyWithDeferred,
-            Err(_) => Verdict::ReplyWithLock,
-            Ok(()) if !certificates.contains_block(&parent.block) => Verdict::HoldForParent,
-            Ok(()) if self.accepted.is_none() && has_leader_resigned => Verdict::IgnoreResigned,
-            Ok(()) => Verdict::Accept,
+            Err(VoteRefusal::BelowDeferredLock) if self.has_shown_deferred => {
+                ProposalDecision::VerifyDeferred
+            }
+            Err(VoteRefusal::BelowDeferredLock) => ProposalDecision::ReplyWithDeferred,
+            Err(_) => ProposalDecision::ReplyWithLock,
+            Ok(()) if !certificates.contains_block(&parent.block) => ProposalDecision::HoldForParent,
+            Ok(()) if self.accepted.is_none() && has_leader_resigned => ProposalDecision::IgnoreResigned,
+            Ok(()) => ProposalDecision::Accept,
         }
     }
 
     /// `None` if `proposal` supersedes the accepted block.
-    fn compare_with_accepted(&self, Proposal { block, signature, .. }: &Proposal) -> Option<Verdict> {
+    fn compare_with_accepted(
+        &self,
+        Proposal { block, signature, .. }: &Proposal,
+    ) -> Option<ProposalDecision> {
         let AcceptedBlock { leader_vote, parent_rank, .. } = self.accepted.as_ref()?;
         if block.rank == leader_vote.data.rank {
             let second_vote = Vote { data: block.build_vote_data(), signature: *signature };
             let is_repeated = second_vote.data == leader_vote.data;
             return Some(if is_repeated {
-                Verdict::RepeatVote
+                ProposalDecision::RepeatVote
             } else {
-                Verdict::DoubleProposal(Box::new([*leader_vote, second_vote]))
+                ProposalDecision::DoubleProposal(Box::new([*leader_vote, second_vote]))
             });
         }
         let is_newer =
             block.rank > leader_vote.data.rank && block.parent_certificate.vote.rank > *parent_rank;
-        (!is_newer).then_some(Verdict::IgnoreStale)
+        (!is_newer).then_some(ProposalDecision::IgnoreStale)
     }
 
     pub fn show_deferred(&mut self, context: &Context, certificates: &Certificates, effects: &mut Effects) {

@@ -142,9 +142,7 @@ impl AppObserver {
         admission: &Admission,
     ) -> Option<Box<WriteWatch>> {
         self.watch_attempt(key, || match admission {
-            Admission::New(receipt) => {
-                Some(receipt.clone().wait_for_receipt().map(|receipt| receipt).boxed())
-            }
+            Admission::New(receipt) => Some(receipt.clone().wait_for_receipt().boxed()),
             _ => None,
         })
     }

@@ -10,7 +10,7 @@ use wildgate_consensus::{Input, Phase};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{Behavior, ValidatorIndex};
 
-use crate::{Cluster, CrashPoint, DiskFault, Endpoint, Generator, Noise, OperatorMode, Partition};
+use crate::{Cluster, CrashPoint, DiskFault, Generator, Noise, OperatorMode, Partition, ProcessIndex};
 
 type Action = fn(&mut Chaos<'_>);
 
@@ -38,7 +38,7 @@ pub(crate) struct Chaos<'a> {
     /// The validators that may have behaviors.
     hostile: Vec<ValidatorIndex>,
     /// These count toward `f` until they vote again.
-    wiped: BTreeSet<Endpoint>,
+    wiped: BTreeSet<ProcessIndex>,
 }
 
 impl<'a> Chaos<'a> {
@@ -72,7 +72,7 @@ impl<'a> Chaos<'a> {
         self.generator.random_range(lower..lower * 2)
     }
 
-    fn draw_endpoint(&mut self) -> Endpoint {
+    fn draw_endpoint(&mut self) -> ProcessIndex {
         let endpoint = self.generator.random_range(0..self.cluster.count_validator_processes());
         let leader = self.cluster.get_participant(endpoint).map(|replica| replica.get_leader().to_usize());
         leader.filter(|_| self.generator.random_ratio(1, 3)).unwrap_or(endpoint)
@@ -177,7 +177,7 @@ impl<'a> Chaos<'a> {
                 .is_none_or(|replica| replica.is_recovering() || replica.get_phase() != Phase::Active)
         });
         let validator_count = cluster.get_config().validator_count;
-        let is_faulty = |endpoint: &Endpoint| {
+        let is_faulty = |endpoint: &ProcessIndex| {
             cluster.is_byzantine(*endpoint)
                 || self.wiped.contains(endpoint)
                 || self.hostile.contains(&ValidatorIndex(*endpoint as u16))

@@ -24,7 +24,7 @@ pub enum DiskFault {
 }
 
 #[derive(Default)]
-pub(crate) struct Disk {
+pub(crate) struct SimulatedDisk {
     records: Vec<LogRecord>,
     synced_count: usize,
     /// These four hold indexes into `records`.
@@ -35,7 +35,7 @@ pub(crate) struct Disk {
     committed_hash: Digest,
 }
 
-impl Disk {
+impl SimulatedDisk {
     /// Fails if `record` breaks the order that the real log requires.
     pub fn append_record(&mut self, record: LogRecord) -> Result<(), String> {
         let index = self.records.len();
@@ -143,7 +143,7 @@ fn find_voting_state(records: &[LogRecord]) -> Option<&VotingState> {
     })
 }
 
-impl History for Disk {
+impl History for SimulatedDisk {
     fn get_latest_proof(&self) -> Option<CommitProof> {
         let LogRecord::Commit(certificate) = &self.records[self.latest_commit?] else { return None };
         Some(CommitProof {

@@ -23,7 +23,7 @@ pub use costs::{CostTable, Operation};
 pub use disk::DiskFault;
 pub use load::{LoadFigures, LoadReport, LoadScenario, SimulatedLoadOptions, simulate_load};
 pub use machine::MachineConfig;
-pub use network::{Endpoint, Noise, Partition};
+pub use network::{Noise, Partition, ProcessIndex};
 pub use operator::OperatorMode;
 pub use report::{FailureGroup, SlowestRecovery, Statistics, Summary};
 pub use scenario::{Profile, SimulationOptions, simulate_seed, simulate_seeds};

@@ -2,7 +2,7 @@
 //!
 //! The scheduler is weighted and fair, without preemption inside a time slice. The network is one session, and
 //! the busy neighbors are another. Linux's autogroup scheduling divides contended cores equally between those.
-//! `Effect` is what a thread does between computations, such as sending a message.
+//! `ThreadEffect` is what a thread does between computations, such as sending a message.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -33,16 +33,16 @@ pub struct MachineConfig {
 
 pub(crate) type ThreadIndex = usize;
 
-pub(crate) enum Step<Effect> {
+pub(crate) enum Step<ThreadEffect> {
     Compute(Duration),
     /// Blocks the thread until the disk has completed an fsync.
     Sync,
-    Apply(Effect),
+    Apply(ThreadEffect),
 }
 
 /// What a thread that has a core does next.
-pub(crate) enum Action<Effect> {
-    Apply(Effect),
+pub(crate) enum Action<ThreadEffect> {
+    Apply(ThreadEffect),
     /// The caller must call `Machine::resume_thread` at this time.
     ResumeAt(Duration),
     /// The thread has no steps left. The caller adds some, or calls `Machine::suspend_thread`.
@@ -59,18 +59,18 @@ enum ThreadState {
     Syncing,
 }
 
-struct Thread<Effect> {
+struct Thread<ThreadEffect> {
     weight: u32,
     state: ThreadState,
     /// CPU time divided by the weight. The lowest runs first.
     virtual_time: Duration,
     cpu_time: Duration,
-    steps: VecDeque<Step<Effect>>,
+    steps: VecDeque<Step<ThreadEffect>>,
 }
 
-pub(crate) struct Machine<Effect> {
+pub(crate) struct Machine<ThreadEffect> {
     config: MachineConfig,
-    threads: Vec<Thread<Effect>>,
+    threads: Vec<Thread<ThreadEffect>>,
     idle_core_count: usize,
     /// The neighbors that have no core. Their threads follow those of the network.
     waiting_neighbors: VecDeque<ThreadIndex>,
@@ -84,7 +84,7 @@ pub(crate) struct Machine<Effect> {
     disk_idle_time: Duration,
 }
 
-impl<Effect> Machine<Effect> {
+impl<ThreadEffect> Machine<ThreadEffect> {
     /// Creates one idle thread for each of `weights`, and after those the busy neighbors.
     pub fn new(config: MachineConfig, weights: &[u32]) -> Self {
         let create_thread = |weight| Thread {
@@ -116,7 +116,7 @@ impl<Effect> Machine<Effect> {
         self.threads[index].cpu_time
     }
 
-    pub fn push_step(&mut self, index: ThreadIndex, step: Step<Effect>) {
+    pub fn push_step(&mut self, index: ThreadIndex, step: Step<ThreadEffect>) {
         self.threads[index].steps.push_back(step);
         self.wake_thread(index);
     }
@@ -194,7 +194,7 @@ impl<Effect> Machine<Effect> {
     }
 
     /// The thread must have a core.
-    pub fn take_action(&mut self, index: ThreadIndex, now: Duration) -> Action<Effect> {
+    pub fn take_action(&mut self, index: ThreadIndex, now: Duration) -> Action<ThreadEffect> {
         match self.threads[index].steps.pop_front() {
             None => Action::Finish,
             Some(Step::Apply(effect)) => Action::Apply(effect),
@@ -203,7 +203,12 @@ impl<Effect> Machine<Effect> {
         }
     }
 
-    fn start_computation(&mut self, index: ThreadIndex, now: Duration, cost: Duration) -> Action<Effect> {
+    fn start_computation(
+        &mut self,
+        index: ThreadIndex,
+        now: Duration,
+        cost: Duration,
+    ) -> Action<ThreadEffect> {
         let thread = &mut self.threads[index];
         let ThreadState::Running { slice_end } = thread.state else {
             unreachable!("thread {index} has a core")
@@ -223,7 +228,7 @@ impl<Effect> Machine<Effect> {
         Action::ResumeAt(now + duration)
     }
 
-    fn start_sync(&mut self, index: ThreadIndex, now: Duration) -> Action<Effect> {
+    fn start_sync(&mut self, index: ThreadIndex, now: Duration) -> Action<ThreadEffect> {
         let service_time = self.config.disk_operations_per_s.map_or(Duration::ZERO, |rate| {
             Duration::from_secs_f64(DISK_OPERATIONS_PER_SYNC / f64::from(rate.get()))
         });

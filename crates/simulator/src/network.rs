@@ -12,7 +12,7 @@ use wildgate_types::Message;
 use crate::Generator;
 
 /// A process: first the validators by index, then the twins, the producers and the operators.
-pub type Endpoint = usize;
+pub type ProcessIndex = usize;
 
 /// Independent faults of each message.
 #[derive(Clone, Copy, Debug, Default)]
@@ -34,15 +34,15 @@ pub struct Partition {
 }
 
 impl Partition {
-    pub(crate) fn is_link_open(&self, sender: Endpoint, recipient: Endpoint) -> bool {
+    pub(crate) fn is_link_open(&self, sender: ProcessIndex, recipient: ProcessIndex) -> bool {
         let groups = self.groups.get(sender).zip(self.groups.get(recipient));
         groups.is_none_or(|(from, to)| from == to || (self.is_one_way && from < to))
     }
 }
 
-pub(crate) enum Event {
+pub(crate) enum ScheduledEvent {
     Delivery {
-        sender: Endpoint,
+        sender: ProcessIndex,
         send_time: Duration,
         message: Rc<Message>,
     },
@@ -64,7 +64,7 @@ pub(crate) struct SimulatedNetwork {
     latencies: Vec<Duration>,
     /// The time in nanoseconds, a sequence number that breaks ties, and an index into `slots`.
     queue: BinaryHeap<Reverse<(u64, u64, usize)>>,
-    slots: Vec<Option<(Endpoint, Event)>>,
+    slots: Vec<Option<(ProcessIndex, ScheduledEvent)>>,
     free_slots: Vec<usize>,
     sequence: u64,
 }
@@ -84,7 +84,7 @@ impl SimulatedNetwork {
         }
     }
 
-    pub fn schedule_event(&mut self, time: Duration, recipient: Endpoint, event: Event) {
+    pub fn schedule_event(&mut self, time: Duration, recipient: ProcessIndex, event: ScheduledEvent) {
         let slot = self.free_slots.pop().unwrap_or_else(|| {
             self.slots.push(None);
             self.slots.len() - 1
@@ -97,8 +97,8 @@ impl SimulatedNetwork {
     pub fn send_message(
         &mut self,
         generator: &mut Generator,
-        sender: Endpoint,
-        recipient: Endpoint,
+        sender: ProcessIndex,
+        recipient: ProcessIndex,
         message: &Rc<Message>,
     ) {
         let noise = self.noise;
@@ -114,13 +114,13 @@ impl SimulatedNetwork {
             self.schedule_event(
                 time,
                 recipient,
-                Event::Delivery { sender, send_time: self.now, message: message.clone() },
+                ScheduledEvent::Delivery { sender, send_time: self.now, message: message.clone() },
             );
         }
     }
 
     /// Advances the clock to the next event, or to `end_time` if there is none until then.
-    pub fn pop_event(&mut self, end_time: Duration) -> Option<(Endpoint, Event)> {
+    pub fn pop_event(&mut self, end_time: Duration) -> Option<(ProcessIndex, ScheduledEvent)> {
         let next = self.queue.peek().map(|&Reverse((time, _, slot))| (Duration::from_nanos(time), slot));
         let Some((time, slot)) = next.filter(|(time, _)| *time <= end_time) else {
             self.now = end_time;

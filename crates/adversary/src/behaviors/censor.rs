@@ -4,7 +4,7 @@ use wildgate_consensus::{Envelope, Input};
 use wildgate_payload::{DecodedBatch, RecordFields};
 use wildgate_types::{Batch, Message};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 pub(super) struct Censor;
 
@@ -18,7 +18,7 @@ fn contains_key(batch: &Batch, key: &str) -> bool {
 }
 
 impl Attack for Censor {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         let censored_key = context.hostility.censored_key.as_deref();
         match &input {
             Input::Message(_, Message::Batch(batch))
@@ -34,7 +34,7 @@ impl Attack for Censor {
         None
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         if !context.is_resignation(&envelope) {
             context.send_envelope(envelope);
         }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{Block, Message, Peer, Proposal, View};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::{ConflictingBlock, build_evidence};
 
 struct Attempt {
@@ -23,11 +23,11 @@ pub(super) struct DiscardParent {
     last_view: Option<View>,
 }
 
-fn find_highest_block<'a>(context: &Context<'a>) -> Option<&'a Block> {
+fn find_highest_block<'a>(context: &AttackContext<'a>) -> Option<&'a Block> {
     context.replica.find_certified_path()?.pop()
 }
 
-fn start_attempt(context: &mut Context<'_>, block: &Block) -> Option<Attempt> {
+fn start_attempt(context: &mut AttackContext<'_>, block: &Block) -> Option<Attempt> {
     let Block { parent_certificate, first_position, .. } = find_highest_block(context)?.clone();
     let fork = ConflictingBlock::create_empty(
         context,
@@ -39,7 +39,7 @@ fn start_attempt(context: &mut Context<'_>, block: &Block) -> Option<Attempt> {
 }
 
 impl Attack for DiscardParent {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         if let Input::Message(sender, Message::Proposal(Proposal { block, .. })) = &input
             && context.is_colluder(*sender)
             && find_highest_block(context).is_some_and(|highest| highest.get_parent() == block.get_parent())
@@ -59,7 +59,7 @@ impl Attack for DiscardParent {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         let Message::Proposal(Proposal { block, .. }) = &envelope.message else {
             return context.send_envelope(envelope);
         };
@@ -73,7 +73,7 @@ impl Attack for DiscardParent {
         }
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         self.attempt.take_if(|attempt| attempt.fork.proposal.block.rank.view != context.replica.get_view());
         // As a voter, it offers each new leader the certificate below the highest one.
         if !context.is_leader()

@@ -7,7 +7,7 @@
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{Block, Message, Peer, Proposal, Rank, ValidatorIndex, View, VoteData, hash_parts};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::ConflictingBlock;
 
 /// A conflicting branch ends at this step, so that it cannot run without pacing for ever.
@@ -25,7 +25,7 @@ struct Split {
 }
 
 impl Split {
-    fn new(context: &Context<'_>) -> Self {
+    fn new(context: &AttackContext<'_>) -> Self {
         let (colluders, mut honest) = context.partition_validators();
         let required_count = context.get_committee().get_quorum().saturating_sub(colluders.len() + 1);
         let fork_side = honest.split_off(required_count.max(1).min(honest.len()));
@@ -40,7 +40,7 @@ impl Split {
         }
     }
 
-    fn propose_fork(&mut self, context: &mut Context<'_>, block: Block) {
+    fn propose_fork(&mut self, context: &mut AttackContext<'_>, block: Block) {
         let fork = ConflictingBlock::create_empty(context, block);
         context.record_action();
         context.send_message(self.fork_side.iter().copied(), fork.build_message());
@@ -48,13 +48,18 @@ impl Split {
     }
 
     /// Colluders receive the fork after the replica's block, which their own replicas then follow.
-    fn share_fork(&self, context: &mut Context<'_>, recipients: &[Peer]) {
+    fn share_fork(&self, context: &mut AttackContext<'_>, recipients: &[Peer]) {
         let colluders =
             self.colluders.iter().copied().filter(|&index| recipients.contains(&Peer::Validator(index)));
         self.fork.iter().for_each(|fork| context.send_message(colluders.clone(), fork.build_message()));
     }
 
-    fn route_proposal(&mut self, context: &mut Context<'_>, mut recipients: Vec<Peer>, proposal: Proposal) {
+    fn route_proposal(
+        &mut self,
+        context: &mut AttackContext<'_>,
+        mut recipients: Vec<Peer>,
+        proposal: Proposal,
+    ) {
         let block = &proposal.block;
         self.replica_step = block.rank.step;
         let is_outdated =
@@ -74,7 +79,7 @@ impl Split {
         self.extend_fork(context);
     }
 
-    fn extend_fork(&mut self, context: &mut Context<'_>) {
+    fn extend_fork(&mut self, context: &mut AttackContext<'_>) {
         let last_step = self.replica_step.min(MAX_FORK_STEP);
         let Some(fork) = self.fork.as_mut().filter(|fork| fork.proposal.block.rank.step < last_step) else {
             return;
@@ -95,7 +100,7 @@ pub(super) struct Equivocate {
 }
 
 impl Attack for Equivocate {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         if let Some(split) = &mut self.split
             && split.fork.as_mut().is_some_and(|fork| fork.collect_vote(&input))
         {
@@ -115,7 +120,7 @@ impl Attack for Equivocate {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, mut envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
         self.split.take_if(|split| split.view != context.replica.get_view());
         match envelope.message {
             Message::Proposal(proposal) => {

@@ -12,7 +12,7 @@ use wildgate_types::{
     Rank, SignerSet, TimeoutCertificate, View,
 };
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 /// The pause between rounds of messages, in block intervals.
 const ROUND_INTERVAL_COUNT: u32 = 2;
@@ -28,7 +28,7 @@ pub(super) struct FloodCertificates {
     next_round_time: Duration,
 }
 
-fn add_own_share(context: &Context<'_>, message: &Digest, aggregate: &mut AggregateSignature) {
+fn add_own_share(context: &AttackContext<'_>, message: &Digest, aggregate: &mut AggregateSignature) {
     let (committee, index) = (context.get_committee(), context.replica.get_index());
     if aggregate.signers.contains(index) {
         return;
@@ -42,7 +42,7 @@ fn add_own_share(context: &Context<'_>, message: &Digest, aggregate: &mut Aggreg
 }
 
 /// The replica's evidence with the certificate in `block` if that is higher, and with this validator's shares.
-fn build_redundant_evidence(context: &Context<'_>, block: &Block) -> Evidence {
+fn build_redundant_evidence(context: &AttackContext<'_>, block: &Block) -> Evidence {
     let (committee, mut evidence) = (context.get_committee(), context.replica.build_evidence());
     let certificate = &mut evidence.highest_certificate;
     if block.parent_certificate.vote.rank > certificate.vote.rank {
@@ -56,7 +56,7 @@ fn build_redundant_evidence(context: &Context<'_>, block: &Block) -> Evidence {
 }
 
 /// A proposal for a view whose leader nobody can know yet, so its sender cannot be refused as a non-leader.
-fn build_future_proposal(context: &Context<'_>, block: &Block, evidence: &Evidence) -> Message {
+fn build_future_proposal(context: &AttackContext<'_>, block: &Block, evidence: &Evidence) -> Message {
     let block = Block {
         rank: Rank { view: View::new(Epoch(u64::MAX), 0), step: 1 },
         proposer: context.replica.get_index(),
@@ -72,7 +72,7 @@ fn build_future_proposal(context: &Context<'_>, block: &Block, evidence: &Eviden
 
 /// A claim that `block` is certified already. An honest voter may pass on an invalid deferred certificate, so this
 /// is no violation, and it reaches the leader while it collects the votes for `block`.
-fn build_deferred_claim(context: &Context<'_>, block: &Block) -> Message {
+fn build_deferred_claim(context: &AttackContext<'_>, block: &Block) -> Message {
     let vote = block.build_vote_data();
     let signature = context.sign_vote(vote).signature;
     let aggregate = AggregateSignature { signature, ..block.parent_certificate.aggregate.clone() };
@@ -80,7 +80,7 @@ fn build_deferred_claim(context: &Context<'_>, block: &Block) -> Message {
 }
 
 impl FloodCertificates {
-    fn list_targets(&self, context: &Context<'_>) -> Vec<Peer> {
+    fn list_targets(&self, context: &AttackContext<'_>) -> Vec<Peer> {
         let (_, honest) = context.partition_validators();
         let offset = (self.round_count + context.replica.get_index().to_usize()) * TARGET_COUNT;
         let others = honest.iter().cycle().skip(offset % honest.len().max(1));
@@ -90,7 +90,7 @@ impl FloodCertificates {
         targets.filter(|&peer| !context.is_colluder(peer)).collect()
     }
 
-    fn send_round(&self, context: &mut Context<'_>, block: &Block) {
+    fn send_round(&self, context: &mut AttackContext<'_>, block: &Block) {
         let (mut recipients, evidence) =
             (self.list_targets(context), build_redundant_evidence(context, block));
         let message = build_future_proposal(context, block, &evidence);
@@ -113,7 +113,7 @@ impl FloodCertificates {
 }
 
 impl Attack for FloodCertificates {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         if let Input::Message(sender, Message::Proposal(Proposal { block, .. })) = &input
             && !context.is_colluder(*sender)
             && block.get_height() > Height(1)
@@ -135,7 +135,7 @@ impl Attack for FloodCertificates {
         Some(input)
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         if let Some(block) = &self.latest_block
             && context.poll_timer(self.next_round_time)
         {

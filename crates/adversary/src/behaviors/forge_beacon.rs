@@ -6,7 +6,7 @@ use wildgate_types::{
     BeaconAttestation, BeaconEntry, Block, Message, OperatorIndex, OperatorSignature, Round, View, hash_round,
 };
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::ConflictingBlock;
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ impl ForgeBeacon {
         self.attestations[operator].unwrap_or(unsigned)
     }
 
-    fn forge_entry(&self, context: &mut Context<'_>) -> BeaconEntry {
+    fn forge_entry(&self, context: &mut AttackContext<'_>) -> BeaconEntry {
         let [first, second] = [0, 1 + context.choose_index(2)].map(|operator| self.get_attestation(operator));
         let BeaconAttestation { round, group_signature, signer } = first;
         let entry = BeaconEntry { round, group_signature, signers: [signer, second.signer] };
@@ -48,7 +48,7 @@ impl ForgeBeacon {
 }
 
 impl Attack for ForgeBeacon {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         self.forgery.take_if(|forgery| forgery.collect_vote(&input) && forgery.inject_certificate(context));
         if let Input::Message(_, Message::Attestation(attestation)) = &input
             && let Some(slot) = self.attestations.get_mut(attestation.signer.operator.to_usize())
@@ -64,7 +64,7 @@ impl Attack for ForgeBeacon {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, mut envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
         if let Message::Proposal(proposal) = &mut envelope.message {
             let forgery =
                 self.forgery.take().filter(|forgery| forgery.proposal.block.rank == proposal.block.rank);
@@ -79,7 +79,7 @@ impl Attack for ForgeBeacon {
         context.send_envelope(envelope);
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         if context.poll_view_change(&mut self.last_view) && !context.is_leader() {
             let genuine = self.get_attestation(context.choose_index(OPERATOR_COUNT));
             let attestation = BeaconAttestation { round: genuine.round.get_next(), ..genuine };

@@ -7,7 +7,7 @@ use wildgate_types::{
     Batch, BatchHeader, Block, Message, Peer, ProducerId, ShardSet, SignedBatchHeader, View, WriterClock,
 };
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::ConflictingBlock;
 
 const INVENTED_RECORD: &[u8] = br#"{"kind":"tournament_result","key":"forged","data":{"winner":"forger"}}"#;
@@ -28,7 +28,7 @@ pub(super) struct ForgeRecords {
 }
 
 /// A batch that is valid except for its writer signature. A fence follows any uncommitted batch.
-fn forge_batch(context: &Context<'_>) -> Batch {
+fn forge_batch(context: &AttackContext<'_>) -> Batch {
     let records = vec![Record::parse_json(INVENTED_RECORD).expect("the constant is a valid record")];
     let sealed = seal_batch(context.get_committee(), &[Request { idempotency_key: None, records }])
         .expect("one small record is within the limits");
@@ -40,7 +40,7 @@ fn forge_batch(context: &Context<'_>) -> Batch {
 }
 
 impl ForgeRecords {
-    fn create_forgery(&self, context: &mut Context<'_>, mut block: Block) -> Forgery {
+    fn create_forgery(&self, context: &mut AttackContext<'_>, mut block: Block) -> Forgery {
         let mut batch = forge_batch(context);
         let chain = context.replica.get_chain();
         let is_ordered = |Batch { signed_header: signed, .. }: &&Batch| {
@@ -64,7 +64,7 @@ impl ForgeRecords {
 }
 
 impl Attack for ForgeRecords {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         self.forgery
             .take_if(|Forgery { fork, .. }| fork.collect_vote(&input) && fork.inject_certificate(context));
         if let Input::Message(_, Message::Batch(batch)) = &input
@@ -76,7 +76,7 @@ impl Attack for ForgeRecords {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, mut envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
         if let Message::Proposal(proposal) = &mut envelope.message
             && let [Peer::Validator(recipient)] = envelope.recipients[..]
         {
@@ -91,7 +91,7 @@ impl Attack for ForgeRecords {
         context.send_envelope(envelope);
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         if context.poll_view_change(&mut self.last_view) && !context.is_leader() {
             context.record_action();
             context.send_message([context.replica.get_leader()], Message::Batch(forge_batch(context)));

@@ -16,7 +16,7 @@ use wildgate_types::{
 };
 
 use super::slow_leader::SlowLeader;
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::ConflictingBlock;
 use crate::late_batches::LateBatches;
 
@@ -52,14 +52,14 @@ fn build_entry(attestations: &BTreeMap<OperatorIndex, BeaconAttestation>) -> Opt
 }
 
 /// Whether the next epoch's seed is the beacon state that `block` decides.
-fn is_deciding_block(context: &Context<'_>, block: &Block) -> bool {
+fn is_deciding_block(context: &AttackContext<'_>, block: &Block) -> bool {
     let parameters = context.get_committee().get_parameters();
     let epoch_start = block.rank.view.epoch.get_next().0.saturating_mul(parameters.epoch_length.into());
     block.get_height().0 + u64::from(parameters.beacon_lag) == epoch_start
 }
 
 /// The colluders that lead the next epoch before any honest validator, if `block` extends `ledger`.
-fn count_colluding_leaders(context: &Context<'_>, mut ledger: BeaconLedger, block: &Block) -> usize {
+fn count_colluding_leaders(context: &AttackContext<'_>, mut ledger: BeaconLedger, block: &Block) -> usize {
     let (committee, epoch) = (context.get_committee(), block.rank.view.epoch.get_next());
     ledger.append_block(block);
     let seed = get_schedule_seed(committee.get_parameters(), &ledger, epoch);
@@ -78,7 +78,7 @@ impl GrindSchedule {
         }
     }
 
-    fn request_old_rounds(&mut self, context: &mut Context<'_>) {
+    fn request_old_rounds(&mut self, context: &mut AttackContext<'_>) {
         let ledger = context.replica.get_chain().get_ledger();
         self.attestations.retain(|&round, _| !ledger.contains_round(round));
         let operators: Vec<_> = (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator).collect();
@@ -92,7 +92,7 @@ impl GrindSchedule {
 
     /// `block` with a stale time, with each usable entry and a matching time, and each of those without its
     /// batches, whose headers carry entries and rounds of their own. `block` itself is last, to win a tie.
-    fn list_choices(&self, context: &Context<'_>, ledger: &BeaconLedger, block: &Block) -> Vec<Block> {
+    fn list_choices(&self, context: &AttackContext<'_>, ledger: &BeaconLedger, block: &Block) -> Vec<Block> {
         let parameters = context.get_committee().get_parameters();
         let entries = self.attestations.values().filter_map(build_entry);
         let with_entries = entries.filter(|entry| !ledger.contains_round(entry.round)).map(|entry| Block {
@@ -107,14 +107,14 @@ impl GrindSchedule {
         without_batches.collect::<Vec<_>>().into_iter().chain(choices).collect()
     }
 
-    fn choose_block(&self, context: &Context<'_>, block: &Block) -> Option<Block> {
+    fn choose_block(&self, context: &AttackContext<'_>, block: &Block) -> Option<Block> {
         let mut ledger = context.replica.get_chain().get_ledger().clone();
         context.replica.find_certified_path()?.into_iter().for_each(|ancestor| ledger.append_block(ancestor));
         let choices = self.list_choices(context, &ledger, block).into_iter();
         choices.max_by_key(|choice| count_colluding_leaders(context, ledger.clone(), choice))
     }
 
-    fn create_replacement(&self, context: &Context<'_>, original: &Block) -> Replacement {
+    fn create_replacement(&self, context: &AttackContext<'_>, original: &Block) -> Replacement {
         let mut block = original.clone();
         let added_shards = self.late_batches.extend_block(context, &mut block);
         if is_deciding_block(context, &block) {
@@ -126,7 +126,12 @@ impl GrindSchedule {
         Replacement { block: ConflictingBlock::new(context, block), added_shards, is_collecting }
     }
 
-    fn replace_block(&mut self, context: &Context<'_>, proposal: &mut Proposal, recipient: ValidatorIndex) {
+    fn replace_block(
+        &mut self,
+        context: &AttackContext<'_>,
+        proposal: &mut Proposal,
+        recipient: ValidatorIndex,
+    ) {
         let replacement = match self.replacement.take() {
             Some(replacement) if replacement.block.proposal.block.rank == proposal.block.rank => replacement,
             _ => self.create_replacement(context, &proposal.block),
@@ -139,7 +144,7 @@ impl GrindSchedule {
 }
 
 impl Attack for GrindSchedule {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         match &input {
             Input::Message(Peer::Operator(_), Message::Attestation(attestation)) => {
                 self.insert_attestation(*attestation);
@@ -162,14 +167,14 @@ impl Attack for GrindSchedule {
         self.pacing.intercept_input(context, input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         let has_colluding_leader = context.is_colluder(Peer::Validator(context.replica.get_leader()));
         if !(has_colluding_leader && matches!(envelope.message, Message::Timeout(_))) {
             self.pacing.intercept_envelope(context, envelope);
         }
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         if self.latest_round > Round(0)
             && context.poll_view_change(&mut self.last_view)
             && context.is_leader()

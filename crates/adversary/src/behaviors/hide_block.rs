@@ -10,7 +10,7 @@ use std::time::Duration;
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{Block, Message, Peer, QuorumCertificate, Rank, SyncResponse, ValidatorIndex, View};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::{ConflictingBlock, build_empty_child, build_evidence};
 
 const MAX_BRANCH_BLOCK_COUNT: usize = 16;
@@ -48,7 +48,7 @@ impl HideBlock {
     }
 
     /// Reveals the lowest certificate above `rank`, which leaves the others for the leader's next proposals.
-    fn reveal_certificate(&self, context: &mut Context<'_>, leader: Peer, rank: Rank) {
+    fn reveal_certificate(&self, context: &mut AttackContext<'_>, leader: Peer, rank: Rank) {
         let Some(certificate) = self.list_certificates(rank).next().cloned() else { return };
         let message = match context.choose_index(4) {
             3 => {
@@ -64,7 +64,7 @@ impl HideBlock {
         context.send_envelope(Envelope { recipients: vec![leader], message });
     }
 
-    fn append_block(&mut self, context: &mut Context<'_>, block: Block) {
+    fn append_block(&mut self, context: &mut AttackContext<'_>, block: Block) {
         self.branch.drain(..self.branch.len().saturating_sub(MAX_BRANCH_BLOCK_COUNT - 1));
         let certificate = block.parent_certificate.clone();
         self.branch.push(block);
@@ -73,7 +73,7 @@ impl HideBlock {
     }
 
     /// Extends the hidden branch while its certificate is the highest, and starts a new one otherwise.
-    fn start_attempt(&mut self, context: &mut Context<'_>) -> Option<Attempt> {
+    fn start_attempt(&mut self, context: &mut AttackContext<'_>) -> Option<Attempt> {
         let rank = Rank { view: context.replica.get_view(), step: 1 };
         let public_rank = context.replica.build_evidence().highest_certificate.vote.rank;
         let is_extendable = |last: &Block| (public_rank..rank).contains(&last.parent_certificate.vote.rank);
@@ -100,7 +100,7 @@ impl HideBlock {
     }
 
     /// Sends the block to `voter_count` more honest validators, with the hidden ancestors that they may lack.
-    fn add_voters(&self, context: &mut Context<'_>, attempt: &mut Attempt, voter_count: usize) {
+    fn add_voters(&self, context: &mut AttackContext<'_>, attempt: &mut Attempt, voter_count: usize) {
         let first_index = attempt.remaining_voters.len().saturating_sub(voter_count);
         let voters = attempt.remaining_voters.split_off(first_index);
         context.send_message(voters.clone(), attempt.block.build_message());
@@ -113,7 +113,12 @@ impl HideBlock {
         context.poll_timer(attempt.retry_time);
     }
 
-    fn finish_attempt(&mut self, context: &mut Context<'_>, parent: Block, certificate: QuorumCertificate) {
+    fn finish_attempt(
+        &mut self,
+        context: &mut AttackContext<'_>,
+        parent: Block,
+        certificate: QuorumCertificate,
+    ) {
         let rank = Rank { step: parent.rank.step + 1, ..parent.rank };
         let child = Block { rank, parent_certificate: certificate, ..parent };
         self.append_block(context, child.clone());
@@ -123,7 +128,7 @@ impl HideBlock {
         }
     }
 
-    fn advance_attempt(&mut self, context: &mut Context<'_>) {
+    fn advance_attempt(&mut self, context: &mut AttackContext<'_>) {
         let view = context.replica.get_view();
         let Some(mut attempt) = self.attempt.take().filter(|_| self.proposed_view == Some(view)) else {
             return;
@@ -140,7 +145,7 @@ impl HideBlock {
 }
 
 impl Attack for HideBlock {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         if self.attempt.as_mut().is_some_and(|attempt| attempt.block.collect_vote(&input)) {
             return None;
         }
@@ -166,7 +171,7 @@ impl Attack for HideBlock {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, mut envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
         match &mut envelope.message {
             Message::SyncRequest { .. } | Message::StatusRequest { .. } => {}
             Message::Vote(_) => envelope.recipients.retain(|&peer| context.is_colluder(peer)),
@@ -181,7 +186,7 @@ impl Attack for HideBlock {
         context.send_envelope(envelope);
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         let (view, leader) = (context.replica.get_view(), Peer::Validator(context.replica.get_leader()));
         if context.is_leader() && self.proposed_view != Some(view) {
             self.attempt = self.start_attempt(context);

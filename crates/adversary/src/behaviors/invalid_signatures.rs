@@ -11,7 +11,7 @@ use wildgate_types::{
     Proposal, QuorumCertificate, Rank, SignerSet, SyncResponse, TimeoutCertificate, ValidatorIndex, View,
 };
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 use crate::conflicting_block::{ConflictingBlock, build_empty_child, build_evidence};
 
 /// One in this many replacements is not a curve point.
@@ -47,7 +47,7 @@ fn find_signature(message: &mut Message) -> Option<&mut BlsSignature> {
 }
 
 impl InvalidSignatures {
-    fn forge_signature(&mut self, context: &mut Context<'_>) -> BlsSignature {
+    fn forge_signature(&mut self, context: &mut AttackContext<'_>) -> BlsSignature {
         context.record_action();
         match context.choose_index(MALFORMED_DIVISOR) {
             0 => BlsSignature::default(),
@@ -58,7 +58,7 @@ impl InvalidSignatures {
     }
 
     /// Proposes to `target` in the attempt after `view`, as if `view` had timed out.
-    fn offer_false_view(&mut self, context: &mut Context<'_>, target: ValidatorIndex, view: View) {
+    fn offer_false_view(&mut self, context: &mut AttackContext<'_>, target: ValidatorIndex, view: View) {
         let (committee, rank) = (context.get_committee(), Rank { view: view.get_next_attempt(), step: 1 });
         let Some(block) = build_empty_child(context, rank) else { return };
         let signers = SignerSet::new(committee.get_validator_count(), committee.list_validators());
@@ -70,7 +70,12 @@ impl InvalidSignatures {
 
     /// The proof is valid but for the certificate inside `child`. It goes to the producers and to the
     /// honest validator whose turn is furthest off.
-    fn offer_false_proof(&self, context: &mut Context<'_>, child: Block, certificate: QuorumCertificate) {
+    fn offer_false_proof(
+        &self,
+        context: &mut AttackContext<'_>,
+        child: Block,
+        certificate: QuorumCertificate,
+    ) {
         let blocks: Vec<_> = context.replica.find_certified_path().into_iter().flatten().cloned().collect();
         let uncommitted = blocks.iter().chain([&child]).cloned().collect();
         let evidence = build_evidence(certificate.clone());
@@ -94,7 +99,7 @@ impl InvalidSignatures {
 }
 
 impl Attack for InvalidSignatures {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         if let Input::Message(Peer::Validator(sender), Message::Timeout(timeout)) = &input
             && timeout.view == context.replica.get_view()
             && context.replica.get_schedule().get_leader(timeout.view.get_next_attempt().attempt)
@@ -115,7 +120,7 @@ impl Attack for InvalidSignatures {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, mut envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
         match &mut envelope.message {
             Message::Proposal(proposal) => {
                 if std::mem::replace(&mut self.rank, proposal.block.rank) != self.rank {

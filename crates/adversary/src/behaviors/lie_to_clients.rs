@@ -7,7 +7,7 @@ use wildgate_types::{
 };
 
 use crate::BehaviorCounters;
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 /// How far a stale answer lags behind the committed height.
 const STALE_HEIGHT_COUNT: u64 = 8;
@@ -40,7 +40,7 @@ fn fork_segment(segment: &mut CommittedSegment) {
 }
 
 impl Attack for LieToClients {
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, mut envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
         if let Message::Progress(progress) = &mut envelope.message
             && let Some(mut segment) = progress.committed.take()
         {

@@ -3,12 +3,12 @@
 use wildgate_consensus::Input;
 use wildgate_types::Message;
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 pub(super) struct OmitBeacon;
 
 impl Attack for OmitBeacon {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         match &input {
             Input::Message(_, Message::Attestation(_)) => {}
             Input::Message(_, Message::Batch(batch))

@@ -2,12 +2,12 @@
 
 use wildgate_consensus::Envelope;
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 pub(super) struct Silent;
 
 impl Attack for Silent {
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, _envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, _envelope: Envelope) {
         context.record_action();
     }
 }

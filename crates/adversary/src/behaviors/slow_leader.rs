@@ -8,7 +8,7 @@ use std::time::Duration;
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{Announcement, BatchHeader, Message, Peer, Rank};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 /// A turn's first proposals leave at once. The first measures a round, and voters allow less time for the next
 /// ones than the replica computes, since it is a block ahead of them.
@@ -32,7 +32,7 @@ pub(super) struct SlowLeader {
 
 impl SlowLeader {
     /// The latest time that leaves enough rounds to commit the oldest pending batch and its successor.
-    fn compute_release_time(&self, context: &Context<'_>) -> Duration {
+    fn compute_release_time(&self, context: &AttackContext<'_>) -> Duration {
         let path = context.replica.find_certified_path().unwrap_or_default();
         let round_count = if path.iter().any(|block| !block.batches.is_empty()) { 2 } else { 3 };
         let (deadline, _) = context.replica.get_view_deadline();
@@ -40,7 +40,7 @@ impl SlowLeader {
         deadline.saturating_sub(margin)
     }
 
-    fn release_proposals(&mut self, context: &mut Context<'_>) {
+    fn release_proposals(&mut self, context: &mut AttackContext<'_>) {
         self.release_time = Some(context.now);
         self.last_release_time = context.now;
         for (recipients, message) in std::mem::take(&mut self.held_proposals) {
@@ -50,7 +50,7 @@ impl SlowLeader {
 }
 
 impl Attack for SlowLeader {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         if let Input::Message(producer, Message::Batch(batch)) = &input {
             let BatchHeader { number, payload_size, .. } = batch.signed_header.header;
             let announcement = Message::Announcement(Announcement { number, payload_size, age_us: 0 });
@@ -59,7 +59,7 @@ impl Attack for SlowLeader {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         match &envelope.message {
             Message::Proposal(proposal) => {
                 if proposal.block.rank != self.rank {
@@ -80,7 +80,7 @@ impl Attack for SlowLeader {
         }
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         if let Some((_, envelope)) = self.held_vote.take_if(|(time, _)| context.poll_timer(*time)) {
             context.send_envelope(envelope);
         }

@@ -3,12 +3,12 @@
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{Message, Peer};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 pub(super) struct StallLeader;
 
 impl Attack for StallLeader {
-    fn intercept_input(&mut self, context: &mut Context<'_>, input: Input) -> Option<Input> {
+    fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
         if let Input::Message(_, Message::Timeout(timeout)) = &input
             && timeout.view == context.replica.get_view()
             && context.is_colluder(Peer::Validator(context.replica.get_leader()))
@@ -19,7 +19,7 @@ impl Attack for StallLeader {
         Some(input)
     }
 
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         if matches!(envelope.message, Message::Proposal(_)) || context.is_resignation(&envelope) {
             return context.record_action();
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wildgate_types::{Epoch, Message, Timeout, TimeoutCertificate, View};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 /// The pause between rounds of timeouts, in block intervals.
 const ROUND_INTERVAL_COUNT: u32 = 2;
@@ -20,13 +20,13 @@ pub(super) struct TimeoutFlood {
     next_round_time: Duration,
 }
 
-fn sign_timeout(context: &Context<'_>, view: View) -> Timeout {
+fn sign_timeout(context: &AttackContext<'_>, view: View) -> Timeout {
     let message = TimeoutCertificate::hash_message(context.get_committee(), view);
     Timeout { view, signature: context.signer.sign_share(&message) }
 }
 
 impl Attack for TimeoutFlood {
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         let view = context.replica.get_view();
         if context.poll_view_change(&mut self.last_view) {
             let views =

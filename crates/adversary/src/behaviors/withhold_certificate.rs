@@ -7,7 +7,7 @@ use std::time::Duration;
 use wildgate_consensus::Envelope;
 use wildgate_types::Message;
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 /// Long enough for the honest validators to have left the view, in block intervals.
 const DELAY_INTERVAL_COUNT: u32 = 5;
@@ -34,7 +34,7 @@ fn reveals_certificate(message: &Message) -> bool {
 }
 
 impl Attack for WithholdCertificate {
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
         // Producers must learn of a new leader, or it would have no batches whose receipts it can hide.
         let is_view_notice = context.is_leader()
             && matches!(&envelope.message, Message::Progress(progress) if progress.committed.is_none());
@@ -58,7 +58,7 @@ impl Attack for WithholdCertificate {
         context.send_envelope(Envelope { recipients: colluders, message });
     }
 
-    fn advance_state(&mut self, context: &mut Context<'_>) {
+    fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         while let Some((_, envelope)) = self.held.pop_front_if(|(time, _)| context.poll_timer(*time)) {
             context.send_envelope(envelope);
         }

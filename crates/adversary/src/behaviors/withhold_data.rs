@@ -6,7 +6,7 @@ use rand::Rng;
 use wildgate_consensus::Envelope;
 use wildgate_types::{Height, Message, Peer, Rank, Shard};
 
-use crate::attack::{Attack, Context};
+use crate::attack::{Attack, AttackContext};
 
 #[derive(Default)]
 pub(super) struct WithholdData {
@@ -17,7 +17,7 @@ pub(super) struct WithholdData {
 }
 
 impl Attack for WithholdData {
-    fn intercept_envelope(&mut self, context: &mut Context<'_>, mut envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
         if let Message::Proposal(proposal) = &envelope.message
             && !proposal.shards.is_empty()
         {

@@ -7,7 +7,7 @@ use reed_solomon_simd::engine::tables::{self, Skew};
 use reed_solomon_simd::engine::{Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, utils};
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
 
-use super::multiplier::{Multiplier, Operation};
+use super::multiplier::{Multiplier, MultiplierOperation};
 
 /// The data shards are padded to a power of two, and the recovery shards follow them.
 const MAX_POINT_COUNT: usize = 2 * MAX_VALIDATOR_COUNT;
@@ -22,7 +22,7 @@ struct Transform {
     first_shard: usize,
     truncated_size: usize,
     skew_delta: usize,
-    operation: Operation,
+    operation: MultiplierOperation,
 }
 
 impl CompactEngine {
@@ -56,7 +56,8 @@ impl Engine for CompactEngine {
         truncated_size: usize,
         skew_delta: usize,
     ) {
-        let transform = Transform { first_shard, truncated_size, skew_delta, operation: Operation::Forward };
+        let transform =
+            Transform { first_shard, truncated_size, skew_delta, operation: MultiplierOperation::Forward };
         (0..size.ilog2()).rev().for_each(|layer| self.apply_layer(shards, &transform, 1 << layer));
     }
 
@@ -68,12 +69,13 @@ impl Engine for CompactEngine {
         truncated_size: usize,
         skew_delta: usize,
     ) {
-        let transform = Transform { first_shard, truncated_size, skew_delta, operation: Operation::Inverse };
+        let transform =
+            Transform { first_shard, truncated_size, skew_delta, operation: MultiplierOperation::Inverse };
         (0..size.ilog2()).for_each(|layer| self.apply_layer(shards, &transform, 1 << layer));
     }
 
     fn mul(&self, blocks: &mut [[u8; 64]], logarithm: GfElement) {
-        Multiplier::new(logarithm).apply_operation(Operation::Scale, blocks, &mut []);
+        Multiplier::new(logarithm).apply_operation(MultiplierOperation::Scale, blocks, &mut []);
     }
 
     /// Replaces each flag `erasures[i]` with the sum of `log(i ^ j)` over all erased points `j != i`.

@@ -8,7 +8,7 @@ use reed_solomon_simd::engine::{GfElement, tables};
 pub type SymbolBlock = [u8; 64];
 
 #[derive(Clone, Copy)]
-pub enum Operation {
+pub enum MultiplierOperation {
     /// `left *= factor`.
     Scale,
     /// `left ^= right * factor`, then `right ^= left`.
@@ -42,7 +42,12 @@ impl Multiplier {
         Self { products: products.map(|tables| tables.map(u128::to_le_bytes)) }
     }
 
-    pub fn apply_operation(&self, operation: Operation, left: &mut [SymbolBlock], right: &mut [SymbolBlock]) {
+    pub fn apply_operation(
+        &self,
+        operation: MultiplierOperation,
+        left: &mut [SymbolBlock],
+        right: &mut [SymbolBlock],
+    ) {
         #[cfg(target_arch = "x86_64")]
         if is_x86_feature_detected!("avx2") {
             // SAFETY: the function requires only AVX2, which the condition has detected.
@@ -52,7 +57,12 @@ impl Multiplier {
         self.apply_portable(operation, left, right);
     }
 
-    fn apply_portable(&self, operation: Operation, left: &mut [SymbolBlock], right: &mut [SymbolBlock]) {
+    fn apply_portable(
+        &self,
+        operation: MultiplierOperation,
+        left: &mut [SymbolBlock],
+        right: &mut [SymbolBlock],
+    ) {
         apply_to_blocks(operation, left, right, |block| {
             let mut product = [0; 64];
             for symbol in 0..32 {
@@ -69,7 +79,12 @@ impl Multiplier {
 
     #[cfg(target_arch = "x86_64")]
     #[target_feature(enable = "avx2")]
-    fn apply_avx2(&self, operation: Operation, left: &mut [SymbolBlock], right: &mut [SymbolBlock]) {
+    fn apply_avx2(
+        &self,
+        operation: MultiplierOperation,
+        left: &mut [SymbolBlock],
+        right: &mut [SymbolBlock],
+    ) {
         use std::arch::x86_64::{
             __m256i, _mm256_and_si256, _mm256_set1_epi8, _mm256_shuffle_epi8, _mm256_srli_epi64,
             _mm256_xor_si256,
@@ -108,24 +123,24 @@ fn xor_blocks(left: SymbolBlock, right: SymbolBlock) -> SymbolBlock {
 /// Always inlined, so that the loops are compiled with the caller's instruction set.
 #[inline(always)]
 fn apply_to_blocks(
-    operation: Operation,
+    operation: MultiplierOperation,
     left: &mut [SymbolBlock],
     right: &mut [SymbolBlock],
     multiply: impl Fn(SymbolBlock) -> SymbolBlock,
 ) {
     match operation {
-        Operation::Scale => {
+        MultiplierOperation::Scale => {
             for block in left {
                 *block = multiply(*block);
             }
         }
-        Operation::Forward => {
+        MultiplierOperation::Forward => {
             for (left, right) in left.iter_mut().zip(right) {
                 *left = xor_blocks(*left, multiply(*right));
                 *right = xor_blocks(*right, *left);
             }
         }
-        Operation::Inverse => {
+        MultiplierOperation::Inverse => {
             for (left, right) in left.iter_mut().zip(right) {
                 *right = xor_blocks(*right, *left);
                 *left = xor_blocks(*left, multiply(*right));
@@ -146,8 +161,8 @@ mod tests {
         fn every_kernel_matches_the_reference_engine(block in any::<[u8; 64]>(), logarithm: u16) {
             let (mut expected, mut portable, mut detected) = ([block], [block], [block]);
             Naive::new().mul(&mut expected, logarithm);
-            Multiplier::new(logarithm).apply_portable(Operation::Scale, &mut portable, &mut []);
-            Multiplier::new(logarithm).apply_operation(Operation::Scale, &mut detected, &mut []);
+            Multiplier::new(logarithm).apply_portable(MultiplierOperation::Scale, &mut portable, &mut []);
+            Multiplier::new(logarithm).apply_operation(MultiplierOperation::Scale, &mut detected, &mut []);
             prop_assert_eq!([portable, detected], [expected; 2]);
         }
     }

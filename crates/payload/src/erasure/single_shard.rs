@@ -6,7 +6,7 @@ use wildgate_types::{
 };
 
 use super::Geometry;
-use super::multiplier::{Multiplier, Operation, SymbolBlock};
+use super::multiplier::{Multiplier, MultiplierOperation, SymbolBlock};
 
 const BLOCK_BYTES: usize = size_of::<SymbolBlock>();
 const BLOCK_SYMBOL_COUNT: usize = BLOCK_BYTES / 2;
@@ -61,7 +61,7 @@ impl<'a> SingleShardEncoder<'a> {
             bytes[..data.len()].copy_from_slice(data);
             bytes[data.len()..].fill(0);
             bytes.copy_within(packed_offset..shard_size, aligned_offset);
-            multiplier.apply_operation(Operation::Forward, &mut sum, &mut term);
+            multiplier.apply_operation(MultiplierOperation::Forward, &mut sum, &mut term);
         }
         let mut data = sum.into_flattened();
         data.copy_within(aligned_offset..aligned_offset + tail_symbol_count, packed_offset);

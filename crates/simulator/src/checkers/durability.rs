@@ -3,9 +3,9 @@
 use wildgate_types::{ValidatorIndex, VoteData};
 
 use super::{CheckResult, require_condition};
-use crate::disk::Disk;
+use crate::disk::SimulatedDisk;
 
-pub(super) fn check_vote(signer: ValidatorIndex, data: &VoteData, disk: &Disk) -> CheckResult {
+pub(super) fn check_vote(signer: ValidatorIndex, data: &VoteData, disk: &SimulatedDisk) -> CheckResult {
     // The block holds its parent's certificate, from which a restart restores the lock. See
     // `SignatureMonitor::check_restored_lock`.
     let is_state_synced = disk.find_synced_state().is_some_and(|state| state.last_voted >= data.rank);

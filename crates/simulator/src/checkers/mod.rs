@@ -21,7 +21,7 @@ use wildgate_types::{
     CommittedSegment, Committee, Height, History, QuorumCertificate, ValidatorIndex, VoteData,
 };
 
-use crate::disk::Disk;
+use crate::disk::SimulatedDisk;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, strum::Display)]
 #[serde(rename_all = "snake_case")]
@@ -118,7 +118,7 @@ impl Checkers {
         committee: &Committee,
         signer: ValidatorIndex,
         data: &VoteData,
-        disk: &Disk,
+        disk: &SimulatedDisk,
     ) {
         self.record_verdict(Invariant::Durable, durability::check_vote(signer, data, disk));
         if let Some(block) = disk.find_block(&data.block) {

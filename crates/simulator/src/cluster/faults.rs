@@ -6,8 +6,8 @@ use wildgate_consensus::Input;
 use wildgate_types::{Behavior, Message, Peer, ProducerId, ValidatorIndex};
 
 use super::Cluster;
-use crate::network::Event;
-use crate::{CrashPoint, DiskFault, Endpoint, Noise, OperatorMode, Partition};
+use crate::network::ScheduledEvent;
+use crate::{CrashPoint, DiskFault, Noise, OperatorMode, Partition, ProcessIndex};
 
 impl Cluster {
     /// Exempts `validator` from the checks that apply only to honest validators.
@@ -18,7 +18,7 @@ impl Cluster {
             .for_each(|process| process.is_byzantine = true);
     }
 
-    pub fn is_byzantine(&self, endpoint: Endpoint) -> bool {
+    pub fn is_byzantine(&self, endpoint: ProcessIndex) -> bool {
         self.validators[endpoint].is_byzantine
     }
 
@@ -53,7 +53,7 @@ impl Cluster {
     }
 
     /// Applies `disk` even if the process is already down. A rolled-back validator counts as Byzantine.
-    pub fn crash_validator(&mut self, endpoint: Endpoint, disk: DiskFault) {
+    pub fn crash_validator(&mut self, endpoint: ProcessIndex, disk: DiskFault) {
         self.record_trace(format_args!("{endpoint} crashes: {disk:?}"));
         let process = &mut self.validators[endpoint];
         process.disk.apply_fault(disk, &mut self.generator);
@@ -70,12 +70,12 @@ impl Cluster {
     }
 
     /// Cuts the power of `endpoint` when it next reaches `point`; `None` cancels that.
-    pub fn set_crash_point(&mut self, endpoint: Endpoint, point: Option<CrashPoint>) {
+    pub fn set_crash_point(&mut self, endpoint: ProcessIndex, point: Option<CrashPoint>) {
         self.validators[endpoint].crash_point = point;
     }
 
     /// Does nothing if the process is running.
-    pub fn restart_validator(&mut self, endpoint: Endpoint) {
+    pub fn restart_validator(&mut self, endpoint: ProcessIndex) {
         if self.get_participant(endpoint).is_some() {
             return;
         }
@@ -107,7 +107,7 @@ impl Cluster {
         self.operators[index] = mode;
     }
 
-    pub fn set_clock_offset(&mut self, endpoint: Endpoint, offset_ms: i64) {
+    pub fn set_clock_offset(&mut self, endpoint: ProcessIndex, offset_ms: i64) {
         self.record_trace(format_args!("{endpoint} has a clock offset of {offset_ms} ms"));
         self.validators[endpoint].clock_offset_ms = offset_ms;
     }
@@ -118,7 +118,7 @@ impl Cluster {
     }
 
     /// Adds `delay` to every message that `endpoint` sends from now on. `heal_faults` keeps it.
-    pub fn set_send_delay(&mut self, endpoint: Endpoint, delay: Duration) {
+    pub fn set_send_delay(&mut self, endpoint: ProcessIndex, delay: Duration) {
         self.record_trace(format_args!("{endpoint} sends with a delay of {delay:?}"));
         self.network.send_delays[endpoint] = delay;
     }
@@ -145,8 +145,8 @@ impl Cluster {
     }
 
     /// Passes `input` to the process at `endpoint` at the current time, without crossing the network.
-    pub fn queue_input(&mut self, endpoint: Endpoint, input: Input) {
-        self.network.schedule_event(self.get_time(), endpoint, Event::Input(Box::new(input)));
+    pub fn queue_input(&mut self, endpoint: ProcessIndex, input: Input) {
+        self.network.schedule_event(self.get_time(), endpoint, ScheduledEvent::Input(Box::new(input)));
     }
 
     /// Notifies the validators and the producers.

@@ -26,16 +26,17 @@ use wildgate_types::{
 
 use self::producers::ProducerProcess;
 pub use self::threads::LocalDelay;
-use self::threads::{Effect, Inbox, Work, create_machine};
+use self::threads::{Inbox, ThreadEffect, Work, create_machine};
 pub use self::validators::CrashPoint;
 use self::validators::ValidatorProcess;
 use crate::checkers::Checkers;
 use crate::costs::OperationCounter;
 use crate::machine::Machine;
-use crate::network::{Event, SimulatedNetwork};
+use crate::network::{ScheduledEvent, SimulatedNetwork};
 use crate::scheme::{create_committee, mix_bits};
 use crate::{
-    Endpoint, Failure, Generator, Invariant, MachineConfig, Operation, OperatorMode, RequestTimes, Statistics,
+    Failure, Generator, Invariant, MachineConfig, Operation, OperatorMode, ProcessIndex, RequestTimes,
+    Statistics,
 };
 
 /// The Unix time at which a run starts and round 1 is due.
@@ -107,7 +108,7 @@ pub struct Cluster {
     operations: Arc<OperationCounter>,
     /// By endpoint.
     pairing_counts: Vec<u64>,
-    machine: Option<Machine<Effect>>,
+    machine: Option<Machine<ThreadEffect>>,
     /// By endpoint; used only with a machine.
     inboxes: Vec<Inbox>,
     local_delays: Vec<LocalDelay>,
@@ -126,7 +127,7 @@ pub struct Cluster {
     /// The mean time between a producer's requests; `None` leaves the network idle.
     request_interval: Option<Duration>,
     /// The endpoint that received the last input.
-    pub(crate) last_endpoint: Endpoint,
+    pub(crate) last_endpoint: ProcessIndex,
     checkers: Checkers,
     failures: BTreeMap<Invariant, Failure>,
     statistics: Statistics,
@@ -206,7 +207,7 @@ impl Cluster {
     }
 
     /// `None` while the process is down.
-    pub fn get_participant(&self, endpoint: Endpoint) -> Option<&Participant> {
+    pub fn get_participant(&self, endpoint: ProcessIndex) -> Option<&Participant> {
         self.validators.get(endpoint)?.participant.as_deref()
     }
 
@@ -234,7 +235,7 @@ impl Cluster {
     }
 
     /// The pairing checks of the process at `endpoint` in the handling of inputs, across its restarts.
-    pub fn count_process_pairings(&self, endpoint: Endpoint) -> u64 {
+    pub fn count_process_pairings(&self, endpoint: ProcessIndex) -> u64 {
         self.pairing_counts[endpoint]
     }
 
@@ -291,23 +292,23 @@ impl Cluster {
         }
     }
 
-    fn handle_event(&mut self, endpoint: Endpoint, event: Event) {
+    fn handle_event(&mut self, endpoint: ProcessIndex, event: ScheduledEvent) {
         let input = match event {
-            Event::Delivery { sender, send_time, message } => {
+            ScheduledEvent::Delivery { sender, send_time, message } => {
                 if !self.is_deliverable(sender, endpoint, send_time, &message) {
                     return;
                 }
                 self.record_delivery(sender, endpoint, &message);
                 Input::Message(self.identities[sender], Rc::unwrap_or_clone(message))
             }
-            Event::Input(input) => *input,
-            Event::Timer if self.timer_times[endpoint] == self.get_time() => {
+            ScheduledEvent::Input(input) => *input,
+            ScheduledEvent::Timer if self.timer_times[endpoint] == self.get_time() => {
                 self.timer_times[endpoint] = Duration::MAX;
                 Input::Timer
             }
-            Event::Timer => return,
-            Event::Request => return self.send_request(endpoint - self.validators.len()),
-            Event::Resume => return self.resume_thread(endpoint),
+            ScheduledEvent::Timer => return,
+            ScheduledEvent::Request => return self.send_request(endpoint - self.validators.len()),
+            ScheduledEvent::Resume => return self.resume_thread(endpoint),
         };
         self.last_endpoint = endpoint;
         self.queue_work(endpoint, Work::Input(input));
@@ -315,8 +316,8 @@ impl Cluster {
 
     fn is_deliverable(
         &mut self,
-        sender: Endpoint,
-        recipient: Endpoint,
+        sender: ProcessIndex,
+        recipient: ProcessIndex,
         send_time: Duration,
         message: &Message,
     ) -> bool {
@@ -328,7 +329,7 @@ impl Cluster {
             && self.filter.as_mut().is_none_or(|filter| filter(from, to, message))
     }
 
-    fn record_delivery(&mut self, sender: Endpoint, recipient: Endpoint, message: &Message) {
+    fn record_delivery(&mut self, sender: ProcessIndex, recipient: ProcessIndex, message: &Message) {
         let kind: &str = message.into();
         self.statistics.messages += 1;
         self.extend_digest(self.get_time().as_nanos() as u64 ^ (kind.len() << 56 | sender << 44) as u64);
@@ -347,15 +348,15 @@ impl Cluster {
     }
 
     /// An event that is already queued for an earlier time stays, and sets the timer again.
-    fn set_timer(&mut self, endpoint: Endpoint, deadline: Duration) {
+    fn set_timer(&mut self, endpoint: ProcessIndex, deadline: Duration) {
         let time = deadline.max(self.get_time() + MIN_TIMER_DELAY);
         if time < self.timer_times[endpoint] {
             self.timer_times[endpoint] = time;
-            self.network.schedule_event(time, endpoint, Event::Timer);
+            self.network.schedule_event(time, endpoint, ScheduledEvent::Timer);
         }
     }
 
-    fn find_endpoint(&self, peer: Peer) -> Endpoint {
+    fn find_endpoint(&self, peer: Peer) -> ProcessIndex {
         match peer {
             Peer::Validator(index) => index.to_usize(),
             Peer::Producer(index) => self.validators.len() + index.to_usize(),
@@ -364,12 +365,12 @@ impl Cluster {
     }
 
     /// Sends `message` from `sender` to every process that has the key of one of `recipients`.
-    pub fn send_message(&mut self, sender: Endpoint, recipients: &[Peer], message: Message) {
+    pub fn send_message(&mut self, sender: ProcessIndex, recipients: &[Peer], message: Message) {
         let message = Rc::new(message);
         recipients.iter().for_each(|&peer| self.send_to_peer(sender, peer, &message));
     }
 
-    fn send_to_peer(&mut self, sender: Endpoint, peer: Peer, message: &Rc<Message>) {
+    fn send_to_peer(&mut self, sender: ProcessIndex, peer: Peer, message: &Rc<Message>) {
         let twin = self.config.twins.iter().position(|&index| Peer::Validator(index) == peer);
         let twin = twin.map(|offset| self.config.validator_count + offset);
         for recipient in [self.find_endpoint(peer)].into_iter().chain(twin) {

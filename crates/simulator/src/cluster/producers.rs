@@ -18,11 +18,11 @@ use wildgate_types::{
 };
 
 use super::Cluster;
-use super::threads::{Effect, Work};
+use super::threads::{ThreadEffect, Work};
 use crate::checkers::{LivenessGoal, RequestTimes};
-use crate::network::Event;
+use crate::network::ScheduledEvent;
 use crate::scheme::{create_tag_key, sign_digest};
-use crate::{Endpoint, Operation};
+use crate::{Operation, ProcessIndex};
 
 /// Of the mean size in the benchmark's `mixed` workload.
 static RECORD: LazyLock<Record> = LazyLock::new(|| {
@@ -119,7 +119,7 @@ impl Cluster {
         }
     }
 
-    pub fn get_producer_endpoint(&self, index: usize) -> Endpoint {
+    pub fn get_producer_endpoint(&self, index: usize) -> ProcessIndex {
         self.find_endpoint(Peer::Producer(ProducerId(index as u16)))
     }
 
@@ -140,7 +140,7 @@ impl Cluster {
     /// Replaces the request that is scheduled.
     pub(super) fn schedule_request(&mut self, index: usize, time: Duration) {
         self.producers[index].next_request_time = time;
-        self.network.schedule_event(time, self.get_producer_endpoint(index), Event::Request);
+        self.network.schedule_event(time, self.get_producer_endpoint(index), ScheduledEvent::Request);
     }
 
     /// The load generator, which runs outside the machine.
@@ -155,7 +155,7 @@ impl Cluster {
         self.schedule_request(index, next_time);
         let thread = self.get_http_thread(index);
         self.charge_operation(thread, Operation::RecordParsing, self.config.load.records_per_request);
-        self.push_effect(thread, Effect::QueueRequest { producer_index: index, send_time: now });
+        self.push_effect(thread, ThreadEffect::QueueRequest { producer_index: index, send_time: now });
     }
 
     pub(super) fn queue_request(&mut self, index: usize, send_time: Duration) {
@@ -218,7 +218,7 @@ impl Cluster {
         }
         for (_, receipt) in receipts {
             self.charge_operation(http_thread, Operation::RecordReceipt, receipt.record_count as usize);
-            self.push_effect(http_thread, Effect::IssueReceipt { producer_index: index });
+            self.push_effect(http_thread, ThreadEffect::IssueReceipt { producer_index: index });
         }
         messages.into_iter().for_each(|envelope| self.queue_envelope(endpoint, envelope));
         seal_jobs.into_iter().for_each(|job| self.run_seal_job(index, job));
@@ -257,7 +257,7 @@ impl Cluster {
         self.charge_operation(thread, Operation::RecordSealing, record_count);
         self.push_effect(
             thread,
-            Effect::QueueWork { endpoint, work: Box::new(Work::Sealed(Box::new(writes))) },
+            ThreadEffect::QueueWork { endpoint, work: Box::new(Work::Sealed(Box::new(writes))) },
         );
     }
 

@@ -13,8 +13,8 @@ use wildgate_types::{Message, Peer};
 
 use super::Cluster;
 use crate::machine::{Action, DEFAULT_WEIGHT, Machine, Step, ThreadIndex, VALIDATOR_WEIGHT};
-use crate::network::Event;
-use crate::{Endpoint, MachineConfig, Operation};
+use crate::network::ScheduledEvent;
+use crate::{MachineConfig, Operation, ProcessIndex};
 
 #[expect(clippy::large_enum_variant, reason = "nearly all work is a message")]
 pub(super) enum Work {
@@ -22,9 +22,9 @@ pub(super) enum Work {
     Sealed(Box<SealedWrites<Duration>>),
 }
 
-pub(super) enum Effect {
+pub(super) enum ThreadEffect {
     Send { recipient: Peer, message: Rc<Message> },
-    QueueWork { endpoint: Endpoint, work: Box<Work> },
+    QueueWork { endpoint: ProcessIndex, work: Box<Work> },
     QueueRequest { producer_index: usize, send_time: Duration },
     IssueReceipt { producer_index: usize },
     StartSyncTimer,
@@ -53,7 +53,7 @@ pub(super) struct Inbox {
     proposal_time: Option<Duration>,
 }
 
-pub(super) fn create_machine(config: MachineConfig, identities: &[Peer]) -> Machine<Effect> {
+pub(super) fn create_machine(config: MachineConfig, identities: &[Peer]) -> Machine<ThreadEffect> {
     let get_weight =
         |peer: &Peer| if matches!(peer, Peer::Validator(_)) { VALIDATOR_WEIGHT } else { DEFAULT_WEIGHT };
     let producers = identities.iter().filter(|peer| matches!(peer, Peer::Producer(_)));
@@ -84,7 +84,7 @@ impl Cluster {
         &self.local_delays
     }
 
-    pub(super) fn queue_work(&mut self, endpoint: Endpoint, work: Work) {
+    pub(super) fn queue_work(&mut self, endpoint: ProcessIndex, work: Work) {
         let Some(machine) = &mut self.machine else { return self.run_work(endpoint, work) };
         let (inbox, now) = (&mut self.inboxes[endpoint], self.network.now);
         match work {
@@ -113,7 +113,7 @@ impl Cluster {
     /// Calls `handle_input`, and charges `endpoint` for the cryptography that it used.
     pub(super) fn charge_handler<T>(
         &mut self,
-        endpoint: Endpoint,
+        endpoint: ProcessIndex,
         handle_input: impl FnOnce(&mut Self) -> T,
     ) -> T {
         let earlier_counts = self.operations.read_counts();
@@ -129,12 +129,12 @@ impl Cluster {
         result
     }
 
-    pub(super) fn charge_sync(&mut self, endpoint: Endpoint) {
+    pub(super) fn charge_sync(&mut self, endpoint: ProcessIndex) {
         if self.machine.is_some() {
-            self.push_effect(endpoint, Effect::StartSyncTimer);
+            self.push_effect(endpoint, ThreadEffect::StartSyncTimer);
             self.charge_operation(endpoint, Operation::Sync, 1);
             self.push_step(endpoint, Step::Sync);
-            self.push_effect(endpoint, Effect::StopSyncTimer);
+            self.push_effect(endpoint, ThreadEffect::StopSyncTimer);
         }
     }
 
@@ -148,35 +148,39 @@ impl Cluster {
     }
 
     /// Sends to one recipient after the other, once the earlier steps of `endpoint` have ended.
-    pub(super) fn queue_envelope(&mut self, endpoint: Endpoint, Envelope { recipients, message }: Envelope) {
+    pub(super) fn queue_envelope(
+        &mut self,
+        endpoint: ProcessIndex,
+        Envelope { recipients, message }: Envelope,
+    ) {
         let Some(cost) = self.compute_message_cost(&message) else {
             return self.send_message(endpoint, &recipients, message);
         };
         let message = Rc::new(message);
         for recipient in recipients {
             self.push_step(endpoint, Step::Compute(cost));
-            self.push_effect(endpoint, Effect::Send { recipient, message: message.clone() });
+            self.push_effect(endpoint, ThreadEffect::Send { recipient, message: message.clone() });
         }
     }
 
     /// Applies `effect` once the earlier steps of `thread` have ended.
-    pub(super) fn push_effect(&mut self, thread: ThreadIndex, effect: Effect) {
+    pub(super) fn push_effect(&mut self, thread: ThreadIndex, effect: ThreadEffect) {
         match &mut self.machine {
             Some(machine) => machine.push_step(thread, Step::Apply(effect)),
             None => self.apply_effect(thread, effect),
         }
     }
 
-    fn push_step(&mut self, thread: ThreadIndex, step: Step<Effect>) {
+    fn push_step(&mut self, thread: ThreadIndex, step: Step<ThreadEffect>) {
         if let Some(machine) = &mut self.machine {
             machine.push_step(thread, step);
         }
     }
 
-    fn apply_effect(&mut self, thread: ThreadIndex, effect: Effect) {
+    fn apply_effect(&mut self, thread: ThreadIndex, effect: ThreadEffect) {
         let now = self.get_time();
         match effect {
-            Effect::Send { recipient, message } => {
+            ThreadEffect::Send { recipient, message } => {
                 self.send_to_peer(thread, recipient, &message);
                 if matches!(*message, Message::Vote(_))
                     && let Some(time) = self.inboxes[thread].proposal_time.take()
@@ -184,19 +188,19 @@ impl Cluster {
                     self.report_delay(thread, LocalDelay::Vote(now - time));
                 }
             }
-            Effect::QueueWork { endpoint, work } => self.queue_work(endpoint, *work),
-            Effect::QueueRequest { producer_index, send_time } => {
+            ThreadEffect::QueueWork { endpoint, work } => self.queue_work(endpoint, *work),
+            ThreadEffect::QueueRequest { producer_index, send_time } => {
                 self.queue_request(producer_index, send_time)
             }
-            Effect::IssueReceipt { producer_index } => self.issue_receipt(producer_index),
-            Effect::StartSyncTimer => self.inboxes[thread].sync_start_time = now,
-            Effect::StopSyncTimer => {
+            ThreadEffect::IssueReceipt { producer_index } => self.issue_receipt(producer_index),
+            ThreadEffect::StartSyncTimer => self.inboxes[thread].sync_start_time = now,
+            ThreadEffect::StopSyncTimer => {
                 self.report_delay(thread, LocalDelay::Sync(now - self.inboxes[thread].sync_start_time));
             }
         }
     }
 
-    fn run_work(&mut self, endpoint: Endpoint, work: Work) {
+    fn run_work(&mut self, endpoint: ProcessIndex, work: Work) {
         match (self.identities[endpoint], work) {
             (Peer::Producer(producer), work) => self.run_producer(producer.to_usize(), work),
             (Peer::Validator(_), Work::Input(input)) => self.run_validator(endpoint, input),
@@ -244,7 +248,9 @@ impl Cluster {
         loop {
             match self.get_machine().take_action(thread, now) {
                 Action::Apply(effect) => self.apply_effect(thread, effect),
-                Action::ResumeAt(time) => return self.network.schedule_event(time, thread, Event::Resume),
+                Action::ResumeAt(time) => {
+                    return self.network.schedule_event(time, thread, ScheduledEvent::Resume);
+                }
                 Action::Yield => return,
                 Action::Finish if self.run_next_work(thread) => {}
                 Action::Finish => return self.get_machine().suspend_thread(thread),
@@ -252,7 +258,7 @@ impl Cluster {
         }
     }
 
-    fn get_machine(&mut self) -> &mut Machine<Effect> {
+    fn get_machine(&mut self) -> &mut Machine<ThreadEffect> {
         self.machine.as_mut().expect("only a cluster with a machine has threads")
     }
 }

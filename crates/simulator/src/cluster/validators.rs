@@ -13,11 +13,11 @@ use wildgate_types::{
 use super::threads::Work;
 use super::{Cluster, START_UNIX_TIME};
 use crate::checkers::{LivenessGoal, require_condition};
-use crate::disk::Disk;
+use crate::disk::SimulatedDisk;
 use crate::mutation::mutate_message;
-use crate::network::Event::Input as InputEvent;
+use crate::network::ScheduledEvent::Input as InputEvent;
 use crate::scheme::{CountingSigner, create_tag_key, read_prefix};
-use crate::{CheapSigner, DiskFault, Endpoint, Invariant, LocalDelay};
+use crate::{CheapSigner, DiskFault, Invariant, LocalDelay, ProcessIndex};
 
 /// A point in the handling of the next output that has a vote, a proposal or a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -31,7 +31,7 @@ pub enum CrashPoint {
 pub(super) struct ValidatorProcess {
     pub index: ValidatorIndex,
     pub participant: Option<Box<Participant>>,
-    pub disk: Disk,
+    pub disk: SimulatedDisk,
     pub hostility: Hostility,
     /// Exempt from the voting rules and from liveness, for the rest of the run.
     pub is_byzantine: bool,
@@ -44,7 +44,7 @@ pub(super) struct ValidatorProcess {
 
 impl ValidatorProcess {
     pub fn new(index: ValidatorIndex, committee: &Committee) -> Self {
-        let mut disk = Disk::default();
+        let mut disk = SimulatedDisk::default();
         disk.append_record(LogRecord::VotingState(VotingState::create_genesis(committee)))
             .expect("it needs no earlier record");
         disk.sync_records();
@@ -68,7 +68,7 @@ fn is_view_change_message(message: &Message) -> bool {
 }
 
 impl Cluster {
-    pub(super) fn start_validator(&mut self, endpoint: Endpoint, is_first_start: bool) {
+    pub(super) fn start_validator(&mut self, endpoint: ProcessIndex, is_first_start: bool) {
         let process = &mut self.validators[endpoint];
         let producers = (0..self.config.producer_count as u16).map(ProducerId);
         let config = ReplicaConfig {
@@ -98,7 +98,7 @@ impl Cluster {
         self.set_timer(endpoint, Duration::ZERO);
     }
 
-    pub(super) fn run_validator(&mut self, endpoint: Endpoint, input: Input) {
+    pub(super) fn run_validator(&mut self, endpoint: ProcessIndex, input: Input) {
         let process = &mut self.validators[endpoint];
         let now = process.read_clock(self.network.now);
         let Some(participant) = &mut process.participant else { return };
@@ -128,7 +128,7 @@ impl Cluster {
     }
 
     /// Called as the delay ends. `queue_work` passes an input about it to the validator.
-    pub(super) fn report_delay(&mut self, endpoint: Endpoint, delay: LocalDelay) {
+    pub(super) fn report_delay(&mut self, endpoint: ProcessIndex, delay: LocalDelay) {
         self.record_trace(format_args!("{endpoint} has the local delay {delay:?}"));
         self.local_delays.push(delay);
         if let LocalDelay::Vote(delay) = delay {
@@ -136,7 +136,7 @@ impl Cluster {
         }
     }
 
-    fn apply_output(&mut self, endpoint: Endpoint, output: Output) {
+    fn apply_output(&mut self, endpoint: ProcessIndex, output: Output) {
         let Output { messages, records, must_sync, durable_messages, committed, events } = output;
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
         committed.iter().for_each(|segment| self.check_validator_commit(endpoint, segment));
@@ -158,7 +158,7 @@ impl Cluster {
         }
     }
 
-    fn check_validator_commit(&mut self, endpoint: Endpoint, segment: &CommittedSegment) {
+    fn check_validator_commit(&mut self, endpoint: ProcessIndex, segment: &CommittedSegment) {
         let height = segment.proof.get_committed_height();
         let previous_height = std::mem::replace(&mut self.validators[endpoint].committed_height, height);
         self.checkers.check_commit(self.config.seed, &self.committee, previous_height, segment);
@@ -166,7 +166,7 @@ impl Cluster {
         self.record_trace(format_args!("{endpoint} commits height {height}"));
     }
 
-    fn check_event(&mut self, endpoint: Endpoint, event: Event) {
+    fn check_event(&mut self, endpoint: ProcessIndex, event: Event) {
         self.record_trace(format_args!("{endpoint} {event:?}"));
         match event {
             Event::EnteredView { view, leader } => {
@@ -187,7 +187,7 @@ impl Cluster {
         }
     }
 
-    fn send_envelope(&mut self, endpoint: Endpoint, Envelope { recipients, message }: Envelope) {
+    fn send_envelope(&mut self, endpoint: ProcessIndex, Envelope { recipients, message }: Envelope) {
         let process = &self.validators[endpoint];
         if !process.is_byzantine {
             match &message {

@@ -10,7 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use wildgate_consensus::{Input, Phase};
-use wildgate_simulator::{Cluster, DiskFault, Endpoint};
+use wildgate_simulator::{Cluster, DiskFault, ProcessIndex};
 use wildgate_types::{Message, Peer, ValidatorIndex};
 
 use crate::forger::Forger;
@@ -33,7 +33,7 @@ struct Fuzzer {
     faults: Rc<RefCell<LinkFaults>>,
     hostile_count: u16,
     /// Counts toward `f` until it votes again.
-    wiped: Option<Endpoint>,
+    wiped: Option<ProcessIndex>,
 }
 
 impl Fuzzer {
@@ -69,7 +69,7 @@ impl Fuzzer {
         });
     }
 
-    fn restart_validator(&mut self, endpoint: Endpoint) {
+    fn restart_validator(&mut self, endpoint: ProcessIndex) {
         self.wiped.take_if(|wiped| {
             let replica = get_replica(&self.cluster, *wiped);
             !replica.is_recovering() && replica.get_phase() == Phase::Active
@@ -84,7 +84,7 @@ impl Fuzzer {
         self.cluster.restart_validator(endpoint);
     }
 
-    fn send_forgery(&mut self, endpoint: Endpoint) {
+    fn send_forgery(&mut self, endpoint: ProcessIndex) {
         let transmission = Forger {
             generator: &mut self.generator,
             traffic: &mut self.traffic.borrow_mut(),

@@ -3,18 +3,18 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use wildgate_simulator::{Cluster, Endpoint, ServiceBounds};
+use wildgate_simulator::{Cluster, ProcessIndex, ServiceBounds};
 use wildgate_types::{Behavior, compute_fault_limit};
 
 use crate::measurement::*;
 use crate::support::*;
 
-fn set_delays(cluster: &mut Cluster, endpoints: Range<Endpoint>, delay: Duration) {
+fn set_delays(cluster: &mut Cluster, endpoints: Range<ProcessIndex>, delay: Duration) {
     endpoints.for_each(|endpoint| cluster.set_send_delay(endpoint, delay));
 }
 
 /// Requires a receipt within 60 delays while the timers grow, then within 30, and the usual bounds afterwards.
-fn check_delay(mut cluster: Cluster, endpoints: Range<Endpoint>, delay: Duration) {
+fn check_delay(mut cluster: Cluster, endpoints: Range<ProcessIndex>, delay: Duration) {
     cluster.run_for(2 * SECOND);
     // A request per delay cannot fill the producer's queue.
     cluster.set_batch_interval(Some(delay));

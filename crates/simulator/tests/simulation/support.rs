@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use wildgate_adversary::Participant;
-use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault, Endpoint};
+use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault, ProcessIndex};
 use wildgate_types::{Block, Height, Message, Proposal, Rank, ShareSigner, ValidatorIndex, View};
 
 pub const SECOND: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ pub fn list_validators(indexes: Range<u16>) -> Vec<ValidatorIndex> {
     indexes.map(ValidatorIndex).collect()
 }
 
-pub fn get_replica(cluster: &Cluster, endpoint: Endpoint) -> &Participant {
+pub fn get_replica(cluster: &Cluster, endpoint: ProcessIndex) -> &Participant {
     cluster.get_participant(endpoint).expect("the validator is running")
 }
 
@@ -54,7 +54,7 @@ pub fn wait_for_height(cluster: &mut Cluster, height: u64) {
     wait_until(cluster, |cluster| cluster.get_committed_height() >= Height(height));
 }
 
-pub fn cut_power(cluster: &mut Cluster, endpoints: Range<Endpoint>) {
+pub fn cut_power(cluster: &mut Cluster, endpoints: Range<ProcessIndex>) {
     endpoints.for_each(|endpoint| cluster.crash_validator(endpoint, DiskFault::PowerLoss));
 }
 
