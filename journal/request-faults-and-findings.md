@@ -62,7 +62,11 @@ Wrong at first:
 ## Measurements
 
 `tests/examples` with `WILDGATE_TEST_SEEDS=20` on 7 validators: each of the seven defects was exposed in 20 of 20 seeds with
-exactly its expected findings, and both correct games passed 20 of 20.
+exactly its expected findings, and both correct games passed 20 of 20. On 100 validators the result was the same in 3 of 3 seeds.
+
+The history check now applies these faults in both beacon modes. Its first run with on-demand rounds on 100 validators found
+a permanent stall that 10 validators had not shown: the proof that closes a round had 1,440 bytes, operators accepted frames of
+1 KiB, and every later draw stayed pending. With the limit raised, the same seed passed in both modes at 4,000 records/s.
 
 No finding arose under `app-hostile` from 30 threads that mixed SDK batches of equal bets, parallel equal writes, and plain
 HTTP with read-back instead of retries (4,800 records, 240 draws, 51 lost receipts), nor from `wildgate bench` (600,000
