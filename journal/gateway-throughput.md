@@ -85,7 +85,7 @@ draws 5 to 8%. No function had more than 5%. Runs of 10 to 15 s; lists alternate
 |---|---|---|
 | The erasure kernel's XOR on words | Without LTO the byte loop was not vectorized: 5.7% of the gateway, and 1.6 ms of each seal. Afterwards it is not among the first 30 functions. | Yes |
 | One allocation per receipt, in place of a shared `oneshot`; filters built while sealing | `single`, 10 validators: 1.87, 1.79, 1.73 to 1.71, 1.81, 1.75 cores, which is within the noise. At peak load the background index fell from 8% to 0.4%. | Yes |
-| Three HTTP threads on 4 cores | `single`: p99 285, 358, 4,460 ms with two; 419, 319 ms with three. It is headroom against a collapse, not speed. | Yes |
+| Three HTTP threads on 4 cores | `single`: p99 285, 358, 4,460 ms with two; 419, 319, 411 ms with three. It is headroom against a collapse, not speed. | Yes |
 | One HTTP thread | 0.32, 0.29 to 0.27 cores, also with a single-threaded runtime. `single` needs more, and 1 or 2 cores already have one. | No |
 | And sleeping 3 ms before each park, so that requests share a wake-up | 0.27 to 0.25 cores, and p50 20 ms higher. | No |
 | hyper's `half_close`, with disconnects seen by a peek, which saves its 8 KiB buffer per request | `single`: 1.71, 1.81, 1.75 to 1.75, 1.67, 1.74 cores. I expected 8%. | No |

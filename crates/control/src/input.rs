@@ -127,7 +127,9 @@ pub(crate) fn suggest_name(name: &str, candidates: &[String]) -> String {
 /// Parses the name of a variant of `T`, in any letter case.
 pub(crate) fn parse_name<T: VariantArray + Display + Copy>(text: &str) -> Result<T, String> {
     let names: Vec<String> = T::VARIANTS.iter().map(T::to_string).collect();
-    let index = names.iter().position(|name| normalize_name(name) == normalize_name(text));
+    // Generated clients send `LoseResponse` for `lose_response`.
+    let join_words = |name: &str| normalize_name(name).replace('_', "");
+    let index = names.iter().position(|name| join_words(name) == join_words(text));
     index
         .map(|index| T::VARIANTS[index])
         .ok_or_else(|| format!("unknown name {text:?}; {}", suggest_name(text, &names)))

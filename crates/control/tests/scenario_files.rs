@@ -262,3 +262,9 @@ fn allowed_origins_have_any_scheme_and_nothing_after_the_port() {
         assert!(load_origin(origin).is_err(), "{origin}");
     }
 }
+
+#[test]
+fn names_in_pascal_case_are_those_of_a_clean_file() {
+    let text = CLEAN_FILE.replace("lie_to_clients", "LieToClients").replace("hostile", "Hostile");
+    assert_eq!(load_bytes(text).unwrap().faults, load_bytes(CLEAN_FILE).unwrap().faults);
+}

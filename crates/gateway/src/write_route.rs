@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use axum::Json;
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, HeaderValue, StatusCode, Uri, header};
+use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
@@ -51,7 +51,6 @@ pub(crate) async fn post_records(
     let (parts, body) = request.into_parts();
     let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
     let start_time = Instant::now();
-    check_content_encoding(&parts.headers)?;
     let key = parse_idempotency_key(&parts.headers)?;
     let allow_late = parse_allow_late(&parts.uri)?;
     if let Some(trusted) = &gateway.trusted_validator
@@ -161,17 +160,6 @@ async fn collect_body(
             Err(create_overload(format!("concurrent request bodies exceed {MAX_BUFFERED_BODY_BYTES} bytes")))
         }
     }
-}
-
-fn check_content_encoding(headers: &HeaderMap) -> Result<(), Problem> {
-    let mut encodings = headers.get_all(header::CONTENT_ENCODING).iter().map(HeaderValue::as_bytes);
-    let Some(encoding) = encodings.find(|encoding| !encoding.eq_ignore_ascii_case(b"identity")) else {
-        return Ok(());
-    };
-    let encoding = String::from_utf8_lossy(encoding);
-    let detail =
-        format!("the header Content-Encoding is {encoding:?}; expected an uncompressed body without it");
-    Err(Problem::new(StatusCode::BAD_REQUEST, detail))
 }
 
 fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<&str>, Problem> {

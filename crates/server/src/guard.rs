@@ -57,6 +57,17 @@ pub(crate) fn check_origin(access: &HttpAccess, headers: &HeaderMap) -> Result<(
     Err(Problem::new(StatusCode::FORBIDDEN, format!("Origin {origin:?} is not one of allowed_origins")))
 }
 
+pub(crate) fn check_content_encoding(headers: &HeaderMap) -> Result<(), Problem> {
+    let mut encodings = headers.get_all(header::CONTENT_ENCODING).iter().map(HeaderValue::as_bytes);
+    let Some(encoding) = encodings.find(|encoding| !encoding.eq_ignore_ascii_case(b"identity")) else {
+        return Ok(());
+    };
+    let encoding = String::from_utf8_lossy(encoding);
+    let detail =
+        format!("the header Content-Encoding is {encoding:?}; expected an uncompressed body without it");
+    Err(Problem::new(StatusCode::BAD_REQUEST, detail))
+}
+
 pub(crate) fn check_token(access: &HttpAccess, method: &Method, headers: &HeaderMap) -> Result<(), Problem> {
     let expected = access.write_token.as_ref().filter(|_| !method.is_safe());
     expected.map_or(Ok(()), |expected| check_bearer_token(expected, method, headers))

@@ -1,17 +1,19 @@
 //! Serves a router behind the access guard, with uniform error bodies.
 
 use std::convert::Infallible;
-use std::future::Ready;
+use std::future::{Ready, ready};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::{Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use futures::FutureExt;
+use futures::{FutureExt, TryStreamExt};
 use hyper::body::Incoming;
 use hyper::service::service_fn;
+use tokio::time::timeout;
 use tower::{Layer, ServiceExt};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
@@ -21,6 +23,7 @@ use crate::listener::{ConnectionAdmission, accept_connections, check_reset, serv
 use crate::{event_source, guard};
 
 const MAX_REJECTION_BYTES: usize = 16 << 10;
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(10);
 const PREFLIGHT_MAX_AGE: Duration = Duration::from_secs(600);
 
 /// Serves `router` until the future is dropped.
@@ -113,6 +116,14 @@ where
             problem.into_response()
         } else if let Err(problem) = guard::check_token(&self.access, request.method(), request.headers()) {
             ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+        } else if let Err(problem) = guard::check_content_encoding(request.headers()) {
+            // A client that is still sending would miss the answer.
+            let _ = timeout(
+                DISCARD_TIMEOUT,
+                Body::new(request.into_body()).into_data_stream().try_for_each(|_| ready(Ok(()))),
+            )
+            .await;
+            problem.into_response()
         } else {
             match (self.fast_path)(request) {
                 Ok(answer) => return answer.await,

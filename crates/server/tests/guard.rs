@@ -119,3 +119,10 @@ async fn a_listed_origin_may_send_any_header() {
     let response = TestServer::start(None).send_request(Method::OPTIONS, "/", &headers).await;
     assert_eq!(response.headers()["access-control-allow-headers"], "cache-control,traceparent");
 }
+
+#[tokio::test]
+async fn compressed_bodies_are_refused_on_every_route() {
+    let server = TestServer::start(None);
+    assert_eq!(server.get_write_status("content-encoding", "gzip").await, 400);
+    assert_eq!(server.get_write_status("content-encoding", "Identity").await, 200);
+}

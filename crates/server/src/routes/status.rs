@@ -10,6 +10,7 @@ use wildgate_node::get_unix_time_ms;
 use crate::build_openapi_document;
 use crate::metrics::render_metrics;
 use crate::reader::LogReader;
+use crate::scheduler::ReadSize;
 
 fn read_status(reader: &LogReader) -> Status {
     let ready = reader.index.read_readiness().get_cause().is_none();
@@ -44,8 +45,9 @@ pub(super) async fn get_status(State(reader): State<LogReader>) -> Result<Json<S
 #[utoipa::path(get, path = "/v1/genesis", tag = "chain", responses(
     (status = 200, description = "The document whose hash is the network id", body = Object),
 ))]
-pub(super) async fn get_genesis(State(reader): State<LogReader>) -> Response {
-    Json(reader.index.get_committee().get_genesis()).into_response()
+pub(super) async fn get_genesis(State(reader): State<LogReader>) -> Result<Response, Problem> {
+    let read = async |reader: LogReader| reader.encode_response(reader.index.get_committee().get_genesis());
+    reader.schedule_read(ReadSize::Small, read).await
 }
 
 /// Checks whether the node is ready.
@@ -80,6 +82,8 @@ pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Result<Respo
 #[utoipa::path(get, path = "/openapi.json", tag = "node", responses(
     (status = 200, description = "The OpenAPI document", body = Object),
 ))]
-pub(super) async fn get_openapi() -> Response {
-    Json(build_openapi_document()).into_response()
+pub(super) async fn get_openapi(State(reader): State<LogReader>) -> Result<Response, Problem> {
+    reader
+        .schedule_read(ReadSize::Small, async |reader| reader.encode_response(&build_openapi_document()))
+        .await
 }
