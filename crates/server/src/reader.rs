@@ -23,7 +23,7 @@ const MAX_CONCURRENT_PROOF_COUNT: usize = 2;
 
 /// The state of the read routes.
 #[derive(Clone)]
-pub(crate) struct LogReader {
+pub(crate) struct ReadState {
     pub index: Arc<ChainIndex>,
     pub source: Arc<dyn LogSource>,
     pub scheduler: Arc<ReadScheduler>,
@@ -83,7 +83,7 @@ impl LoadedBatch {
     }
 }
 
-impl LogReader {
+impl ReadState {
     pub fn new(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, limits: ReadLimits) -> Self {
         Self {
             index,

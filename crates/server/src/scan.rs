@@ -10,7 +10,7 @@ use wildgate_payload::LabelFilter;
 use wildgate_types::Position;
 
 use crate::ResponseEditor;
-use crate::reader::{EntryKind, LoadedBatch, LogReader};
+use crate::reader::{EntryKind, LoadedBatch, ReadState};
 use crate::scheduler::ReadSize;
 
 /// Bounds the time for which one scan holds a permit of the scheduler.
@@ -20,7 +20,7 @@ const FILTERED_LOAD_COUNT: usize = 6;
 
 /// A matching record, with what is needed to render it.
 pub(crate) struct ScannedRecord<'a> {
-    pub reader: &'a LogReader,
+    pub reader: &'a ReadState,
     pub editor: Option<&'a dyn ResponseEditor>,
     pub batch: &'a LoadedBatch,
     /// In `batch`.
@@ -40,7 +40,7 @@ pub(crate) struct Scan {
 
 impl Scan {
     /// `{"NAME": [...]}`, which is empty only at the end of the log. `write_entry` must end with a comma.
-    pub async fn read_page(mut self, reader: &LogReader, name: &'static str) -> Result<Bytes, Problem> {
+    pub async fn read_page(mut self, reader: &ReadState, name: &'static str) -> Result<Bytes, Problem> {
         let end_position = Position(reader.index.get_record_count());
         loop {
             let step_reader = reader.clone();
@@ -71,7 +71,7 @@ impl Scan {
     }
 
     /// The entries of one step; empty if none matched. The position advances only on success.
-    pub async fn read_chunk(&mut self, reader: &LogReader) -> Result<Bytes, Problem> {
+    pub async fn read_chunk(&mut self, reader: &ReadState) -> Result<Bytes, Problem> {
         let (mut scan, step_reader) = (self.clone(), reader.clone());
         let step = async move {
             let mut chunk = Vec::new();
@@ -83,7 +83,7 @@ impl Scan {
         Ok(chunk)
     }
 
-    fn estimate_size(&self, reader: &LogReader) -> ReadSize {
+    fn estimate_size(&self, reader: &ReadState) -> ReadSize {
         let remaining_count = reader.index.get_record_count().saturating_sub(self.position.0);
         let is_dense = self.kind == EntryKind::Record && self.filter.is_empty();
         ReadSize::from_entry_count(if is_dense {
@@ -94,7 +94,7 @@ impl Scan {
     }
 
     /// One step of the scan. Returns the number of entries that it appended to `output`.
-    async fn write_entries(&mut self, reader: &LogReader, output: &mut Vec<u8>) -> Result<usize, Problem> {
+    async fn write_entries(&mut self, reader: &ReadState, output: &mut Vec<u8>) -> Result<usize, Problem> {
         let (editor, max_bytes) = (reader.source.get_editor(), reader.budget.get_page_limit());
         let (mut entry_count, mut served) = (0, Vec::new());
         let end_position = Position(reader.index.get_record_count());

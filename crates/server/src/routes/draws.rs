@@ -8,14 +8,14 @@ use wildgate_api::{Draw, DrawPage, DrawStatus, Problem};
 use wildgate_types::{Height, Position};
 
 use crate::query::{QueryParameters, parse_integer};
-use crate::reader::{EntryKind, LoadedBatch, LogReader, build_json_response};
+use crate::reader::{EntryKind, LoadedBatch, ReadState, build_json_response};
 use crate::scan::{Scan, ScannedRecord};
 use crate::scheduler::ReadSize;
 
 const MAX_PAGE_DRAW_COUNT: usize = 5_000;
 
 /// The draw of the record at `index`, if it has one.
-pub(super) fn resolve_draw(reader: &LogReader, batch: &LoadedBatch, index: usize) -> Option<Draw> {
+pub(super) fn resolve_draw(reader: &ReadState, batch: &LoadedBatch, index: usize) -> Option<Draw> {
     let (record, request) = (batch.records.get_record(index)?, batch.records.parse_draw(index)?);
     let state = reader
         .index
@@ -35,7 +35,7 @@ pub(super) fn resolve_draw(reader: &LogReader, batch: &LoadedBatch, index: usize
     (status = 404, response = ProblemResponse),
 ))]
 pub(super) async fn get_draw(
-    State(reader): State<LogReader>,
+    State(reader): State<ReadState>,
     Path(position): Path<String>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
@@ -54,8 +54,8 @@ pub(super) async fn get_draw(
     reader.encode_response(&load_draw(&reader, position).await?.0)
 }
 
-async fn load_draw(reader: &LogReader, position: Position) -> Result<(Draw, Height), Problem> {
-    let read = move |reader: LogReader| async move {
+async fn load_draw(reader: &ReadState, position: Position) -> Result<(Draw, Height), Problem> {
+    let read = move |reader: ReadState| async move {
         let batch = reader.load_batch_at(position).await?;
         let draw = resolve_draw(&reader, &batch, batch.find_index(position)).ok_or_else(|| {
             Problem::new(StatusCode::NOT_FOUND, format!("the record at position {position} has no draw"))
@@ -72,7 +72,7 @@ async fn load_draw(reader: &LogReader, position: Position) -> Result<(Draw, Heig
     (status = 200, description = "Draws in position order", body = DrawPage),
 ))]
 pub(super) async fn list_draws(
-    State(reader): State<LogReader>,
+    State(reader): State<ReadState>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
     query.check_names(&["from", "limit", "key", "kind"])?;

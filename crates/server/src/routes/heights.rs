@@ -7,7 +7,7 @@ use wildgate_api::{BeaconState, HeightPage, HeightSummary, LeaderSource, Problem
 use wildgate_types::{Height, Position, ValidatorIndex, View};
 
 use crate::query::QueryParameters;
-use crate::reader::{LogReader, create_unreadable};
+use crate::reader::{ReadState, create_unreadable};
 use crate::scheduler::ReadSize;
 
 const MAX_PAGE_HEIGHT_COUNT: usize = 1_000;
@@ -22,14 +22,14 @@ const SUMMARY_BYTES: usize = 512;
     (status = 200, description = "Consecutive heights", body = HeightPage),
 ))]
 pub(super) async fn list_heights(
-    State(reader): State<LogReader>,
+    State(reader): State<ReadState>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
     query.check_names(&["from", "limit"])?;
     let (from, limit) = query.parse_page(MAX_PAGE_HEIGHT_COUNT)?;
     reader.check_readable()?;
     let height_count = (reader.index.get_committed_height().0 + 1).saturating_sub(from).min(limit as u64);
-    let read = move |reader: LogReader| async move {
+    let read = move |reader: ReadState| async move {
         let (editor, mut heights) = (reader.source.get_editor(), Vec::new());
         for height in (from..from + height_count).take(reader.budget.get_page_limit() / SUMMARY_BYTES) {
             tokio::task::coop::consume_budget().await;
@@ -42,7 +42,7 @@ pub(super) async fn list_heights(
     reader.schedule_read(ReadSize::from_entry_count(height_count), read).await
 }
 
-fn summarize_height(reader: &LogReader, height: Height) -> Result<HeightSummary, Problem> {
+fn summarize_height(reader: &ReadState, height: Height) -> Result<HeightSummary, Problem> {
     let committee = reader.index.get_committee();
     if height == Height(0) {
         return Ok(HeightSummary {

@@ -13,7 +13,7 @@ use axum::Router;
 use axum::routing::get;
 use utoipa::OpenApi;
 
-use crate::reader::LogReader;
+use crate::reader::ReadState;
 use crate::{ChainIndex, LogSource, ReadLimits, build_drand_router};
 
 #[derive(OpenApi)]
@@ -34,7 +34,7 @@ pub(crate) struct ReadApi;
 
 /// A gateway merges `POST /v1/records` into this router.
 pub fn build_read_router(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, limits: ReadLimits) -> Router {
-    let reader = LogReader::new(index, source, limits);
+    let reader = ReadState::new(index, source, limits);
     let drand_router = build_drand_router(reader.index.get_committee().clone(), Arc::new(reader.clone()));
     Router::new()
         .route("/v1/records", get(records::list_records))

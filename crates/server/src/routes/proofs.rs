@@ -11,7 +11,7 @@ use wildgate_types::{Position, encode_value};
 use super::draws::resolve_draw;
 use crate::RoundSource;
 use crate::query::parse_integer;
-use crate::reader::{LoadedBatch, LogReader, create_unreadable};
+use crate::reader::{LoadedBatch, ReadState, create_unreadable};
 use crate::scheduler::ReadSize;
 
 /// Reads a proof of one record, and of its outcome if it is a ready draw. It verifies offline against `GET /v1/genesis`.
@@ -20,14 +20,14 @@ use crate::scheduler::ReadSize;
     (status = 404, response = ProblemResponse),
 ))]
 pub(super) async fn get_proof(
-    State(reader): State<LogReader>,
+    State(reader): State<ReadState>,
     Path(position): Path<String>,
 ) -> Result<Response, Problem> {
     let position = Position(parse_integer("position", &position)?);
     reader.check_readable()?;
     // The permit moves to the thread, which goes on if the client disconnects.
     let permit = reader.proof_permits.clone().acquire_owned().await;
-    let read = move |reader: LogReader| async move {
+    let read = move |reader: ReadState| async move {
         let batch = reader.load_batch_at(position).await?;
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
@@ -39,7 +39,7 @@ pub(super) async fn get_proof(
 }
 
 /// Hashes the whole batch and verifies certificates, so it must not run on a thread that votes or sends receipts.
-fn build_proof(reader: &LogReader, batch: &LoadedBatch, position: Position) -> Result<RecordProof, Problem> {
+fn build_proof(reader: &ReadState, batch: &LoadedBatch, position: Position) -> Result<RecordProof, Problem> {
     let index = batch.find_index(position);
     let record =
         batch.records.get_record(index).filter(|_| !batch.records.is_placeholder()).ok_or_else(|| {
@@ -64,7 +64,7 @@ fn build_proof(reader: &LogReader, batch: &LoadedBatch, position: Position) -> R
     })
 }
 
-fn build_draw_proof(reader: &LogReader, batch: &LoadedBatch, index: usize) -> Option<DrawProof> {
+fn build_draw_proof(reader: &ReadState, batch: &LoadedBatch, index: usize) -> Option<DrawProof> {
     let draw = resolve_draw(reader, batch, index)?;
     let signature = reader.get_signature(draw.round)?;
     Some(DrawProof { round: draw.round, signature, outcome: draw.outcome?, forced: draw.forced })
@@ -149,7 +149,7 @@ mod tests {
             concurrency: 1,
             max_response_bytes: 1 << 20,
         };
-        let reader = LogReader::new(index, Arc::new(source), limits);
+        let reader = ReadState::new(index, Arc::new(source), limits);
         let response = get_proof(State(reader), Path("0".to_owned())).await.unwrap();
         let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
         assert_eq!(serde_json::from_slice::<RecordProof>(&body).unwrap().record, RECORD);

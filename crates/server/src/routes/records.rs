@@ -16,7 +16,7 @@ use wildgate_types::{Height, Position};
 
 use crate::event_source::EVENT_STREAM_HEADERS;
 use crate::query::{QueryParameters, parse_integer};
-use crate::reader::{EntryKind, LogReader, build_json_response};
+use crate::reader::{EntryKind, ReadState, build_json_response};
 use crate::scan::{Scan, ScannedRecord};
 
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(15);
@@ -58,7 +58,7 @@ fn write_event(output: &mut Vec<u8>, position: Position, height: Height, record:
     (status = 200, description = "Records in position order", body = RecordPageSchema),
 ))]
 pub(super) async fn list_records(
-    State(reader): State<LogReader>,
+    State(reader): State<ReadState>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
     query.check_names(&["from", "limit", "key", "kind"])?;
@@ -85,7 +85,7 @@ pub(super) async fn list_records(
     (status = 200, description = "An endless stream", content_type = "text/event-stream", body = String),
 ))]
 pub(super) async fn stream_records(
-    State(reader): State<LogReader>,
+    State(reader): State<ReadState>,
     query: QueryParameters,
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
@@ -117,7 +117,7 @@ pub(super) async fn stream_records(
 }
 
 /// An error ends the stream, and the client then resumes with `Last-Event-ID`.
-async fn wait_for_chunk(reader: &LogReader, scan: &mut Scan) -> Result<Bytes, Problem> {
+async fn wait_for_chunk(reader: &ReadState, scan: &mut Scan) -> Result<Bytes, Problem> {
     let deadline = Instant::now() + KEEP_ALIVE_PERIOD;
     while let Some(timeout) = deadline.checked_duration_since(Instant::now())
         && reader.index.wait_until(|| reader.index.get_record_count() > scan.position.0, timeout).await

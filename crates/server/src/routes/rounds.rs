@@ -8,9 +8,9 @@ use wildgate_node::get_unix_time_ms;
 use wildgate_types::{BlsSignature, Round};
 
 use crate::RoundSource;
-use crate::reader::LogReader;
+use crate::reader::ReadState;
 
-impl RoundSource for LogReader {
+impl RoundSource for ReadState {
     fn get_signature(&self, round: Round) -> Option<BlsSignature> {
         let mut signature =
             self.index.read_ledger(|ledger| Some(ledger.get_published_round(round)?.group_signature))?;
@@ -28,7 +28,7 @@ impl RoundSource for LogReader {
     }
 
     fn check_readable(&self) -> Result<(), Problem> {
-        LogReader::check_readable(self)
+        ReadState::check_readable(self)
     }
 
     fn fetch_past_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {

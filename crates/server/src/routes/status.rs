@@ -9,10 +9,10 @@ use wildgate_node::get_unix_time_ms;
 
 use crate::build_openapi_document;
 use crate::metrics::render_metrics;
-use crate::reader::LogReader;
+use crate::reader::ReadState;
 use crate::scheduler::ReadSize;
 
-fn read_status(reader: &LogReader) -> Status {
+fn read_status(reader: &ReadState) -> Status {
     let ready = reader.index.read_readiness().get_cause().is_none();
     let closed_round = reader.source.get_closed_round();
     let (committee, state) = (reader.index.get_committee(), reader.index.read_state());
@@ -34,7 +34,7 @@ fn read_status(reader: &LogReader) -> Status {
 #[utoipa::path(get, path = "/v1/status", tag = "node", responses(
     (status = 200, description = "The current state", body = Status),
 ))]
-pub(super) async fn get_status(State(reader): State<LogReader>) -> Result<Json<Status>, Problem> {
+pub(super) async fn get_status(State(reader): State<ReadState>) -> Result<Json<Status>, Problem> {
     reader.check_readable()?;
     let mut status = read_status(&reader);
     reader.source.get_editor().inspect(|editor| editor.edit_status(&mut status));
@@ -45,8 +45,8 @@ pub(super) async fn get_status(State(reader): State<LogReader>) -> Result<Json<S
 #[utoipa::path(get, path = "/v1/genesis", tag = "chain", responses(
     (status = 200, description = "The document whose hash is the network id", body = Object),
 ))]
-pub(super) async fn get_genesis(State(reader): State<LogReader>) -> Result<Response, Problem> {
-    let read = async |reader: LogReader| reader.encode_response(reader.index.get_committee().get_genesis());
+pub(super) async fn get_genesis(State(reader): State<ReadState>) -> Result<Response, Problem> {
+    let read = async |reader: ReadState| reader.encode_response(reader.index.get_committee().get_genesis());
     reader.schedule_read(ReadSize::Small, read).await
 }
 
@@ -54,7 +54,7 @@ pub(super) async fn get_genesis(State(reader): State<LogReader>) -> Result<Respo
 #[utoipa::path(get, path = "/readyz", tag = "node", responses(
     (status = 200, description = "The node is ready", body = Status),
 ))]
-pub(super) async fn get_readiness(State(reader): State<LogReader>) -> Result<Json<Status>, Problem> {
+pub(super) async fn get_readiness(State(reader): State<ReadState>) -> Result<Json<Status>, Problem> {
     reader.index.read_readiness().check_ready()?;
     get_status(State(reader)).await
 }
@@ -63,7 +63,7 @@ pub(super) async fn get_readiness(State(reader): State<LogReader>) -> Result<Jso
 #[utoipa::path(get, path = "/metrics", tag = "node", responses(
     (status = 200, description = "Prometheus text", content_type = "text/plain", body = String),
 ))]
-pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Result<Response, Problem> {
+pub(super) async fn get_metrics(State(reader): State<ReadState>) -> Result<Response, Problem> {
     let status = read_status(&reader);
     let mut gauges = vec![
         ("ready", status.ready.into()),
@@ -82,7 +82,7 @@ pub(super) async fn get_metrics(State(reader): State<LogReader>) -> Result<Respo
 #[utoipa::path(get, path = "/openapi.json", tag = "node", responses(
     (status = 200, description = "The OpenAPI document", body = Object),
 ))]
-pub(super) async fn get_openapi(State(reader): State<LogReader>) -> Result<Response, Problem> {
+pub(super) async fn get_openapi(State(reader): State<ReadState>) -> Result<Response, Problem> {
     reader
         .schedule_read(ReadSize::Small, async |reader| reader.encode_response(&build_openapi_document()))
         .await
