@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use snow::StatelessTransportState;
-use wildgate_types::limits::MAX_BATCH_PAYLOAD_BYTES;
+use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_FORCED_OUTCOME_BYTES};
 use wildgate_types::{Committee, Message, Peer, compute_shard_size, count_distinct_shards};
 
 use crate::error::ConnectionError;
@@ -24,7 +24,7 @@ const MAX_OPERATOR_FRAME_BYTES: usize = 1 << 10;
 /// The largest shard, which is a whole payload under full replication, or a segment of full blocks.
 const MAX_VALIDATOR_FRAME_BYTES: usize = 2 * MAX_BATCH_PAYLOAD_BYTES;
 /// A batch's header and the length prefixes of its shards.
-const MAX_BATCH_OVERHEAD_BYTES: usize = 1 << 16;
+const MAX_BATCH_OVERHEAD_BYTES: usize = (1 << 16) + MAX_FORCED_OUTCOME_BYTES;
 
 pub(crate) fn compute_frame_limit(committee: &Committee, sender: Peer, receiver: Peer) -> usize {
     match (sender, receiver) {

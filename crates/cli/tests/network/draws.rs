@@ -183,6 +183,16 @@ fn only_the_next_draw_on_a_key_is_forced_and_only_to_a_possible_outcome() {
 }
 
 #[test]
+fn an_on_demand_round_is_released_on_the_proof_of_a_large_header() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    let outcome = vec![2; 10_000];
+    network.run_successfully(&["force-draw", "--key", "a", "--outcome", &json!(outcome).to_string()]);
+    let mut body = build_draw("a", 1);
+    body["records"][0]["draw"]["count"] = json!(outcome.len());
+    assert_eq!(resolve_draw(&network, post_draw(&network, 0, "", &body))["outcome"], json!(outcome));
+}
+
+#[test]
 fn forcing_takes_the_control_token_and_a_bounded_instruction() {
     let network = TestNetwork::new();
     let mut command =
