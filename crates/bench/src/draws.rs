@@ -76,7 +76,8 @@ impl DrawTracker {
             first.position == position,
             "the page of draws from position {position} starts with {first:?}"
         );
-        for draw in draws {
+        // A later draw on the round is pending until a header covers it, and a later page checks it.
+        for draw in draws.into_iter().filter(|draw| draw.position == position || draw.outcome.is_some()) {
             let Some(pending) = self.pending.lock().remove(&(round, draw.position)) else { continue };
             let expected = compute_outcome(&value, &pending.record, &pending.request);
             ensure!(
