@@ -199,10 +199,11 @@ impl<'a> DrawInspector<'a> {
             first.ready_height.0.saturating_sub(second.ready_height.0) > MAX_REORDER_HEIGHT_COUNT;
         let is_overdue = match due_round {
             Some(due_round) => due_round > first.round || (due_round == first.round && is_overtaken),
-            None => {
-                is_overtaken
-                    || self.observed.measure_gap_ms(first.position, second.position) >= Some(OVERDUE_AGE_MS)
-            }
+            // Concurrent draws get different rounds, so overtaking decides only if the times are unknown.
+            None => self
+                .observed
+                .measure_gap_ms(first.position, second.position)
+                .map_or(is_overtaken, |gap_ms| gap_ms >= OVERDUE_AGE_MS),
         };
         first.shape == second.shape
             && first.round < second.round

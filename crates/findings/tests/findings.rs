@@ -197,6 +197,23 @@ fn redraw_needs_an_overdue_draw_of_the_same_shape() {
 }
 
 #[test]
+fn concurrent_on_demand_draws_are_no_redraw() {
+    let list_findings = |save_times: [u64; 2]| {
+        let history = History::default().save_draw(create_draw("a", 1), None, Some(30));
+        let mut history = history.save_draw(create_draw("b", 2), None, Some(9));
+        history.observations.extend((0..).zip(save_times).map(|(position, unix_ms)| Observation {
+            node: GATEWAY,
+            unix_ms,
+            event: AppEvent::DrawsSaved { positions: position..position + 1 },
+        }));
+        history.list_findings()
+    };
+    assert_eq!(list_findings([0, 1_100]), []);
+    assert_eq!(list_findings([1, 0]), [], "events are recorded out of order");
+    assert_eq!(list_findings([0, 2_000]), [(Redraw, vec![0, 1])]);
+}
+
+#[test]
 fn draws_that_the_app_awaits_together_are_no_redraw() {
     let read_first = |history: History| {
         let (served, saved_count) = (0..1, history.count_records());

@@ -120,7 +120,11 @@ impl<'a> ObservedDraws<'a> {
     }
 
     pub fn measure_gap_ms(&self, first_position: u64, second_position: u64) -> Option<u64> {
-        self.save_times.get_value(second_position)?.checked_sub(self.save_times.get_value(first_position)?)
+        Some(
+            self.save_times
+                .get_value(second_position)?
+                .saturating_sub(self.save_times.get_value(first_position)?),
+        )
     }
 
     pub fn find_loss_fault(&self, position: u64) -> Option<String> {
