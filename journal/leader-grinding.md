@@ -1,5 +1,7 @@
 # What a grinding leader gains
 
+This describes format version 1. [Time from the writers](time-from-the-writers.md) removed the choice of old rounds and of `missing`.
+
 ## Problem
 
 An epoch's leaders are seeded with the beacon state at its first height. The outgoing leader decides that state,

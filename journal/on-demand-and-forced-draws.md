@@ -1,0 +1,61 @@
+# Rounds on demand and forced draws
+
+## Problem
+
+Each draw waited 3 to 5 s for its round, a seed did not repeat outcomes when the timing changed, and a test could not stage a jackpot. The
+operators, the signatures, the lag and the audit had to stay real.
+
+## Rounds on demand
+
+The header of a batch with a draw closes its round. The gateway gives the operators the commit proof, and they release the round. The
+writer's word alone would save them one check, but then a faulty writer could read a value and withhold the draw.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| When a round stops taking draws | At its closure's commit. Draws in between would be late through no fault of the app. | When its first draw leaves the queue. The header closes it only with the last queued one. |
+| `next_draw_round` | From the committed chain, which names a refused round for two blocks | From the gateway's queue |
+| Who submits the entry | The leader alone, which a hostile one omits | Also the gateway, at once and in any batch |
+
+A draw takes 8 blocks: 2 to save it, the entry, 4 of lag and 1 to commit. Paced, that is 500 ms on 100 validators, so the leader does not pace
+them, and voters keep deferring their checks. It also skips the idle broadcast of its certificate, which would make every validator verify a
+commit just as the round arrives. These changes were made together, and not timed apart.
+
+Sequential draws, from the status request to `ready`, on a shared 32-core machine with a load average of 60 to 110. The 100 validators were
+pinned to 4 cores that others also used, so the times are noisy.
+
+| State | Network | Draws | Median | Maximum | Total |
+|---|---|---|---|---|---|
+| First version | 4 validators | 100 | 46 ms | 64 ms | 4.9 s |
+| | 4 validators, 16 clients | 480 | 96 ms | 188 ms | 3.3 s; 196 refusals, none late |
+| | 100 validators | 60 | 245 ms | 385 ms | 15.8 s |
+| | 33 of them hostile | 60 | 256 ms | 11.7 s | 59.3 s |
+| With a deadline for the lag blocks | 33 hostile, two seeds | 200 | 293, 261 ms | 646, 950 ms | 62.9, 58.6 s |
+| With cheaper votes and the new validator loop | 4 validators, twice | 200 | 32, 32 ms | 97, 92 ms | 7.2, 6.8 s |
+| | 33 hostile, two seeds | 150 | 269, 162 ms | 740, 613 ms | 46.5, 28.5 s |
+
+In the last row a draw costs about 500 ms of CPU in all processes, which is 125 ms on 4 free cores. Runs in between, under more contention,
+had medians of up to 130 ms on 4 validators and 670 ms on 100.
+
+### What went wrong
+
+- The median met its goal while 60 draws took a minute. The lag blocks carry no batch, so they had no work deadline. After two block intervals
+  without a commit the gateway now sends an empty batch. Sending one for each lag block was rejected, as it would add blocks under honest leaders.
+- Operators accepted frames of 1 KiB. A closure of one block and an empty child just fits, so every early test passed, and a longer proof left a
+  draw pending for good. The first guesses, a race between operators and a lost entry, were wrong; an operator's log named the frame.
+
+## Forced draws
+
+Every reader must agree on which draw is forced, including validators, which hold no records.
+
+| Option | Why not, or why |
+|---|---|
+| The gateway keeps the instruction and edits the draw | A restart loses it, and the edited text no longer matches the request's retries. |
+| An instruction record, which readers match to the next draw | Each reader scans all draws in between, from shards on a validator, and a proof would have to show that there were none. It also shifts the app's positions. |
+| Headers list the key of every draw | Exact, but 20,000 draws make a header of 700 kB for each validator. |
+| **The instruction in a header, repeated by the writer in the draw's header** | The ledger needs headers only, and a draw's proof contains its own forcing. |
+
+The cost is that two gateways may each apply one instruction to a concurrent draw. Counting only the first in the chain would make the second
+one's proof false. The control API waits until every gateway has the instruction, so draws in sequence are exact.
+
+The gateway first accepted the control token as a write token, to pass these requests on. That widened what the token does, and an access test
+caught it; it now travels in a header of its own.
