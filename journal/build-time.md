@@ -27,10 +27,17 @@ binaries at once, 31 validators at 20,000 records/s, CPU time per block.
 | No LTO, `opt-level = "s"` | 537 | +15 to +56% | +41 to +56% |
 
 Thin LTO costs as much as fat and is slower, so it has no use here. Even `"s"` misses the goal, at a price that the latency goal
-cannot pay. The release profile therefore has no LTO, and `dist` has fat LTO. Without LTO no step is serial for long, so wall time
-falls further than CPU time.
+cannot pay. The release profile therefore has no LTO, and `dist` has fat LTO.
 
-FINAL
+By the time that this was done, the source had grown by about half, and a second curve had come in. Both builds at once, 4 jobs each:
+
+| `cargo build --release` | CPU | Wall, on overloaded cores | Longest unit |
+|---|---|---|---|
+| v0.1.0 | 866 | 502 | 197 |
+| With this profile | 847 | 418 | 86 |
+
+So the changes only paid for the growth. The expectation that wall time would halve was wrong too: with one codegen unit the large crates
+(`gateway` 34 s, `audit` 31, `bench` 38, then the binary) form a serial chain. A CI job avoids the wait by installing a package.
 
 An incremental build with many codegen units is not the same thing: it cost validators 12%.
 
@@ -50,7 +57,8 @@ Wrong guesses and dead ends:
 - `opt-level = 1` or `2` was expected to be much cheaper than 3. Level 1 saves about a fifth and level 2 nothing measurable; only 0 counts.
 - The `wildgate` crate is the largest unit (69 s), because an `async fn` is compiled in the crate that polls it, so it holds the
   nodes' main loops. Lowering its level would slow them, and with LTO it would lower the level of the whole link. A crate that only boxed those
-  futures let the command line drop to level 1; it is part of the four rows above, saved about 4%, and was not kept.
+  futures let the command line drop to level 1; it is part of the four rows above, and saved about 5%. It was not kept, because
+  anyone who then turned LTO on by environment would silently get a slow binary.
 
 ## A static binary
 
