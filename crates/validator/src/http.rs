@@ -5,13 +5,14 @@ use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::extract::{Request, State};
+use axum::extract::{Query, Request, State};
+use axum::http::Uri;
 use axum::middleware::map_request_with_state;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_node::{AppRecorder, HttpAccess};
@@ -71,10 +72,28 @@ pub(crate) async fn serve_routes(
 
 /// Lets a read see every commit that the validator holds a proof for, verified or not until now.
 async fn verify_chain(State(validator): State<Arc<Validator>>, request: Request) -> Request {
+    if is_page_within(request.uri(), validator.chain_index.get_record_count()) {
+        return request;
+    }
     let verified = validator.chain_verified.notified();
     validator.send_request(DriverRequest::VerifyChain);
     verified.await;
     request
+}
+
+/// Whether `uri` asks for records below `record_count` only, so that no later commit can change the answer.
+/// Such a lookup must not cost the pairing check that a read of the log's end does.
+fn is_page_within(uri: &Uri, record_count: u64) -> bool {
+    #[derive(Deserialize)]
+    #[serde(deny_unknown_fields)]
+    struct PageQuery {
+        #[serde(default)]
+        from: u64,
+        limit: u64,
+    }
+    uri.path() == "/v1/records"
+        && Query::try_from_uri(uri)
+            .is_ok_and(|Query(PageQuery { from, limit })| from.saturating_add(limit) <= record_count)
 }
 
 async fn list_misconduct(State(validator): State<Arc<Validator>>) -> Json<MisconductList> {
@@ -172,5 +191,24 @@ impl LogSource for ShardSource {
     fn get_editor(&self) -> Option<Arc<dyn ResponseEditor>> {
         let forger = self.validator.forger.lock().clone()?;
         Some(Arc::new(ForgingEditor(forger)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_bounded_page_of_known_records_needs_no_verification() {
+        for (uri, expected) in [
+            ("/v1/records?from=9&limit=1", true),
+            ("/v1/records?limit=10", true),
+            ("/v1/records?from=9&limit=2", false),
+            ("/v1/records?from=0", false),
+            ("/v1/records?from=0&limit=1&key=a", false),
+            ("/v1/draws?from=0&limit=1", false),
+        ] {
+            assert_eq!(is_page_within(&Uri::from_static(uri), 10), expected, "{uri}");
+        }
     }
 }
