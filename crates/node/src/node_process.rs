@@ -27,6 +27,7 @@ use wildgate_types::{Committee, Peer};
 
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
+use crate::priority::disable_wakeup_preemption;
 use crate::process_limits::reserve_descriptor_table;
 use crate::{
     AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport, ThreadPriority,
@@ -146,6 +147,7 @@ async fn serve_role(
     crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
         lower_thread_priority(ThreadPriority::Validator);
+        disable_wakeup_preemption();
     }
     if matches!(config.identity, Peer::Producer(_)) {
         reserve_descriptor_table()?;

@@ -29,6 +29,17 @@ pub fn lower_thread_priority(priority: ThreadPriority) {
         .and_then(|main_value| setpriority_process(None, main_value + increment));
 }
 
+/// Keeps the calling thread, and those that it starts, from preempting the running one when they wake. Otherwise
+/// each follower that a leader wakes interrupts the leader's broadcast, and on a busy machine the leader then waits
+/// for a time slice of another process. See `journal/validator-hot-path.md`.
+#[allow(unsafe_code, reason = "no safe wrapper offers sched_setscheduler")]
+pub(crate) fn disable_wakeup_preemption() {
+    // SAFETY: `sched_param` has only integer fields, and the kernel only reads it. As above, a failure is ignored.
+    unsafe {
+        libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
