@@ -11,9 +11,9 @@ use wildgate_types::Peer;
 /// Pages that are still in use periodically are faulted in again this often.
 const TRIM_INTERVAL: Duration = Duration::from_secs(4);
 /// A heap is steady if it takes fewer page faults than this between two trims, which a follower's does.
-const MAX_STEADY_FAULT_COUNT: u64 = 48;
+const MAX_STEADY_FAULT_COUNT: u64 = 96;
 /// A validator that takes this many, as for serving a sync, is trimmed without waiting for the interval.
-const MIN_BURST_FAULT_COUNT: u64 = 128;
+const MIN_BURST_FAULT_COUNT: u64 = 256;
 
 pub struct HeapTrimmer {
     /// Whether a burst of growth is trimmed early. A gateway's heap grows and shrinks with each batch.
@@ -70,8 +70,15 @@ fn trim_heap() {
 #[cfg(target_env = "gnu")]
 pub fn configure_heap(identity: Peer) {
     let parameters: &[_] = match identity {
-        // Its threads seldom allocate at the same time, and each arena would keep its own free pages.
-        Peer::Validator(_) => &[(libc::M_ARENA_MAX, 1)],
+        // Its threads seldom allocate at the same time, and each arena would keep its own free pages. Only
+        // `HeapTrimmer` returns pages, or an epoch's blocks and a leader's batches would be faulted in anew.
+        // Fast bins would be merged at each large allocation, which touches their cold neighbors.
+        Peer::Validator(_) => &[
+            (libc::M_ARENA_MAX, 1),
+            (libc::M_TRIM_THRESHOLD, 16 << 20),
+            (libc::M_MMAP_THRESHOLD, 4 << 20),
+            (libc::M_MXFAST, 0),
+        ],
         // By default the trim threshold rises for good to twice the largest freed buffer. Fixing it also
         // fixes the mmap threshold, which gets the maximum that it would otherwise rise to.
         Peer::Producer(_) => &[(libc::M_TRIM_THRESHOLD, 16 << 20), (libc::M_MMAP_THRESHOLD, 32 << 20)],
@@ -96,7 +103,7 @@ mod tests {
     fn trims_after_growth_and_once_more_but_never_a_steady_heap() {
         let (mut trimmer, start_time) =
             (HeapTrimmer::new(Peer::Validator(ValidatorIndex(0))), Instant::now());
-        let polls = [(0, 1_000), (0, 1_001), (1, 1_010), (2, 1_020), (3, 1_030), (4, 1_070)];
+        let polls = [(0, 1_000), (0, 1_001), (1, 1_010), (2, 1_020), (3, 1_030), (4, 1_120)];
         let trims = polls.map(|(interval_count, fault_count)| {
             trimmer.poll_trim(start_time + TRIM_INTERVAL * interval_count, fault_count)
         });

@@ -27,7 +27,7 @@ pub struct Index {
     /// No lower height has `MISSING_DATA`.
     missing_floor: Height,
     /// Consensus bounds these; each is dropped when its height is committed.
-    uncommitted: BTreeMap<(Height, Digest), UncommittedBlock>,
+    uncommitted: BTreeMap<(Height, Digest), Box<UncommittedBlock>>,
 }
 
 impl Index {
@@ -110,7 +110,9 @@ impl Index {
             let data = if block.batches.is_empty() { NO_BATCHES } else { MISSING_DATA };
             let hash = block.compute_hash();
             let entry = HeightEntry { block_hash: hash.0, block: location, data };
-            self.uncommitted.entry((block.get_height(), hash)).or_insert(UncommittedBlock { block, entry });
+            self.uncommitted
+                .entry((block.get_height(), hash))
+                .or_insert(Box::new(UncommittedBlock { block, entry }));
         }
     }
 
