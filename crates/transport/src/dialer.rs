@@ -29,6 +29,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Added to `MAX_BACKOFF` between validators, until there is a message for the peer. One that restarts has a
 /// message for every other.
 const IDLE_BACKOFF: Duration = Duration::from_secs(30);
+/// Between validators, if the peer's machine answers but its process is down. That process dials when it is back.
+const MAX_STOPPED_PEER_BACKOFF: Duration = Duration::from_secs(2);
 /// A leader without an operator's values costs nothing, as producers submit them too.
 const MAX_OPERATOR_BACKOFF: Duration = Duration::from_secs(4);
 /// A validator dials this many peers at once, and then one per `MESH_DIAL_INTERVAL`.
@@ -113,8 +115,9 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
     let link = &endpoint.links[peer];
     let Some(address) = &link.address else { return };
     let is_validator = matches!(endpoint.credentials.identity, Peer::Validator(_));
-    let max_backoff = match (endpoint.credentials.identity, peer) {
+    let get_max_backoff = |error: &ConnectionError| match (endpoint.credentials.identity, peer) {
         (Peer::Operator(_), Peer::Validator(_)) => MAX_OPERATOR_BACKOFF,
+        (Peer::Validator(_), _) if error.is_closed_by_peer() => MAX_STOPPED_PEER_BACKOFF,
         _ => MAX_BACKOFF,
     };
     // A connection that was just lost is not redialed at once, or a peer that accepts and then
@@ -124,16 +127,18 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
         if !backoff.is_zero() {
             sleep(backoff.mul_f64(rand::random_range(0.5..=1.0))).await;
         }
-        if is_validator && backoff == MAX_BACKOFF {
+        if is_validator && backoff >= MAX_BACKOFF {
             let _ = timeout(IDLE_BACKOFF, link.demand.notified()).await;
         }
         match dial_peer(&endpoint, link, address).await {
             // The poller releases the claim when it adds the connection.
             Ok(Some(connection)) => return endpoint.send_notice(connection).await,
-            Ok(None) => {}
-            Err(error) => endpoint.send_notice(Notice::DialFailed(peer, error)).await,
+            Ok(None) => backoff = MIN_BACKOFF,
+            Err(error) => {
+                backoff = (backoff * 2).clamp(MIN_BACKOFF, get_max_backoff(&error));
+                endpoint.send_notice(Notice::DialFailed(peer, error)).await;
+            }
         }
-        backoff = (backoff * 2).clamp(MIN_BACKOFF, max_backoff);
     }
 }
 

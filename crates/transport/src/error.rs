@@ -38,6 +38,11 @@ impl From<snow::Error> for ConnectionError {
 }
 
 impl ConnectionError {
+    pub fn is_closed_by_peer(&self) -> bool {
+        matches!(self, Self::Closed)
+            || matches!(self, Self::Io(error) if error.kind() == io::ErrorKind::ConnectionReset)
+    }
+
     /// Whether a stopped or unreachable peer explains the error, which is then not worth a warning.
     pub fn is_outage(&self) -> bool {
         matches!(self, Self::Io(_) | Self::Closed | Self::Timeout(_))

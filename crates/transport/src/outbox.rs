@@ -5,7 +5,7 @@ use std::io::{self, Write as _};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use mio::net::TcpStream;
 
 use crate::framing::{Encryptor, MAX_CHUNK_PLAINTEXT_BYTES};
@@ -85,7 +85,7 @@ impl Outbox {
         }
     }
 
-    fn encrypt_released_frames(&mut self, encryptor: &mut Encryptor, now: Instant) -> Bytes {
+    fn encrypt_released_frames(&mut self, encryptor: &mut Encryptor, now: Instant) -> Vec<u8> {
         let mut output = Vec::with_capacity(self.byte_count.min(WRITE_BYTES).next_multiple_of(64) + 64);
         while output.len() < WRITE_BYTES
             && let Some(frame) = self.frames.front().filter(|frame| frame.release_time <= now)
@@ -97,19 +97,21 @@ impl Outbox {
                 self.pop_frame();
             }
         }
-        output.into()
+        output
     }
 }
 
 pub(crate) struct Writer {
     socket: Arc<TcpStream>,
     encryptor: Encryptor,
-    unsent: Bytes,
+    /// Encrypted, and written up to `written_count`. Has no capacity once all is written.
+    unsent: Vec<u8>,
+    written_count: usize,
 }
 
 impl Writer {
     pub fn new(socket: Arc<TcpStream>, encryptor: Encryptor) -> Self {
-        Self { socket, encryptor, unsent: Bytes::new() }
+        Self { socket, encryptor, unsent: Vec::new(), written_count: 0 }
     }
 
     pub fn get_stream(&self) -> &TcpStream {
@@ -124,15 +126,17 @@ impl Writer {
     pub fn flush_outbox(&mut self, outbox: &mut Outbox, now: Instant) -> io::Result<FlushOutcome> {
         loop {
             if self.unsent.is_empty() {
-                self.unsent = Bytes::new();
                 match outbox.frames.front().map(|frame| frame.release_time) {
                     None => return Ok(FlushOutcome::Drained),
                     Some(time) if time > now => return Ok(FlushOutcome::DelayedUntil(time)),
                     Some(_) => self.unsent = outbox.encrypt_released_frames(&mut self.encryptor, now),
                 }
             }
-            match self.socket.as_ref().write(&self.unsent) {
-                Ok(byte_count) => self.unsent.advance(byte_count),
+            match self.socket.as_ref().write(&self.unsent[self.written_count..]) {
+                Ok(byte_count) if self.written_count + byte_count < self.unsent.len() => {
+                    self.written_count += byte_count
+                }
+                Ok(_) => (self.unsent, self.written_count) = (Vec::new(), 0),
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                     return Ok(FlushOutcome::SocketFull);
                 }

@@ -2,14 +2,14 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wildgate_node::{AddressBook, Delay, NodeAddresses, NodeFaults};
-use wildgate_transport::{Event, EventReceiver, Transport};
+use wildgate_transport::{AsyncPoller, Event, EventReceiver, Transport};
 use wildgate_types::{
     ByteArray, Committee, Height, Message, NodeKeys, OperatorIndex, Parameters, Peer, ProducerId, Shard,
     ValidatorIndex, generate_genesis,
@@ -44,17 +44,20 @@ impl Network {
         Self { committee: create_committee(0), listeners }
     }
 
+    fn list_addresses(&self) -> AddressBook {
+        let get_addresses = |listener: &TcpListener| NodeAddresses {
+            peer: listener.local_addr().unwrap().to_string(),
+            http: String::new(),
+        };
+        AddressBook { validators: self.listeners.iter().map(get_addresses).collect(), operators: vec![] }
+    }
+
     fn start_node(&self, identity: Peer) -> Node {
         self.start_custom_node(identity, self.committee.clone(), SEED)
     }
 
     fn start_custom_node(&self, identity: Peer, committee: Arc<Committee>, key_seed: u64) -> Node {
-        let get_addresses = |listener: &TcpListener| NodeAddresses {
-            peer: listener.local_addr().unwrap().to_string(),
-            http: String::new(),
-        };
-        let addresses =
-            AddressBook { validators: self.listeners.iter().map(get_addresses).collect(), operators: vec![] };
+        let addresses = self.list_addresses();
         let listener = match identity {
             Peer::Validator(index) => Some(self.listeners[index.to_usize()].try_clone().unwrap()),
             _ => None,
@@ -244,4 +247,45 @@ async fn a_delay_with_jitter_keeps_the_order() {
         assert_eq!(second.receive_message().await, (FIRST, create_message(nonce)));
         assert!(start_time.elapsed() >= delay);
     }
+}
+
+#[tokio::test]
+async fn a_backlog_of_one_peer_does_not_delay_another_and_keeps_its_arrival_time() {
+    let network = Network::new();
+    let (keys, listener) = (NodeKeys::derive_from_seed(SEED, FIRST), network.listeners[0].try_clone().ok());
+    let (committee, faults) = (network.committee.clone(), watch::Sender::new(NodeFaults::default()));
+    let (_transport, poller) = Transport::start_with_poller(
+        committee,
+        FIRST,
+        &keys,
+        network.list_addresses(),
+        listener,
+        faults.subscribe(),
+    )
+    .unwrap();
+    let mut poller = AsyncPoller::new(poller).unwrap();
+    let mut senders =
+        [PRODUCER, Peer::Operator(OperatorIndex(0))].map(|identity| network.start_node(identity));
+    let mut connected_count = 0;
+    while connected_count < senders.len() {
+        let event = timeout(TIMEOUT, poller.receive_event()).await.unwrap().unwrap();
+        connected_count += usize::from(matches!(event, Event::Connected(_)));
+    }
+    for sender in &mut senders {
+        sender.wait_for_event(Event::Connected(FIRST)).await;
+    }
+    let start_time = SystemTime::now();
+    (0..500).for_each(|nonce| senders[0].transport.send(FIRST, &create_message(nonce)));
+    senders[1].transport.send(FIRST, &create_message(0));
+    std::thread::sleep(Duration::from_millis(100));
+
+    let (mut poller, mut peers, read_time) = (poller.into_poller(), Vec::new(), SystemTime::now());
+    poller.poll_sockets(TIMEOUT).unwrap();
+    while let Some(event) = poller.take_event() {
+        if let Event::Message(peer, _) = event {
+            assert!((start_time..read_time).contains(&poller.get_arrival_time().unwrap()));
+            peers.push(peer);
+        }
+    }
+    assert!(peers.len() < 10 && peers.contains(&Peer::Operator(OperatorIndex(0))), "{peers:?}");
 }
