@@ -3,7 +3,7 @@
 //! A follower's block takes five system calls: one poll, read, write, sync and send.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tokio::sync::watch;
@@ -24,21 +24,11 @@ use crate::events::EventRecorder;
 use crate::offload::run_at_low_priority;
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
+use crate::sync_gate::{PendingSync, SyncGate};
 
 /// The round trip time is measured at doubling intervals between these, since it rarely changes.
 const MIN_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(30);
-/// The inputs that are ready share one sync, unless they take longer than this.
-const MAX_SYNC_DELAY: Duration = Duration::from_millis(1);
-
-/// A sync that an output has asked for.
-struct PendingSync {
-    request_time: Duration,
-    /// All messages wait, since any later one may contain a signature that the sync makes durable.
-    envelopes: Vec<Envelope>,
-    /// When the first proposal arrived whose vote waits.
-    arrival_time: Option<SystemTime>,
-}
 
 pub(crate) struct Driver {
     validator: Arc<Validator>,
@@ -46,7 +36,7 @@ pub(crate) struct Driver {
     poller: Poller,
     faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
-    pending_sync: Option<PendingSync>,
+    sync_gate: SyncGate,
     start_time: Instant,
     next_round_trip_time: Duration,
     status: Option<DriverStatus>,
@@ -99,7 +89,7 @@ impl Driver {
             poller,
             faults,
             shard_requests: RequestQueue::default(),
-            pending_sync: None,
+            sync_gate: SyncGate::default(),
             start_time,
             next_round_trip_time: Duration::ZERO,
             status: None,
@@ -138,11 +128,7 @@ impl Driver {
         // Messages come before the timer: after a stall they may show that the view is healthy.
         while let Some(event) = self.poller.take_event() {
             self.handle_transport_event(event)?;
-            if self
-                .pending_sync
-                .as_ref()
-                .is_some_and(|sync| self.start_time.elapsed() > sync.request_time + MAX_SYNC_DELAY)
-            {
+            if self.sync_gate.is_overdue(|| self.start_time.elapsed()) {
                 self.finish_sync()?;
             }
         }
@@ -219,9 +205,7 @@ impl Driver {
             }
             TransportEvent::Message(peer, message @ Message::Proposal(_)) => {
                 self.handle_input(Input::Message(peer, message))?;
-                if let Some(sync) = &mut self.pending_sync {
-                    sync.arrival_time = sync.arrival_time.or(self.poller.get_arrival_time());
-                }
+                self.sync_gate.record_arrival(self.poller.get_arrival_time());
                 return Ok(());
             }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
@@ -246,16 +230,10 @@ impl Driver {
         self.apply_output(now.elapsed, output)
     }
 
-    fn apply_output(&mut self, now: Duration, output: Output) -> anyhow::Result<()> {
-        let Output { messages, records, must_sync, durable_messages, committed, events } = output;
-        match &mut self.pending_sync {
-            Some(sync) => sync.envelopes.extend(messages.into_iter().chain(durable_messages)),
-            None => {
-                self.send_envelopes(messages);
-                let sync = PendingSync { request_time: now, envelopes: durable_messages, arrival_time: None };
-                self.pending_sync = must_sync.then_some(sync);
-            }
-        }
+    fn apply_output(&mut self, now: Duration, mut output: Output) -> anyhow::Result<()> {
+        let envelopes = self.sync_gate.admit_messages(now, &mut output);
+        self.send_envelopes(envelopes);
+        let Output { records, committed, events, .. } = output;
         if !records.is_empty() {
             self.validator.log.lock().append(&records)?;
         }
@@ -275,7 +253,7 @@ impl Driver {
 
     /// Makes the log durable if an output has asked for that, and sends what waited for it.
     fn finish_sync(&mut self) -> anyhow::Result<()> {
-        while let Some(PendingSync { envelopes, arrival_time, .. }) = self.pending_sync.take() {
+        while let Some(PendingSync { envelopes, arrival_time, .. }) = self.sync_gate.take_sync() {
             self.validator.log.lock().sync()?;
             self.send_envelopes(envelopes);
             if let Some(Ok(delay)) = arrival_time.map(|time| time.elapsed()) {

@@ -14,6 +14,7 @@ mod repair;
 mod report;
 mod requests;
 mod restore;
+mod sync_gate;
 mod vote_delays;
 
 use std::collections::BTreeMap;

@@ -56,6 +56,12 @@ fn only_a_lying_validator_forges_receipts_and_reads() {
     for name in ["behavior_total{name=\"lie_to_clients\"}", "bytes_sent_total", "blocks_committed_total"] {
         assert!(metrics.contains(&format!("wildgate_{name} ")), "{name} is not in:\n{metrics}");
     }
+    let has_vote_delay = |index| {
+        let (_, metrics) = get_text(&(get_validator_url(&network, index) + "/metrics"));
+        let value = metrics.lines().find_map(|line| line.strip_prefix("wildgate_vote_delay_microseconds "));
+        value.is_some_and(|value| value != "0")
+    };
+    wait_until("a follower has measured its vote delay", || (0..3).any(has_vote_delay));
 }
 
 #[test]
