@@ -12,7 +12,7 @@ use wildgate_consensus::Follower;
 use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
 use wildgate_node::NodeFaults;
 use wildgate_shards::ShardFetcher;
-use wildgate_transport::{Event, EventReceiver, Transport};
+use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{
     Blob, Block, CommitProof, Committee, Evidence, Height, Message, Peer, ProducerId, Progress,
     ValidatorIndex,
@@ -45,14 +45,14 @@ async fn route_events(
 ) {
     while let Some(event) = events.recv().await {
         match event {
-            Event::Connected(peer @ Peer::Validator(_)) => {
+            TransportEvent::Connected(peer @ Peer::Validator(_)) => {
                 transport.send(peer, &Message::ProgressRequest { first_height: Height(u64::MAX) });
             }
-            Event::Message(peer, Message::ShardResponse { request_id, blocks }) => {
+            TransportEvent::Message(peer, Message::ShardResponse { request_id, blocks }) => {
                 fetcher.handle_response(peer, request_id, blocks);
             }
             // The receiver is dropped once the chain is complete.
-            Event::Message(Peer::Validator(sender), Message::Progress(progress)) => {
+            TransportEvent::Message(Peer::Validator(sender), Message::Progress(progress)) => {
                 _ = reports.send((sender, progress)).await;
             }
             _ => {}

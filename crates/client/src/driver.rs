@@ -12,7 +12,7 @@ use wildgate_consensus::{Envelope, Now};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
 use wildgate_producer::{Output, Producer, SealedWrites, WriteQueue};
-use wildgate_transport::{Event, EventReceiver, Transport};
+use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Peer, Round};
 
 use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
@@ -98,23 +98,23 @@ impl ClientDriver {
         self.queue.writes.lock().close_queue(WriteError::Stopped { cause: cause.to_string() });
     }
 
-    fn handle_event(&mut self, event: Event) {
+    fn handle_event(&mut self, event: TransportEvent) {
         let now = self.clock.read_time();
         match event {
-            Event::Message(sender, Message::ShardResponse { request_id, blocks }) => {
+            TransportEvent::Message(sender, Message::ShardResponse { request_id, blocks }) => {
                 self.fetcher.handle_response(sender, request_id, blocks);
             }
-            Event::Message(peer, Message::ShardRequest { request_id, heights }) => {
+            TransportEvent::Message(peer, Message::ShardRequest { request_id, heights }) => {
                 self.queue_copy_request(CopyRequest::Shards(ShardRequest { peer, request_id, heights }));
             }
-            Event::Message(peer, Message::PayloadRequest { request_id, height, batch_index }) => {
+            TransportEvent::Message(peer, Message::PayloadRequest { request_id, height, batch_index }) => {
                 self.queue_copy_request(CopyRequest::Payload { peer, request_id, height, batch_index });
             }
-            Event::Message(sender, message) => self.producer.handle_message(now, sender, message),
-            Event::Connected(Peer::Validator(index)) => self.producer.handle_connected(now, index),
-            Event::Disconnected(Peer::Validator(index)) => self.producer.handle_disconnected(index),
-            Event::Connected(Peer::Operator(_)) => self.producer.send_closure(),
-            Event::Connected(_) | Event::Disconnected(_) => {}
+            TransportEvent::Message(sender, message) => self.producer.handle_message(now, sender, message),
+            TransportEvent::Connected(Peer::Validator(index)) => self.producer.handle_connected(now, index),
+            TransportEvent::Disconnected(Peer::Validator(index)) => self.producer.handle_disconnected(index),
+            TransportEvent::Connected(Peer::Operator(_)) => self.producer.send_closure(),
+            TransportEvent::Connected(_) | TransportEvent::Disconnected(_) => {}
         }
     }
 

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use wildgate_node::{NodeContext, NodeFaults, NodeReport, RequestFault, get_unix_time_ms};
 use wildgate_server::{RoundSource, build_drand_router, observe_app_reads, serve_http};
-use wildgate_transport::{Event, EventReceiver, Transport};
+use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Peer, Round};
 
 use crate::selection_route::build_selection_router;
@@ -94,9 +94,9 @@ impl EventLoop {
                     operator.lock().set_faults(get_unix_time_ms(), faults.beacon.clone());
                 }
                 event = self.events.recv() => match event.context("the transport has stopped")? {
-                    Event::Message(peer, message) => operator.lock().handle_message(get_unix_time_ms(), peer, &message),
-                    Event::Connected(peer) => operator.lock().handle_connection(get_unix_time_ms(), peer),
-                    Event::Disconnected(_) => {}
+                    TransportEvent::Message(peer, message) => operator.lock().handle_message(get_unix_time_ms(), peer, &message),
+                    TransportEvent::Connected(peer) => operator.lock().handle_connection(get_unix_time_ms(), peer),
+                    TransportEvent::Disconnected(_) => {}
                 },
             }
             // After every input, so that a stream of messages cannot postpone a due round.

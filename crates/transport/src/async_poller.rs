@@ -7,7 +7,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::mpsc;
 
-use crate::event::{Event, EventReceiver};
+use crate::event::{EventReceiver, TransportEvent};
 use crate::poller::Poller;
 
 const MAX_QUEUED_EVENT_COUNT: usize = 32;
@@ -26,7 +26,7 @@ impl AsyncPoller {
     }
 
     /// Cancel-safe.
-    pub async fn receive_event(&mut self) -> io::Result<Event> {
+    pub async fn receive_event(&mut self) -> io::Result<TransportEvent> {
         loop {
             let poller = self.0.get_mut();
             if let Some(event) = poller.take_event() {
@@ -57,7 +57,7 @@ impl AsyncPoller {
         (task, receiver)
     }
 
-    async fn forward_events(&mut self, sender: &mpsc::Sender<Event>) -> io::Result<()> {
+    async fn forward_events(&mut self, sender: &mpsc::Sender<TransportEvent>) -> io::Result<()> {
         loop {
             // Queued frames are written even while the receiver takes no events.
             tokio::select! {

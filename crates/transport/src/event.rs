@@ -5,7 +5,7 @@ use wildgate_types::{Message, Peer};
 
 #[derive(Debug, PartialEq, Eq)]
 #[allow(clippy::large_enum_variant, reason = "nearly all events are messages")]
-pub enum Event {
+pub enum TransportEvent {
     Message(Peer, Message),
     /// A connection was established, or a block on it ended. Earlier messages may have been lost, and
     /// the peer may have restarted. It can repeat without a `Disconnected` in between.
@@ -14,4 +14,4 @@ pub enum Event {
     Disconnected(Peer),
 }
 
-pub type EventReceiver = mpsc::Receiver<Event>;
+pub type EventReceiver = mpsc::Receiver<TransportEvent>;

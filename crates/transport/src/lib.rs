@@ -41,7 +41,7 @@ use wildgate_types::{Committee, Message, NodeKeys, Peer};
 
 pub use crate::async_poller::AsyncPoller;
 use crate::endpoint::Endpoint;
-pub use crate::event::{Event, EventReceiver};
+pub use crate::event::{EventReceiver, TransportEvent};
 use crate::handshake::Credentials;
 use crate::link::{Link, LinkNeed};
 use crate::link_table::LinkTable;

@@ -12,7 +12,7 @@ use wildgate_types::Peer;
 use wildgate_types::limits::{MAX_EXPANSION_FACTOR, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 
 use crate::error::ConnectionError;
-use crate::event::Event;
+use crate::event::TransportEvent;
 use crate::outbox::{FlushOutcome, Outbox, Writer};
 use crate::round_trip::read_round_trip;
 
@@ -65,11 +65,11 @@ struct LinkState {
 }
 
 impl LinkState {
-    fn mark_down(&mut self, peer: Peer) -> Option<Event> {
+    fn mark_down(&mut self, peer: Peer) -> Option<TransportEvent> {
         (self.connections.is_empty() && !self.is_down).then(|| {
             self.is_down = true;
             self.outbox = Outbox::default();
-            Event::Disconnected(peer)
+            TransportEvent::Disconnected(peer)
         })
     }
 
@@ -157,7 +157,7 @@ impl Link {
         replaced
     }
 
-    pub fn remove_connection(&self, direction: Direction) -> Option<Event> {
+    pub fn remove_connection(&self, direction: Direction) -> Option<TransportEvent> {
         let mut state = self.state.lock();
         let index = state.connections.iter().position(|connection| connection.direction == direction)?;
         state.connections.remove(index);
@@ -168,10 +168,10 @@ impl Link {
             state.outbox.rewind_queue(Instant::now());
         }
         // Frames in either direction may have been lost with the removed connection.
-        Some(Event::Connected(self.peer))
+        Some(TransportEvent::Connected(self.peer))
     }
 
-    pub fn record_dial_error(&self, error: &ConnectionError) -> Option<Event> {
+    pub fn record_dial_error(&self, error: &ConnectionError) -> Option<TransportEvent> {
         let description = format!("cannot connect to {} at {}: {error}", self.peer, self.address.as_ref()?);
         let mut state = self.state.lock();
         if state.connections.is_empty() && state.dial_error.as_ref() != Some(&description) {

@@ -18,7 +18,7 @@ use crate::connection::Reader;
 use crate::dialer::ensure_dialer;
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
-use crate::event::Event;
+use crate::event::TransportEvent;
 use crate::framing::{Decoder, Encryptor, compute_frame_limit};
 use crate::link::{Connection, Direction, Link, LinkNeed};
 use crate::outbox::Writer;
@@ -163,7 +163,7 @@ impl Poller {
     }
 
     /// The next event of this pass.
-    pub fn take_event(&mut self) -> Option<Event> {
+    pub fn take_event(&mut self) -> Option<TransportEvent> {
         // A notice that is sent during the pass also wakes the next poll.
         while self.notice_budget > 0 {
             let Ok(notice) = self.notices.try_recv() else { break };
@@ -177,7 +177,10 @@ impl Poller {
             let token = self.ready[0];
             match self.continue_turn(token) {
                 Ok(Some(message)) => {
-                    return Some(Event::Message(self.endpoint.links[decode_token(token).0].peer, message));
+                    return Some(TransportEvent::Message(
+                        self.endpoint.links[decode_token(token).0].peer,
+                        message,
+                    ));
                 }
                 Ok(None) => self.end_turn(token),
                 Err(error) => {
@@ -223,14 +226,14 @@ impl Poller {
     }
 
     #[cold]
-    fn apply_notice(&mut self, notice: Notice) -> Option<Event> {
+    fn apply_notice(&mut self, notice: Notice) -> Option<TransportEvent> {
         match notice {
             Notice::Authenticated { peer, direction, socket, cipher } => {
                 self.add_connection(peer, direction, socket, cipher)
             }
             Notice::DialFailed(peer, error) => self.endpoint.links[peer].record_dial_error(&error),
             Notice::Unblocked(peer) => {
-                self.endpoint.links.get(peer)?.is_connected().then_some(Event::Connected(peer))
+                self.endpoint.links.get(peer)?.is_connected().then_some(TransportEvent::Connected(peer))
             }
         }
     }
@@ -241,7 +244,7 @@ impl Poller {
         direction: Direction,
         mut socket: mio::net::TcpStream,
         cipher: Arc<StatelessTransportState>,
-    ) -> Option<Event> {
+    ) -> Option<TransportEvent> {
         let Endpoint { links, credentials, .. } = &*self.endpoint;
         let link_index = links.find_index(peer)?;
         let token = encode_token(link_index, direction);
@@ -257,13 +260,13 @@ impl Poller {
             Decoder::new(cipher, compute_frame_limit(&credentials.committee, peer, credentials.identity));
         self.slots[token.0].reader = Some(Box::new(Reader::new(socket, decoder)));
         match registration {
-            Ok(()) => Some(Event::Connected(peer)),
+            Ok(()) => Some(TransportEvent::Connected(peer)),
             Err(error) => self.remove_connection(token, &error.into()),
         }
     }
 
     #[cold]
-    fn remove_connection(&mut self, token: Token, error: &ConnectionError) -> Option<Event> {
+    fn remove_connection(&mut self, token: Token, error: &ConnectionError) -> Option<TransportEvent> {
         let (link_index, direction) = decode_token(token);
         let link = &self.endpoint.links[link_index];
         if !error.is_outage() {

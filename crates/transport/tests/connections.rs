@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use wildgate_node::{AddressBook, Delay, NodeAddresses, NodeFaults};
-use wildgate_transport::{AsyncPoller, Event, EventReceiver, Transport};
+use wildgate_transport::{AsyncPoller, EventReceiver, Transport, TransportEvent};
 use wildgate_types::{
     ByteArray, Committee, Height, Message, NodeKeys, OperatorIndex, Parameters, Peer, ProducerId, Shard,
     ValidatorIndex, generate_genesis,
@@ -72,24 +72,24 @@ impl Network {
     async fn start_pair(&self) -> (Node, Node) {
         let (mut first, mut second) = (self.start_node(FIRST), self.start_node(SECOND));
         first.transport.send(SECOND, &create_message(0));
-        first.wait_for_event(Event::Connected(SECOND)).await;
+        first.wait_for_event(TransportEvent::Connected(SECOND)).await;
         assert_eq!(second.receive_message().await, (FIRST, create_message(0)));
         (first, second)
     }
 }
 
 impl Node {
-    async fn receive_event(&mut self) -> Event {
+    async fn receive_event(&mut self) -> TransportEvent {
         timeout(TIMEOUT, self.events.recv()).await.expect("no event within the timeout").unwrap()
     }
 
-    async fn wait_for_event(&mut self, expected: Event) {
+    async fn wait_for_event(&mut self, expected: TransportEvent) {
         while self.receive_event().await != expected {}
     }
 
     async fn receive_message(&mut self) -> (Peer, Message) {
         loop {
-            if let Event::Message(peer, message) = self.receive_event().await {
+            if let TransportEvent::Message(peer, message) = self.receive_event().await {
                 return (peer, message);
             }
         }
@@ -135,9 +135,9 @@ async fn a_restarted_peer_is_reported_and_reconnected() {
     let network = Network::new();
     let (mut first, second) = network.start_pair().await;
     drop(second);
-    first.wait_for_event(Event::Disconnected(SECOND)).await;
+    first.wait_for_event(TransportEvent::Disconnected(SECOND)).await;
     let mut second = network.start_node(SECOND);
-    first.wait_for_event(Event::Connected(SECOND)).await;
+    first.wait_for_event(TransportEvent::Connected(SECOND)).await;
     first.transport.send(SECOND, &create_message(1));
     assert_eq!(second.receive_message().await, (FIRST, create_message(1)));
 }
@@ -147,9 +147,9 @@ async fn an_open_socket_without_a_process_is_reported_as_down() {
     let network = Network::new();
     let mut first = network.start_node(FIRST);
     first.transport.send(SECOND, &create_message(0));
-    assert_eq!(first.receive_event().await, Event::Disconnected(SECOND));
+    assert_eq!(first.receive_event().await, TransportEvent::Disconnected(SECOND));
     let _second = network.start_node(SECOND);
-    assert_eq!(first.receive_event().await, Event::Connected(SECOND));
+    assert_eq!(first.receive_event().await, TransportEvent::Connected(SECOND));
 }
 
 #[tokio::test]
@@ -157,12 +157,12 @@ async fn the_newest_connection_of_an_identity_receives_the_messages() {
     let network = Network::new();
     let mut validator = network.start_node(FIRST);
     let mut old_producer = network.start_node(PRODUCER);
-    validator.wait_for_event(Event::Connected(PRODUCER)).await;
+    validator.wait_for_event(TransportEvent::Connected(PRODUCER)).await;
     let mut new_producer = network.start_node(PRODUCER);
-    validator.wait_for_event(Event::Connected(PRODUCER)).await;
+    validator.wait_for_event(TransportEvent::Connected(PRODUCER)).await;
     validator.transport.send(PRODUCER, &create_message(1));
     assert_eq!(new_producer.receive_message().await, (FIRST, create_message(1)));
-    old_producer.wait_for_event(Event::Disconnected(FIRST)).await;
+    old_producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
 }
 
 #[tokio::test]
@@ -170,7 +170,7 @@ async fn a_peer_of_another_network_is_refused_with_both_network_ids() {
     let (network, other_committee) = (Network::new(), create_committee(1));
     let validator = network.start_node(FIRST);
     let mut producer = network.start_custom_node(PRODUCER, other_committee.clone(), SEED);
-    producer.wait_for_event(Event::Disconnected(FIRST)).await;
+    producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
     let error = producer.transport.get_dial_error(FIRST).unwrap();
     for committee in [&network.committee, &other_committee] {
         assert!(error.contains(&committee.get_network_id().to_string()), "{error}");
@@ -183,7 +183,7 @@ async fn a_peer_with_the_wrong_key_is_refused() {
     let network = Network::new();
     let mut validator = network.start_node(FIRST);
     let mut producer = network.start_custom_node(PRODUCER, network.committee.clone(), SEED + 1);
-    producer.wait_for_event(Event::Disconnected(FIRST)).await;
+    producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
     assert!(validator.events.try_recv().is_err());
 }
 
@@ -193,8 +193,8 @@ async fn a_frame_above_the_limit_of_the_role_drops_the_connection() {
     let mut validator = network.start_node(FIRST);
     let operator = network.start_node(operator_identity);
     operator.transport.send(FIRST, &create_large_message(0, 2_000));
-    assert_eq!(validator.receive_event().await, Event::Connected(operator_identity));
-    assert_eq!(validator.receive_event().await, Event::Disconnected(operator_identity));
+    assert_eq!(validator.receive_event().await, TransportEvent::Connected(operator_identity));
+    assert_eq!(validator.receive_event().await, TransportEvent::Disconnected(operator_identity));
 }
 
 #[tokio::test]
@@ -212,7 +212,7 @@ async fn idle_and_malformed_clients_do_not_lock_peers_out() {
         timeout(TIMEOUT, client.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
     }
     let _producer = network.start_node(PRODUCER);
-    assert_eq!(validator.receive_event().await, Event::Connected(PRODUCER));
+    assert_eq!(validator.receive_event().await, TransportEvent::Connected(PRODUCER));
 }
 
 #[tokio::test]
@@ -231,7 +231,7 @@ async fn a_block_drops_messages_and_its_end_repeats_connected() {
     second.transport.send(FIRST, &create_message(2));
     assert_eq!(first.receive_message().await, (SECOND, create_message(2)));
     first.faults.send_replace(NodeFaults::default());
-    assert_eq!(first.receive_event().await, Event::Connected(SECOND));
+    assert_eq!(first.receive_event().await, TransportEvent::Connected(SECOND));
     first.transport.send(SECOND, &create_message(3));
     assert_eq!(second.receive_message().await, (FIRST, create_message(3)));
 }
@@ -269,10 +269,10 @@ async fn a_backlog_of_one_peer_does_not_delay_another_and_keeps_its_arrival_time
     let mut connected_count = 0;
     while connected_count < senders.len() {
         let event = timeout(TIMEOUT, poller.receive_event()).await.unwrap().unwrap();
-        connected_count += usize::from(matches!(event, Event::Connected(_)));
+        connected_count += usize::from(matches!(event, TransportEvent::Connected(_)));
     }
     for sender in &mut senders {
-        sender.wait_for_event(Event::Connected(FIRST)).await;
+        sender.wait_for_event(TransportEvent::Connected(FIRST)).await;
     }
     let start_time = SystemTime::now();
     (0..500).for_each(|nonce| senders[0].transport.send(FIRST, &create_message(nonce)));
@@ -282,7 +282,7 @@ async fn a_backlog_of_one_peer_does_not_delay_another_and_keeps_its_arrival_time
     let (mut poller, mut peers, read_time) = (poller.into_poller(), Vec::new(), SystemTime::now());
     poller.poll_sockets(TIMEOUT).unwrap();
     while let Some(event) = poller.take_event() {
-        if let Event::Message(peer, _) = event {
+        if let TransportEvent::Message(peer, _) = event {
             assert!((start_time..read_time).contains(&poller.get_arrival_time().unwrap()));
             peers.push(peer);
         }

@@ -12,7 +12,7 @@ use wildgate_consensus::{ChainState, Envelope, Input, Now, Output, Phase, Replic
 use wildgate_node::{NodeConfig, NodeFaults, get_unix_time_ms};
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::LogReader;
-use wildgate_transport::{Event as TransportEvent, Poller};
+use wildgate_transport::{Poller, TransportEvent};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
     BlockData, CommittedSegment, Committee, Message, Peer, SyncResponse, ValidatorIndex, VoteSigner,

@@ -30,7 +30,7 @@ use wildgate_node::{NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_t
 use wildgate_server::ChainIndex;
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
-use wildgate_transport::{AsyncPoller, Event, Transport};
+use wildgate_transport::{AsyncPoller, Transport, TransportEvent};
 use wildgate_types::{Committee, LogRecord, Peer, ValidatorIndex, VotingState};
 
 use crate::counters::Counters;
@@ -145,7 +145,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
 
 fn spawn_driver(
     driver: Driver,
-    early_events: Vec<Event>,
+    early_events: Vec<TransportEvent>,
 ) -> anyhow::Result<oneshot::Receiver<anyhow::Result<()>>> {
     let (sender, receiver) = oneshot::channel();
     let run_driver = move || _ = sender.send(driver.run_event_loop(early_events));
@@ -167,7 +167,7 @@ async fn wait_for_connections(
     transport: &Transport,
     poller: &mut AsyncPoller,
     validator_count: usize,
-) -> std::io::Result<Vec<Event>> {
+) -> std::io::Result<Vec<TransportEvent>> {
     // Both limits are per 100 validators.
     const MAX_WAIT: Duration = Duration::from_millis(1_500);
     const MAX_EVENT_COUNT: usize = 512;

@@ -9,7 +9,7 @@ use wildgate_audit::{AuditReport, Promise, Verdict, audit_data_dir};
 use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
 use wildgate_node::NodeFaults;
 use wildgate_storage::LogReader;
-use wildgate_transport::{Event, Transport};
+use wildgate_transport::{Transport, TransportEvent};
 use wildgate_types::{Evidence, History, Message, NodeKeys, Peer, ProducerId, Progress};
 
 use crate::fixture::{SEED, TestChain, VALIDATOR_COUNT, expect_violation, get_validator};
@@ -55,7 +55,9 @@ fn audit_servers(chain: &TestChain, committed: &TestChain, locked: &TestChain) -
                 Transport::start(committee.clone(), identity, &keys, addresses, Some(listener), faults)
                     .unwrap();
             while let Some(event) = events.recv().await {
-                let Event::Message(peer, Message::ProgressRequest { first_height }) = event else { continue };
+                let TransportEvent::Message(peer, Message::ProgressRequest { first_height }) = event else {
+                    continue;
+                };
                 let committed = log.read_segment(&committee, first_height, 100);
                 let progress =
                     Progress { committed, evidence: evidence.clone(), next_proposal_delay_us: None };

@@ -13,7 +13,7 @@ use wildgate_node::{
     NodeReport, get_unix_time_ms,
 };
 use wildgate_operator::run_operator;
-use wildgate_transport::{Event, Transport};
+use wildgate_transport::{Transport, TransportEvent};
 use wildgate_types::{Committee, Message, NodeKeys, OperatorIndex, Parameters, Peer, Round, Tuning};
 
 use crate::cluster::{PRODUCER, SEED, VALIDATOR_COUNT, create_committee};
@@ -111,8 +111,10 @@ async fn a_producer_obtains_an_entry_for_a_round_from_before_the_start() {
     let mut pool = AttestationPool::new(committee);
     let entry = loop {
         match tokio::time::timeout(TIMEOUT, events.recv()).await.unwrap().unwrap() {
-            Event::Connected(peer) => transport.send(peer, &Message::AttestationRequest { round: Round(9) }),
-            Event::Message(_, Message::Attestation(attestation)) => pool.insert(attestation),
+            TransportEvent::Connected(peer) => {
+                transport.send(peer, &Message::AttestationRequest { round: Round(9) })
+            }
+            TransportEvent::Message(_, Message::Attestation(attestation)) => pool.insert(attestation),
             _ => {}
         }
         if let Some(entry) = pool.select_entry(get_unix_time_ms(), |_| false) {
