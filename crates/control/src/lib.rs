@@ -5,7 +5,6 @@
 
 pub mod access;
 pub mod addresses;
-mod calibration;
 pub mod control_client;
 pub mod descriptor;
 pub mod fault;

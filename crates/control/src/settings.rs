@@ -12,7 +12,6 @@ use wildgate_node::get_unix_time_ms;
 use wildgate_types::{ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesis, hash_parts};
 
 use crate::access::{AccessOptions, CONTROL_TOKEN_VARIABLE, WRITE_TOKEN_VARIABLE, read_token_variable};
-use crate::calibration::measure_tuning;
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::network_options::NetworkOptions;
@@ -122,7 +121,7 @@ impl Settings {
         let validator_count = self.scenario.get_node_count(Role::Validator).into();
         self.scenario
             .tuning
-            .apply_to(self.tuning.unwrap_or_else(|| measure_tuning(validator_count, count_cores())))
+            .apply_to(self.tuning.unwrap_or_else(|| Tuning::new(validator_count, count_cores())))
     }
 
     pub(crate) fn get_write_token(&self) -> Option<String> {

@@ -163,7 +163,7 @@ fn every_field_survives_parsing() {
 fn scenarios_that_cannot_become_ready_or_are_empty_are_refused() {
     for (text, expected) in [
         (
-            "hostile = 14\nfaults = [{type = 'crash', validators = {count = 33}}]",
+            "hostile = 17\nfaults = [{type = 'crash', validators = {count = 33}}]",
             "stop or silence 34 validators",
         ),
         ("faults = [{type = 'partition', validators = '0-49'}]", "at most 50 validators connected"),

@@ -148,7 +148,8 @@ impl Parameters {
     pub fn new(validator_count: usize, beacon_genesis_time_s: u64) -> Self {
         let data_shards = (validator_count / 4).max(1) as u16;
         Self {
-            epoch_length: 32,
+            // A change of leader costs more in a large network. A view then lasts about 2 s under load.
+            epoch_length: validator_count.clamp(32, 64) as u32,
             data_shards,
             beacon_lag: 4,
             beacon_period_s: 3,

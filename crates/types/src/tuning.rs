@@ -13,13 +13,12 @@ pub struct Tuning {
 impl Tuning {
     /// The defaults for a machine on which `validator_count` validators share `core_count` cores.
     pub fn new(validator_count: usize, core_count: usize) -> Self {
-        const BLOCK_CPU_PER_VALIDATOR: Duration = Duration::from_micros(1_000);
-        const MAX_CORES_PER_100_VALIDATORS: f64 = 1.6;
+        const BLOCK_CPU_PER_VALIDATOR: Duration = Duration::from_micros(330);
+        // The rest is for changes of leader, the gateway and the app under test.
+        const CORE_SHARE: f64 = 0.275;
         const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(30);
-        // The rest of the machine is left to the gateway and to the app under test. A large one usually
-        // runs several networks, so each takes no more cores than it would on a small one.
-        let max_core_budget = MAX_CORES_PER_100_VALIDATORS * validator_count.div_ceil(100) as f64;
-        let core_budget = (0.4 + 0.3 * core_count as f64).min(max_core_budget);
+        // A large machine usually runs several networks, so each takes no more cores than it would on a small one.
+        let core_budget = CORE_SHARE * core_count.min(4 * validator_count.div_ceil(100)) as f64;
         let block_interval = BLOCK_CPU_PER_VALIDATOR.mul_f64(validator_count as f64 / core_budget);
         Self { block_interval: block_interval.max(MIN_BLOCK_INTERVAL) }
     }

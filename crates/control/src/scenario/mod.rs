@@ -36,7 +36,7 @@ pub struct Scenario {
     pub hostile: Option<u16>,
     /// The gateway count [default: 1]
     pub gateways: Option<u16>,
-    /// The heights for which a leader stays [default: 32]
+    /// The heights for which a leader stays [default: the number of validators, from 32 to 64]
     pub epoch_length: Option<u32>,
     /// The time between beacon rounds, in whole seconds [default: "3s"]
     pub beacon_period: Option<TimeSpan>,
