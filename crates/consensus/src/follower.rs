@@ -48,6 +48,15 @@ impl Follower {
         self.outgoing.map(|(_, leader)| leader).or(self.leader)
     }
 
+    /// Who leads if the current leader fails.
+    pub fn compute_next_leader(&self) -> Option<ValidatorIndex> {
+        if self.outgoing.is_some() {
+            self.leader
+        } else {
+            self.chain.compute_leader(self.view.get_next_attempt())
+        }
+    }
+
     /// Call after each report. An outgoing leader keeps the turn only while it alone reports, as leading.
     pub fn record_reporter(&mut self, sender: ValidatorIndex, is_leading: bool) {
         let is_finishing_turn = is_leading && self.leader != Some(sender);

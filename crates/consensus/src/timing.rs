@@ -24,7 +24,7 @@ pub(crate) const GRACE_PERIOD_FACTOR: f64 = 3.0;
 /// and at most this many base timeouts in all between two commits.
 pub(crate) const MAX_GRACE_FACTOR: f64 = 8.0;
 /// For an announced batch to reach the leader, after which proposals should include it.
-pub(crate) const BATCH_DELIVERY_FACTOR: f64 = 0.5;
+pub(crate) const BATCH_DELIVERY_FACTOR: f64 = 1.0;
 /// Without any commit; at least `MIN_NO_COMMIT_TIMEOUT`.
 pub(crate) const NO_COMMIT_FACTOR: f64 = 8.0;
 /// For a new leader's first proposal, which spares the broadcast of the view's evidence. Each relay waits
@@ -73,8 +73,8 @@ pub(crate) const LAUNCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
 const MIN_PAYLOAD_BYTES_PER_S: f64 = 10e6;
 
 /// The least block interval, in the validator's median delays from a proposal's arrival to its vote. That delay
-/// is about half a round on a shared machine, so the network leaves part of its cores unused.
-const VOTE_DELAY_FACTOR: f64 = 4.0;
+/// is about a third of a round on a shared machine, so the network leaves part of its cores unused.
+const VOTE_DELAY_FACTOR: f64 = 7.0;
 /// The deadlines for work grow by this multiple of the time that the validator's own last vote was late.
 const LATE_VOTE_FACTOR: f64 = 2.0;
 const VOTE_DELAY_SAMPLE_COUNT: usize = 15;
@@ -97,8 +97,10 @@ const SLOW_VIEW_CHANGE_COUNT: usize = 3;
 /// A view change takes at least one message delay, and the deadlines need a base timeout of two.
 const VIEW_CHANGE_TIMEOUT_FACTOR: u32 = 2;
 const MAX_SLOW_NETWORK_TIMEOUT: Duration = Duration::from_secs(12);
-/// The backoff halves with every eight blocks.
+/// The backoff halves with every eight blocks,
 const BACKOFF_DECAY_PER_BLOCK: f64 = 0.917;
+/// but for this many per view once a view of the epoch has failed. On an overloaded machine each view commits a few before it fails.
+const BACKOFF_HOLD_BLOCK_COUNT: u64 = 8;
 
 /// The time that `payload_bytes` may take on one connection.
 pub fn compute_transfer_time(payload_bytes: usize) -> Duration {
@@ -110,6 +112,7 @@ struct Backoff {
     /// The value at `height`.
     timeout: Duration,
     height: Height,
+    hold_block_count: u64,
     /// How long each of the last failed views was overdue; zeros after a commit that needed no backoff.
     overdue_times: [Duration; SLOW_VIEW_CHANGE_COUNT],
 }
@@ -137,7 +140,12 @@ impl Timing {
             vote_delays: Default::default(),
             next_sample_index: 0,
             round_trip: Duration::ZERO,
-            backoff: Backoff { timeout, height: committed_height, overdue_times: Default::default() },
+            backoff: Backoff {
+                timeout,
+                height: committed_height,
+                hold_block_count: 0,
+                overdue_times: Default::default(),
+            },
             committed_height,
             step: 0,
             block_interval: min_block_interval,
@@ -210,6 +218,9 @@ impl Timing {
 
     /// `overdue_time` is how long the previous view's deadline had passed.
     pub fn start_view(&mut self, view: View, overdue_time: Duration) {
+        if view.attempt == 0 {
+            self.backoff.hold_block_count = 0;
+        }
         self.backoff.timeout = self.compute_backoff(0);
         self.backoff.height = self.committed_height;
         self.load_allowance = Duration::ZERO;
@@ -217,6 +228,7 @@ impl Timing {
         if view.attempt == 0 {
             return;
         }
+        self.backoff.hold_block_count = BACKOFF_HOLD_BLOCK_COUNT;
         if view.attempt >= FIRST_BACKOFF_ATTEMPT {
             self.backoff.timeout = self.base_timeout + MAX_BACKOFF_STEP.min(self.base_timeout / 4);
         }
@@ -237,6 +249,7 @@ impl Timing {
 
     fn compute_backoff(&self, step: u32) -> Duration {
         let block_count = (self.committed_height.0 - self.backoff.height.0).max(step.into());
+        let block_count = block_count.saturating_sub(self.backoff.hold_block_count);
         self.backoff.timeout.mul_f64(BACKOFF_DECAY_PER_BLOCK.powi(block_count.try_into().unwrap_or(i32::MAX)))
     }
 

@@ -46,6 +46,10 @@ const ANNOUNCEMENT_INTERVAL_COUNT: f64 = 1.75;
 /// The blocks that make a draw ready have no deadline, so a leader could take a second for each. After this
 /// many block intervals without a commit, an empty batch gives it one.
 const LAG_BLOCK_INTERVAL_COUNT: u32 = 2;
+/// While one batch is announced, a smaller one than this tells the validators nothing new.
+const MIN_BACKLOG_PAYLOAD_BYTES: u32 = 256 << 10;
+/// A second copy of a larger backlog would slow the leader that is still working on it.
+const MAX_STANDBY_PAYLOAD_BYTES: usize = 512 << 10;
 /// The batches that are being sealed, or that wait for the window to open.
 const MAX_SEALING_BATCH_COUNT: usize = 6;
 
@@ -111,6 +115,8 @@ pub struct Producer<Reply> {
     last_commit_time: Duration,
     /// The view and the leader that the in-flight batches were sent for.
     turn: Option<(View, ValidatorIndex)>,
+    /// The next leader, once it has been sent the in-flight batches because one is late.
+    standby_leader: Option<ValidatorIndex>,
     /// The batches of the latest commit proof's uncommitted block.
     certified_headers: Vec<BatchHeader>,
     /// When the timeout for sending the in-flight batches again started.
@@ -157,6 +163,7 @@ impl<Reply> Producer<Reply> {
             next_entry_time: now.elapsed,
             last_commit_time: now.elapsed,
             turn: None,
+            standby_leader: None,
             certified_headers: Vec::new(),
             resend_start: now.elapsed,
             resend_delay: MIN_RESEND_DELAY,
@@ -419,6 +426,7 @@ impl<Reply> Producer<Reply> {
             });
         }
         self.announced_count = self.announced_count.saturating_sub(batch_count);
+        self.standby_leader.take_if(|_| self.announced_count == 0);
         self.unanswered_batch_count = 0;
     }
 
@@ -455,7 +463,10 @@ impl<Reply> Producer<Reply> {
             self.output.former_leaders.extend(self.turn.map(|(_, former_leader)| former_leader));
             (self.turn, self.unanswered_batch_count) = (turn, 0);
             self.poller.record_progress(now.elapsed);
-            self.resend_batches(leader);
+            if self.standby_leader.take() != Some(leader) {
+                self.resend_batches(leader);
+            }
+            self.prepare_next_leader();
             self.resend_start = now.elapsed;
             self.output.events.push(ChainEvent::ViewEntered { view, leader });
         }
@@ -496,10 +507,10 @@ impl<Reply> Producer<Reply> {
         };
         let batch = self.stream.sign_batch(now.elapsed, sealed, complete_header, attachment).batch.clone();
         self.unanswered_batch_count += 1;
-        let leader = self.follower.get_leader().map(Peer::Validator);
-        self.output
-            .messages
-            .push(Envelope { recipients: leader.into_iter().collect(), message: Message::Batch(batch) });
+        self.standby_leader.take_if(|_| self.stream.sum_in_flight_bytes() > MAX_STANDBY_PAYLOAD_BYTES);
+        let leaders = self.follower.get_leader().into_iter().chain(self.standby_leader);
+        let recipients = leaders.map(Peer::Validator).collect();
+        self.output.messages.push(Envelope { recipients, message: Message::Batch(batch) });
     }
 
     fn resend_batches(&mut self, leader: ValidatorIndex) {
@@ -526,8 +537,19 @@ impl<Reply> Producer<Reply> {
     }
 
     fn get_announcement_time(&self) -> Option<Duration> {
-        let sent = self.stream.list_in_flight().nth(self.announced_count)?;
+        let mut unannounced = self.stream.list_in_flight().skip(self.announced_count);
+        let is_large = |header: &BatchHeader| header.payload_size >= MIN_BACKLOG_PAYLOAD_BYTES;
+        let sent = unannounced.find(|sent| self.announced_count == 0 || is_large(sent.get_header()))?;
         Some(sent.send_time + self.block_interval.mul_f64(ANNOUNCEMENT_INTERVAL_COUNT) + self.spacing)
+    }
+
+    /// Sends the next leader the in-flight batches while one is late, so that its first block can hold them.
+    fn prepare_next_leader(&mut self) {
+        let is_light = self.stream.sum_in_flight_bytes() <= MAX_STANDBY_PAYLOAD_BYTES;
+        if self.announced_count > 0 && self.standby_leader.is_none() && is_light {
+            self.standby_leader = self.follower.compute_next_leader();
+            self.standby_leader.into_iter().for_each(|leader| self.resend_batches(leader));
+        }
     }
 
     fn get_oldest_send_time(&self) -> Option<Duration> {
@@ -603,6 +625,7 @@ impl<Reply> Producer<Reply> {
             self.announced_count += 1;
         }
         self.announce_batches(now, first_index..self.announced_count, self.list_validators());
+        self.prepare_next_leader();
     }
 
     /// Makes sure that `round`, which a draw names, gets committed once it is due.

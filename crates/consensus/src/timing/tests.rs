@@ -47,9 +47,9 @@ fn three_slow_view_changes_raise_the_backoff_at_once_and_two_outages_do_not() {
 fn unverified_steps_lower_the_backoff_only_in_their_own_view() {
     let mut timing = create_warm_timing();
     let raised = fail_views(&mut timing, &[INTERVAL * 10; 3]);
-    timing.record_step(16);
+    timing.record_step(24);
     assert!(timing.get_base_timeout().abs_diff(raised / 4) < INTERVAL / 40);
-    timing.record_commit(Height(40));
+    timing.record_commit(Height(48));
     assert!(fail_views(&mut timing, &[INTERVAL]).abs_diff(raised / 2) < INTERVAL / 40);
 }
 

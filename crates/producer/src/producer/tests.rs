@@ -189,13 +189,21 @@ fn requests_the_blocks_of_a_gap() {
 }
 
 #[test]
-fn polls_for_an_overdue_batch_and_sends_it_to_the_leader_that_a_reply_proves() {
+fn sends_an_overdue_batch_to_the_next_leader_and_to_the_one_that_a_poll_proves() {
     let mut fixture = Fixture::start_active();
     let headers = [fixture.send_requests(&[1]), fixture.send_requests(&[2])];
     fixture.append_block(headers[..1].to_vec());
     fixture.deliver_progress(0, fixture.build_progress(2));
     fixture.producer.handle_timer(create_time(fixture.producer.get_next_deadline()));
-    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement", "announcement"]);
+    let output = fixture.poll_output();
+    assert_eq!(list_message_kinds(&output), ["announcement", "batch", "batch"]);
+    // The first batch is already in a certified block.
+    let list_expected = |fixture: &Fixture, attempt| {
+        let leader =
+            fixture.producer.follower.get_chain().compute_leader(View::new(Epoch(0), attempt)).unwrap();
+        [&headers[1], &headers[0]].map(|header| (vec![Peer::Validator(leader)], header.clone()))
+    };
+    assert_eq!(list_sent_batches(output), list_expected(&fixture, 1));
     let deadline = fixture.producer.get_next_deadline();
     assert!(deadline <= fixture.now.elapsed + 3 * INTERVAL);
     fixture.producer.handle_timer(create_time(deadline));
@@ -206,12 +214,7 @@ fn polls_for_an_overdue_batch_and_sends_it_to_the_leader_that_a_reply_proves() {
         fixture.sign_with_quorum(&TimeoutCertificate::hash_message(&fixture.committee, View::default()));
     progress.evidence.timeout_certificate = Some(TimeoutCertificate { view: View::default(), aggregate });
     let sent = list_sent_batches(fixture.deliver_progress(1, progress));
-    let leader = fixture.producer.follower.get_chain().compute_leader(View::new(Epoch(0), 1)).unwrap();
-    // The first batch is already in a certified block.
-    assert_eq!(
-        sent,
-        [&headers[1], &headers[0]].map(|header| (vec![Peer::Validator(leader)], header.clone()))
-    );
+    assert_eq!(sent, list_expected(&fixture, 2), "the new leader has them already");
 }
 
 #[test]
@@ -219,7 +222,7 @@ fn repeats_what_a_reconnected_validator_or_a_lossy_link_missed() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
     fixture.producer.handle_timer(create_time(fixture.producer.get_next_deadline()));
-    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement"]);
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement", "batch"]);
     let leader = fixture.producer.get_status().leader.unwrap();
     fixture.producer.handle_connected(fixture.now, ValidatorIndex((leader.0 + 1) % 4));
     assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement"]);
@@ -237,7 +240,7 @@ fn acknowledges_only_announced_batches() {
         fixture
             .producer
             .handle_timer(create_time(fixture.now.elapsed + if is_late { 2 * INTERVAL } else { INTERVAL }));
-        assert_eq!(fixture.poll_output().messages.len(), usize::from(is_late));
+        assert_eq!(fixture.poll_output().messages.is_empty(), !is_late);
         fixture.append_block(vec![header]);
         fixture.append_block(Vec::new());
         let output = fixture.deliver_progress(0, fixture.build_progress(2));
