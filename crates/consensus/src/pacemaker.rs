@@ -9,7 +9,7 @@ use crate::interface::TimeoutCause;
 use crate::timing::{
     BATCH_DELIVERY_FACTOR, BURST_BLOCK_COUNT, BURST_PROPOSAL_FACTOR, FIRST_PROPOSAL_FACTOR,
     GRACE_PERIOD_FACTOR, LATE_TIMER_FACTOR, LAUNCH_GRACE_PERIOD, MAX_GRACE_FACTOR, MIN_NO_COMMIT_TIMEOUT,
-    NEXT_PROPOSAL_FACTOR, NO_COMMIT_FACTOR, RESTART_GRACE_PERIOD, WORK_FACTOR,
+    NEXT_PROPOSAL_FACTOR, NO_COMMIT_FACTOR, RESTART_GRACE_PERIOD, VIEW_START_FACTOR, WORK_FACTOR,
 };
 use crate::work::PendingWork;
 
@@ -152,7 +152,8 @@ impl Pacemaker {
         }
         if is_synced && !work.is_empty() {
             let start_time = progress.start_time + work.get_view_credit();
-            let commit_time = work.get_deadline(start_time, timing.scale_base_timeout(WORK_FACTOR));
+            let backlog_start_time = start_time + timing.scale_base_timeout(VIEW_START_FACTOR);
+            let commit_time = work.get_deadline(backlog_start_time, timing.scale_base_timeout(WORK_FACTOR));
             let allowance = timing.get_load_allowance();
             add_deadline(commit_time.map(|time| time + allowance), TimeoutCause::WorkDeadline);
             add_deadline(

@@ -325,6 +325,9 @@ impl Replica {
             Message::Acknowledgement(next) => {
                 if self.pools.work.remove_batches_below(producer, next) {
                     self.pacemaker.record_commit(now);
+                    if !self.is_view_overdue() {
+                        self.timeouts.discard_timeouts();
+                    }
                 }
             }
             Message::Complaint { view } => {

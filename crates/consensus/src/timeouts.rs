@@ -45,10 +45,15 @@ pub(crate) struct Timeouts {
 impl Timeouts {
     /// Returns the timeouts that arrived before the evidence for the view, as they can after a fast skip.
     pub fn start_view(&mut self, context: &Context) -> Vec<(ValidatorIndex, Timeout)> {
-        self.own = None;
-        self.relay = None;
+        self.discard_timeouts();
         let outdated = self.early_timeouts.extract_if(.., |_, timeout| timeout.view <= context.view);
         outdated.filter(|(_, timeout)| timeout.view == context.view).collect()
+    }
+
+    /// Forgets the current view's timeouts. Those of separate late rounds must not add up to a certificate.
+    pub fn discard_timeouts(&mut self) {
+        self.own = None;
+        self.relay = None;
     }
 
     pub fn insert_early_timeout(&mut self, sender: ValidatorIndex, timeout: Timeout) {
@@ -111,7 +116,7 @@ impl Timeouts {
         self.relay.as_mut()?.form_certificate(context, effects)
     }
 
-    /// Call while the view is overdue. Timeouts cannot be withdrawn, so a relay that sees progress holds stale ones.
+    /// Call while the view is overdue. A relay that sees progress may hold stale timeouts.
     pub fn advance_amplification(&mut self, context: &Context, effects: &mut Effects) {
         if let Some(relay) = &mut self.relay {
             relay.advance_amplification(context, effects);

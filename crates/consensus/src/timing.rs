@@ -23,6 +23,8 @@ pub(crate) const LATE_TIMER_FACTOR: f64 = 0.1;
 pub(crate) const GRACE_PERIOD_FACTOR: f64 = 3.0;
 /// and at most this many base timeouts in all between two commits.
 pub(crate) const MAX_GRACE_FACTOR: f64 = 8.0;
+/// Added to that for the backlog at a view's start, whose first rounds compete with the view change.
+pub(crate) const VIEW_START_FACTOR: f64 = 1.0;
 /// For an announced batch to reach the leader, after which proposals should include it.
 pub(crate) const BATCH_DELIVERY_FACTOR: f64 = 1.0;
 /// Without any commit; at least `MIN_NO_COMMIT_TIMEOUT`.
