@@ -104,7 +104,10 @@ fn bare_quorum_commits_after_restarts_in_a_forged_view() {
     {
         let mut cluster = start_cluster(1, 4, epoch_length);
         wait_for_height(&mut cluster, 3);
-        cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_) | Message::Timeout(_)));
+        // A poll would make a target verify the forgery before its restart.
+        cluster.set_filter(|_, _, message| {
+            !matches!(message, Message::Vote(_) | Message::Timeout(_) | Message::ProgressRequest { .. })
+        });
         cluster.run_for(SECOND);
         let mut validators = list_leaders(&cluster);
         let forger = validators.remove(1);
