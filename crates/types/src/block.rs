@@ -25,7 +25,12 @@ pub struct Block {
 
 impl Block {
     pub fn compute_hash(&self) -> Digest {
-        hash_value(Domain::Block, self)
+        let QuorumCertificate { vote, aggregate } = &self.parent_certificate;
+        let header = (self.rank, self.proposer, self.proposer_time_ms, self.first_position);
+        hash_value(
+            Domain::Block,
+            &(header, vote, &aggregate.signers, aggregate.signature, &self.beacon_entries, &self.batches),
+        )
     }
 
     pub fn get_parent(&self) -> Digest {
