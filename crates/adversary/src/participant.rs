@@ -8,7 +8,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Now, Output, Replica, ReplicaConfig, Restored};
-use wildgate_types::{Behavior, Digest, Height, History, Hostility, Shard, Share, ShareSigner};
+use wildgate_types::{Behavior, BlsSignature, Digest, Height, History, Hostility, Shard, ShareSigner};
 
 use crate::attack::{Attack, AttackContext, AttackEffects};
 use crate::behaviors::{create_attack, withhold_shards};
@@ -18,7 +18,7 @@ use crate::{BehaviorCounters, ResponseForger};
 struct SharedSigner(Arc<dyn ShareSigner>);
 
 impl ShareSigner for SharedSigner {
-    fn sign_share(&self, message: &Digest) -> Share {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
         self.0.sign_share(message)
     }
 }

@@ -9,7 +9,7 @@ use crate::context::Context;
 use crate::timers::{Timer, Timers};
 use crate::timing::SHARE_RESERVE_FACTOR;
 
-type Share = (ValidatorIndex, wildgate_types::Share);
+type Share = (ValidatorIndex, BlsSignature);
 
 /// Takes one share per validator, so all searches together cost fewer than `2n` pairing checks.
 pub struct ShareCollector {
@@ -23,7 +23,6 @@ pub struct ShareCollector {
     verified_signers: Vec<ValidatorIndex>,
     /// One aggregate per verified group. Groups stay whole, since their shares may be valid only in sum.
     verified_aggregates: Vec<BlsSignature>,
-    verified_shares: BTreeMap<ValidatorIndex, wildgate_types::Share>,
     invalid_signers: Vec<ValidatorIndex>,
 }
 
@@ -37,25 +36,19 @@ impl ShareCollector {
             reserve_needed_since: BTreeMap::new(),
             verified_signers: Vec::new(),
             verified_aggregates: Vec::new(),
-            verified_shares: BTreeMap::new(),
             invalid_signers: Vec::new(),
         }
     }
 
     /// `signer` must be a member of the committee.
-    pub fn insert_share(&mut self, signer: ValidatorIndex, signature: wildgate_types::Share) {
+    pub fn insert_share(&mut self, signer: ValidatorIndex, signature: BlsSignature) {
         if self.senders.insert(signer) {
             self.unverified.push((signer, signature));
         }
     }
 
     /// Holds the share in reserve unless its signer `is_proven`.
-    pub(crate) fn offer_share(
-        &mut self,
-        signer: ValidatorIndex,
-        signature: wildgate_types::Share,
-        is_proven: bool,
-    ) {
+    pub(crate) fn offer_share(&mut self, signer: ValidatorIndex, signature: BlsSignature, is_proven: bool) {
         if is_proven {
             self.insert_share(signer, signature);
         } else if self.senders.insert(signer) {
@@ -141,37 +134,15 @@ impl ShareCollector {
         }
         Some(AggregateSignature {
             signers: SignerSet::new(committee.get_validator_count(), self.verified_signers.iter().copied()),
-            signature: if self.message.is_ordinary_vote() {
-                BlsSignature::default()
-            } else {
-                committee.get_scheme().aggregate_shares(&self.verified_aggregates)?
-            },
-            shares: self.verified_shares.values().copied().collect(),
+            signature: committee.get_scheme().aggregate_shares(&self.verified_aggregates)?,
         })
     }
 
     fn accept_group(&mut self, committee: &Committee, shares: &[Share]) -> bool {
-        let sorted: BTreeMap<_, _> = shares.iter().copied().collect();
-        let (signers, signatures): (Vec<ValidatorIndex>, Vec<wildgate_types::Share>) =
-            sorted.clone().into_iter().unzip();
+        let (signers, signatures): (Vec<_>, Vec<_>) = shares.iter().copied().unzip();
         let signer_set = SignerSet::new(committee.get_validator_count(), signers.iter().copied());
         let scheme = committee.get_scheme();
-        if self.message.is_ordinary_vote() {
-            let claim = wildgate_types::AggregateClaim {
-                message: self.message,
-                signers: &signer_set,
-                signature: &BlsSignature::default(),
-                shares: &signatures,
-            };
-            let is_valid = scheme.verify_claims(&[claim]);
-            if is_valid {
-                self.verified_signers.extend(signers);
-                self.verified_shares.extend(sorted);
-            }
-            return is_valid;
-        }
-        let aggregate =
-            scheme.aggregate_shares(&signatures.iter().map(|share| share.to_bls()).collect::<Vec<_>>());
+        let aggregate = scheme.aggregate_shares(&signatures);
         let Some(aggregate) =
             aggregate.filter(|sum| scheme.verify_aggregate(&self.message, &signer_set, sum))
         else {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wildgate_types::{Committee, Misconduct, ValidatorIndex, Vote};
+use wildgate_types::{Committee, Misconduct, SignerSet, ValidatorIndex, Vote};
 
 use crate::effects::Effects;
 use crate::interface::Violation;
@@ -54,10 +54,13 @@ impl MisconductReporter {
         if self.reported.contains(&key) {
             return false;
         }
+        let signers = SignerSet::new(committee.get_validator_count(), [validator]);
         let is_signed = |vote: &Vote| {
-            let mut collector = crate::ShareCollector::new(vote.data.hash_message(committee));
-            collector.insert_share(validator, vote.signature);
-            collector.verify_shares(committee)
+            committee.get_scheme().verify_aggregate(
+                &vote.data.hash_message(committee),
+                &signers,
+                &vote.signature,
+            )
         };
         if votes.iter().all(is_signed) {
             self.reported.insert(key);

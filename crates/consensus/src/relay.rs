@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use wildgate_types::{AggregateSignature, Message, Share, TimeoutCertificate, ValidatorIndex, Verified};
+use wildgate_types::{
+    AggregateSignature, BlsSignature, Message, TimeoutCertificate, ValidatorIndex, Verified,
+};
 
 use crate::collector::ShareCollector;
 use crate::context::Context;
@@ -51,7 +53,7 @@ impl Relay {
     }
 
     /// Returns whether it is the first share from `sender`.
-    pub fn insert_share(&mut self, sender: ValidatorIndex, signature: Share, is_proven: bool) -> bool {
+    pub fn insert_share(&mut self, sender: ValidatorIndex, signature: BlsSignature, is_proven: bool) -> bool {
         let is_new = !self.collector.has_share(sender);
         self.collector.offer_share(sender, signature, is_proven);
         is_new

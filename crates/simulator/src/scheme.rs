@@ -63,7 +63,7 @@ pub(crate) fn create_tag_key(producer: ProducerId, validator: ValidatorIndex) ->
 pub struct CheapSigner(pub ValidatorIndex);
 
 impl ShareSigner for CheapSigner {
-    fn sign_share(&self, message: &Digest) -> wildgate_types::Share {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
         sign_digest(Peer::Validator(self.0), message)
     }
 }
@@ -75,7 +75,7 @@ pub(crate) struct CountingSigner {
 }
 
 impl ShareSigner for CountingSigner {
-    fn sign_share(&self, message: &Digest) -> wildgate_types::Share {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
         self.operations.add_count(Operation::Signature, 1);
         self.signer.sign_share(message)
     }
@@ -127,7 +127,6 @@ pub(crate) fn create_committee(config: &ClusterConfig) -> (Committee, Arc<Operat
     let &ClusterConfig { seed, format_version, parameters, validator_count, producer_count, .. } = config;
     let create_validator = |index: usize| GenesisValidator {
         voting_key: encode_tag(mix_bits(mix_bits(seed) ^ index as u64)),
-        signing_key: Default::default(),
         possession_proof: Default::default(),
         transport_key: Default::default(),
     };

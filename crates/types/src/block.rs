@@ -25,12 +25,7 @@ pub struct Block {
 
 impl Block {
     pub fn compute_hash(&self) -> Digest {
-        let QuorumCertificate { vote, aggregate } = &self.parent_certificate;
-        let header = (self.rank, self.proposer, self.proposer_time_ms, self.first_position);
-        hash_value(
-            Domain::Block,
-            &(header, vote, &aggregate.signers, aggregate.signature, &self.beacon_entries, &self.batches),
-        )
+        hash_value(Domain::Block, self)
     }
 
     pub fn get_parent(&self) -> Digest {

@@ -39,8 +39,6 @@ impl SignerSet {
 pub struct AggregateSignature {
     pub signers: SignerSet,
     pub signature: BlsSignature,
-    /// The Ed25519 signatures of an ordinary vote. The block's hash does not cover them.
-    pub shares: Vec<crate::Share>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -80,12 +78,7 @@ impl AggregateSignature {
         required_count: usize,
     ) -> Result<(), CertificateError> {
         self.check_signers(committee, required_count)?;
-        let is_valid = committee.get_scheme().verify_claims(&[AggregateClaim {
-            message: *message,
-            signers: &self.signers,
-            signature: &self.signature,
-            shares: &self.shares,
-        }]);
+        let is_valid = committee.get_scheme().verify_aggregate(message, &self.signers, &self.signature);
         is_valid.then_some(()).ok_or(CertificateError::Signature)
     }
 }
@@ -120,9 +113,7 @@ pub struct VoteData {
 
 impl VoteData {
     pub fn hash_message(&self, committee: &Committee) -> Digest {
-        // The two certificates that every validator verifies at an epoch's end are the checkpoint.
-        let is_checkpoint = self.height.0 % u64::from(committee.get_parameters().epoch_length) < 2;
-        committee.hash_message(Domain::Vote, self).select_scheme(!is_checkpoint)
+        committee.hash_message(Domain::Vote, self)
     }
 
     /// The commit rule: a certificate commits its block's parent if both are from one view, and if the
@@ -178,8 +169,8 @@ impl QuorumCertificate {
     pub fn verify_with_parent(&self, parent: &Self, committee: &Committee) -> Option<Verified<Self>> {
         let [parent_claim, claim] = [parent, self].map(|Self { vote, aggregate }| {
             aggregate.check_signers(committee, committee.get_quorum()).ok()?;
-            let AggregateSignature { signers, signature, shares } = aggregate;
-            Some(AggregateClaim { message: vote.hash_message(committee), signers, signature, shares })
+            let AggregateSignature { signers, signature } = aggregate;
+            Some(AggregateClaim { message: vote.hash_message(committee), signers, signature })
         });
         committee.get_scheme().verify_claims(&[parent_claim?, claim?]).then(|| Verified(self.clone()))
     }
@@ -194,7 +185,7 @@ pub struct TimeoutCertificate {
 
 impl TimeoutCertificate {
     pub fn hash_message(committee: &Committee, view: View) -> Digest {
-        committee.hash_message(Domain::Timeout, &view).select_scheme(false)
+        committee.hash_message(Domain::Timeout, &view)
     }
 
     pub fn verify_quorum(&self, committee: &Committee) -> Result<Verified<Self>, CertificateError> {

@@ -96,7 +96,6 @@ pub enum BeaconMode {
 pub struct GenesisValidator {
     pub voting_key: BlsPublicKey,
     pub possession_proof: BlsSignature,
-    pub signing_key: Ed25519PublicKey,
     pub transport_key: TransportKey,
 }
 

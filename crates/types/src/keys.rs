@@ -57,12 +57,7 @@ impl NodeKeys {
     pub fn build_validator(&self, version: FormatVersion) -> GenesisValidator {
         let signer = VoteSigner::new(version, &self.bls).expect("a derived scalar is not zero");
         let (voting_key, possession_proof) = signer.prove_possession();
-        GenesisValidator {
-            voting_key,
-            possession_proof,
-            signing_key: Ed25519Signer::new(&self.bls).derive_public_key(),
-            transport_key: self.derive_transport_key(),
-        }
+        GenesisValidator { voting_key, possession_proof, transport_key: self.derive_transport_key() }
     }
 }
 

@@ -126,7 +126,7 @@ pub struct Proposal {
     pub shards: Vec<Shard>,
     /// The leader's own vote. The connection authenticates the proposal, so this is verified only
     /// when it is evidence of a double proposal.
-    pub signature: crate::Share,
+    pub signature: BlsSignature,
     /// The evidence for the block's view, unless the parent's certificate is.
     pub timeout_certificate: Option<TimeoutCertificate>,
 }
@@ -134,13 +134,13 @@ pub struct Proposal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Vote {
     pub data: VoteData,
-    pub signature: crate::Share,
+    pub signature: BlsSignature,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Timeout {
     pub view: View,
-    pub signature: crate::Share,
+    pub signature: BlsSignature,
 }
 
 /// The verified certificates that prove a validator's highest block, committed height and view.

@@ -17,33 +17,6 @@ pub type BlsSignature = ByteArray<48>;
 pub type BlsPublicKey = ByteArray<96>;
 pub type Ed25519Signature = ByteArray<64>;
 pub type Ed25519PublicKey = ByteArray<32>;
-/// An Ed25519 signature, or a BLS signature and 16 zero bytes.
-pub type Share = ByteArray<64>;
-
-impl BlsSignature {
-    pub fn to_share(self) -> Share {
-        ByteArray(std::array::from_fn(|index| self.0.get(index).copied().unwrap_or(0)))
-    }
-}
-
-impl Share {
-    pub fn to_bls(self) -> BlsSignature {
-        ByteArray(std::array::from_fn(|index| self.0[index]))
-    }
-}
-
-impl Digest {
-    /// The last bit of a message selects its scheme.
-    pub fn is_ordinary_vote(&self) -> bool {
-        self.0[31] & 1 == 1
-    }
-
-    pub fn select_scheme(mut self, is_ordinary_vote: bool) -> Self {
-        self.0[31] = self.0[31] & !1 | u8::from(is_ordinary_vote);
-        self
-    }
-}
-
 pub type SecretKey = ByteArray<32>;
 
 /// The domain separation tag of drand's quicknet.
@@ -55,8 +28,6 @@ pub struct AggregateClaim<'a> {
     pub message: Digest,
     pub signers: &'a SignerSet,
     pub signature: &'a BlsSignature,
-    /// For an ordinary vote: one per signer, in ascending order.
-    pub shares: &'a [Share],
 }
 
 /// Checks signatures against the keys of one network. The simulator substitutes a cheap scheme.
@@ -66,7 +37,7 @@ pub trait SignatureScheme: Send + Sync {
     /// Whether all `claims` hold. One call costs less than a call for each.
     fn verify_claims(&self, claims: &[AggregateClaim]) -> bool;
     fn verify_aggregate(&self, message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
-        self.verify_claims(&[AggregateClaim { message: *message, signers, signature, shares: &[] }])
+        self.verify_claims(&[AggregateClaim { message: *message, signers, signature }])
     }
     fn verify_writer(&self, producer: ProducerId, message: &Digest, signature: &Ed25519Signature) -> bool;
     fn verify_operator(
@@ -80,7 +51,7 @@ pub trait SignatureScheme: Send + Sync {
 
 /// Holds a validator's voting key.
 pub trait ShareSigner: Send + Sync {
-    fn sign_share(&self, message: &Digest) -> Share;
+    fn sign_share(&self, message: &Digest) -> BlsSignature;
 }
 
 /// Holds a writer's or an operator's key.
@@ -108,7 +79,6 @@ fn verify_ed25519(key: Option<&VerifyingKey>, message: &Digest, signature: &Ed25
 /// The decoded public keys of a genesis.
 pub struct GenesisKeys {
     validators: VotingKeys,
-    voters: Vec<VerifyingKey>,
     writers: Vec<VerifyingKey>,
     operators: Vec<VerifyingKey>,
     beacon: min_sig::PublicKey,
@@ -123,11 +93,6 @@ impl GenesisKeys {
         let Genesis { writers, operators, .. } = genesis;
         Ok(Self {
             validators: VotingKeys::new(genesis)?,
-            voters: genesis
-                .validators
-                .iter()
-                .map(|entry| decode_ed25519(&entry.signing_key))
-                .collect::<Result<_, _>>()?,
             writers: writers
                 .iter()
                 .map(|entry| decode_ed25519(&entry.signing_key))
@@ -138,19 +103,6 @@ impl GenesisKeys {
                 .collect::<Result<_, _>>()?,
             beacon: decode_key(&genesis.beacon_public_key)?,
         })
-    }
-}
-
-impl GenesisKeys {
-    fn verify_list(&self, claim: &AggregateClaim) -> bool {
-        let keys: Option<Vec<_>> =
-            claim.signers.iter().map(|signer| self.voters.get(signer.to_usize()).copied()).collect();
-        let signatures: Vec<_> =
-            claim.shares.iter().map(|share| ed25519_dalek::Signature::from_bytes(&share.0)).collect();
-        let messages = vec![&claim.message.0[..]; signatures.len()];
-        *claim.signature == BlsSignature::default()
-            && !signatures.is_empty()
-            && keys.is_some_and(|keys| ed25519_dalek::verify_batch(&messages, &signatures, &keys).is_ok())
     }
 }
 
@@ -165,22 +117,12 @@ impl SignatureScheme for GenesisKeys {
             static LAST_VALID: Cell<Digest> = const { Cell::new(ByteArray([0; 32])) };
         }
         // The message includes the network id, which determines the keys.
-        let hash_claim = |claim: &AggregateClaim| {
-            hash_parts(&[
-                &claim.message.0,
-                &claim.signature.0,
-                &claim.signers.0,
-                &crate::encode_value(&claim.shares),
-            ])
-        };
+        let hash_claim =
+            |claim: &AggregateClaim| hash_parts(&[&claim.message.0, &claim.signature.0, &claim.signers.0]);
         let claims: Vec<_> =
             claims.iter().copied().filter(|claim| hash_claim(claim) != LAST_VALID.get()).collect();
         let Some(last_claim) = claims.last() else { return true };
-        let (lists, aggregates): (Vec<_>, Vec<_>) =
-            claims.iter().copied().partition(|claim| claim.message.is_ordinary_vote());
-        let is_valid = lists.iter().all(|claim| self.verify_list(claim))
-            && aggregates.iter().all(|claim| claim.shares.is_empty())
-            && (aggregates.is_empty() || self.validators.verify_claims(&aggregates));
+        let is_valid = self.validators.verify_claims(&claims);
         if is_valid {
             LAST_VALID.set(hash_claim(last_claim));
         }

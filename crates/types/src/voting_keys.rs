@@ -15,7 +15,7 @@ const BN254_POSSESSION_DST: &[u8] = b"wildgate/v2/bn254-possession";
 /// Holds a validator's voting key.
 pub enum VoteSigner {
     Bls12(BlsSigner),
-    Bn254(bn254::SecretKey, Box<crate::Ed25519Signer>),
+    Bn254(bn254::SecretKey),
 }
 
 impl VoteSigner {
@@ -23,8 +23,7 @@ impl VoteSigner {
     pub fn new(version: FormatVersion, secret_key: &SecretKey) -> Option<Self> {
         match version {
             FormatVersion::V1 => BlsSigner::new(secret_key).map(Self::Bls12),
-            FormatVersion::V2 => bn254::SecretKey::decode_bytes(&secret_key.0)
-                .map(|key| Self::Bn254(key, Box::new(crate::Ed25519Signer::new(secret_key)))),
+            FormatVersion::V2 => bn254::SecretKey::decode_bytes(&secret_key.0).map(Self::Bn254),
         }
     }
 
@@ -35,7 +34,7 @@ impl VoteSigner {
                 let key = signer.derive_public_key();
                 (key, signer.sign_message(&key.0, BLS12_POSSESSION_DST))
             }
-            Self::Bn254(signer, _) => {
+            Self::Bn254(signer) => {
                 let key = signer.derive_public_key().encode_bytes();
                 (ByteArray(key), ByteArray(signer.sign_message(&key, BN254_POSSESSION_DST).encode_bytes()))
             }
@@ -44,13 +43,10 @@ impl VoteSigner {
 }
 
 impl ShareSigner for VoteSigner {
-    fn sign_share(&self, message: &Digest) -> crate::Share {
+    fn sign_share(&self, message: &Digest) -> BlsSignature {
         match self {
-            Self::Bls12(signer) => signer.sign_message(&message.0, BLS12_VOTE_DST).to_share(),
-            Self::Bn254(_, signer) if message.is_ordinary_vote() => signer.sign_digest(message),
-            Self::Bn254(signer, _) => {
-                ByteArray(signer.sign_message(&message.0, BN254_VOTE_DST).encode_bytes()).to_share()
-            }
+            Self::Bls12(signer) => signer.sign_message(&message.0, BLS12_VOTE_DST),
+            Self::Bn254(signer) => ByteArray(signer.sign_message(&message.0, BN254_VOTE_DST).encode_bytes()),
         }
     }
 }

@@ -33,18 +33,11 @@ fn add_own_share(context: &AttackContext<'_>, message: &Digest, aggregate: &mut 
     if aggregate.signers.contains(index) {
         return;
     }
-    if message.is_ordinary_vote() && aggregate.shares.len() == aggregate.signers.count_signers() {
-        let position = aggregate.signers.iter().filter(|&signer| signer < index).count();
-        aggregate.shares.insert(position, context.signer.sign_share(message));
-        aggregate.signers =
-            SignerSet::new(committee.get_validator_count(), aggregate.signers.iter().chain([index]));
-        return;
-    }
-    let shares = [aggregate.signature, context.signer.sign_share(message).to_bls()];
+    let shares = [aggregate.signature, context.signer.sign_share(message)];
     if let Some(signature) = committee.get_scheme().aggregate_shares(&shares) {
         let signers =
             SignerSet::new(committee.get_validator_count(), aggregate.signers.iter().chain([index]));
-        *aggregate = AggregateSignature { signers, signature, shares: Vec::new() };
+        *aggregate = AggregateSignature { signers, signature };
     }
 }
 
@@ -81,7 +74,7 @@ fn build_future_proposal(context: &AttackContext<'_>, block: &Block, evidence: &
 /// is no violation, and it reaches the leader while it collects the votes for `block`.
 fn build_deferred_claim(context: &AttackContext<'_>, block: &Block) -> Message {
     let vote = block.build_vote_data();
-    let signature = context.sign_vote(vote).signature.to_bls();
+    let signature = context.sign_vote(vote).signature;
     let aggregate = AggregateSignature { signature, ..block.parent_certificate.aggregate.clone() };
     Message::DeferredCertificate(QuorumCertificate { vote, aggregate })
 }

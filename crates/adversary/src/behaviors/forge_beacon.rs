@@ -42,10 +42,7 @@ impl ForgeBeacon {
             (0, Some(committed)) => committed,
             (1, _) => BeaconEntry { signers: [signer, signer], ..entry },
             (2, _) => BeaconEntry { round: round.get_next(), ..entry },
-            _ => BeaconEntry {
-                group_signature: context.signer.sign_share(&hash_round(round).select_scheme(false)).to_bls(),
-                ..entry
-            },
+            _ => BeaconEntry { group_signature: context.signer.sign_share(&hash_round(round)), ..entry },
         }
     }
 }

@@ -30,18 +30,18 @@ pub(super) struct InvalidSignatures {
     producers: Vec<Peer>,
 }
 
-fn find_signature(message: &mut Message) -> Option<&mut [u8]> {
+fn find_signature(message: &mut Message) -> Option<&mut BlsSignature> {
     Some(match message {
-        Message::Vote(vote) => &mut vote.signature.0,
-        Message::Timeout(timeout) => &mut timeout.signature.0,
-        Message::TimeoutAggregate(certificate) => &mut certificate.aggregate.signature.0,
+        Message::Vote(vote) => &mut vote.signature,
+        Message::Timeout(timeout) => &mut timeout.signature,
+        Message::TimeoutAggregate(certificate) => &mut certificate.aggregate.signature,
         Message::Evidence(evidence) | Message::Status { evidence, .. } => {
             match &mut evidence.timeout_certificate {
-                Some(certificate) => &mut certificate.aggregate.signature.0,
-                None => &mut evidence.highest_certificate.aggregate.signature.0,
+                Some(certificate) => &mut certificate.aggregate.signature,
+                None => &mut evidence.highest_certificate.aggregate.signature,
             }
         }
-        Message::SyncResponse(response) => &mut response.evidence.highest_certificate.aggregate.signature.0,
+        Message::SyncResponse(response) => &mut response.evidence.highest_certificate.aggregate.signature,
         _ => return None,
     })
 }
@@ -51,9 +51,9 @@ impl InvalidSignatures {
         context.record_action();
         match context.choose_index(MALFORMED_DIVISOR) {
             0 => BlsSignature::default(),
-            _ => *self
-                .unrelated_signature
-                .get_or_insert_with(|| context.signer.sign_share(&Digest::default()).to_bls()),
+            _ => {
+                *self.unrelated_signature.get_or_insert_with(|| context.signer.sign_share(&Digest::default()))
+            }
         }
     }
 
@@ -62,8 +62,7 @@ impl InvalidSignatures {
         let (committee, rank) = (context.get_committee(), Rank { view: view.get_next_attempt(), step: 1 });
         let Some(block) = build_empty_child(context, rank) else { return };
         let signers = SignerSet::new(committee.get_validator_count(), committee.list_validators());
-        let aggregate =
-            AggregateSignature { signers, signature: self.forge_signature(context), shares: Vec::new() };
+        let aggregate = AggregateSignature { signers, signature: self.forge_signature(context) };
         let timeout_certificate = Some(TimeoutCertificate { view, aggregate });
         let proposal = Proposal { timeout_certificate, ..context.sign_proposal(block) };
         context.send_message([target], Message::Proposal(proposal));
@@ -136,7 +135,7 @@ impl Attack for InvalidSignatures {
             Message::Progress(_) if context.is_leader() => self.producers.clone_from(&envelope.recipients),
             message => {
                 if let Some(signature) = find_signature(message) {
-                    signature[..48].copy_from_slice(&self.forge_signature(context).0);
+                    *signature = self.forge_signature(context);
                 }
             }
         }
