@@ -1,8 +1,8 @@
 //! BLS signatures on BN254 (`alt_bn128`), with signatures in G1 and keys in G2.
 //!
-//! The curve and pairing algorithms are those of arkworks. Every validator signs once per block, so this crate
-//! replaces their base field arithmetic and their scalar multiplication; `journal/vote-scheme.md` has the gain of
-//! each step. Nothing here runs in constant time. `docs/formats.md` specifies the encodings and the hash.
+//! The portable code is arkworks, with another base field arithmetic and scalar multiplication. Every validator signs
+//! once per block, so CPUs with AVX-512 IFMA take the code in `vector` instead; `journal/vote-scheme.md` has the gain
+//! of each step. Nothing here runs in constant time. `docs/formats.md` specifies the encodings and the hash.
 
 #[cfg(target_arch = "x86_64")]
 mod assembly;

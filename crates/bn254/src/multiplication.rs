@@ -16,7 +16,7 @@ const TABLE_LENGTH: usize = 1 << (WINDOW_BITS - 2);
 pub(crate) struct RecodedScalar(Vec<[i8; 2]>);
 
 impl RecodedScalar {
-    /// Each half is its absolute value, after whether it is positive.
+    /// Each half is whether it is positive, and its absolute value. The vector code takes only digits from -1 to 1.
     pub fn from_halves(halves: [(bool, Fr); 2]) -> Self {
         #[cfg(target_arch = "x86_64")]
         if VectorUnit::detect_support().is_some() {

@@ -12,7 +12,8 @@ use crate::curve::{Fq2, Fq12, G1Affine, G2Affine, G2Config, PairingConfig};
 /// The coefficients of `1`, `w` and `w^3`, before the first two are multiplied by the `y` and `x` of the G1 point.
 type Line = [ComplexLanes; 3];
 
-/// Points of G2 in homogeneous coordinates. The formulas are those of Aranha, Barreto, Longa and Ricardini (2013).
+/// Points of G2 in homogeneous coordinates. The formulas are those of Aranha, Barreto, Longa and Ricardini (2013),
+/// and are defined for the multiples of a key that the Miller loop reaches.
 struct Points {
     x: ComplexLanes,
     y: ComplexLanes,
