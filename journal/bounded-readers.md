@@ -37,3 +37,16 @@ A read fetched shards from 25 peers, decoded them, and parsed and hashed every r
 for the payload and checks only `shards_root`, which binds every byte. The records' checks are left to the gateway, which
 has made them or has built the batch. A faulty writer could therefore make a validator show records where other readers
 show placeholders; no verifying reader depends on that path.
+
+That was not enough. With `bench --readers` on the `hostile` preset, p99 was 1.6 to 8.4 s and the network took 3.7 to 3.9
+of 4 cores. A profile had half of the time in the voting threads' user code, mostly pairing checks: every read had its validator
+verify the deferred certificates. A page that lies below the verified end now skips that. The next runs also had a faster
+pairing check, so the gain is not this change's alone. Three alternating runs of 15 s on a quiet machine:
+
+| | p99 in ms | Cores | Lookups, p50 / p99 in ms |
+|---|---|---|---|
+| No readers | 155, 342, 180 | 1.4 to 1.6 | |
+| Readers | 442 (profiled), 173, 364 | 2.3 to 2.6 | 4 to 6 / 27 to 112 |
+
+The validators' service threads take about 0.8 cores of that, for receiving, hashing and decompressing a batch per lookup. A
+gateway could send one record with its Merkle path instead; it would need the batch's tree of records, which it does not store.

@@ -96,3 +96,12 @@ the batch and verify the proof, and about 1 ms of waiting for a core. That is 6%
 
 A connection loop written for writes alone was not built. By the profile it could save at most 17% in `single`, and
 it would be a second HTTP implementation beside hyper.
+
+With all kept changes, and the validators' cheaper rounds, in the default build without LTO:
+
+| Case | Result |
+|---|---|
+| `hostile`, `mixed`: gateway cores | 0.39 to 0.44. Release 0.1.0 took 0.35 when healthy, with fat LTO, so this cost did not fall. |
+| `hostile`, `single`: p99 | 234, 273, 357, 324 ms, with 1.5 gateway cores |
+| 300,000 records/s offered for 10 s: saved per second | 269,000, 294,000, 275,000, against 284,000, 293,000, 278,000 for release 0.1.0 |
+| The same: p50 | 210 to 255 ms, against 450 to 645 ms |

@@ -35,6 +35,8 @@ All of them scale with the writer's index, so they need no coordination and do n
 | Narrower and rarer polls, entries held back, proofs verified together, fetches only for readers | One writing gateway works. With all 60 writing, commits stopped again: 246,000 announcements, and 30,000 shard requests. |
 | And spaced batches, one in flight, later announcements, and no background fetch of a gateway's own blocks | All 60 work. |
 
+With the later, cheaper rounds, the first two gateways saw a p50 of 0.2 to 0.5 s while all 60 wrote.
+
 The first four rules were not measured one by one. The 30,000 requests came from keeping each gateway's own blocks
 complete: a block is stored whole, so a gateway with one batch in it fetched the other writers' batches too.
 
