@@ -30,16 +30,16 @@ enum ShareStatus {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Slot {
+struct ShareSlot {
     attestation: BeaconAttestation,
     status: ShareStatus,
 }
 
 /// One round's attestations, by operator index.
-type Slots = [Option<Slot>; OPERATOR_COUNT];
+type Slots = [Option<ShareSlot>; OPERATOR_COUNT];
 
 /// The first two slots, in ascending operator order, that agree and are not known to be invalid.
-fn find_pair(slots: &Slots) -> Option<[Slot; 2]> {
+fn find_pair(slots: &Slots) -> Option<[ShareSlot; 2]> {
     let get_usable = |index: usize| slots[index].filter(|slot| slot.status != ShareStatus::Invalid);
     [(0, 1), (0, 2), (1, 2)]
         .into_iter()
@@ -48,7 +48,7 @@ fn find_pair(slots: &Slots) -> Option<[Slot; 2]> {
         .min_by_key(|pair| !is_valid_pair(pair))
 }
 
-fn is_valid_pair(pair: &[Slot; 2]) -> bool {
+fn is_valid_pair(pair: &[ShareSlot; 2]) -> bool {
     pair.iter().all(|slot| slot.status == ShareStatus::Valid)
 }
 
@@ -87,7 +87,7 @@ impl AttestationPool {
             Some(_) => {}
             None => self.arrivals[operator].push_back(round),
         }
-        *slot = Some(Slot { attestation, status: ShareStatus::Unchecked });
+        *slot = Some(ShareSlot { attestation, status: ShareStatus::Unchecked });
         self.update_round(round);
         if self.arrivals[operator].len() > MAX_ATTESTATIONS_PER_OPERATOR
             && let Some(evicted) = self.arrivals[operator].pop_front()

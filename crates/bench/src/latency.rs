@@ -64,7 +64,7 @@ impl Latencies {
 }
 
 #[derive(Default)]
-pub(crate) struct Window {
+pub(crate) struct LatencyWindow {
     pub latencies: Latencies,
     /// The longest time without a receipt that one of the window's requests ended.
     pub max_gap: Duration,
@@ -77,7 +77,7 @@ pub(crate) struct WriteStatistics {
     /// From the scheduled send time until the generator started the request.
     pub schedule_lags: Latencies,
     /// By the window of the scheduled send time.
-    pub windows: Vec<Window>,
+    pub windows: Vec<LatencyWindow>,
     pub in_flight_count: u64,
     pub retry_count: u64,
     /// The requests that waited because too many were in flight.
@@ -112,7 +112,7 @@ impl WriteStatistics {
             (self.gap_start_time, self.last_receipt_time) = (now, now);
         }
         if self.windows.len() <= window_index {
-            self.windows.resize_with(window_index + 1, Window::default);
+            self.windows.resize_with(window_index + 1, LatencyWindow::default);
         }
         let window = &mut self.windows[window_index];
         window.max_gap = window.max_gap.max(gap);

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Instant;
 
-use wildgate_bn254::{KeySet, PublicKey, SecretKey, Signature, Statement, verify_statements};
+use wildgate_bn254::{KeySet, PublicKey, Signature, SigningKey, Statement, verify_statements};
 
 const DST: &[u8] = b"unit costs";
 
@@ -18,7 +18,7 @@ fn print_cost<T>(name: &str, mut operation: impl FnMut(u8) -> T) {
 
 fn main() {
     let create_key = |index| {
-        SecretKey::decode_bytes(&std::array::from_fn(|byte| {
+        SigningKey::decode_bytes(&std::array::from_fn(|byte| {
             if byte == 0 { 7 } else { index ^ (byte as u8).wrapping_mul(37) }
         }))
     };

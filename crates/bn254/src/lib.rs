@@ -19,5 +19,5 @@ mod vector;
 mod verification;
 
 pub use encoding::{PUBLIC_KEY_BYTES, PublicKey, SIGNATURE_BYTES, Signature};
-pub use secret_key::SecretKey;
+pub use secret_key::SigningKey;
 pub use verification::{KeySet, Statement, verify_statements};

@@ -11,12 +11,12 @@ use crate::hashing::HashedMessage;
 use crate::multiplication::RecodedScalar;
 use crate::{PublicKey, Signature};
 
-pub struct SecretKey {
+pub struct SigningKey {
     scalar: Fr,
     digits: RecodedScalar,
 }
 
-impl SecretKey {
+impl SigningKey {
     /// Reduces the big-endian number in `bytes` by the group order; `None` if that gives 0.
     pub fn decode_bytes(bytes: &[u8; 32]) -> Option<Self> {
         let scalar = Some(Fr::from_be_bytes_mod_order(bytes)).filter(|scalar| *scalar != Fr::ZERO)?;

@@ -24,8 +24,8 @@ pub fn generate_element() -> impl Strategy<Value = ark_bn254::Fq> {
     })
 }
 
-fn create_key(seed: u8) -> SecretKey {
-    SecretKey::decode_bytes(&[seed; 32]).unwrap()
+fn create_key(seed: u8) -> SigningKey {
+    SigningKey::decode_bytes(&[seed; 32]).unwrap()
 }
 
 fn create_statement(seed: u8, message: &[u8]) -> Statement<'_> {
@@ -49,7 +49,7 @@ proptest! {
     #[test]
     fn signature_is_the_hashed_point_times_the_key(element in generate_element(), message in any::<[u8; 32]>()) {
         let scalar = ark_bn254::Fr::from_le_bytes_mod_order(&element.0.to_bytes_le());
-        let Some(key) = SecretKey::decode_bytes(&scalar.into_bigint().to_bytes_be().try_into().unwrap()) else {
+        let Some(key) = SigningKey::decode_bytes(&scalar.into_bigint().to_bytes_be().try_into().unwrap()) else {
             prop_assert_eq!(scalar, ark_bn254::Fr::ZERO);
             return Ok(());
         };

@@ -10,7 +10,7 @@ use rustix::process::Signal;
 use tokio::process::{Child, Command};
 use wildgate_control::access::{CONTROL_URL_VARIABLE, WRITE_TOKEN_VARIABLE};
 use wildgate_control::signals::SIGNAL_GRACE_PERIOD;
-use wildgate_control::{Network, StopSignals, signal_process_and_group};
+use wildgate_control::{LaunchedNetwork, StopSignals, signal_process_and_group};
 
 pub enum CommandOutcome {
     Exited(u8),
@@ -28,7 +28,7 @@ pub fn convert_exit_status(status: ExitStatus) -> u8 {
     status.signal().map_or(status.code().unwrap_or(1) as u8, convert_signal)
 }
 
-fn spawn_command(words: &[OsString], network: &Network, has_own_group: bool) -> Result<Child> {
+fn spawn_command(words: &[OsString], network: &LaunchedNetwork, has_own_group: bool) -> Result<Child> {
     let (program, arguments) = words.split_first().context("COMMAND is empty")?;
     let descriptor = network.get_descriptor();
     let mut command = Command::new(program);
@@ -49,7 +49,7 @@ fn spawn_command(words: &[OsString], network: &Network, has_own_group: bool) -> 
 /// Returns once the command, and what it left in its process group, has been ended.
 pub async fn run_user_command(
     words: &[OsString],
-    network: &mut Network,
+    network: &mut LaunchedNetwork,
     signals: &mut StopSignals,
 ) -> Result<CommandOutcome> {
     // Its own group lets its descendants be killed with it, but a background group cannot read the terminal.

@@ -15,7 +15,7 @@ use wildgate_types::{ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
 
 use crate::driver::{ClientDriver, Clock, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
-use crate::{ChainObserver, ClientStatus, PendingReceipt, ProducerPhase, Receipt, WriteError};
+use crate::{ChainObserver, ClientStatus, ProducerPhase, Receipt, SharedReceipt, WriteError};
 
 const MAX_QUEUED_ROUND_COUNT: usize = 64;
 
@@ -98,15 +98,15 @@ impl Client {
     }
 
     /// Queues `request`; dropping the result does not withdraw it. Receipts are issued in queue order.
-    pub fn enqueue_request(&self, request: Request) -> Result<PendingReceipt, WriteError> {
+    pub fn enqueue_request(&self, request: Request) -> Result<SharedReceipt, WriteError> {
         self.enqueue_write(request, false)
     }
 
     /// Like `enqueue_request`. With `allow_late`, a draw whose round is already public is saved, as late. That
     /// is for the retry of a write that an earlier process may have sent.
-    pub fn enqueue_write(&self, request: Request, allow_late: bool) -> Result<PendingReceipt, WriteError> {
+    pub fn enqueue_write(&self, request: Request, allow_late: bool) -> Result<SharedReceipt, WriteError> {
         let unix_ms = get_unix_time_ms();
-        let (reply, receipt) = PendingReceipt::create_channel();
+        let (reply, receipt) = SharedReceipt::create_channel();
         let is_wakeup_due = self.queue.writes.lock().push_write(request, allow_late, reply, unix_ms)?;
         if is_wakeup_due {
             self.queue.wakeup.notify_one();
@@ -115,16 +115,16 @@ impl Client {
     }
 
     /// Closes the next on-demand round. Returns it, and a receipt without records for its closure.
-    pub fn advance_round(&self) -> Result<(Round, PendingReceipt), WriteError> {
-        let (reply, receipt) = PendingReceipt::create_channel();
+    pub fn advance_round(&self) -> Result<(Round, SharedReceipt), WriteError> {
+        let (reply, receipt) = SharedReceipt::create_channel();
         let round = self.queue.writes.lock().push_round_advance(reply)?;
         self.queue.wakeup.notify_one();
         Ok((round, receipt))
     }
 
     /// Gives `outcome` to the next draw on `key` that is submitted after the receipt, which has no records.
-    pub fn force_draw(&self, key: String, outcome: Vec<i64>) -> Result<PendingReceipt, WriteError> {
-        let (reply, receipt) = PendingReceipt::create_channel();
+    pub fn force_draw(&self, key: String, outcome: Vec<i64>) -> Result<SharedReceipt, WriteError> {
+        let (reply, receipt) = SharedReceipt::create_channel();
         self.queue.writes.lock().push_forced_outcome(key, outcome, reply)?;
         self.queue.wakeup.notify_one();
         Ok(receipt)

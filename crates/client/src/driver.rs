@@ -11,7 +11,7 @@ use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
-use wildgate_producer::{Output, Producer, SealedWrites, WriteQueue};
+use wildgate_producer::{Producer, ProducerOutput, SealedWrites, WriteQueue};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Peer, Round};
 
@@ -125,8 +125,8 @@ impl ClientDriver {
         }
     }
 
-    fn apply_output(&mut self, output: Output<Reply>) {
-        let Output { events, receipts, messages, seal_jobs, former_leaders } = output;
+    fn apply_output(&mut self, output: ProducerOutput<Reply>) {
+        let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders } = output;
         for job in seal_jobs {
             let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());
             let seal_requests = move |requests: &[Request]| {

@@ -22,7 +22,7 @@ mod pending_receipt;
 
 pub use client::{Client, ClientConfig};
 pub use driver::ChainObserver;
-pub use pending_receipt::{PendingReceipt, ReceiptSender};
+pub use pending_receipt::{ReceiptSender, SharedReceipt};
 pub use wildgate_consensus::Follower;
 pub use wildgate_payload::{Record, Request};
 pub use wildgate_producer::{

@@ -7,12 +7,12 @@ use tokio::sync::SetOnce;
 use crate::Receipt;
 
 #[derive(Clone)]
-pub struct PendingReceipt(Arc<SetOnce<Option<Receipt>>>);
+pub struct SharedReceipt(Arc<SetOnce<Option<Receipt>>>);
 
 /// Dropping it ends the wait without a receipt.
-pub struct ReceiptSender(PendingReceipt);
+pub struct ReceiptSender(SharedReceipt);
 
-impl PendingReceipt {
+impl SharedReceipt {
     pub fn create_channel() -> (ReceiptSender, Self) {
         let receipt = Self(Arc::default());
         (ReceiptSender(receipt.clone()), receipt)

@@ -78,7 +78,7 @@ pub struct NetworkSnapshot {
 }
 
 /// A running network. Dropping the handle stops it in the background.
-pub struct Network {
+pub struct LaunchedNetwork {
     supervisor: Child,
     input: ChildStdin,
     output: BufReader<ChildStdout>,
@@ -90,7 +90,7 @@ pub struct Network {
     _temporary_dir: Option<TemporaryDataDir>,
 }
 
-impl Network {
+impl LaunchedNetwork {
     /// Starts or resumes a network, and returns once it is ready. One machine of several is
     /// returned without waiting for the others.
     pub async fn start(options: LaunchOptions) -> Result<Self> {

@@ -1,6 +1,6 @@
 //! Describes and controls a Wildgate network: scenarios, faults, settings and the control API's types.
 //!
-//! [`Network::start`] spawns a supervisor, which binds every port, spawns one process per node and
+//! [`LaunchedNetwork::start`] spawns a supervisor, which binds every port, spawns one process per node and
 //! serves the control API. [`ControlClient`] calls that API.
 
 pub mod access;
@@ -36,7 +36,7 @@ pub use fault::{Disk, Effect, Fault, FaultFields, FaultId, FaultRecord, FaultTyp
 pub use finding::{Finding, FindingName, FindingSettings};
 pub use init::{InitOptions, InitSummary, init_network};
 pub use input::{FieldError, TimeSpan, parse_duration};
-pub use launcher::{LaunchOptions, Network, NetworkSnapshot, SUPERVISOR_COMMAND};
+pub use launcher::{LaunchOptions, LaunchedNetwork, NetworkSnapshot, SUPERVISOR_COMMAND};
 pub use lock::{StopScope, stop_network};
 pub use network_options::NetworkOptions;
 pub use scenario::{Scenario, TuningOverrides, generate_scenario_schema};

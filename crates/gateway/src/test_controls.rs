@@ -14,7 +14,7 @@ use wildgate_api::{
     RoundReceipt,
 };
 use wildgate_beacon::MAX_DRAW_COUNT;
-use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, PendingReceipt, WriteError};
+use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, SharedReceipt, WriteError};
 use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_payload::MAX_KEY_BYTES;
 use wildgate_types::{ForcedOutcome, Height, hash_parts};
@@ -47,7 +47,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>)
         .with_state(Arc::new(TestControls { gateway, forcing_lock: Mutex::new(()) }))
 }
 
-async fn wait_for_height(receipt: PendingReceipt) -> Result<Height, Problem> {
+async fn wait_for_height(receipt: SharedReceipt) -> Result<Height, Problem> {
     let receipt = tokio::time::timeout(RECEIPT_TIMEOUT, receipt.wait_for_receipt()).await.ok().flatten();
     receipt.map(|receipt| receipt.height).ok_or_else(|| {
         let detail = format!("the request was not committed within {RECEIPT_TIMEOUT:?} and may still be");

@@ -8,7 +8,7 @@ use std::collections::{HashMap, VecDeque};
 use axum::http::StatusCode;
 use futures::FutureExt;
 use wildgate_api::{Problem, ProblemCode, Receipt};
-use wildgate_client::{PendingReceipt, WriteError};
+use wildgate_client::{SharedReceipt, WriteError};
 use wildgate_types::Round;
 
 use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
@@ -21,8 +21,8 @@ pub(crate) enum Admission {
     /// A retry of a write that is saved.
     Saved(Receipt),
     /// A retry of a write that may not be saved yet.
-    Pending(PendingReceipt),
-    New(PendingReceipt),
+    Pending(SharedReceipt),
+    New(SharedReceipt),
 }
 
 impl Admission {
@@ -52,9 +52,9 @@ pub(crate) struct WriteTable {
     /// For the indexer, which then opens the index again.
     lookup_error: Option<IndexError>,
     /// The records' hash and the receipt of each keyed write in `unindexed`.
-    by_key: HashMap<ShortHash, (ShortHash, PendingReceipt)>,
+    by_key: HashMap<ShortHash, (ShortHash, SharedReceipt)>,
     /// In the order of the client's queue, which is the order of the receipts.
-    unindexed: VecDeque<(NewWrite, PendingReceipt)>,
+    unindexed: VecDeque<(NewWrite, SharedReceipt)>,
 }
 
 impl WriteTable {
@@ -71,7 +71,7 @@ impl WriteTable {
         &mut self,
         write: NewWrite,
         key: Option<&str>,
-        enqueue: impl FnOnce() -> Result<PendingReceipt, Problem>,
+        enqueue: impl FnOnce() -> Result<SharedReceipt, Problem>,
     ) -> Result<Admission, Problem> {
         if let Some(identity) = write.identity
             && let Some((records_hash, admission)) = self.find_write(identity.key_hash)?
@@ -184,7 +184,7 @@ mod tests {
     const RECEIPT: Receipt = Receipt { first_position: Position(8), record_count: 1, height: Height(2) };
 
     /// The status that a write gets at once; 202 stands for a pending receipt.
-    fn admit_write(table: &mut WriteTable, key: &str, record: &str, queued: Option<PendingReceipt>) -> u16 {
+    fn admit_write(table: &mut WriteTable, key: &str, record: &str, queued: Option<SharedReceipt>) -> u16 {
         let identity = RequestIdentity {
             key_hash: ShortHash::hash_key(key),
             records_hash: ShortHash::hash_records([wildgate_types::merkle::hash_leaf(record.as_bytes())]),
@@ -207,7 +207,7 @@ mod tests {
             (WriteTable::default(), KeyIndex::open(&directory.path().join("index")).unwrap());
         table.set_index(Some(index.clone()));
         assert_eq!(admit_write(&mut table, "a", "1", None), 429);
-        let (reply, receiver) = PendingReceipt::create_channel();
+        let (reply, receiver) = SharedReceipt::create_channel();
         assert_eq!(admit_write(&mut table, "a", "1", Some(receiver)), 202);
         let retry_write =
             |table: &mut WriteTable| ["1", "2"].map(|record| admit_write(table, "a", record, None));

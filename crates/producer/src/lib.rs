@@ -4,7 +4,7 @@
 //! A driver appends requests to a [`WriteQueue`] and passes inputs to the `handle_*` methods of a [`Producer`].
 //! After each input, after a request that [`WriteQueue::push_request`] reports as relevant, and at
 //! [`Producer::get_next_deadline`], it calls [`Producer::handle_timer`] and [`Producer::poll_output`], and
-//! applies the [`Output`].
+//! applies the [`ProducerOutput`].
 //!
 //! `Reply` is the driver's handle for one request. It is returned with the request's [`Receipt`].
 
@@ -26,7 +26,7 @@ mod stream;
 pub use draw_gate::MAX_ROUND_ADVANCE;
 pub use forcing::MAX_PENDING_OUTCOME_BYTES;
 pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
-pub use producer::{Output, Producer, ProducerConfig};
+pub use producer::{Producer, ProducerConfig, ProducerOutput};
 pub use queue::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, WriteQueue};
 pub use sealing::{SealJob, SealedWrites};
 pub use stream::{HeaderSigner, ProducerPhase};

@@ -59,7 +59,7 @@ struct Attachment<Reply> {
 }
 
 /// `events` must be delivered before `receipts`, so that a read after a receipt sees the record.
-pub struct Output<Reply> {
+pub struct ProducerOutput<Reply> {
     pub events: Vec<ChainEvent>,
     pub receipts: Vec<(Reply, Receipt)>,
     pub messages: Vec<Envelope>,
@@ -69,7 +69,7 @@ pub struct Output<Reply> {
     pub former_leaders: Vec<ValidatorIndex>,
 }
 
-impl<Reply> Default for Output<Reply> {
+impl<Reply> Default for ProducerOutput<Reply> {
     fn default() -> Self {
         Self {
             events: Vec::new(),
@@ -127,7 +127,7 @@ pub struct Producer<Reply> {
     /// The batches sent since the last commit of one, or since the last view change.
     unanswered_batch_count: u32,
     counters: ClientCounters,
-    output: Output<Reply>,
+    output: ProducerOutput<Reply>,
 }
 
 impl<Reply> Producer<Reply> {
@@ -168,14 +168,14 @@ impl<Reply> Producer<Reply> {
             resend_start: now.elapsed,
             resend_delay: MIN_RESEND_DELAY,
             counters: ClientCounters::default(),
-            output: Output::default(),
+            output: ProducerOutput::default(),
         };
         state.follow_leader(now);
         state
     }
 
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
-    pub fn poll_output(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> Output<Reply> {
+    pub fn poll_output(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> ProducerOutput<Reply> {
         // Another writer may already have done what an empty batch would.
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
             self.verify_deferred_report(now);

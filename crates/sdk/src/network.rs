@@ -20,7 +20,7 @@ pub struct Network {
     data_dir: Option<PathBuf>,
     descriptor: NetworkDescriptor,
     executable: PathBuf,
-    started: Option<wildgate_control::Network>,
+    started: Option<wildgate_control::LaunchedNetwork>,
 }
 
 fn read_variable(name: &str) -> Option<String> {
@@ -60,7 +60,7 @@ impl Network {
     /// The default for `options.executable` is `WILDGATE_BINARY`, or else `wildgate` on `PATH`.
     pub async fn launch(mut options: LaunchOptions) -> Result<Self, Error> {
         let executable = options.executable.get_or_insert_with(get_default_executable).clone();
-        let started = wildgate_control::Network::start(options).await?;
+        let started = wildgate_control::LaunchedNetwork::start(options).await?;
         let attached = Self::attach(started.get_data_dir())?;
         Ok(Self { executable, started: Some(started), ..attached })
     }

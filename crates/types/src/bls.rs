@@ -82,7 +82,7 @@ pub(crate) fn decode_key(key: &BlsPublicKey) -> Result<min_sig::PublicKey, Genes
 }
 
 /// The validators' public keys, with their sum.
-pub(crate) struct KeySet {
+pub(crate) struct BlsKeySet {
     keys: Vec<min_sig::PublicKey>,
     total: Option<min_sig::AggregatePublicKey>,
 }
@@ -91,7 +91,7 @@ fn add_keys(keys: &[min_sig::PublicKey]) -> Option<min_sig::AggregatePublicKey> 
     (!keys.is_empty()).then(|| keys.add())
 }
 
-impl KeySet {
+impl BlsKeySet {
     pub fn new(keys: Vec<min_sig::PublicKey>) -> Self {
         Self { total: add_keys(&keys), keys }
     }

@@ -15,7 +15,7 @@ const BN254_POSSESSION_DST: &[u8] = b"wildgate/v2/bn254-possession";
 /// Holds a validator's voting key.
 pub enum VoteSigner {
     Bls12(BlsSigner),
-    Bn254(bn254::SecretKey),
+    Bn254(bn254::SigningKey),
 }
 
 impl VoteSigner {
@@ -23,7 +23,7 @@ impl VoteSigner {
     pub fn new(version: FormatVersion, secret_key: &SecretKey) -> Option<Self> {
         match version {
             FormatVersion::V1 => BlsSigner::new(secret_key).map(Self::Bls12),
-            FormatVersion::V2 => bn254::SecretKey::decode_bytes(&secret_key.0).map(Self::Bn254),
+            FormatVersion::V2 => bn254::SigningKey::decode_bytes(&secret_key.0).map(Self::Bn254),
         }
     }
 
@@ -52,7 +52,7 @@ impl ShareSigner for VoteSigner {
 }
 
 enum KeySet {
-    Bls12(bls::KeySet),
+    Bls12(bls::BlsKeySet),
     Bn254(bn254::KeySet),
 }
 
@@ -66,7 +66,7 @@ impl VotingKeys {
         let encodings = genesis.validators.iter().map(|validator| &validator.voting_key);
         let keys = match genesis.parse_format_version()? {
             FormatVersion::V1 => {
-                KeySet::Bls12(bls::KeySet::new(encodings.map(bls::decode_key).collect::<Result<_, _>>()?))
+                KeySet::Bls12(bls::BlsKeySet::new(encodings.map(bls::decode_key).collect::<Result<_, _>>()?))
             }
             FormatVersion::V2 => {
                 let keys = bn254::PublicKey::decode_keys(encodings.map(|key| &key.0)).map_err(|index| {

@@ -9,7 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_run};
-use wildgate_control::{ConfirmedBlock, DataDir, LaunchOptions, Network, NetworkSnapshot, StopSignals};
+use wildgate_control::{
+    ConfirmedBlock, DataDir, LaunchOptions, LaunchedNetwork, NetworkSnapshot, StopSignals,
+};
 use wildgate_findings::ObservedRun;
 use wildgate_node::{get_unix_time_ms, raise_descriptor_limit, read_observations};
 use wildgate_report::{CheckKind, RunReport, Verdict};
@@ -64,7 +66,7 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     let mut signals = StopSignals::new()?;
     let options = arguments.launch.create_options(arguments.data_dir.data_dir.clone());
     let mut network = tokio::select! {
-        result = Network::start(LaunchOptions { records_observations: true, ..options }) => result?,
+        result = LaunchedNetwork::start(LaunchOptions { records_observations: true, ..options }) => result?,
         stop = signals.receive_signal() => return Ok(convert_signal(stop.signal.as_raw()).into()),
     };
     let descriptor = network.get_descriptor();
@@ -80,7 +82,7 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
 
 async fn run_and_audit(
     arguments: &Arguments,
-    network: &mut Network,
+    network: &mut LaunchedNetwork,
     signals: &mut StopSignals,
 ) -> Result<u8> {
     // If the network has stopped already, the command's outcome says so.
@@ -123,7 +125,7 @@ async fn run_and_audit(
 
 /// Has a timeout from the first stop signal on, which it records in `stop_signal`.
 async fn audit_network(
-    network: &Network,
+    network: &LaunchedNetwork,
     mut run: ObservedRun,
     confirmed: Option<ConfirmedBlock>,
     signals: &mut StopSignals,

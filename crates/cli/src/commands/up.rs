@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use wildgate_control::{LaunchOptions, Network, NetworkDescriptor, StopSignals};
+use wildgate_control::{LaunchOptions, LaunchedNetwork, NetworkDescriptor, StopSignals};
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::output::OutputArguments;
@@ -44,7 +44,7 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     let data_dir = (!temporary).then(|| data_dir.get_path().into());
     let options = LaunchOptions { host, ..launch.create_options(data_dir) };
     let mut network = tokio::select! {
-        result = Network::start(options) => result?,
+        result = LaunchedNetwork::start(options) => result?,
         () = &mut wait_for_stop => anyhow::bail!("interrupted before the network was ready"),
     };
     let descriptor = network.get_descriptor().clone();

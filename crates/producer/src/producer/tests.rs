@@ -58,7 +58,7 @@ impl Fixture {
         fixture
     }
 
-    fn poll_output(&mut self) -> Output<()> {
+    fn poll_output(&mut self) -> ProducerOutput<()> {
         self.producer.poll_output(self.now, &mut self.queue)
     }
 
@@ -104,7 +104,7 @@ impl Fixture {
         }
     }
 
-    fn deliver_progress(&mut self, sender: u16, progress: Progress) -> Output<()> {
+    fn deliver_progress(&mut self, sender: u16, progress: Progress) -> ProducerOutput<()> {
         self.producer.handle_message(
             self.now,
             Peer::Validator(ValidatorIndex(sender)),
@@ -133,11 +133,11 @@ fn create_time(elapsed: Duration) -> Now {
     Now { elapsed, unix_ms: 0 }
 }
 
-fn list_message_kinds(output: &Output<()>) -> Vec<&'static str> {
+fn list_message_kinds(output: &ProducerOutput<()>) -> Vec<&'static str> {
     output.messages.iter().map(|envelope| (&envelope.message).into()).collect()
 }
 
-fn list_sent_batches(output: Output<()>) -> Vec<(Vec<Peer>, SignedBatchHeader)> {
+fn list_sent_batches(output: ProducerOutput<()>) -> Vec<(Vec<Peer>, SignedBatchHeader)> {
     let get_batch = |Envelope { recipients, message }| match message {
         Message::Batch(batch) => Some((recipients, batch.signed_header)),
         _ => None,
@@ -249,7 +249,7 @@ fn acknowledges_only_announced_batches() {
 }
 
 /// Appends an empty block, and delivers the leader's report of the commit that it causes.
-fn report_next_commit(fixture: &mut Fixture) -> Output<()> {
+fn report_next_commit(fixture: &mut Fixture) -> ProducerOutput<()> {
     fixture.append_block(Vec::new());
     let progress = fixture.build_progress(fixture.blocks.len() - 1);
     let leader = fixture.producer.get_status().leader.unwrap();
@@ -284,14 +284,14 @@ fn first_writers_verify_each_commit_at_once() {
 }
 
 impl Fixture {
-    fn commit_batches(&mut self, batches: Vec<SignedBatchHeader>) -> Output<()> {
+    fn commit_batches(&mut self, batches: Vec<SignedBatchHeader>) -> ProducerOutput<()> {
         self.append_block(batches);
         self.append_block(Vec::new());
         self.deliver_progress(0, self.build_progress(1))
     }
 
     /// Runs the seal jobs of `output`, and returns the headers that are then sent.
-    fn seal_batches(&mut self, output: Output<()>) -> Vec<SignedBatchHeader> {
+    fn seal_batches(&mut self, output: ProducerOutput<()>) -> Vec<SignedBatchHeader> {
         for job in output.seal_jobs {
             self.producer.handle_sealed_writes(
                 self.now,

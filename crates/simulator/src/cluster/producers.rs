@@ -10,7 +10,7 @@ use rand::Rng;
 use wildgate_consensus::{Follower, Input};
 use wildgate_payload::{Record, Request, SealedPayload};
 use wildgate_producer::{
-    ChainEvent, Commit, HeaderSigner, Output, Producer, ProducerConfig, Receipt, SealJob, WriteQueue,
+    ChainEvent, Commit, HeaderSigner, Producer, ProducerConfig, ProducerOutput, Receipt, SealJob, WriteQueue,
 };
 use wildgate_types::{
     Blob, ByteArray, Committee, Digest, Height, Peer, ProducerId, Round, ShardSet, compute_shard_size,
@@ -208,8 +208,8 @@ impl Cluster {
         }
     }
 
-    fn apply_producer_output(&mut self, index: usize, output: Output<Duration>) {
-        let Output { events, receipts, messages, seal_jobs, .. } = output;
+    fn apply_producer_output(&mut self, index: usize, output: ProducerOutput<Duration>) {
+        let ProducerOutput { events, receipts, messages, seal_jobs, .. } = output;
         let (endpoint, http_thread) = (self.get_producer_endpoint(index), self.get_http_thread(index));
         for event in events {
             if let ChainEvent::Committed(commit) = event {
