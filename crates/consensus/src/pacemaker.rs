@@ -154,10 +154,9 @@ impl Pacemaker {
             let start_time = progress.start_time + work.get_view_credit();
             let backlog_start_time = start_time + timing.scale_base_timeout(VIEW_START_FACTOR);
             let commit_time = work.get_deadline(backlog_start_time, timing.scale_base_timeout(WORK_FACTOR));
-            let allowance = timing.get_load_allowance();
-            add_deadline(commit_time.map(|time| time + allowance), TimeoutCause::WorkDeadline);
+            add_deadline(commit_time, TimeoutCause::WorkDeadline);
             add_deadline(
-                self.get_next_proposal_deadline(context, work, start_time).map(|time| time + allowance),
+                self.get_next_proposal_deadline(context, work, start_time),
                 TimeoutCause::NoProposal,
             );
             add_deadline(self.get_censorship_time(context, work), TimeoutCause::Censorship);

@@ -77,8 +77,6 @@ const MIN_PAYLOAD_BYTES_PER_S: f64 = 10e6;
 /// The least block interval, in the validator's median delays from a proposal's arrival to its vote. That delay
 /// is about a third of a round on a shared machine, so the network leaves part of its cores unused.
 const VOTE_DELAY_FACTOR: f64 = 7.0;
-/// The deadlines for work grow by this multiple of the time that the validator's own last vote was late.
-const LATE_VOTE_FACTOR: f64 = 2.0;
 const VOTE_DELAY_SAMPLE_COUNT: usize = 15;
 /// The least base timeout, in network round trips. A block takes one, but TCP's slow start needs several more
 /// to bring a batch to a new leader.
@@ -130,7 +128,6 @@ pub(crate) struct Timing {
     step: u32,
     block_interval: Duration,
     base_timeout: Duration,
-    load_allowance: Duration,
 }
 
 impl Timing {
@@ -152,7 +149,6 @@ impl Timing {
             step: 0,
             block_interval: min_block_interval,
             base_timeout: timeout,
-            load_allowance: Duration::ZERO,
         }
     }
 
@@ -178,11 +174,6 @@ impl Timing {
         self.base_timeout.mul_f64(factor)
     }
 
-    /// The extra time that the leader gets because this machine was busy during the last round of its view.
-    pub fn get_load_allowance(&self) -> Duration {
-        self.load_allowance
-    }
-
     /// Whether the peers are on this machine, where a small backlog takes no time to transfer.
     pub fn is_network_local(&self) -> bool {
         self.round_trip <= MAX_LOOPBACK_ROUND_TRIP
@@ -200,8 +191,6 @@ impl Timing {
         let (_, median, _) = delays.select_nth_unstable(VOTE_DELAY_SAMPLE_COUNT / 2);
         self.block_interval =
             self.min_block_interval.max(median.mul_f64(VOTE_DELAY_FACTOR).min(MAX_MEASURED_TIMEOUT));
-        let late_time = delay.saturating_sub(self.block_interval.div_f64(VOTE_DELAY_FACTOR));
-        self.load_allowance = late_time.mul_f64(LATE_VOTE_FACTOR).min(MAX_MEASURED_TIMEOUT);
         self.update_base_timeout();
     }
 
@@ -225,7 +214,6 @@ impl Timing {
         }
         self.backoff.timeout = self.compute_backoff(0);
         self.backoff.height = self.committed_height;
-        self.load_allowance = Duration::ZERO;
         self.record_step(0);
         if view.attempt == 0 {
             return;
