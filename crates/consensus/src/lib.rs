@@ -46,4 +46,3 @@ pub use follower::{FollowError, Follower};
 pub use interface::*;
 pub use replica::Replica;
 pub use schedule::{Schedule, get_schedule_seed};
-pub use timing::compute_transfer_time;

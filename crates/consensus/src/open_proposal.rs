@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wildgate_types::{
     Block, Message, Proposal, QuorumCertificate, ShardSet, TimeoutCertificate, ValidatorIndex, Verified,
-    Vote, VoteData,
+    Vote, VoteData, compute_transfer_time,
 };
 
 use crate::collector::ShareCollector;
@@ -14,7 +14,6 @@ use crate::effects::{Effects, Unsynced};
 use crate::timers::Timer;
 use crate::timing::{
     BURST_BLOCK_COUNT, MAX_PROPOSAL_RESEND_INTERVAL, MIN_PROPOSAL_RESEND_INTERVAL, REFUSAL_FACTOR,
-    compute_transfer_time,
 };
 
 /// These receive each proposal first, as they relay the view's timeouts and lead next.

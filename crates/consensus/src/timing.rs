@@ -1,4 +1,4 @@
-//! The timing policy: every multiplier and assumed bandwidth, the block interval, and the base timeout.
+//! The timing policy: every multiplier, the block interval, and the base timeout.
 //!
 //! Nothing here affects safety. No input is a quantity that a leader controls: the block interval follows the
 //! validator's own delay, and the backoff the views that failed. `docs/protocol.md` has the table of timers.
@@ -71,9 +71,6 @@ pub(crate) const RESTART_GRACE_PERIOD: Duration = Duration::from_millis(300);
 /// At a launch the peers are connected already, but do not all start at the same moment.
 pub(crate) const LAUNCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
 
-/// The lowest payload rate that is expected of a connection.
-const MIN_PAYLOAD_BYTES_PER_S: f64 = 10e6;
-
 /// The least block interval, in the validator's median delays from a proposal's arrival to its vote. That delay
 /// is about a third of a round on a shared machine, so the network leaves part of its cores unused.
 const VOTE_DELAY_FACTOR: f64 = 7.0;
@@ -101,11 +98,6 @@ const MAX_SLOW_NETWORK_TIMEOUT: Duration = Duration::from_secs(12);
 const BACKOFF_DECAY_PER_BLOCK: f64 = 0.917;
 /// but for this many per view once a view of the epoch has failed. On an overloaded machine each view commits a few before it fails.
 const BACKOFF_HOLD_BLOCK_COUNT: u64 = 8;
-
-/// The time that `payload_bytes` may take on one connection.
-pub fn compute_transfer_time(payload_bytes: usize) -> Duration {
-    Duration::from_secs_f64(payload_bytes as f64 / MIN_PAYLOAD_BYTES_PER_S)
-}
 
 /// A lower bound of the base timeout that rises with failed views and halves with progress.
 struct Backoff {

@@ -4,11 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wildgate_types::limits::MAX_BATCH_PAYLOAD_BYTES;
-use wildgate_types::{Announcement, BatchNumber, ProducerId};
+use wildgate_types::{Announcement, BatchNumber, ProducerId, compute_transfer_time};
 
 use crate::batch_pool::MAX_PENDING_BATCH_COUNT;
 use crate::chain::ChainState;
-use crate::timing::compute_transfer_time;
 
 /// A smaller backlog delays a view's first proposal by less than that deadline's own slack.
 const MIN_BULK_PAYLOAD_BYTES: usize = 1 << 20;

@@ -12,6 +12,7 @@ use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
     BatchHeader, BeaconEntry, Block, CommittedSegment, Committee, Digest, Evidence, Height, Message,
     OperatorIndex, Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
+    compute_transfer_time,
 };
 
 use crate::clock::HeaderClock;
@@ -32,8 +33,8 @@ use crate::{
 /// The transport drops messages silently, so batches that stay uncommitted are sent again.
 const MIN_RESEND_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(4);
-/// Extends those delays, because a second copy of a large backlog would only queue behind the first.
-const MIN_PAYLOAD_BYTES_PER_MS: usize = 4_000;
+/// Extends those delays by this many transfer times, because a second copy of a large backlog would only queue behind the first.
+const RESEND_TRANSFER_FACTOR: f64 = 2.5;
 /// The beacon entries that wait for a batch; each batch carries one.
 const MAX_WAITING_ENTRY_COUNT: usize = 8;
 
@@ -582,8 +583,8 @@ impl<Reply> Producer<Reply> {
     }
 
     fn compute_resend_time(&self) -> Duration {
-        let transfer_ms = self.stream.sum_in_flight_bytes() / MIN_PAYLOAD_BYTES_PER_MS;
-        self.resend_start + self.resend_delay + Duration::from_millis(transfer_ms as u64)
+        let transfer_time = compute_transfer_time(self.stream.sum_in_flight_bytes());
+        self.resend_start + self.resend_delay + transfer_time.mul_f64(RESEND_TRANSFER_FACTOR)
     }
 
     /// When `handle_timer` or `poll_output` has work to do.

@@ -22,7 +22,9 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::{Instant, timeout_at};
 use wildgate_storage::LogReader;
 use wildgate_transport::Transport;
-use wildgate_types::{Blob, Block, BlockData, Committee, Height, Message, Peer, Shard, ValidatorIndex};
+use wildgate_types::{
+    Blob, Block, BlockData, Committee, Height, Message, Peer, Shard, ValidatorIndex, compute_transfer_time,
+};
 
 use self::collector::ShardCollector;
 pub use self::copies::CopyFetcher;
@@ -44,7 +46,6 @@ const VALIDATOR_PIPELINE_BYTES: usize = 1 << 20;
 const RESPONSE_TIMEOUT: Duration = Duration::from_millis(120);
 /// A larger committee sends more responses per group, so it gets a multiple of `RESPONSE_TIMEOUT`.
 const VALIDATORS_PER_TIMEOUT: usize = 200;
-const TRANSFER_BYTES_PER_MS: usize = 20_000;
 /// The first pause after every validator was asked. A block that was just committed needs a short one.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -211,7 +212,8 @@ impl GroupFetch {
             state.routes.insert(request_id, ResponseRoute { senders: BTreeSet::new(), channel });
             request_id
         };
-        let transfer_ms = sum_payload_bytes(&blocks) / TRANSFER_BYTES_PER_MS;
+        // The shards arrive on many connections.
+        let transfer_time = compute_transfer_time(sum_payload_bytes(&blocks)) / 2;
         let timeout_factor = shared.committee.get_validator_count().div_ceil(VALIDATORS_PER_TIMEOUT) as u32;
         Self {
             collector: ShardCollector::new(shared.committee.clone(), blocks),
@@ -220,7 +222,7 @@ impl GroupFetch {
             responses,
             asked: BTreeSet::new(),
             awaited: BTreeMap::new(),
-            response_timeout: RESPONSE_TIMEOUT * timeout_factor + Duration::from_millis(transfer_ms as u64),
+            response_timeout: RESPONSE_TIMEOUT * timeout_factor + transfer_time,
             spare_count: 0,
         }
     }

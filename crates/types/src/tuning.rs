@@ -23,3 +23,9 @@ impl Tuning {
         Self { block_interval: block_interval.max(MIN_BLOCK_INTERVAL) }
     }
 }
+
+/// The time that `payload_bytes` may take on one connection. Every timeout that depends on a size assumes this rate.
+pub fn compute_transfer_time(payload_bytes: usize) -> Duration {
+    const MIN_PAYLOAD_BYTES_PER_S: f64 = 10e6;
+    Duration::from_secs_f64(payload_bytes as f64 / MIN_PAYLOAD_BYTES_PER_S)
+}
