@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -29,7 +29,8 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// Added to `MAX_BACKOFF` between validators, until there is a message for the peer. One that restarts has a
 /// message for every other.
 const IDLE_BACKOFF: Duration = Duration::from_secs(30);
-/// Between validators, if the peer's machine answers but its process is down. That process dials when it is back.
+/// A peer whose machine answers but whose process is stopped is redialed within this share of its outage so far.
+const STOPPED_PEER_BACKOFF_DIVISOR: u32 = 8;
 const MAX_STOPPED_PEER_BACKOFF: Duration = Duration::from_secs(2);
 /// A leader without an operator's values costs nothing, as producers submit them too.
 const MAX_OPERATOR_BACKOFF: Duration = Duration::from_secs(4);
@@ -115,9 +116,12 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
     let link = &endpoint.links[peer];
     let Some(address) = &link.address else { return };
     let is_validator = matches!(endpoint.credentials.identity, Peer::Validator(_));
+    let start_time = Instant::now();
     let get_max_backoff = |error: &ConnectionError| match (endpoint.credentials.identity, peer) {
         (Peer::Operator(_), Peer::Validator(_)) => MAX_OPERATOR_BACKOFF,
-        (Peer::Validator(_), _) if error.is_closed_by_peer() => MAX_STOPPED_PEER_BACKOFF,
+        _ if error.is_closed_by_peer() => {
+            (start_time.elapsed() / STOPPED_PEER_BACKOFF_DIVISOR).clamp(MAX_BACKOFF, MAX_STOPPED_PEER_BACKOFF)
+        }
         _ => MAX_BACKOFF,
     };
     // A connection that was just lost is not redialed at once, or a peer that accepts and then
