@@ -51,13 +51,13 @@ impl ShareSigner for VoteSigner {
     }
 }
 
-enum KeySet {
+enum VotingKeySet {
     Bls12(bls::BlsKeySet),
     Bn254(bn254::KeySet),
 }
 
 pub(crate) struct VotingKeys {
-    keys: KeySet,
+    keys: VotingKeySet,
     validator_count: usize,
 }
 
@@ -65,14 +65,14 @@ impl VotingKeys {
     pub fn new(genesis: &Genesis) -> Result<Self, GenesisError> {
         let encodings = genesis.validators.iter().map(|validator| &validator.voting_key);
         let keys = match genesis.parse_format_version()? {
-            FormatVersion::V1 => {
-                KeySet::Bls12(bls::BlsKeySet::new(encodings.map(bls::decode_key).collect::<Result<_, _>>()?))
-            }
+            FormatVersion::V1 => VotingKeySet::Bls12(bls::BlsKeySet::new(
+                encodings.map(bls::decode_key).collect::<Result<_, _>>()?,
+            )),
             FormatVersion::V2 => {
                 let keys = bn254::PublicKey::decode_keys(encodings.map(|key| &key.0)).map_err(|index| {
                     GenesisError::MalformedKey(genesis.validators[index].voting_key.to_string())
                 })?;
-                KeySet::Bn254(bn254::KeySet::new(keys))
+                VotingKeySet::Bn254(bn254::KeySet::new(keys))
             }
         };
         Ok(Self { keys, validator_count: genesis.validators.len() })
@@ -80,8 +80,8 @@ impl VotingKeys {
 
     pub fn aggregate_shares(&self, shares: &[BlsSignature]) -> Option<BlsSignature> {
         match self.keys {
-            KeySet::Bls12(_) => bls::aggregate_shares(shares),
-            KeySet::Bn254(_) => {
+            VotingKeySet::Bls12(_) => bls::aggregate_shares(shares),
+            VotingKeySet::Bn254(_) => {
                 let aggregate = bn254::Signature::aggregate_shares(shares.iter().map(|share| &share.0))?;
                 Some(ByteArray(aggregate.encode_bytes()))
             }
@@ -94,12 +94,12 @@ impl VotingKeys {
             return false;
         }
         match &self.keys {
-            KeySet::Bls12(keys) => claims.iter().all(|claim| {
+            VotingKeySet::Bls12(keys) => claims.iter().all(|claim| {
                 let verify_with_key =
                     |key| bls::verify_pairing(&key, &claim.message.0, BLS12_VOTE_DST, claim.signature);
                 keys.sum_keys(claim.signers).is_some_and(verify_with_key)
             }),
-            KeySet::Bn254(keys) => {
+            VotingKeySet::Bn254(keys) => {
                 let statements: Option<Vec<_>> =
                     claims.iter().map(|claim| decode_claim(keys, claim)).collect();
                 statements.is_some_and(|statements| bn254::verify_statements(&statements, BN254_VOTE_DST))
