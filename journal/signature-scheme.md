@@ -1,5 +1,7 @@
 # The validators' signature scheme
 
+`vote-scheme.md` supersedes this decision for format version 2.
+
 ## Problem
 
 Votes and timeouts are BLS signatures in G1, aggregated into a 61-byte certificate. That choice rested on a

@@ -39,6 +39,7 @@ queues for one again. The checkers still see each output when it is produced.
 | Gateway, per record | 14 | 0.3 cores at 20,000 records/s. The split into 6, 3 and 5 is a guess. |
 | Disk operations per fsync | 2.7 | A round takes 90 ms at 3,000 operations a second |
 
+The table in the code has since taken the signature, pairing and aggregation costs of `vote-scheme.md`.
 The costs were set once, before the first run, and not adjusted. The CPU time per block is thus an input, and the
 latencies are predictions.
 
