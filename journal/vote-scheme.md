@@ -74,7 +74,8 @@ and the IFMA runs drew the highest shares. On one core, where CPU time decides, 
 | Ed25519, checkpoints with IFMA | 8.9 5.6\*; 6.0 10.3; 10.5 4.8\* | 7.5 |
 
 The starred runs failed a check of `bench`, whose text was not kept. In nine more runs of the slow schemes, all four failures were
-a draw that was still pending when `bench` checked it, and every record was saved. All but the fastest run had 14 or more
+a draw that was still pending when `bench` checked it, which `79c2feb` has since made it wait for, and every record was saved.
+All but the fastest run had 14 or more
 timeout certificates, and those raise the cost of a block: with that commit's timers, one core is overloaded under any scheme.
 
 ## Decision
