@@ -1,0 +1,74 @@
+# Journal
+
+One file per design decision: the problem, each option with its numbers, and what failed. An entry describes the code and the
+machines of its time. The [docs](../README.md#documentation) describe the present product, and have the current figures.
+
+## Consensus
+
+- [locks-and-backoff](locks-and-backoff.md): When a certificate locks, why the backoff has no bound, and each peer's budget of work
+- [adapted-adversary](adapted-adversary.md): Attacks on the liveness rules, and what they found
+- [consensus-trade-offs](consensus-trade-offs.md): What relays, fast skip, the work deadline, the epoch length and the block rate each gain
+- [pacemaker-timers](pacemaker-timers.md): The first timers, and the cost of a view change
+- [view-change-cost](view-change-cost.md): Taking pairing checks out of a change of leader
+- [timers-across-machines](timers-across-machines.md): Timers that follow the round trip time
+- [batch-pacing](batch-pacing.md): When the producer seals a batch
+
+## The cost of a block
+
+- [baseline](baseline.md): The first commit that ran the whole job, and its figures
+- [certificate-cost](certificate-cost.md): Ways to avoid a pairing check per validator and block
+- [signature-scheme](signature-scheme.md): The comparison of signature schemes that chose BLS
+- [fsync-method](fsync-method.md): How a vote is made durable
+- [allocator](allocator.md): The allocator and the release profile
+- [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
+
+## Storage and recovery
+
+- [erasure-or-replication](erasure-or-replication.md): Erasure coding against full replication, and the number of data shards
+- [erasure-engine](erasure-engine.md): The erasure coder's memory and speed
+- [validator-recovery](validator-recovery.md): Repair and reads beside voting
+- [long-runs](long-runs.md): Latency and memory over 30 minutes under `chaos`
+
+## Beacon and draws
+
+- [beacon-operators](beacon-operators.md): Stateless operators, and a pool that verifies late
+- [leader-grinding](leader-grinding.md): What a grinding leader gains under format version 1
+- [time-from-the-writers](time-from-the-writers.md): Why format version 2 takes the chain's time from batch headers
+- [on-demand-and-forced-draws](on-demand-and-forced-draws.md): Fast, repeatable and staged draws for tests
+
+## Gateway and HTTP
+
+- [gateway-receipt-path](gateway-receipt-path.md): What happens between a commit and its receipt
+- [gateway-throughput](gateway-throughput.md): Peak throughput, overload and single-record requests
+- [idempotency-index](idempotency-index.md): Keeping millions of idempotency keys
+- [many-gateways](many-gateways.md): Why 60 gateways saved nothing, and each writer's share
+- [http-serving](http-serving.md): The HTTP server, its pages and its streams
+- [bounded-readers](bounded-readers.md): Bounding the memory and CPU time of readers
+- [filtered-reads](filtered-reads.md): The index for reads by `key` and `kind`
+
+## Processes and machines
+
+- [process-supervision](process-supervision.md): How processes start, and why they are certain to stop
+- [launch-time](launch-time.md): From launch to the first saved record
+- [network-identity](network-identity.md): How a command reaches its own network and no other
+- [fault-limits](fault-limits.md): Keeping accepted faults within what the network tolerates
+- [multi-machine-control](multi-machine-control.md): Controlling one network on several machines
+- [thousand-validators](thousand-validators.md): 1,000 validators on 100 machines
+
+## Testing an app
+
+- [request-faults-and-findings](request-faults-and-findings.md): Faults that select requests, and findings about the app
+- [second-game](second-game.md): Two more games, written from the docs alone, against `app-hostile`
+- [run-exit-code](run-exit-code.md): The exit code of an inconclusive run
+- [report-chart](report-chart.md): One server-side chart for the dashboard and the report
+- [sdk-design](sdk-design.md): Bulk writes, 64-bit integers, retries and process lifetime in the SDKs
+- [build-time](build-time.md): The time of a build from source, and the packages
+
+## Checking Wildgate
+
+- [simulator](simulator.md): The simulator, and the faults that it found
+- [simulator-cpu-model](simulator-cpu-model.md): The simulator's CPU model against real runs
+- [history-check](history-check.md): Checking a recorded history with independent code
+- [audit-and-export-format](audit-and-export-format.md): What an export is, and what the audit reads
+- [bench-design](bench-design.md): How `bench` generates and checks load
+- [fuzzing-and-review](fuzzing-and-review.md): Fuzzing the decoders, and what reading found instead
