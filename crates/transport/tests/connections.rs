@@ -12,7 +12,7 @@ use wildgate_node::{AddressBook, Delay, NodeAddresses, NodeFaults};
 use wildgate_transport::{AsyncPoller, EventReceiver, Transport, TransportEvent};
 use wildgate_types::{
     ByteArray, Committee, Height, Message, NodeKeys, OperatorIndex, Parameters, Peer, ProducerId, Shard,
-    ValidatorIndex, generate_genesis,
+    ValidatorIndex, encode_value, generate_genesis,
 };
 
 const SEED: u64 = 7;
@@ -176,6 +176,24 @@ async fn a_peer_of_another_network_is_refused_with_both_network_ids() {
         assert!(error.contains(&committee.get_network_id().to_string()), "{error}");
     }
     assert!(!validator.transport.is_connected(PRODUCER));
+}
+
+/// Version 1 encodes proposals without writer tags, and its nodes can hold the same network id.
+#[tokio::test]
+async fn a_peer_with_wire_version_1_is_refused_with_both_versions() {
+    let network = Network::new();
+    let listener = network.listeners[0].try_clone().unwrap();
+    listener.set_nonblocking(true).unwrap();
+    let listener = tokio::net::TcpListener::from_std(listener).unwrap();
+    let mut preamble = encode_value(&(*b"wildgate", 1u16, network.committee.get_network_id(), FIRST));
+    preamble.resize(48, 0);
+
+    let mut producer = network.start_node(PRODUCER);
+    let (mut stream, _) = listener.accept().await.unwrap();
+    stream.write_all(&preamble).await.unwrap();
+    producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
+    let error = producer.transport.get_dial_error(FIRST).unwrap();
+    assert!(error.contains("the peer uses wire version 1; this node uses version 2"), "{error}");
 }
 
 #[tokio::test]
