@@ -45,6 +45,28 @@ mod tests {
     use super::*;
 
     #[test]
+    fn threads_inherit_the_batch_policy() {
+        /// Of `/proc/*/stat`, counted from the field after the name.
+        const POLICY_FIELD_INDEX: usize = 38;
+        let read_policy = || {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.rsplit_once(") ")
+                .unwrap()
+                .1
+                .split(' ')
+                .nth(POLICY_FIELD_INDEX)
+                .unwrap()
+                .parse::<i32>()
+                .unwrap()
+        };
+        let thread = std::thread::spawn(move || {
+            disable_wakeup_preemption();
+            std::thread::spawn(read_policy).join().unwrap()
+        });
+        assert_eq!(thread.join().unwrap(), libc::SCHED_BATCH);
+    }
+
+    #[test]
     fn only_the_calling_thread_is_lowered_and_only_once() {
         let get_value = || getpriority_process(None).unwrap();
         let initial_value = get_value();
