@@ -12,9 +12,9 @@ use wildgate_types::{Height, View};
 /// Until a view's first proposal. An honest leader's is usually the message that starts the view.
 pub(crate) const FIRST_PROPOSAL_FACTOR: f64 = 1.0;
 /// Between proposals while work is pending.
-pub(crate) const NEXT_PROPOSAL_FACTOR: f64 = 2.0;
+pub(crate) const NEXT_PROPOSAL_FACTOR: f64 = 2.5;
 /// The same after each of a view's first blocks, whose successors the block interval does not delay.
-pub(crate) const BURST_PROPOSAL_FACTOR: f64 = 1.35;
+pub(crate) const BURST_PROPOSAL_FACTOR: f64 = 1.6;
 /// From the sending of a batch to its commit.
 pub(crate) const WORK_FACTOR: f64 = 3.0;
 /// A validator that notices a deadline later than this was waiting for a core, and so probably was the leader.
@@ -75,6 +75,10 @@ pub(crate) const LAUNCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// is about a third of a round on a shared machine, so the network leaves part of its cores unused.
 const VOTE_DELAY_FACTOR: f64 = 7.0;
 const VOTE_DELAY_SAMPLE_COUNT: usize = 15;
+/// A longer block interval than this shows that cores are scarce. Rounds then vary more, and a spurious view
+/// change costs more, so the base timeout also gets this multiple of the excess.
+const AMPLE_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+const EXCESS_INTERVAL_FACTOR: f64 = 0.8;
 /// The least base timeout, in network round trips. A block takes one, but TCP's slow start needs several more
 /// to bring a batch to a new leader.
 const ROUND_TRIP_FACTOR: u32 = 3;
@@ -226,7 +230,10 @@ impl Timing {
 
     /// The base timeout without the backoff.
     fn get_measured_timeout(&self) -> Duration {
-        self.block_interval.max(MAX_MEASURED_TIMEOUT.min(self.round_trip * ROUND_TRIP_FACTOR))
+        let excess = self.block_interval.saturating_sub(AMPLE_BLOCK_INTERVAL);
+        let timeout = (self.block_interval + excess.mul_f64(EXCESS_INTERVAL_FACTOR))
+            .max(self.round_trip * ROUND_TRIP_FACTOR);
+        self.block_interval.max(timeout.min(MAX_MEASURED_TIMEOUT))
     }
 
     fn compute_backoff(&self, step: u32) -> Duration {

@@ -60,7 +60,8 @@ fn block_interval_follows_the_median_vote_delay() {
     assert_eq!(timing.get_block_interval(), INTERVAL);
     timing.record_vote_delay(INTERVAL);
     let expected = INTERVAL.mul_f64(VOTE_DELAY_FACTOR);
-    assert_eq!([timing.get_block_interval(), timing.get_base_timeout()], [expected; 2]);
+    assert_eq!(timing.get_block_interval(), expected);
+    assert!(timing.get_base_timeout() > expected * 3 / 2, "scarce cores need more slack");
     timing.record_vote_delay(HOUR);
     assert_eq!(timing.get_block_interval(), MAX_MEASURED_TIMEOUT);
     (0..8).for_each(|_| timing.record_vote_delay(Duration::ZERO));
