@@ -18,6 +18,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [baseline](baseline.md): The first commit that ran the whole job, and its figures
 - [certificate-cost](certificate-cost.md): Ways to avoid a pairing check per validator and block
 - [signature-scheme](signature-scheme.md): The comparison of signature schemes that chose BLS
+- [vote-scheme](vote-scheme.md): Votes on BN254, MACs for batches, and the trial of Ed25519 votes
+- [validator-hot-path](validator-hot-path.md): The voting thread, priorities and the fixed link address
 - [fsync-method](fsync-method.md): How a vote is made durable
 - [allocator](allocator.md): The allocator and the release profile
 - [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
