@@ -29,7 +29,7 @@ pub(crate) fn describe_behavior(behavior: Behavior) -> &'static str {
         Behavior::OmitBeacon => "Leaves beacon values out of its blocks.",
         Behavior::ForgeBeacon => "Proposes false beacon values.",
         Behavior::ForgeRecords => "Proposes invented, altered and replayed records.",
-        Behavior::LieToClients => "Gives false receipts, records and draws to clients that ask it directly.",
+        Behavior::LieToClients => "Reports false commits, and lies to clients that ask it directly.",
         Behavior::HideBlock => "Certifies a block that honest leaders lack, and reveals it to depose them.",
         Behavior::GrindSchedule => {
             "Chooses beacon values and paces its blocks so that a colluder leads next."
