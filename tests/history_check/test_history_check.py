@@ -6,7 +6,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -33,9 +33,9 @@ def record_small_network(directory: Path, beacon_mode: str) -> Path:
 
 @pytest.fixture(scope="module")
 def output_directories(tmp_path_factory: pytest.TempPathFactory) -> dict[str, Path]:
-    """Both beacon modes are recorded at once, because a recording mostly waits."""
+    """Records both beacon modes at once. Each has its own process, because one GIL cannot sustain both loads."""
     directories = [tmp_path_factory.mktemp(beacon_mode) for beacon_mode in BEACON_MODES]
-    with ThreadPoolExecutor() as executor:
+    with ProcessPoolExecutor(len(BEACON_MODES)) as executor:
         return dict(zip(BEACON_MODES, executor.map(record_small_network, directories, BEACON_MODES), strict=True))
 
 

@@ -46,6 +46,7 @@ class Writers:
         self.is_aborted = threading.Event()
         # A sample of the saved requests, for retries long after their receipts.
         self.saved_requests: list[Request] = []
+        self.sampled_request_ids: set[str] = set()
         # The latest creation_time among the saved requests, so that a duplicate does not count as progress.
         self.newest_saved_time = 0.0
         # The positions after the last record and the last draw that have a receipt.
@@ -107,8 +108,9 @@ class Writers:
             allow_late |= status in UNKNOWN_STATUSES and request.has_draw and not request.refusal_status
             if request.key is None or self.is_aborted.wait(RETRY_INTERVAL_S):
                 return
-        if status == 200 and request.key and request not in self.saved_requests:
+        if status == 200 and request.key and request.request_id not in self.sampled_request_ids:
             if request.request_id.endswith("0"):
+                self.sampled_request_ids.add(request.request_id)
                 self.saved_requests.append(request)
             self.newest_saved_time = max(self.newest_saved_time, request.creation_time)
 
