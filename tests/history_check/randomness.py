@@ -74,6 +74,7 @@ class BeaconLedger:
         self.decided_states: list[Any] = [MISSING]
         self.candidate: int | None = None
         self.clock_round = 0
+        self.clock_height = 0
         self.draw_batches: list[DrawBatch] = []
         self.uncovered_batches: list[DrawBatch] = []
 
@@ -88,8 +89,10 @@ class BeaconLedger:
         return self.candidate if self.candidate and self.is_timely(self.candidate, block) else None
 
     def select_round_by_writer_clocks(self, headers: list[Any]) -> int | None:
-        for header in headers:
-            self.clock_round = max(header["clock"]["round"], self.clock_round if self.is_on_demand else 0)
+        for clock in (header["clock"] for header in headers):
+            may_lower = not self.is_on_demand and clock["verified_height"] >= self.clock_height
+            if clock["round"] > self.clock_round or (may_lower and clock["round"] < self.clock_round):
+                self.clock_round, self.clock_height = clock["round"], len(self.decided_states)
         self.candidate = max([self.candidate or 0, *(other for other in self.rounds if other <= self.clock_round)])
         return self.candidate if self.candidate and abs(self.candidate - self.clock_round) <= 2 else None
 

@@ -1,8 +1,8 @@
 //! The beacon state at every height and the state of every draw, as functions of the committed chain alone.
 //!
 //! The state at height `h` is decided at block `h - beacon_lag`. The chain's clock is the round in the last
-//! batch header. The candidate is the highest committed round up to that clock, and never decreases. The
-//! state is the candidate's value, or missing if the two are more than `MAX_AGE_PERIOD_COUNT` rounds apart.
+//! batch header that is not stale. The candidate is the highest committed round up to that clock, and never
+//! decreases. The state is the candidate's value, or missing if the two are more than `MAX_AGE_PERIOD_COUNT` rounds apart.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +49,8 @@ pub struct BeaconLedger {
     rounds: Vec<CommittedRound>,
     last_entry_height: Option<Height>,
     clock_round: Round,
+    /// The height at which `clock_round` last changed.
+    clock_height: Height,
     /// The round that heights show unless it is too old.
     candidate: Option<Round>,
     /// The deciding heights at which the shown round changes, in ascending order.
@@ -66,6 +68,7 @@ impl BeaconLedger {
             rounds: Vec::new(),
             last_entry_height: None,
             clock_round: Round(0),
+            clock_height: Height(0),
             candidate: None,
             transitions: Vec::new(),
             cutoffs: DrawCutoffs::default(),
@@ -117,8 +120,13 @@ impl BeaconLedger {
     fn select_round_by_writer_clocks(&mut self, block: &Block) -> Option<Round> {
         for clock in block.list_headers().filter_map(|header| header.clock) {
             // A closed round stays closed, whereas a maximum of clock readings would keep one wrong reading for good.
-            let minimum = if self.parameters.is_on_demand() { self.clock_round } else { Round(0) };
-            self.clock_round = clock.round.max(minimum);
+            // Only a later reading corrects one, since a leader can hold a stopped writer's header for any time.
+            let is_correction = !self.parameters.is_on_demand()
+                && clock.round < self.clock_round
+                && clock.verified_height >= self.clock_height;
+            if clock.round > self.clock_round || is_correction {
+                (self.clock_round, self.clock_height) = (clock.round, self.height);
+            }
         }
         self.candidate =
             self.candidate.max(self.get_latest_round(self.clock_round).map(|latest| latest.round));
@@ -151,7 +159,7 @@ impl BeaconLedger {
         self.height.0 - entry_height.0 < self.parameters.beacon_lag.into()
     }
 
-    /// The round in the last batch header or, on demand, the highest closed round; 0 in format version 1.
+    /// The chain's clock: on demand the highest closed round, and 0 in format version 1.
     pub fn get_clock_round(&self) -> Round {
         self.clock_round
     }

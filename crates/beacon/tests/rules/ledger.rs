@@ -38,7 +38,7 @@ impl TestChain {
     }
 
     fn append_clock(&mut self, rounds: &[u64], clock_round: u64) -> Option<u64> {
-        self.append_block(rounds, [build_header(0, clock_round, 0)])
+        self.append_block(rounds, [build_header(0, clock_round, self.0.get_height().0)])
     }
 
     fn publish_round(&mut self, round: u64) {
@@ -73,6 +73,18 @@ fn a_leader_cannot_select_an_old_round_or_missing_with_its_time() {
     for (old_round, proposer_time_ms) in [(7, get_time_ms(7)), (99, get_time_ms(99)), (8, 0), (9, u64::MAX)] {
         chain.0.append_block(&Block { proposer_time_ms, ..build_block(&chain.0, &[old_round], Vec::new()) });
         assert_eq!(chain.append_block(&[], []), Some(100));
+    }
+}
+
+#[test]
+fn a_leader_cannot_select_an_old_round_or_missing_with_the_held_header_of_a_stopped_writer() {
+    for (clock_round, expected) in [(100, Some(100)), (200, None)] {
+        let mut chain = TestChain::new(BeaconMode::Periodic);
+        chain.append_clock(&[], 7);
+        assert_eq!(chain.append_clock(&[100], clock_round), expected);
+        for held_round in [7, 100] {
+            assert_eq!(chain.append_block(&[], [build_header(1, held_round, 1)]), expected);
+        }
     }
 }
 
@@ -237,11 +249,17 @@ proptest! {
         ),
     ) {
         let (mut chain, mut committed, mut candidate) = (TestChain::new(BeaconMode::Periodic), Vec::new(), None);
+        let mut clock_rounds = vec![0];
         for (height, &(ref rounds, (producer, round, distance))) in (1_u64..).zip(&blocks) {
             committed.extend(rounds.iter().copied());
-            candidate = candidate.max(committed.iter().copied().filter(|other| *other <= round).max());
+            let unseen_rounds = &clock_rounds[height.saturating_sub(distance) as usize..];
+            let previous_round = clock_rounds[height as usize - 1];
+            let is_stale = unseen_rounds.iter().any(|&other| other != previous_round);
+            let clock_round = if is_stale { round.max(previous_round) } else { round };
+            clock_rounds.push(clock_round);
+            candidate = candidate.max(committed.iter().copied().filter(|other| *other <= clock_round).max());
             let decided = chain.append_block(rounds, [build_draw_header(producer, round, height.saturating_sub(distance))]);
-            prop_assert_eq!(decided, candidate.filter(|shown: &u64| shown.abs_diff(round) <= 2));
+            prop_assert_eq!(decided, candidate.filter(|shown: &u64| shown.abs_diff(clock_round) <= 2));
         }
         chain.publish_round(1_000);
         for height in 1..=blocks.len() as u64 {
