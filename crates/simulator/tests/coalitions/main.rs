@@ -3,6 +3,7 @@
 mod arbitrary_messages;
 mod bounded_work;
 mod delays;
+mod forged_chain;
 mod forger;
 mod hidden_block;
 mod measurement;
