@@ -142,6 +142,8 @@ impl Proposer {
         for signer in open.collector.take_invalid_signers() {
             self.invalid_signers.insert(signer);
             effects.report_violation(signer, Violation::Share);
+            // The reserve may be needed now, and no further input may come.
+            effects.timers.set_timer(Timer::ShareReserve, context.now);
         }
         let Some(certificate) = certificate else { return false };
         self.open = None;

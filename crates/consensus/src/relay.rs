@@ -125,6 +125,8 @@ impl Relay {
         let aggregate = self.collector.build_aggregate(&context.committee, required_count);
         for signer in self.collector.take_invalid_signers() {
             effects.report_violation(signer, Violation::Share);
+            // The reserve may be needed now, and no further input may come.
+            effects.timers.set_timer(Timer::ShareReserve, context.now);
         }
         aggregate
     }

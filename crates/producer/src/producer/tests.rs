@@ -371,3 +371,59 @@ fn a_draw_is_covered_at_once_and_its_lag_blocks_get_a_deadline() {
         fixture.commit_batches(batches);
     }
 }
+
+/// Sends a batch of `payload_size` bytes, and returns the number of its recipients.
+fn send_payload(fixture: &mut Fixture, payload_size: usize) -> usize {
+    let sealed = seal_batch(&fixture.committee, &[]).unwrap();
+    let sealed = SealedPayload { payload: vec![0; payload_size].into(), ..sealed };
+    fixture.producer.send_batch(fixture.now, sealed, Vec::new(), BatchDraws::default());
+    list_sent_batches(fixture.poll_output()).remove(0).0.len()
+}
+
+/// The kinds of the messages that follow when the batches in flight are late.
+fn poll_late_messages(fixture: &mut Fixture) -> Vec<&'static str> {
+    fixture.producer.handle_timer(create_time(fixture.now.elapsed + 2 * INTERVAL));
+    list_message_kinds(&fixture.poll_output())
+}
+
+#[test]
+fn announces_a_large_backlog_whole_and_does_not_copy_it_to_the_next_leader() {
+    let mut fixture = Fixture::start_active();
+    (0..3).for_each(|_| _ = send_payload(&mut fixture, MIN_BACKLOG_PAYLOAD_BYTES as usize));
+    assert_eq!(poll_late_messages(&mut fixture), ["announcement"; 3]);
+}
+
+#[test]
+fn copies_new_batches_to_the_next_leader_until_the_backlog_is_large() {
+    let mut fixture = Fixture::start_active();
+    send_payload(&mut fixture, 1);
+    assert_eq!(poll_late_messages(&mut fixture), ["announcement", "batch"]);
+    assert_eq!([1, MAX_STANDBY_PAYLOAD_BYTES].map(|size| send_payload(&mut fixture, size)), [2, 1]);
+}
+
+#[test]
+fn complains_only_about_an_invalid_report_of_the_leader() {
+    for offset in [0, 1] {
+        let mut fixture = Fixture::start_active();
+        fixture.send_requests(&[1]);
+        fixture.append_block(Vec::new());
+        let mut forged = fixture.build_progress(2);
+        forged.committed.as_mut().unwrap().proof.certificate.aggregate.signature = Default::default();
+        let sender = (fixture.producer.get_status().leader.unwrap().0 + offset) % 4;
+        let kinds = list_message_kinds(&fixture.deliver_progress(sender, forged));
+        assert_eq!(kinds == ["complaint"], offset == 0, "{kinds:?}");
+    }
+}
+
+#[test]
+fn seals_no_further_small_batch_for_a_stalled_leader() {
+    for (batch_count, expected_job_count) in
+        [(MAX_UNANSWERED_BATCH_COUNT - 1, 1), (MAX_UNANSWERED_BATCH_COUNT, 0)]
+    {
+        let mut fixture = Fixture::start_active();
+        (0..batch_count).for_each(|_| _ = send_payload(&mut fixture, 1));
+        let records = vec![Record::parse_json(br#"{"kind":"bet","data":1}"#).unwrap()];
+        fixture.queue.push_request(Request { idempotency_key: None, records }, (), 0).unwrap();
+        assert_eq!(fixture.poll_output().seal_jobs.len(), expected_job_count);
+    }
+}

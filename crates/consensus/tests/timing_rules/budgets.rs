@@ -1,0 +1,122 @@
+//! The work that peers, readers and a leader's unverified certificates can cause.
+
+use std::time::Duration;
+
+use wildgate_consensus::{Event, Input};
+use wildgate_types::{BeaconMode, Height, Message};
+
+use crate::fixture::*;
+
+const STATUS_REQUEST: Message = Message::StatusRequest { nonce: 0 };
+
+fn start_voter() -> Fixture {
+    let mut fixture = Fixture::start_replica(10, 9);
+    fixture.propose_block(false);
+    fixture
+}
+
+#[test]
+fn peer_is_ignored_for_a_second_after_a_violation() {
+    let mut fixture = start_voter();
+    fixture.deliver_message(3, Message::Complaint { view: get_view(0) });
+    for expected_count in [0, 1] {
+        fixture.deliver_message(3, STATUS_REQUEST);
+        assert_eq!(fixture.list_sent("status").len(), expected_count);
+        fixture.run_for(SECOND);
+    }
+}
+
+#[test]
+fn sender_of_an_invalid_certificate_causes_no_further_check_unless_it_leads_next() {
+    for (sender, expected_attempt) in [(3, 0), (1, 1)] {
+        let mut fixture = start_voter();
+        fixture.deliver_timeout_certificate(sender, false);
+        fixture.run_for(2 * SECOND);
+        fixture.deliver_timeout_certificate(sender, true);
+        assert_eq!(fixture.replica.get_view().attempt, expected_attempt);
+    }
+}
+
+#[test]
+fn many_peers_cause_few_failed_checks_until_the_view_is_overdue() {
+    let mut fixture = start_voter();
+    (2..8).for_each(|sender| fixture.deliver_timeout_certificate(sender, false));
+    assert_eq!(fixture.events.iter().filter(|event| matches!(event, Event::Rejected { .. })).count(), 2);
+    fixture.deliver_producer_message(0, Message::Complaint { view: get_view(0) });
+    fixture.deliver_timeout_certificate(8, true);
+    assert_eq!(fixture.replica.get_view().attempt, 1);
+}
+
+#[test]
+fn burst_of_requests_gets_few_replies() {
+    let mut fixture = start_voter();
+    (0..100).for_each(|_| fixture.deliver_message(3, STATUS_REQUEST));
+    assert!((1..20).contains(&fixture.list_sent("status").len()));
+}
+
+#[test]
+fn status_requests_of_all_peers_cause_one_check_in_two_seconds() {
+    let mut fixture = start_voter();
+    let steps = [(3, Duration::ZERO), (4, Duration::ZERO), (5, 2 * SECOND)].map(|(sender, delay)| {
+        fixture.propose_block(false);
+        fixture.run_for(delay);
+        fixture.deliver_message(sender, STATUS_REQUEST);
+        fixture.replica.build_evidence().highest_certificate.vote.rank.step
+    });
+    assert_eq!(steps, [1, 1, 3]);
+}
+
+#[test]
+fn repeated_requests_for_blocks_are_limited_on_one_connection() {
+    for (is_reconnecting, expected_counts) in [(false, 1..10), (true, 30..31)] {
+        let mut fixture = Fixture::start_replica(4, 3);
+        (0..30).for_each(|_| fixture.propose_block(false));
+        fixture.handle_input(Input::ReadRequested);
+        for _ in 0..30 {
+            if is_reconnecting {
+                fixture.handle_input(Input::Connected(fixture.get_peer(2)));
+            }
+            fixture.deliver_message(2, Message::SyncRequest { first_height: Height(1) });
+            fixture.run_for(SECOND / 50);
+        }
+        let response_count = fixture.list_sent("sync_response").len();
+        assert!(expected_counts.contains(&response_count), "{response_count} responses");
+    }
+}
+
+#[test]
+fn reads_after_every_block_commit_only_some_of_them() {
+    let mut fixture = start_voter();
+    let read_height = |_| {
+        fixture.propose_block(false);
+        fixture.handle_input(Input::ReadRequested);
+        fixture.replica.get_chain().get_height()
+    };
+    let mut heights: Vec<_> = (0..30).map(read_height).collect();
+    heights.dedup();
+    assert!((10..20).contains(&heights.len()), "{heights:?}");
+}
+
+/// The votes for a leader that forges each certificate, and proposes 100 blocks with `pause` after each.
+fn count_votes_for_forged_chain(beacon_mode: BeaconMode, pause: Duration) -> usize {
+    let mut fixture = Fixture::new(Setup { beacon_mode, ..Setup::new(4, 3) });
+    for _ in 0..100 {
+        let proposal = fixture.build_proposal(0, false);
+        fixture.certificate.aggregate.signature = proposal.signature;
+        fixture.deliver_message(0, Message::Proposal(proposal));
+        fixture.run_for(pause);
+        if fixture.find_timeout_cause().is_some() {
+            break;
+        }
+    }
+    fixture.list_sent("vote").len()
+}
+
+#[test]
+fn chain_of_unverified_certificates_is_bounded_and_shorter_for_a_fast_leader() {
+    assert!((10..=81).contains(&count_votes_for_forged_chain(BeaconMode::Periodic, INTERVAL)));
+    for beacon_mode in [BeaconMode::Periodic, BeaconMode::OnDemand] {
+        let vote_count = count_votes_for_forged_chain(beacon_mode, Duration::ZERO);
+        assert!((2..20).contains(&vote_count), "{beacon_mode:?}: {vote_count} votes");
+    }
+}

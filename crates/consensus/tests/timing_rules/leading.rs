@@ -1,0 +1,215 @@
+//! When a leader proposes, repeats a proposal and replaces one.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use wildgate_consensus::Event;
+use wildgate_types::*;
+
+use crate::fixture::*;
+
+fn get_last_block(fixture: &Fixture) -> &Block {
+    let mut messages = fixture.sent.iter().rev().map(|(_, envelope)| &envelope.message);
+    let block = messages.find_map(|message| match message {
+        Message::Proposal(proposal) => Some(&proposal.block),
+        _ => None,
+    });
+    block.expect("the replica has proposed")
+}
+
+fn count_proposals(fixture: &Fixture) -> usize {
+    fixture.events.iter().filter(|event| matches!(event, Event::Proposed { .. })).count()
+}
+
+/// The time from `act` until the next proposal.
+fn measure_proposal_delay(fixture: &mut Fixture, act: impl FnOnce(&mut Fixture)) -> Duration {
+    let previous_count = count_proposals(fixture);
+    act(fixture);
+    fixture.run_until(2 * SECOND, |fixture| count_proposals(fixture) > previous_count)
+}
+
+fn deliver_votes(fixture: &mut Fixture, attempts: impl IntoIterator<Item = u32>) {
+    let data = get_last_block(fixture).build_vote_data();
+    for attempt in attempts {
+        fixture.deliver_message(attempt, Message::Vote(fixture.sign_vote(attempt, data)));
+    }
+}
+
+fn deliver_batch(fixture: &mut Fixture, draw_count: u32) {
+    let batch = fixture.build_batch(draw_count);
+    fixture.deliver_producer_message(0, Message::Batch(batch));
+}
+
+/// Completes the round of the leader of view 0.0 of 4 validators, and returns the pause until its next proposal.
+fn run_round(fixture: &mut Fixture, has_batch: bool) -> Duration {
+    measure_proposal_delay(fixture, |fixture| {
+        deliver_votes(fixture, 1..3);
+        if has_batch {
+            deliver_batch(fixture, 0);
+        }
+    })
+}
+
+/// A leader that has just proposed after a pause, and to which the voters of `run_round` are recent signers.
+fn start_idle_leader(setup: Setup) -> Fixture {
+    let mut fixture = Fixture::new(setup);
+    (0..2).for_each(|_| _ = run_round(&mut fixture, false));
+    fixture
+}
+
+#[test]
+fn leader_proposes_three_blocks_at_once_after_a_pause_and_then_one_per_interval() {
+    let mut fixture = start_idle_leader(Setup::new(4, 0));
+    let pauses = [(); 4].map(|()| run_round(&mut fixture, true));
+    assert_eq!(pauses, [Duration::ZERO, Duration::ZERO, INTERVAL, INTERVAL]);
+}
+
+#[test]
+fn leader_waits_briefly_for_a_batch_that_is_due() {
+    let mut fixture = start_idle_leader(Setup::new(4, 0));
+    (0..4).for_each(|_| _ = run_round(&mut fixture, true));
+    let pause = run_round(&mut fixture, false);
+    assert!(INTERVAL < pause && pause < 2 * INTERVAL, "{pause:?}");
+}
+
+#[test]
+fn idle_leader_sends_its_certificate_and_pauses_unless_a_peer_is_recovering() {
+    let mut fixture = start_idle_leader(Setup::new(4, 0));
+    fixture.sent.retain(|(_, envelope)| matches!(envelope.message, Message::Proposal(_)));
+    let start_time = fixture.now;
+    assert_eq!(run_round(&mut fixture, false), SECOND);
+    assert_eq!(fixture.list_sent("evidence"), [(start_time, 3)]);
+    fixture.deliver_message(3, Message::Recovering { view: get_view(0) });
+    assert!(run_round(&mut fixture, false) <= INTERVAL);
+}
+
+#[test]
+fn leader_does_not_pace_the_blocks_of_a_draw_on_demand() {
+    let mut fixture = start_idle_leader(Setup { beacon_mode: BeaconMode::OnDemand, ..Setup::new(4, 0) });
+    for _ in 0..6 {
+        deliver_batch(&mut fixture, 1);
+        assert_eq!(run_round(&mut fixture, false), Duration::ZERO);
+    }
+}
+
+#[test]
+fn leader_sends_the_certificate_that_ends_its_epoch_early_and_does_not_pace_its_last_block() {
+    let mut fixture = start_idle_leader(Setup { epoch_length: 8, ..Setup::new(4, 0) });
+    (4..=8).for_each(|_| _ = run_round(&mut fixture, true));
+    let previous_count = fixture.list_sent("evidence").len();
+    deliver_batch(&mut fixture, 0);
+    deliver_votes(&mut fixture, 1..3);
+    assert_eq!(fixture.list_sent("evidence").len(), previous_count + 1);
+    measure_proposal_delay(&mut fixture, |_| ());
+    let pauses = [10, 11, 12].map(|_| run_round(&mut fixture, true));
+    assert!(pauses[1] >= INTERVAL && pauses[2].is_zero(), "{pauses:?}");
+}
+
+#[test]
+fn new_leader_waits_briefly_for_an_announced_batch_and_for_the_rest_of_a_backlog() {
+    let [idle, announced, arriving] =
+        [(false, false), (true, false), (true, true)].map(|(is_announced, has_batch)| {
+            measure_proposal_delay(&mut Fixture::start_replica(4, 1), |fixture| {
+                if is_announced {
+                    fixture.announce_batch(0, 1, Duration::ZERO);
+                }
+                fixture.deliver_timeout_certificate(2, true);
+                if has_batch {
+                    deliver_batch(fixture, 0);
+                }
+            })
+        });
+    assert!(
+        idle < arriving && arriving < announced && announced < INTERVAL,
+        "{idle:?} {arriving:?} {announced:?}"
+    );
+}
+
+#[test]
+fn leader_that_lacks_an_announced_batch_proposes_once_per_base_timeout() {
+    let mut fixture = start_idle_leader(Setup::new(4, 0));
+    fixture.announce_batch(1, 1, Duration::ZERO);
+    assert_eq!(run_round(&mut fixture, false), BASE_TIMEOUT);
+}
+
+#[test]
+fn leader_admits_one_validator_that_signed_no_recent_certificate() {
+    let mut fixture = start_idle_leader(Setup::new(4, 0));
+    measure_proposal_delay(&mut fixture, |fixture| deliver_votes(fixture, [3, 1, 2]));
+    let Peer::Validator(validator) = fixture.get_peer(3) else { unreachable!() };
+    assert!(get_last_block(&fixture).parent_certificate.aggregate.signers.contains(validator));
+}
+
+#[test]
+fn leader_uses_the_other_shares_if_the_last_one_of_a_recent_signer_is_invalid() {
+    let mut fixture = Fixture::start_replica(4, 0);
+    run_round(&mut fixture, true);
+    deliver_batch(&mut fixture, 0);
+    let data = get_last_block(&fixture).build_vote_data();
+    let delay = measure_proposal_delay(&mut fixture, |fixture| {
+        deliver_votes(fixture, [3, 1]);
+        fixture.deliver_message(2, Message::Vote(fixture.sign_vote(1, data)));
+    });
+    assert!(delay < BASE_TIMEOUT, "{delay:?}");
+}
+
+#[test]
+fn followers_take_turns_at_the_front_of_a_proposal() {
+    let mut fixture = Fixture::start_replica(10, 0);
+    measure_proposal_delay(&mut fixture, |fixture| deliver_votes(fixture, 1..10));
+    let proposals =
+        fixture.sent.iter().filter(|(_, envelope)| matches!(envelope.message, Message::Proposal(_)));
+    let recipients: Vec<_> = proposals.map(|(_, envelope)| envelope.recipients[0]).collect();
+    let (first, second) = recipients.split_at(9);
+    assert!(first[..3] == second[..3] && first[3] != second[3], "{recipients:?}");
+}
+
+#[test]
+fn proposal_is_repeated_to_the_validators_that_have_not_voted() {
+    let mut fixture = Fixture::start_replica(4, 0);
+    deliver_votes(&mut fixture, [1]);
+    fixture.run_for(SECOND * 3 / 4);
+    assert_eq!(fixture.list_sent("proposal").len(), 3 + 2);
+}
+
+/// The leader of view 0.1 of 7 validators, with an open proposal.
+fn start_second_leader() -> Fixture {
+    let mut fixture = Fixture::start_replica(7, 1);
+    fixture.deliver_timeout_certificate(6, true);
+    fixture
+}
+
+/// `attempts` show a further certified block of view 0.0.
+fn deliver_refusals(fixture: &mut Fixture, attempts: Range<u32>) {
+    let uncommitted = vec![fixture.build_block(0, Vec::new())];
+    let evidence =
+        Evidence { highest_certificate: fixture.certificate.clone(), ..fixture.replica.build_evidence() };
+    let response = Message::SyncResponse(SyncResponse { committed: None, uncommitted, evidence });
+    attempts.for_each(|attempt| fixture.deliver_message(attempt, response.clone()));
+}
+
+#[test]
+fn refused_proposal_is_replaced_at_once_only_if_a_quorum_is_out_of_reach() {
+    let measure_replacement = |fixture: &mut Fixture, attempts| {
+        // Otherwise the next proposal would wait for the idle interval.
+        fixture.deliver_message(6, Message::Recovering { view: get_view(1) });
+        measure_proposal_delay(fixture, |fixture| deliver_refusals(fixture, attempts))
+    };
+    assert_eq!(measure_replacement(&mut start_second_leader(), 2..5), Duration::ZERO);
+    let mut fixture = start_second_leader();
+    let [first, second] = [2..4, 2..4].map(|attempts| measure_replacement(&mut fixture, attempts));
+    assert!(Duration::ZERO < first && first < second && second <= 2 * BASE_TIMEOUT, "{first:?} {second:?}");
+}
+
+#[test]
+fn proposal_is_repeated_early_if_a_reply_was_dropped_unchecked() {
+    let mut fixture = start_second_leader();
+    for sender in 3..5 {
+        let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(1), get_view(0)));
+        let evidence = Evidence { timeout_certificate, ..fixture.replica.build_evidence() };
+        fixture.deliver_message(sender, Message::Evidence(evidence));
+    }
+    deliver_refusals(&mut fixture, 5..6);
+    fixture.run_for(BASE_TIMEOUT);
+    assert_eq!((count_proposals(&fixture), fixture.list_sent("proposal").len()), (1, 2 * 6));
+}
