@@ -228,7 +228,7 @@ fn repeats_what_a_reconnected_validator_or_a_lossy_link_missed() {
     assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement"]);
     fixture.producer.handle_connected(fixture.now, leader);
     assert_eq!(list_message_kinds(&fixture.poll_output()), ["batch", "announcement"]);
-    fixture.producer.handle_timer(create_time(fixture.now.elapsed + MIN_RESEND_DELAY));
+    fixture.producer.handle_timer(create_time(fixture.now.elapsed + MIN_RESEND_DELAY + INTERVAL));
     assert_eq!(list_message_kinds(&fixture.poll_output()), ["progress_request", "batch", "announcement"]);
 }
 
