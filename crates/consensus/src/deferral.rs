@@ -13,10 +13,8 @@ use crate::rate_limiter::RateLimiter;
 /// Bounds the uncommitted chain if `epoch_length` does not.
 const MAX_DEFERRED_HEIGHT_COUNT: u64 = 80;
 /// Each invalid certificate costs a pairing check later, so a leader that runs this many blocks
-/// ahead of the block interval is checked.
+/// ahead of the block interval is checked. With rounds on demand, an honest one is checked about once per draw.
 const MAX_BURST_BLOCK_COUNT: u32 = 5;
-/// The same with rounds on demand, where honest leaders do not pace the blocks of a draw.
-const MAX_ON_DEMAND_BURST_BLOCK_COUNT: u32 = 15;
 
 /// Whether the check of a certificate for `vote` may be skipped. At the end of an epoch that takes the
 /// epoch's commit, so a certificate that starts the next epoch shows that this commit exists.
@@ -47,13 +45,11 @@ impl Deferral {
             self.pace = RateLimiter::default();
         }
         let (committee, interval) = (&context.committee, context.timing.get_min_block_interval());
-        let is_on_demand = committee.get_parameters().is_on_demand();
-        let burst_count = if is_on_demand { MAX_ON_DEMAND_BURST_BLOCK_COUNT } else { MAX_BURST_BLOCK_COUNT };
         let is_deferred = is_deferrable(context, certificates, &certificate.vote)
             && certificate.vote.height.0
                 <= certificates.get_chain().get_height().0 + MAX_DEFERRED_HEIGHT_COUNT
             && certificate.aggregate.check_signers(committee, committee.get_quorum()).is_ok()
-            && self.pace.get_ready_time(interval * burst_count) <= context.now
+            && self.pace.get_ready_time(interval * MAX_BURST_BLOCK_COUNT) <= context.now
             && certificates.safety.defer_certificate(context.leader, certificate);
         if is_deferred {
             self.pace.charge_cost(context.now, interval);

@@ -67,3 +67,14 @@ fn block_interval_follows_the_median_vote_delay() {
     (0..8).for_each(|_| timing.record_vote_delay(Duration::ZERO));
     assert_eq!(timing.get_block_interval(), INTERVAL);
 }
+
+#[test]
+fn backoff_is_held_for_the_first_blocks_of_a_view_only_in_the_epoch_of_a_failure() {
+    let mut timing = create_warm_timing();
+    let raised = fail_views(&mut timing, &[INTERVAL * 10; 3]);
+    timing.record_step(8);
+    assert_eq!(timing.get_base_timeout(), raised);
+    timing.start_view(View::new(Epoch(2), 0), Duration::ZERO);
+    timing.record_step(8);
+    assert!(timing.get_base_timeout().abs_diff(raised / 2) < INTERVAL / 40);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wildgate_consensus::{Input, TimeoutCause};
-use wildgate_types::Message;
+use wildgate_types::{Evidence, Message, Peer, ProducerId};
 
 use crate::fixture::*;
 
@@ -16,7 +16,7 @@ fn get_remaining_time(fixture: &Fixture) -> Duration {
 /// A voter in a view that is past its start.
 fn start_established_view() -> Fixture {
     let mut fixture = Fixture::start_replica(4, 3);
-    (0..12).for_each(|_| fixture.propose_block(true));
+    (0..30).for_each(|_| fixture.propose_block(true));
     fixture
 }
 
@@ -108,8 +108,7 @@ fn committed_bytes_postpone_the_work_deadline_of_a_new_batch_and_of_an_earlier_b
 
 #[test]
 fn empty_blocks_are_censorship_only_after_the_batch_has_had_time_to_reach_the_leader() {
-    for (age, expected) in [(Duration::ZERO, None), (BASE_TIMEOUT + INTERVAL, Some(TimeoutCause::Censorship))]
-    {
+    for (age, expected) in [(INTERVAL, None), (BASE_TIMEOUT + INTERVAL, Some(TimeoutCause::Censorship))] {
         let mut fixture = start_established_view();
         fixture.announce_batch(1, 1, age);
         (0..2).for_each(|_| fixture.propose_block(false));
@@ -147,4 +146,25 @@ fn disconnection_of_the_leader_or_a_complaint_about_its_view_ends_that_view() {
         fixture.deliver_producer_message(0, Message::Complaint { view: get_view(attempt) });
         assert_eq!(fixture.find_timeout_cause(), expected);
     }
+}
+
+#[test]
+fn at_most_f_plus_1_disconnected_leaders_are_skipped_in_an_epoch() {
+    let mut fixture = Fixture::start_replica(4, 3);
+    (0..3).for_each(|attempt| fixture.handle_input(Input::Disconnected(fixture.get_peer(attempt))));
+    let causes = [0, 1].map(get_view).map(|view| {
+        let timeout_certificate = Some(fixture.sign_timeout_certificate(view, view));
+        let evidence = Evidence { timeout_certificate, ..fixture.replica.build_evidence() };
+        fixture.deliver_message(0, Message::Evidence(evidence));
+        fixture.replica.get_view_deadline().1
+    });
+    assert_eq!(causes, [TimeoutCause::FastSkip, TimeoutCause::NoProposal]);
+}
+
+#[test]
+fn batch_of_a_disconnected_producer_has_no_deadline() {
+    let mut fixture = start_established_view();
+    fixture.announce_batch(1, 1, Duration::ZERO);
+    fixture.handle_input(Input::Disconnected(Peer::Producer(ProducerId(1))));
+    assert_eq!(fixture.replica.get_view_deadline().1, TimeoutCause::NoCommit);
 }

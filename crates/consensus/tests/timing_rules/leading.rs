@@ -213,3 +213,16 @@ fn proposal_is_repeated_early_if_a_reply_was_dropped_unchecked() {
     fixture.run_for(BASE_TIMEOUT);
     assert_eq!((count_proposals(&fixture), fixture.list_sent("proposal").len()), (1, 2 * 6));
 }
+
+#[test]
+fn certificate_whose_block_is_missing_does_not_stop_a_leader() {
+    let mut fixture = start_second_leader();
+    fixture.build_block(0, Vec::new());
+    let evidence =
+        Evidence { highest_certificate: fixture.certificate.clone(), ..fixture.replica.build_evidence() };
+    fixture.deliver_message(0, Message::Evidence(evidence));
+    fixture.run_for(BASE_TIMEOUT);
+    deliver_votes(&mut fixture, 2..6);
+    fixture.run_for(BASE_TIMEOUT);
+    assert_eq!(fixture.replica.build_evidence().highest_certificate.vote.rank.view, get_view(1));
+}

@@ -66,6 +66,18 @@ fn validators_that_restart_during_hiding_vote_again() {
     });
 }
 
+#[test]
+fn commits_continue_if_the_hidden_blocks_are_never_served() {
+    check_seeds(2, |seed| {
+        let mut cluster = start_hiding(seed, 31, 10);
+        cluster.set_filter(|sender, recipient, message| {
+            is_honest(sender, 10) || !is_honest(recipient, 10) || !matches!(message, Message::SyncResponse(_))
+        });
+        assert_bounded_delays(&mut cluster, 30 * SECOND);
+        assert!(count_actions(&cluster, Behavior::HideBlock) > 0);
+    });
+}
+
 /// The control: the same hidden blocks, but honest validators receive only the hostile proposals.
 #[test]
 fn commits_continue_if_no_certificate_is_revealed() {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use wildgate_consensus::Input;
-use wildgate_simulator::Cluster;
+use wildgate_simulator::{Cluster, ClusterConfig};
 use wildgate_types::{Message, Peer};
 
 use crate::support::*;
@@ -112,4 +112,15 @@ fn validators_that_missed_a_view_join_those_that_time_out_in_it() {
     });
     cluster.heal_faults();
     assert_live_and_safe(&mut cluster);
+}
+
+#[test]
+fn idle_leader_does_not_pause_until_a_new_round_shows() {
+    let mut config = ClusterConfig::new(1, 4);
+    (config.parameters.epoch_length, config.parameters.beacon_period_s) = (1_000, 10);
+    let mut cluster = Cluster::new(config);
+    cluster.set_batch_interval(None);
+    cluster.run_for(SECOND * 21 / 2);
+    let chain = get_replica(&cluster, get_leader(&cluster).to_usize()).get_chain();
+    assert_eq!(chain.get_ledger().get_state(chain.get_height()).map(|state| state.round.0), Some(2));
 }
