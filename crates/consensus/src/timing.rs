@@ -78,7 +78,7 @@ const VOTE_DELAY_SAMPLE_COUNT: usize = 15;
 /// A longer block interval than this shows that cores are scarce. Rounds then vary more, and a spurious view
 /// change costs more, so the base timeout also gets this multiple of the excess.
 const AMPLE_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
-const EXCESS_INTERVAL_FACTOR: f64 = 0.8;
+const EXCESS_INTERVAL_FACTOR: f64 = 1.4;
 /// The least base timeout, in network round trips. A block takes one, but TCP's slow start needs several more
 /// to bring a batch to a new leader.
 const ROUND_TRIP_FACTOR: u32 = 3;
