@@ -147,6 +147,8 @@ impl Replica {
                 self.context.timing.set_round_trip(round_trip);
                 self.pools.work.is_local = self.context.timing.is_network_local();
             }
+            // A leader could add an old round to each block, and stretch its own deadlines with the checks.
+            Input::VoteDelayMeasured(_) if self.voter.has_beacon_entry() => {}
             Input::VoteDelayMeasured(delay) => {
                 self.context.timing.record_vote_delay(delay);
                 self.publisher.publish_block_interval(&self.context, &mut self.effects);

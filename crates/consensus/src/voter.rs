@@ -46,6 +46,7 @@ impl ProposalDecision {
 struct AcceptedBlock {
     leader_vote: Vote,
     parent_rank: Rank,
+    has_beacon_entry: bool,
     own_vote: Option<Unsynced<Vote>>,
 }
 
@@ -111,6 +112,11 @@ impl Voter {
         (!is_newer).then_some(ProposalDecision::IgnoreStale)
     }
 
+    /// Whether the leader has added a beacon entry to the accepted block.
+    pub fn has_beacon_entry(&self) -> bool {
+        self.accepted.as_ref().is_some_and(|accepted| accepted.has_beacon_entry)
+    }
+
     pub fn show_deferred(&mut self, context: &Context, certificates: &Certificates, effects: &mut Effects) {
         self.has_shown_deferred = true;
         if let Some(certificate) = certificates.safety.get_highest_deferred() {
@@ -131,9 +137,12 @@ impl Voter {
         check_contents(context, certificates, attestations, &block, &shards)?;
         let data = block.build_vote_data();
         store_proposal(certificates, &data, &block, shards, effects);
-        let parent_rank = block.parent_certificate.vote.rank;
-        self.accepted =
-            Some(AcceptedBlock { leader_vote: Vote { data, signature }, parent_rank, own_vote: None });
+        self.accepted = Some(AcceptedBlock {
+            leader_vote: Vote { data, signature },
+            parent_rank: block.parent_certificate.vote.rank,
+            has_beacon_entry: !block.beacon_entries.is_empty(),
+            own_vote: None,
+        });
         Ok((block, data))
     }
 

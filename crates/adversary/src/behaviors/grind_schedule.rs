@@ -2,8 +2,8 @@
 //! proposal as `slow_leader` does, but adds the batches that arrive meanwhile. Every gap is then near the
 //! deadline, which stretches any timer that follows the leader's pace.
 //!
-//! It proposes no other beacon entry, so that every uncommitted round remains a choice, and asks the operators
-//! for old ones. Each choice is evaluated with the production ledger, so the search follows the chain's rules.
+//! It asks the operators for old rounds, and keeps enough of them as choices. Each further one fills another block,
+//! whose voters then measure a longer delay. Each choice is evaluated with the production ledger, so the search follows the chain's rules.
 
 use std::collections::BTreeMap;
 
@@ -22,6 +22,8 @@ use crate::late_batches::LateBatches;
 
 /// With 3 colluders of 100, this many choices yield a colluding leader in 98% of the turns.
 const MAX_ROUND_COUNT: usize = 128;
+/// The rounds that are kept for the deciding block.
+const RESERVED_ROUND_COUNT: usize = MAX_ROUND_COUNT / 2;
 /// How far below the latest round it looks for uncommitted ones.
 const MAX_ROUND_AGE: usize = 4_096;
 
@@ -114,12 +116,25 @@ impl GrindSchedule {
         choices.max_by_key(|choice| count_colluding_leaders(context, ledger.clone(), choice))
     }
 
-    fn create_replacement(&self, context: &AttackContext<'_>, original: &Block) -> Replacement {
+    fn take_spare_entry(&mut self, context: &AttackContext<'_>) -> Option<BeaconEntry> {
+        if self.attestations.len() <= RESERVED_ROUND_COUNT {
+            return None;
+        }
+        let entry = build_entry(&self.attestations.pop_first()?.1)?;
+        let path = context.replica.find_certified_path()?;
+        let is_in_chain = context.replica.get_chain().get_ledger().contains_round(entry.round)
+            || path.into_iter().flat_map(Block::list_beacon_entries).any(|other| other.round == entry.round);
+        (!is_in_chain).then_some(entry)
+    }
+
+    fn create_replacement(&mut self, context: &AttackContext<'_>, original: &Block) -> Replacement {
         let mut block = original.clone();
         let added_shards = self.late_batches.extend_block(context, &mut block);
         if is_deciding_block(context, &block) {
             context.record_action();
             block = self.choose_block(context, &block).unwrap_or(block);
+        } else {
+            block.beacon_entries = self.take_spare_entry(context).into_iter().collect();
         }
         // The replica collects the votes for its own block.
         let is_collecting = block != *original;

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use wildgate_consensus::Input;
-use wildgate_simulator::{Cluster, ClusterConfig, CostTable, MachineConfig, ServiceBounds};
+use wildgate_simulator::{Cluster, ServiceBounds};
 use wildgate_types::{BeaconMode, Block, Message, Peer, QuorumCertificate, Rank, View};
 
 use crate::measurement::*;
@@ -24,10 +24,8 @@ fn build_forged_child(parent: &Block) -> Block {
 
 /// On 4 cores, the first leader proposes a forged block per `pause` up to the end of its epoch, and then stops.
 fn send_forged_chain(beacon_mode: BeaconMode, pause: Duration) -> Cluster {
-    let costs = CostTable::default();
-    let machine = MachineConfig { core_count: 4, busy_neighbor_count: 0, disk_operations_per_s: None, costs };
-    let mut config = ClusterConfig { machine: Some(machine), ..build_default_config(1, VALIDATOR_COUNT) };
-    (config.parameters.beacon_mode, config.max_latency) = (beacon_mode, SECOND / 10_000);
+    let mut config = build_machine_config(1, VALIDATOR_COUNT);
+    config.parameters.beacon_mode = beacon_mode;
     let mut cluster = Cluster::new(config);
     cluster.set_filter(|_, _, message| {
         let is_withheld = |rank: Rank| rank.view == View::default() && rank.step > LAST_HONEST_STEP;

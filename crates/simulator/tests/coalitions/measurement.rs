@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use wildgate_simulator::{Cluster, ClusterConfig, ServiceBounds};
+use wildgate_simulator::{Cluster, ClusterConfig, CostTable, MachineConfig, ServiceBounds};
 use wildgate_types::{Behavior, Parameters, Tuning};
 
 use crate::support::*;
@@ -19,6 +19,14 @@ pub fn build_default_config(seed: u64, validator_count: usize) -> ClusterConfig 
     // Requests for past rounds would commit the rounds that `grind_schedule` chooses from.
     config.load.past_round_probability = 0.0;
     config
+}
+
+/// The same on one machine with 4 cores.
+pub fn build_machine_config(seed: u64, validator_count: usize) -> ClusterConfig {
+    let costs = CostTable::default();
+    let machine = MachineConfig { core_count: 4, busy_neighbor_count: 0, disk_operations_per_s: None, costs };
+    let config = build_default_config(seed, validator_count);
+    ClusterConfig { machine: Some(machine), max_latency: SECOND / 10_000, ..config }
 }
 
 /// Validators `0..hostile_count` have `behaviors`.

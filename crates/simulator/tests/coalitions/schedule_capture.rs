@@ -50,6 +50,19 @@ fn latency_is_bounded_with_10_of_31_grinding_after_an_hour_of_downtime() {
     check_latency(31, 10, 3_600);
 }
 
+#[test]
+fn checks_of_old_rounds_do_not_stretch_the_deadlines_on_4_cores() {
+    let measure_latency = |downtime_s: u64| {
+        let mut config = build_machine_config(1, 100);
+        config.parameters.beacon_genesis_time_s -= downtime_s;
+        let mut cluster = start_coalition(config, 33, &[Behavior::GrindSchedule]);
+        assert_bounded_delays(&mut cluster, 60 * SECOND);
+        cluster.measure_service(SECOND).p99_latency
+    };
+    let (control, attacked) = rayon::join(|| measure_latency(0), || measure_latency(3_600));
+    assert!(attacked < control * 3 / 2, "p99 latency {attacked:?}; {control:?} without old rounds");
+}
+
 /// Runs `cluster`, and returns for each epoch whether its first leader is one of the 10 hostile validators.
 fn list_hostile_turns(cluster: &mut Cluster) -> Vec<bool> {
     cluster.run_for(240 * SECOND);
