@@ -477,7 +477,7 @@ impl Replica {
             self.certificates.accept_segment(segment, &mut self.effects)?;
         }
         self.certificates.accept_branch(uncommitted, &evidence.highest_certificate, &mut self.effects)?;
-        self.sync.record_response(self.get_chain().get_height().0 - previous_height.0);
+        self.sync.record_response(sender, self.get_chain().get_height().0 - previous_height.0);
         if let Some(proposer) = &mut self.proposer {
             proposer.record_refusal(sender, evidence.highest_certificate.vote.rank);
         }

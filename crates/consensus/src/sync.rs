@@ -66,7 +66,9 @@ impl BlockSync {
     }
 
     /// A response has committed `block_count` blocks. After one with none, the deadline paces the next request.
-    pub fn record_response(&mut self, block_count: u64) {
+    /// Its evidence replaces the claim of `sender`, which may have lost that certificate in a power loss.
+    pub fn record_response(&mut self, sender: ValidatorIndex, block_count: u64) {
+        self.claims.remove(&sender);
         if block_count > 0 {
             self.deadline = None;
             self.failure_count = 0;

@@ -4,4 +4,5 @@ mod budgets;
 mod deadlines;
 mod fixture;
 mod leading;
+mod startup;
 mod timeouts;
