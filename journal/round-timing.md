@@ -70,3 +70,19 @@ With `SCHED_BATCH`, factors of 4, 5 and 7 vote delays gave the same p99 on 4 qui
 
 Longer deadlines everywhere would let a slow leader hold every record for 150 ms on a quiet machine. So the slack grows with the interval instead, by 1.4.
 On one core a hostile leader's view costs 0.5 to 1.2 s at any of these settings, and the seed decides how many come in a row.
+
+## A throttled disk
+
+At 3,000 operations a second the disk allows about 11 blocks a second, but it is fast until its burst is spent. The median delay stayed low, the interval
+returned to 30 ms, and the next stall deposed the leader.
+
+| Interval | Hostile p99 (ms) | Healthy p99 (ms) | Healthy timeout certificates |
+|---|---|---|---|
+| 7 median delays | 1,149, 4,080, 5,415 | 1,122, 1,221, 1,508 | 15 to 27 |
+| 5 median delays | 1,852, 3,772, 5,583 | 762, 866, 988 | 24 to 31 |
+| 7, and 1.25 times the third longest delay with a slow decay | 811, 1,054 | 424, 1,305 | 2 |
+| The same with the second longest | 725, 968 | 376, 1,174 | 1 and 2 |
+| Twice the third longest | 1,056, 1,803 | 1,223, 1,358 | 1 |
+
+The third row is kept. In twelve pairs of runs without a cap, over all three settings, the p99 was higher with the bound in six. The slow healthy runs
+had only 3 to 9 blocks a second. The likely cause is seven times a median that was itself a whole round, so the interval now exceeds two delays by 100 ms at most.

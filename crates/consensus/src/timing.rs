@@ -74,7 +74,16 @@ pub(crate) const LAUNCH_GRACE_PERIOD: Duration = Duration::from_millis(100);
 /// The least block interval, in the validator's median delays from a proposal's arrival to its vote. That delay
 /// is about a third of a round on a shared machine, so the network leaves part of its cores unused.
 const VOTE_DELAY_FACTOR: f64 = 7.0;
+/// A long delay is mostly a queue, and nearly a whole round. So the interval exceeds two delays by at most this.
+const MAX_IDLE_TIME: Duration = Duration::from_millis(100);
 const VOTE_DELAY_SAMPLE_COUNT: usize = 15;
+/// A throttled disk or CPU quota is fast until its burst is spent, which the median misses. So the interval is also
+/// at least this multiple of the third longest delay, up to a maximum.
+const SLOW_DELAY_FACTOR: f64 = 1.25;
+const SLOW_DELAY_SAMPLE_INDEX: usize = 12;
+const MAX_THROTTLED_INTERVAL: Duration = Duration::from_millis(250);
+/// The time constant of that bound's decay. It is long, since the delays vanish as soon as the bound works.
+const THROTTLE_MEMORY: Duration = Duration::from_secs(15);
 /// A longer block interval than this shows that cores are scarce. Rounds then vary more, and a spurious view
 /// change costs more, so the base timeout also gets this multiple of the excess.
 const AMPLE_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
@@ -117,6 +126,7 @@ pub(crate) struct Timing {
     min_block_interval: Duration,
     vote_delays: [Duration; VOTE_DELAY_SAMPLE_COUNT],
     next_sample_index: usize,
+    throttled_interval: Duration,
     round_trip: Duration,
     backoff: Backoff,
     committed_height: Height,
@@ -134,6 +144,7 @@ impl Timing {
             min_block_interval,
             vote_delays: Default::default(),
             next_sample_index: 0,
+            throttled_interval: Duration::ZERO,
             round_trip: Duration::ZERO,
             backoff: Backoff {
                 timeout,
@@ -184,9 +195,15 @@ impl Timing {
         self.vote_delays[self.next_sample_index] = delay.min(MAX_MEASURED_TIMEOUT);
         self.next_sample_index = (self.next_sample_index + 1) % VOTE_DELAY_SAMPLE_COUNT;
         let mut delays = self.vote_delays;
-        let (_, median, _) = delays.select_nth_unstable(VOTE_DELAY_SAMPLE_COUNT / 2);
-        self.block_interval =
-            self.min_block_interval.max(median.mul_f64(VOTE_DELAY_FACTOR).min(MAX_MEASURED_TIMEOUT));
+        delays.sort_unstable();
+        let slow_interval =
+            delays[SLOW_DELAY_SAMPLE_INDEX].mul_f64(SLOW_DELAY_FACTOR).min(MAX_THROTTLED_INTERVAL);
+        let decay = 1.0 - self.block_interval.div_duration_f64(THROTTLE_MEMORY).min(1.0);
+        self.throttled_interval = slow_interval.max(self.throttled_interval.mul_f64(decay));
+        let median = delays[VOTE_DELAY_SAMPLE_COUNT / 2];
+        let interval =
+            median.mul_f64(VOTE_DELAY_FACTOR).min(2 * median + MAX_IDLE_TIME).max(self.throttled_interval);
+        self.block_interval = self.min_block_interval.max(interval.min(MAX_MEASURED_TIMEOUT));
         self.update_base_timeout();
     }
 

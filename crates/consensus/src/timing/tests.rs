@@ -55,17 +55,33 @@ fn unverified_steps_lower_the_backoff_only_in_their_own_view() {
 
 #[test]
 fn block_interval_follows_the_median_vote_delay() {
-    let mut timing = create_warm_timing();
-    (0..7).for_each(|_| timing.record_vote_delay(HOUR));
-    assert_eq!(timing.get_block_interval(), INTERVAL);
-    timing.record_vote_delay(INTERVAL);
-    let expected = INTERVAL.mul_f64(VOTE_DELAY_FACTOR);
-    assert_eq!(timing.get_block_interval(), expected);
-    assert!(timing.get_base_timeout() > expected * 3 / 2, "scarce cores need more slack");
-    timing.record_vote_delay(HOUR);
-    assert_eq!(timing.get_block_interval(), MAX_MEASURED_TIMEOUT);
+    let measure_timing = |delay_ms| {
+        let mut timing = create_warm_timing();
+        (0..8).for_each(|_| timing.record_vote_delay(Duration::from_millis(delay_ms)));
+        timing
+    };
+    let intervals_ms =
+        [1, 10, 100, 60_000].map(|delay_ms| measure_timing(delay_ms).get_block_interval().as_millis());
+    assert_eq!(intervals_ms, [40, 70, 300, 2_000]);
+    let mut timing = measure_timing(10);
+    assert!(timing.get_base_timeout() > timing.get_block_interval() * 3 / 2, "scarce cores need more slack");
     (0..8).for_each(|_| timing.record_vote_delay(Duration::ZERO));
     assert_eq!(timing.get_block_interval(), INTERVAL);
+}
+
+#[test]
+fn three_long_vote_delays_slow_the_chain_for_some_seconds_and_two_do_not() {
+    let mut timing = create_warm_timing();
+    (0..2).for_each(|_| timing.record_vote_delay(HOUR));
+    assert_eq!(timing.get_block_interval(), INTERVAL);
+    timing.record_vote_delay(HOUR);
+    assert_eq!(timing.get_block_interval(), MAX_THROTTLED_INTERVAL);
+    let mut slow_time = Duration::ZERO;
+    while timing.get_block_interval() > INTERVAL {
+        slow_time += timing.get_block_interval();
+        timing.record_vote_delay(Duration::ZERO);
+    }
+    assert!((20..40).contains(&slow_time.as_secs()), "{slow_time:?}");
 }
 
 #[test]
