@@ -73,7 +73,7 @@ This reader wrote neither the replica nor the adversary. No attempt broke safety
 | After downtime, put an old round in every block | It worked. The checks raised the measured vote delay, and with it the leader's own deadlines: p99 324 ms, against 178 ms without old rounds. | Such blocks give no sample: 219 ms. A leader that forces a certificate check per block still raises the delay; that was not measured. |
 | Make the last timeout or vote of a quorum invalid, while other shares are in reserve | It worked. No timer followed the search, so the collector waited for an unrelated input. | The search sets the timer. |
 | Never serve a hidden block | No lasting stall: 0.3 s at 31 validators. | |
-| 1,008,000 random seeds | 5 stalled for good. In the one that was traced to its cause, more than `f` peers had shown a certificate and then lost it in a power loss. A restarted validator waited for that block and never voted, and another had lost its disk. | A sync response replaces its sender's claim. |
+| 1,008,000 random seeds | 5 stalled for good. In the one that was traced to its cause, more than `f` peers had shown a certificate and then lost it in a power loss. A restarted validator waited for that block and never voted, and another had lost its disk. | A sync response replaces its sender's claim. Seeds 0 to 999,999 then passed. |
 
 Draws were attacked only by reading: a leader can delay a draw until it is `late`, but no way was found to clear that flag or to
 change an outcome.
