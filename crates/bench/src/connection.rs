@@ -5,15 +5,21 @@
 
 use std::io::{self, Write as _};
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytes::Buf;
 use parking_lot::Mutex;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 const MAX_HEADER_COUNT: usize = 16;
 const TYPICAL_RESPONSE_BYTES: usize = 256;
+/// A machine that loses power closes no connection. Without probes, a request that it had received would wait for
+/// its response forever, and never be retried.
+const KEEPALIVE: TcpKeepalive =
+    TcpKeepalive::new().with_time(Duration::from_secs(5)).with_interval(Duration::from_secs(1));
 
 /// A gateway's address, and the headers that all requests to it share.
 #[derive(Clone)]
@@ -64,13 +70,7 @@ impl ConnectionPool {
         let own = &self.own[client_index % self.own.len()];
         let mut stream = match self.take_open_stream(own) {
             Some(stream) => stream,
-            None => {
-                let stream = TcpStream::connect(&self.target.addresses[..]).await?;
-                stream.set_nodelay(true)?;
-                // Thousands of ports in TIME_WAIT would leave none for the next network's listeners.
-                stream.set_zero_linger()?;
-                stream
-            }
+            None => open_stream(&self.target.addresses).await?,
         };
         let mut buffer = Vec::with_capacity(TYPICAL_RESPONSE_BYTES);
         let (headers, length) = (&self.target.common_headers, body.len());
@@ -95,6 +95,15 @@ impl ConnectionPool {
         let own = own.lock().take();
         own.into_iter().chain(std::iter::from_fn(|| self.spare.lock().pop())).find(is_open)
     }
+}
+
+async fn open_stream(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let stream = TcpStream::connect(addresses).await?;
+    stream.set_nodelay(true)?;
+    // Thousands of ports in TIME_WAIT would leave none for the next network's listeners.
+    stream.set_zero_linger()?;
+    SockRef::from(&stream).set_tcp_keepalive(&KEEPALIVE)?;
+    Ok(stream)
 }
 
 async fn read_response(stream: &mut TcpStream, mut buffer: Vec<u8>) -> io::Result<WriteResponse> {
@@ -127,6 +136,17 @@ fn parse_response(bytes: &[u8]) -> io::Result<Option<(u16, usize)>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn stream_probes_a_silent_gateway_within_the_default_drain_timeout() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let stream = open_stream(&[listener.local_addr().unwrap()]).await.unwrap();
+        let socket = SockRef::from(&stream);
+        assert!(socket.keepalive().unwrap());
+        let probe_duration =
+            socket.tcp_keepalive_interval().unwrap() * socket.tcp_keepalive_retries().unwrap();
+        assert!(socket.tcp_keepalive_time().unwrap() + probe_duration < Duration::from_secs(20));
+    }
 
     #[test]
     fn response_is_complete_only_with_its_last_byte() {
