@@ -25,3 +25,38 @@ search is needed: each record names its request, and the log gives the order.
 disk, and the signature monitor allowed a vote on any invalid certificate. Both rules are now checked directly.
 With `restore_lock` removed, the new restart check fails in 1,240 seeds, against 56 for the voting rules and 19
 for agreement. Deferring without a vote for the parent fails in 2 seeds, and only the new rule finds it.
+
+## After the rewrite of consensus and the validator's IO
+
+The checker was read first, and its 52 tests passed, doctored histories included. Each run below has 100 validators, 23 of them
+hostile, two gateways and 20,000 records/s offered, and **passed at its first check**. Build C is the release build of `2a4801e`; A and B
+are builds from 20 and 10 minutes before it, with other timers.
+
+| Machines | Beacon mode | Build A: seed, records | Build B | Build C |
+|---|---|---|---|---|
+| One, 4 cores, all 16 faults | periodic | 90417: 2,272,607 | 38214: 2,668,343 | 64251: 2,783,150 |
+| The same | on demand | 55102: 2,343,826 | 70933: 2,090,898 | 19846: 2,131,361 |
+| Ten of 2 cores | periodic | 7731: 2,567,072 | 26408: 1,483,409 | 83177: 1,265,850 |
+
+The ten machines went through a power loss, which drops unsynced writes, on one machine; on a gateway's, with its data deleted; on all;
+a partition into halves for 8 s; and a power loss on all with both gateways' data deleted. These faults came from another tool, so the checker
+has no intervals for them, and the gaps between receipts were read from the history separately.
+
+| Ten machines, one run each | 0.1.0 | A | B | C |
+|---|---|---|---|---|
+| First receipt after the restart of all (s) | 5.5, in an earlier setup | 1.5 | 1.7 | 1.8 |
+| The same, with the gateways' data deleted (s) | | 2.8 | 2.6 | 2.3 |
+| `bench`, 33 hostile, 40 s: p99 (ms) | 295 | 212 | 225 | |
+| `bench`, 33 hostile, all restarted 2 s after a power loss: longest gap (s) | 6.1 | | failed | 5.0, with the fix below |
+
+With `fault delay` of 5 s on all 100 validators, the first write was saved after 52 to 69 s and the second after 28 to 38 s, in
+four runs, two of them with 33 hostile. 0.1.0 saved none in 4 minutes, with or without them.
+
+**One failure, in the load generator.** With build B, `bench` reported 2,319 records without a receipt after the power loss, while later
+writes were saved and the audit passed. A machine that loses power closes no connection, so the 163 requests that it had received waited
+forever. The HTTP library of 0.1.0 had set TCP keepalive, which its slowest receipt shows (15.7 s); the connections that replaced it had not.
+They now probe after 5 s, and the same fault gave no unanswered record and a slowest receipt of 7.6 s. SIGKILL cannot show this, as
+the kernel then closes the connections.
+
+One attempt with build B never started: its directories had been copied without a sync, and lost power before their first `up`,
+which is what flushes them. `up` named the empty `settings.json`.
