@@ -161,11 +161,14 @@ impl Certificates {
         certificate.filter(|certificate| certificate.view.get_next_attempt() >= view)
     }
 
+    /// Verifies `certificate` if it proves a later view.
     pub fn accept_timeout_certificate(
         &mut self,
         certificate: &TimeoutCertificate,
     ) -> Result<(), CertificateError> {
-        self.safety.record_timeout_certificate(certificate.verify_quorum(&self.committee)?);
+        if certificate.view >= self.get_proven_view() {
+            self.safety.record_timeout_certificate(certificate.verify_quorum(&self.committee)?);
+        }
         Ok(())
     }
 

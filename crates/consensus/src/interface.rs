@@ -141,7 +141,8 @@ pub enum TimeoutCause {
     LeaderResigned,
     /// At least `f + 1` validators have timed out.
     Amplified,
-    /// The validator cannot vote in this view, as it has voted in a later one without proof of it.
+    /// The validator cannot vote in this view, as its stored state has a vote in a later one without proof of it.
+    /// Release 0.1.0 wrote such states.
     VotedInLaterView,
 }
 

@@ -76,7 +76,7 @@ impl Replica {
         let mut replica = Self {
             certificates: Certificates::restore(safety, chain, uncommitted, history, &mut effects),
             effects,
-            view: ViewTracker::new(),
+            view: ViewTracker::default(),
             pacemaker: Pacemaker::new(now.elapsed, is_first_start),
             timeouts: Timeouts::default(),
             deferral: Deferral::default(),
@@ -391,20 +391,11 @@ impl Replica {
         if block.proposer != sender {
             return Err(Violation::NotLeader(block.rank));
         }
-        if block.rank.view < self.context.view {
-            self.doubt_view();
-            return Ok(());
-        }
-        if !self.may_check(sender) {
+        if block.rank.view < self.context.view || !self.may_check(sender) {
             return Ok(());
         }
         if let Some(certificate) = timeout_certificate {
-            if self.is_view_overdue()
-                && self.view.defer_timeout_certificate(&self.context, &self.certificates, sender, certificate)
-            {
-                return Ok(());
-            }
-            self.view.accept_timeout_certificate(&self.context, &mut self.certificates, certificate)?;
+            self.certificates.accept_timeout_certificate(certificate)?;
         }
         // In a view that is proven already, the voter can defer the parent's certificate.
         if block.rank.view > self.context.view.max(self.certificates.get_proven_view()) {
@@ -413,17 +404,9 @@ impl Replica {
         Ok(())
     }
 
-    /// A peer acts in an earlier view. That is common just after a view change, so it puts the current view in
-    /// doubt only once that is overdue.
-    fn doubt_view(&mut self) {
-        if self.is_view_overdue() {
-            self.view.verify_view(&self.context, &mut self.certificates, &mut self.effects);
-        }
-    }
-
     fn handle_evidence(&mut self, sender: ValidatorIndex, evidence: &Evidence) -> Result<(), Violation> {
         if let Some(certificate) = &evidence.timeout_certificate {
-            self.view.accept_timeout_certificate(&self.context, &mut self.certificates, certificate)?;
+            self.certificates.accept_timeout_certificate(certificate)?;
         }
         for certificate in evidence.list_certificates() {
             let is_deferred = sender == self.context.leader
@@ -495,7 +478,6 @@ impl Replica {
             self.timeouts.insert_timeout(&self.context, sender, timeout, &self.signer_history);
         } else if timeout.view.get_next_attempt() < view || !self.pacemaker.is_view_new(&self.context) {
             // The last timeouts for a view cross the next leader's proposal, which spares their senders a check.
-            self.doubt_view();
             self.reply_with_evidence(sender);
         }
     }
@@ -541,7 +523,6 @@ impl Replica {
         }
         if self.budgets.reserve_status_check(self.context.now) {
             self.certificates.verify_deferred(&mut self.effects);
-            self.view.verify_view(&self.context, &mut self.certificates, &mut self.effects);
         }
         self.effects.send_message([sender], Message::Status { nonce, evidence: self.build_evidence() });
     }
@@ -568,7 +549,6 @@ impl Replica {
             return;
         }
         self.certificates.verify_commit(&mut self.effects);
-        self.view.verify_view(&self.context, &mut self.certificates, &mut self.effects);
         self.distribute_results();
         let (context, time) = (&self.context, self.get_next_proposal_time());
         let committed = serving::read_segment(context, history, &self.effects, first_height);

@@ -1,13 +1,12 @@
 //! The evidence for the current view, and the choice of the next one.
 //!
-//! Two rules keep pairing checks out of a change of leader. A validator stays with an epoch's last leader for a
-//! few blocks after the commit that ends the epoch. And a validator that has given up on a view follows the next
-//! leader without verifying its timeout certificate: a vote is safe in any view, so a forgery costs only time.
+//! A validator stays with an epoch's last leader for a few blocks after the commit that ends the epoch, which
+//! keeps that commit's pairing checks out of the change of leader.
 
 use std::time::Duration;
 
 use wildgate_beacon::get_epoch_start;
-use wildgate_types::{CertificateError, Message, TimeoutCertificate, ValidatorIndex, View, VoteData};
+use wildgate_types::{Message, ValidatorIndex, View, VoteData};
 
 use crate::certificates::Certificates;
 use crate::context::Context;
@@ -19,24 +18,11 @@ use crate::timing::EVIDENCE_BROADCAST_FACTOR;
 /// The blocks of a view above its epoch's last height. The checks of that height's commit delay the first two,
 /// the third catches up with the producers, and the fourth commits the third.
 const TRAILING_BLOCK_COUNT: u64 = 4;
-/// A validator runs at most this many attempts ahead of its evidence, which bounds the views that it
-/// must time out in after a forgery.
-const MAX_UNPROVEN_ATTEMPT_COUNT: u32 = 3;
-/// Otherwise each of `f` forgers could mislead the validators anew.
-const DEFERRAL_SUSPENSION: Duration = Duration::from_secs(60);
 
 /// The blocks that the leader of `vote` may still add to that block in its view.
 pub(crate) fn count_remaining_blocks(context: &Context, vote: &VoteData) -> u64 {
     let epoch_end = get_epoch_start(context.committee.get_parameters(), vote.rank.view.epoch.get_next());
     epoch_end.0.saturating_add(TRAILING_BLOCK_COUNT).saturating_sub(vote.height.0)
-}
-
-enum ViewEvidence {
-    Verified,
-    /// The view's leader sent this certificate for the attempt before its own.
-    Deferred(TimeoutCertificate),
-    /// That certificate was forged, so the validator returns to the proven view.
-    Forged,
 }
 
 /// What brought the evidence for a view change, which decides who is told.
@@ -49,11 +35,8 @@ pub(crate) enum EvidenceSource {
     Other,
 }
 
+#[derive(Default)]
 pub(crate) struct ViewTracker {
-    evidence: ViewEvidence,
-    /// The next leader's unverified certificate for the current view.
-    offered_timeouts: Option<TimeoutCertificate>,
-    deferral_resume_time: Duration,
     /// The leaders of the proven view's epoch, if that is a later one and the chain determines them.
     next_schedule: Option<(View, Schedule)>,
     /// A peer has moved on, so the validator does not wait for the leader's trailing blocks.
@@ -63,17 +46,6 @@ pub(crate) struct ViewTracker {
 }
 
 impl ViewTracker {
-    pub fn new() -> Self {
-        Self {
-            evidence: ViewEvidence::Verified,
-            offered_timeouts: None,
-            deferral_resume_time: Duration::ZERO,
-            next_schedule: None,
-            is_leader_replaced: false,
-            broadcast_time: None,
-        }
-    }
-
     /// The leaders of the epoch of `view`, which is not an earlier one; `None` while blocks are missing.
     fn load_schedule<'a>(
         &'a mut self,
@@ -113,57 +85,6 @@ impl ViewTracker {
         self.is_leader_replaced |= self.load_incoming_leader(context, certificates) == Some(validator);
     }
 
-    /// Returns whether the next step enters the next attempt on `certificate`, without a pairing check.
-    /// The current view must be overdue.
-    pub fn defer_timeout_certificate(
-        &mut self,
-        context: &Context,
-        certificates: &Certificates,
-        proposer: ValidatorIndex,
-        certificate: &TimeoutCertificate,
-    ) -> bool {
-        let (view, proven_view) = (context.view, certificates.get_proven_view());
-        let is_allowed = certificate.view == view
-            && context.schedule.get_leader(view.get_next_attempt().attempt) == proposer
-            && proven_view <= view
-            && view.attempt - proven_view.attempt < MAX_UNPROVEN_ATTEMPT_COUNT
-            && self.deferral_resume_time <= context.now;
-        if is_allowed {
-            self.offered_timeouts = Some(certificate.clone());
-        }
-        is_allowed
-    }
-
-    /// Verifies `certificate` if it is news. A second one for the start of an unproven view is: it suggests that
-    /// the deferred one is forged, and makes a return needless.
-    pub fn accept_timeout_certificate(
-        &self,
-        context: &Context,
-        certificates: &mut Certificates,
-        certificate: &TimeoutCertificate,
-    ) -> Result<(), CertificateError> {
-        let is_news = certificate.view.get_next_attempt() >= context.view
-            && certificate.view >= certificates.get_proven_view()
-            && !matches!(&self.evidence, ViewEvidence::Deferred(deferred) if deferred == certificate);
-        if is_news { certificates.accept_timeout_certificate(certificate) } else { Ok(()) }
-    }
-
-    /// Proves the current view, or else makes the next step return to the proven one.
-    pub fn verify_view(&mut self, context: &Context, certificates: &mut Certificates, effects: &mut Effects) {
-        let ViewEvidence::Deferred(certificate) = &self.evidence else { return };
-        let is_proven = certificates.get_proven_view() >= context.view;
-        match if is_proven { Ok(()) } else { certificates.accept_timeout_certificate(certificate) } {
-            Ok(()) => self.evidence = ViewEvidence::Verified,
-            Err(error) => {
-                self.evidence = ViewEvidence::Forged;
-                self.deferral_resume_time = context.now + DEFERRAL_SUSPENSION;
-                effects.report_violation(context.leader, error);
-                // A valid quorum certificate from the view would prove it all the same.
-                certificates.verify_deferred(effects);
-            }
-        }
-    }
-
     /// The view that the validator has to enter, even if its leader is not known yet.
     pub fn find_next_view(
         &self,
@@ -172,18 +93,15 @@ impl ViewTracker {
         is_overdue: impl FnOnce() -> bool,
     ) -> Option<View> {
         let (view, proven_view) = (context.view, certificates.get_proven_view());
-        if proven_view > view {
-            let highest = certificates.safety.get_highest_vote();
-            let has_trailing_blocks = proven_view == View::new(view.epoch.get_next(), 0)
-                && highest.rank.view == view
-                && count_remaining_blocks(context, highest) > 0;
-            let is_staying = has_trailing_blocks && !self.is_leader_replaced && !is_overdue();
-            (!is_staying).then_some(proven_view)
-        } else if self.offered_timeouts.is_some() {
-            Some(view.get_next_attempt())
-        } else {
-            (matches!(self.evidence, ViewEvidence::Forged) && proven_view < view).then_some(proven_view)
+        if proven_view <= view {
+            return None;
         }
+        let highest = certificates.safety.get_highest_vote();
+        let has_trailing_blocks = proven_view == View::new(view.epoch.get_next(), 0)
+            && highest.rank.view == view
+            && count_remaining_blocks(context, highest) > 0;
+        let is_staying = has_trailing_blocks && !self.is_leader_replaced && !is_overdue();
+        (!is_staying).then_some(proven_view)
     }
 
     /// Resets the state for `view`, and returns its schedule; `None` while the blocks that determine it are missing.
@@ -194,11 +112,7 @@ impl ViewTracker {
         view: View,
     ) -> Option<Schedule> {
         let schedule = self.load_schedule(context, certificates, view)?.clone();
-        let evidence = match self.offered_timeouts.take() {
-            Some(certificate) if view > certificates.get_proven_view() => ViewEvidence::Deferred(certificate),
-            _ => ViewEvidence::Verified,
-        };
-        *self = Self { evidence, deferral_resume_time: self.deferral_resume_time, ..Self::new() };
+        *self = Self::default();
         Some(schedule)
     }
 

@@ -20,12 +20,21 @@ pub struct Setup {
     pub beacon_mode: BeaconMode,
     /// Otherwise the validator has lost its voting state.
     pub is_first_start: bool,
+    /// The rank of the last vote in the stored state, which has no certificate.
+    pub last_voted: Option<Rank>,
 }
 
 impl Setup {
     pub fn new(validator_count: usize, attempt: u32) -> Self {
         let beacon_mode = BeaconMode::Periodic;
-        Self { validator_count, attempt, epoch_length: 1_000, beacon_mode, is_first_start: true }
+        Self {
+            validator_count,
+            attempt,
+            epoch_length: 1_000,
+            beacon_mode,
+            is_first_start: true,
+            last_voted: None,
+        }
     }
 }
 
@@ -70,7 +79,8 @@ impl Fixture {
         Self::new(Setup::new(validator_count, attempt))
     }
 
-    pub fn new(Setup { validator_count, attempt, epoch_length, beacon_mode, is_first_start }: Setup) -> Self {
+    pub fn new(setup: Setup) -> Self {
+        let Setup { validator_count, attempt, epoch_length, beacon_mode, is_first_start, last_voted } = setup;
         let parameters = Parameters { epoch_length, beacon_mode, ..Parameters::new(validator_count, 1_000) };
         let genesis = generate_genesis(SEED, Digest::default(), parameters, validator_count as u16, 3);
         let committee = Arc::new(Committee::new(genesis).unwrap());
@@ -86,7 +96,9 @@ impl Fixture {
             is_first_start,
         };
         let chain = ChainState::new(committee.clone());
-        let restored = Restored { chain, voting_state: None, uncommitted: Vec::new() };
+        let voting_state = last_voted
+            .map(|last_voted| VotingState { last_voted, ..VotingState::create_genesis(&committee) });
+        let restored = Restored { chain, voting_state, uncommitted: Vec::new() };
         let history = MemoryHistory::default();
         let mut fixture = Self {
             replica: Replica::new(config, restored, &history, Now { elapsed: START_TIME, unix_ms: 0 }),

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use wildgate_types::{Message, Timeout};
+use wildgate_consensus::TimeoutCause;
+use wildgate_types::{Message, Rank, Timeout};
 
 use crate::fixture::*;
 
@@ -101,22 +102,9 @@ fn timeout_that_crosses_the_start_of_the_next_view_gets_no_reply() {
     }
 }
 
-/// Returns the attempt of the replica after the overdue view's successor has proposed with a forged certificate.
-fn propose_forged_view(fixture: &mut Fixture) -> u32 {
-    fixture.run_for(SECOND);
-    let view = fixture.replica.get_view();
-    fixture.certificate = fixture.replica.build_evidence().highest_certificate;
-    let mut proposal = fixture.build_proposal(view.attempt + 1, false);
-    proposal.timeout_certificate = Some(fixture.sign_timeout_certificate(view, get_view(99)));
-    fixture.deliver_producer_message(0, Message::Complaint { view });
-    fixture.deliver_message(view.attempt + 1, Message::Proposal(proposal));
-    fixture.replica.get_view().attempt
-}
-
 #[test]
-fn forged_timeout_certificates_move_a_validator_three_attempts_and_none_after_a_check() {
-    let mut fixture = start_relay(9);
-    assert_eq!([(); 4].map(|()| propose_forged_view(&mut fixture)), [1, 2, 3, 3]);
-    fixture.deliver_message(8, Message::StatusRequest { nonce: 0 });
-    assert_eq!(propose_forged_view(&mut fixture), 0);
+fn stored_vote_in_an_unproven_view_times_out_the_earlier_views() {
+    let last_voted = Some(Rank { view: get_view(2), step: 1 });
+    let fixture = Fixture::new(Setup { last_voted, ..Setup::new(10, 9) });
+    assert_eq!(fixture.find_timeout_cause(), Some(TimeoutCause::VotedInLaterView));
 }

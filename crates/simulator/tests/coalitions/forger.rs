@@ -146,7 +146,7 @@ impl Forger<'_> {
         (block, batches)
     }
 
-    /// The real timeout certificate that starts `view`, or a forged one if the target may defer its check.
+    /// The real timeout certificate that starts `view`, or a forged one if the target is overdue.
     fn draw_view_evidence(&self, view: View) -> Option<TimeoutCertificate> {
         let view = View::new(view.epoch, view.attempt.checked_sub(1)?);
         let is_overdue = self.target.get_view_deadline().0 <= self.cluster.get_time();

@@ -229,7 +229,7 @@ fn wiped_validator_abstains_from_every_attempt_of_the_next_epoch() {
     let target = list_leaders(&cluster)[6].to_usize();
     cluster.crash_validator(target, DiskFault::Wipe);
     cluster.restart_validator(target);
-    // A forged timeout certificate could have drawn a lost vote into any of these attempts.
+    // A lost vote could be in any of these attempts.
     cluster.set_filter(|_, _, message| {
         !matches!(message, Message::Vote(vote) if vote.data.rank.view.epoch.0 == 1 && vote.data.rank.view.attempt < 4)
     });

@@ -10,7 +10,7 @@ use wildgate_types::{
 use crate::support::*;
 
 #[test]
-fn timeout_certificate_is_not_verified_by_every_validator() {
+fn view_change_costs_each_validator_about_one_check() {
     let mut cluster = start_cluster(1, 100, 32);
     wait_for_height(&mut cluster, 8);
     let (height, previous_count) = (cluster.get_committed_height(), cluster.count_pairings());
@@ -18,7 +18,7 @@ fn timeout_certificate_is_not_verified_by_every_validator() {
     wait_for_height(&mut cluster, height.0 + 2);
     assert_eq!(cluster.build_statistics().view_changes, 1);
     let pairing_count = cluster.count_pairings() - previous_count;
-    assert!(pairing_count < 50, "{pairing_count} pairing checks");
+    assert!(pairing_count < 150, "{pairing_count} pairing checks");
 }
 
 #[test]
