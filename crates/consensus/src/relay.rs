@@ -59,6 +59,10 @@ impl Relay {
         is_new
     }
 
+    pub fn count_senders(&self) -> usize {
+        self.collector.count_senders()
+    }
+
     /// Each relay waits longer than the one before it in its group, whose certificate usually ends the view.
     fn get_relay_delay(&self, context: &Context) -> Duration {
         let group_start = RELAY_GROUP_ENDS.into_iter().rfind(|&end| end <= self.relay_index).unwrap_or(0);

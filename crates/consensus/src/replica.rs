@@ -471,6 +471,10 @@ impl Replica {
         let view = self.context.view;
         if timeout.view > view {
             self.timeouts.insert_early_timeout(sender, timeout);
+            // A leader that shows its timeout certificate to a few validators leaves the rest without a quorum.
+            if self.timeouts.is_active_relay(&self.context) {
+                self.request_status(sender);
+            }
         } else if timeout.view == view {
             if sender == self.context.leader {
                 self.pacemaker.force_timeout(TimeoutCause::LeaderResigned);
@@ -610,7 +614,7 @@ impl Replica {
         self.certificates
             .safety
             .record_timeout_certificate(self.timeouts.form_certificate(context, effects)?);
-        Some(EvidenceSource::OwnTimeouts)
+        Some(EvidenceSource::Timeouts)
     }
 
     /// Passes the commits and violations that parts have found to the parts that depend on them.
@@ -664,6 +668,14 @@ impl Replica {
         self.proposer = self.context.is_leader().then(|| Box::new(Proposer::new(now)));
         self.publisher.request_report();
         self.effects.report_event(Event::EnteredView { view, leader });
+        let source = match source {
+            EvidenceSource::Validator(sender)
+                if sender != leader && self.timeouts.is_active_relay(&self.context) =>
+            {
+                EvidenceSource::Timeouts
+            }
+            source => source,
+        };
         self.view.forward_evidence(&self.context, &self.certificates, source, &mut self.effects);
         for (sender, timeout) in self.timeouts.start_view(&self.context) {
             self.handle_timeout(sender, timeout);

@@ -56,6 +56,11 @@ impl Timeouts {
         self.relay = None;
     }
 
+    /// Whether more than `f` validators wait for this one to end the view.
+    pub fn is_active_relay(&self, context: &Context) -> bool {
+        self.relay.as_ref().is_some_and(|relay| relay.count_senders() > context.committee.get_fault_limit())
+    }
+
     pub fn insert_early_timeout(&mut self, sender: ValidatorIndex, timeout: Timeout) {
         self.early_timeouts.insert(sender, timeout);
     }

@@ -30,7 +30,8 @@ pub(crate) fn count_remaining_blocks(context: &Context, vote: &VoteData) -> u64 
 pub(crate) enum EvidenceSource {
     /// This validator formed a quorum certificate that ends its view.
     OwnVotes,
-    OwnTimeouts,
+    /// This validator holds the timeouts, and formed their certificate or got it from a peer but the new leader.
+    Timeouts,
     Validator(ValidatorIndex),
     Other,
 }
@@ -132,7 +133,7 @@ impl ViewTracker {
                 return effects.send_message([context.leader], message());
             }
             // Any relay but the new leader has already waited for it.
-            EvidenceSource::OwnTimeouts if !context.is_leader() => Duration::ZERO,
+            EvidenceSource::Timeouts if !context.is_leader() => Duration::ZERO,
             _ => context.timing.scale_base_timeout(EVIDENCE_BROADCAST_FACTOR),
         };
         // A timeout certificate can contain a share that was signed for this same input.

@@ -108,3 +108,17 @@ fn stored_vote_in_an_unproven_view_times_out_the_earlier_views() {
     let fixture = Fixture::new(Setup { last_voted, ..Setup::new(10, 9) });
     assert_eq!(fixture.find_timeout_cause(), Some(TimeoutCause::VotedInLaterView));
 }
+
+#[test]
+fn active_relay_fetches_a_hidden_timeout_certificate_and_broadcasts_it() {
+    for (timeout_count, expected_request_count, expected_recipient_count) in [(2, 0, 1), (5, 1, 9)] {
+        let mut fixture = start_relay(2);
+        fixture.deliver_timeouts(3..3 + timeout_count, get_view(0));
+        let previous_count = fixture.list_sent("status_request").len();
+        fixture.deliver_timeouts([9], get_view(1));
+        assert_eq!(fixture.list_sent("status_request").len() - previous_count, expected_request_count);
+        fixture.deliver_timeout_certificate(9, true);
+        let recipient_count: usize = fixture.list_sent("evidence").iter().map(|(_, count)| count).sum();
+        assert_eq!(recipient_count, expected_recipient_count);
+    }
+}
