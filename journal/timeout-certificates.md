@@ -29,6 +29,8 @@ Deferring the check had been worth a wave of pairings of 1.1 ms each. At 0.35 ms
 The return from a forged view went with it, as did its five scripted tests and one mutant. A stored vote in an unproven view still times out the
 earlier views, since 0.1.0 wrote such states.
 
+With both changes, 23 alternating pairs under `hostile` had a median p99 of 166 ms, against 161 ms before. Seeds 0 to 999,999 pass.
+
 Not kept:
 
 - **A shorter wait before a relay searches for invalid shares**, which was the first guess. With 0.5 and 0 base timeouts per relay instead of 2, the
