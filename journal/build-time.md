@@ -2,7 +2,7 @@
 
 ## Problem
 
-Compiling was the only way to get Wildgate, and the longest wait of a CI job. The goal was half the CPU time of v0.1.0's
+Compiling was the only way to get Wildgate, and the longest wait of a CI job. The goal was half the CPU time of 0.1.0's
 `cargo build --release`, with fat LTO kept for the packages. **It was missed.**
 
 All figures are CPU seconds (user and system) of clean builds on a 32-core machine with a load average of 35 to 80, where one
@@ -10,7 +10,7 @@ build varies by about 15%. The workspace kept growing while they were taken.
 
 ## Where the time goes
 
-v0.1.0 took 971 and 851 s. In the second run: the fat LTO link 201, `aws-lc-sys` 77, `wildgate-testnet` 50, `zstd-sys` 38. The rest
+0.1.0 took 971 and 851 s. In the second run: the fat LTO link 201, `aws-lc-sys` 77, `wildgate-testnet` 50, `zstd-sys` 38. The rest
 is flat: about 280 crates, none above 21 s.
 
 ## Options
@@ -33,7 +33,7 @@ By the time that this was done, the source had grown by about half, and a second
 
 | `cargo build --release` | CPU | Wall, on overloaded cores | Longest unit |
 |---|---|---|---|
-| v0.1.0 | 866 | 502 | 197 |
+| 0.1.0 | 866 | 502 | 197 |
 | With this profile | 847 | 418 | 86 |
 
 So the changes only paid for the growth. The expectation that wall time would halve was wrong too: with one codegen unit the large crates

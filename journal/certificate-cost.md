@@ -3,7 +3,7 @@
 ## Problem
 
 The design expected about 100 ms of CPU per block for 100 validators, nearly all of it one pairing check each.
-The first build (`baseline`, commit `54bbb00`) took 266 to 446 ms per block and 3.3 to 3.6 of its 4 cores. A
+The first build (commit `54bbb00`) took 266 to 446 ms per block and 3.3 to 3.6 of its 4 cores. A
 profile put about 60% in BLS field arithmetic. Two things were wrong with the estimate. The shared virtual cores
 took 1,000 to 1,850 µs for a check that takes 1,026 µs on an idle core. And the resulting view changes added two
 more checks each (see `pacemaker-timers.md`).
@@ -50,7 +50,7 @@ The 1,524 is noisy: the second run gave 1,446 for G1 and 1,602 for G2.
 
 ## What deferral gained and cost
 
-On the same three 8-core machines, healthy, with the network on 4 cores: 304 ms per block at `baseline`, 98 ms
+On the same three 8-core machines, healthy, with the network on 4 cores: 304 ms per block at `54bbb00`, 98 ms
 with the cheaper check and deferral together, 79 to 89 ms once spurious view changes stopped, and 72 to 75 ms on
 a quieter machine after announcements were limited to late batches (by itself 88.7, 90.6 and 99.4 against 78.1,
 80.4 and 85.3, alternately). `docs/performance.md` compares the switch by itself.

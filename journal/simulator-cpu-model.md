@@ -53,9 +53,9 @@ Modelling that was the only change made after seeing a result. A host without au
 
 ## Against real runs
 
-Commit `bcc377a`, which has the consensus rules of v0.1.0, with the preset limited to that release's 14 behaviors:
+Commit `bcc377a`, which has the consensus rules of 0.1.0, with the preset limited to that release's 14 behaviors:
 `wildgate simulate --seed 0 --seed-count N --load PRESET` and the flags of each row. The real figures are those of
-v0.1.0 on shared virtual machines, and were not measured again. All values are p99 in ms.
+0.1.0 on shared virtual machines, and were not measured again. All values are p99 in ms.
 
 | Case | Real | Simulated: median (range) | Seeds | Verdict |
 |---|---|---|---|---|
@@ -84,7 +84,7 @@ Both real ranges lie within that spread. No single speed is in the middle of bot
 candidate for the gap on 1 core is work that does not shrink with the block rate, such as reports and the supervisor,
 which the model lacks; that was not tested.
 
-With 33 validators of one behavior, as the median of three runs each. The real ones are from `docs/performance.md` of v0.1.0.
+With 33 validators of one behavior, as the median of three runs each. The real ones are from `docs/performance.md` of 0.1.0.
 
 | Behavior | Real | Simulated | Behavior | Real | Simulated |
 |---|---|---|---|---|---|
