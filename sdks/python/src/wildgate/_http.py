@@ -1,5 +1,7 @@
 """HTTP requests to one server."""
 
+from __future__ import annotations
+
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any

@@ -1,5 +1,7 @@
 """Writes, reads and draws through a gateway's HTTP API."""
 
+from __future__ import annotations
+
 import time
 from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress

@@ -1,4 +1,9 @@
-"""The `wildgate_*` fixtures; pytest loads them once the SDK is installed."""
+"""The `wildgate_*` fixtures; pytest loads them once the SDK is installed.
+
+Every pytest run in the environment imports this module, so it calls only what pytest 6.2 and pluggy 0.13 have.
+"""
+
+from __future__ import annotations
 
 import json
 from collections.abc import Generator, Iterator
@@ -18,7 +23,6 @@ NETWORK_OPTIONS: dict[str, dict[str, Any]] = {
     "beacon_mode": {"metavar": "MODE", "help": "periodic, or on_demand for fast and repeatable draws"},
     "allow_forced_draws": {"action": "store_true", "help": "permit Network.force_draw"},
 }
-TEST_START_UNIX_MS = pytest.StashKey[float]()
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -75,13 +79,15 @@ def describe_network(network: Network, since_unix_ms: float) -> Iterator[str]:
         yield f"the faults are unknown: {error}"
 
 
-@pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item, call: pytest.CallInfo[None]) -> Generator[None, Any, None]:
     """Shows each network's seed and faults with a failure, so that it can be explained and repeated."""
-    report = yield
-    start_unix_ms = item.stash.setdefault(TEST_START_UNIX_MS, report.start * 1000)
+    outcome = yield
+    if outcome.excinfo:
+        return
+    report = outcome.get_result()
+    start_unix_ms = vars(item).setdefault("_wildgate_start_unix_ms", call.start * 1000)
     if report.failed and report.when != "teardown":
-        fixture_values = getattr(item, "funcargs", {}).values()
+        fixture_values = (getattr(item, "funcargs", None) or {}).values()
         for network in {value for value in fixture_values if isinstance(value, Network)}:
             report.sections.append(("wildgate network", "\n".join(describe_network(network, start_unix_ms))))
-    return report
