@@ -9,10 +9,11 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rangemap::RangeSet;
 use wildgate_api::{Problem, ProblemCode, Receipt};
-use wildgate_node::{AppEvent, AppRecorder, LossCause, compute_fingerprint, get_unix_time_ms};
+use wildgate_node::{AppEvent, AppRecorder, FaultId, LossCause, compute_fingerprint, get_unix_time_ms};
+use wildgate_payload::Record;
 use wildgate_types::{Block, Round};
 
-use crate::write_table::Admission;
+use crate::write_table::{Admission, SavedWrite};
 
 /// After a refusal that no fault caused, or a restart, a write may be a retry of an unrecorded attempt.
 const UNRECORDED_RETRY_PERIOD_MS: u64 = 30_000;
@@ -31,7 +32,7 @@ pub(crate) struct AppObserver {
     served_draws: Mutex<RangeSet<u64>>,
 }
 
-/// Follows one attempt to write. Dropping it before `finish_attempt` means that the client has left.
+/// Follows one attempt to write. Dropping it unfinished means that the client has left, or that a fault lost the answer.
 pub(crate) struct WriteWatch {
     observer: Arc<AppObserver>,
     key_hash: Option<u64>,
@@ -40,7 +41,7 @@ pub(crate) struct WriteWatch {
     /// Present for a first attempt whose receipt is not delivered yet.
     receipt: Option<BoxFuture<'static, Option<Receipt>>>,
     /// Why the receipt will be lost, if that is known.
-    pub cause: Option<LossCause>,
+    cause: Option<LossCause>,
 }
 
 pub(crate) fn list_positions(receipt: &Receipt) -> Range<u64> {
@@ -109,10 +110,9 @@ impl AppObserver {
         }
     }
 
-    /// A fault has refused or held an attempt with this `body`.
-    pub fn observe_deferral(&self, body: &[u8]) {
+    /// A fault has refused or held an attempt with these `records`.
+    pub fn observe_deferral(&self, records: &[Record]) {
         if self.recorder.is_recording() {
-            let records = wildgate_payload::parse_request_body(body).unwrap_or_default();
             let fingerprints = records.iter().map(|record| compute_fingerprint(record.as_bytes())).collect();
             let saved_count = self.saved_count.load(Ordering::Relaxed);
             self.recorder.record_event(AppEvent::WriteDeferred { fingerprints, saved_count });
@@ -140,39 +140,36 @@ impl AppObserver {
         self: &Arc<Self>,
         key: Option<&str>,
         admission: &Admission,
+        fault_id: Option<FaultId>,
     ) -> Option<Box<WriteWatch>> {
-        self.watch_attempt(key, || match admission {
-            Admission::New(receipt) => Some(receipt.clone().wait_for_receipt().boxed()),
-            _ => None,
-        })
-    }
-
-    /// `get_receipt` returns `None` for a retry.
-    pub fn watch_attempt(
-        self: &Arc<Self>,
-        key: Option<&str>,
-        get_receipt: impl FnOnce() -> Option<BoxFuture<'static, Option<Receipt>>>,
-    ) -> Option<Box<WriteWatch>> {
+        let get_new_receipt = |result: Result<SavedWrite, Problem>| {
+            result.ok().filter(|saved| saved.is_new).map(|saved| saved.receipt)
+        };
         self.recorder.is_recording().then(|| {
             Box::new(WriteWatch {
                 observer: self.clone(),
                 key_hash: key.map(|key| compute_fingerprint(key.as_bytes())),
                 start_unix_ms: get_unix_time_ms(),
                 draw_end: self.draw_end.load(Ordering::Relaxed),
-                receipt: get_receipt(),
-                cause: None,
+                receipt: matches!(admission, Admission::New(_) | Admission::Deferred(_))
+                    .then(|| admission.clone().wait_for_commit().map(get_new_receipt).boxed()),
+                cause: fault_id.map(LossCause::Fault),
             })
         })
     }
 }
 
 impl WriteWatch {
-    pub fn mark_as_retry(&mut self) {
-        self.receipt = None;
+    /// Call when the write is saved, whether or not its client will get the receipt.
+    pub fn observe_commit(&mut self, saved: &SavedWrite) {
+        if !saved.is_new {
+            self.receipt = None;
+        }
+        self.mark_order(&saved.receipt);
     }
 
     /// A gateway saves its writes in the order of their admission, so one mark covers all later ones.
-    pub fn mark_order(&self, receipt: &Receipt) {
+    fn mark_order(&self, receipt: &Receipt) {
         let observer = &self.observer;
         if self.receipt.is_some()
             && self.draw_end > observer.marked_draw_end.load(Ordering::Relaxed)
@@ -187,13 +184,11 @@ impl WriteWatch {
         }
     }
 
-    /// `answer` is what the client gets.
-    pub fn finish_attempt(mut self, answer: &Result<Receipt, Problem>) {
-        let Ok(receipt) = answer else {
-            self.cause.get_or_insert(LossCause::GatewayTimeout);
-            return;
-        };
-        self.mark_order(receipt);
+    pub fn finish_with_error(mut self) {
+        self.cause.get_or_insert(LossCause::GatewayTimeout);
+    }
+
+    pub fn finish_with_receipt(mut self) {
         if self.receipt.take().is_none() {
             self.observer.record_answered_retry(self.key_hash);
         }

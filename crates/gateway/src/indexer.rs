@@ -51,7 +51,7 @@ impl Indexer {
     fn set_pending(&self, cause: String) {
         tracing::info!("{cause}");
         self.gateway.set_store_error(Store::KeyIndex, Some(cause));
-        self.gateway.writes.lock().set_index(None);
+        self.gateway.writes.table.set_index(None);
     }
 
     async fn serve_index(&mut self) -> anyhow::Result<std::convert::Infallible> {
@@ -66,12 +66,12 @@ impl Indexer {
             status.wait_for(|status| status.phase != ProducerPhase::Fencing).await?.committed_height;
         let index = self.discard_foreign_index(index).await?;
         self.index_log(&index, height).await?;
-        self.gateway.writes.lock().set_index(Some(index.clone()));
+        self.gateway.writes.table.set_index(Some(index.clone()));
         self.gateway.set_store_error(Store::KeyIndex, None);
         tracing::info!(%height, "accepting writes");
         loop {
             tokio::time::sleep(UPDATE_INTERVAL).await;
-            if let Some(error) = self.gateway.writes.lock().take_lookup_error() {
+            if let Some(error) = self.gateway.writes.table.take_lookup_error() {
                 return Err(error.into());
             }
             height = self.index_receipts(&index, height).await?;
@@ -124,7 +124,7 @@ impl Indexer {
         let status = self.gateway.client.get_status();
         let height =
             if status.phase == ProducerPhase::Active { status.committed_height } else { indexed_height };
-        while !self.gateway.writes.lock().take_saved_writes(&mut self.update, WRITES_PER_LOCK) {
+        while !self.gateway.writes.table.take_saved_writes(&mut self.update, WRITES_PER_LOCK) {
             tokio::task::yield_now().await;
         }
         if height == indexed_height && self.update.requests.is_empty() && self.update.draw_rounds.is_empty() {
@@ -141,7 +141,7 @@ impl Indexer {
             return Err(error.into());
         }
         for requests in update.requests.chunks(WRITES_PER_LOCK) {
-            self.gateway.writes.lock().evict_keys(requests);
+            self.gateway.writes.table.evict_keys(requests);
             tokio::task::yield_now().await;
         }
         Ok(height)

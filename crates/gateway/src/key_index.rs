@@ -153,6 +153,14 @@ impl IndexSummary {
         Ok(summary)
     }
 
+    /// The index and the newest entry of each segment whose filter passes `key_hash`, newest first.
+    fn list_chains(&self, key_hash: ShortHash) -> impl Iterator<Item = (usize, ChainPointer)> {
+        let (bucket_index, mask) = locate_key(key_hash);
+        (self.segments.iter().enumerate().rev())
+            .filter(move |(_, segment)| segment.filters[bucket_index] & mask == mask)
+            .map(move |(segment_index, segment)| (segment_index, segment.heads[bucket_index]))
+    }
+
     fn apply_entry(&mut self, entry: &KeyIndexEntry) {
         let (segment_index, link) = locate_entry(self.entry_count);
         self.entry_count += 1;
@@ -232,14 +240,15 @@ impl KeyIndex {
         self.0.summary.read().draw_rounds.clone()
     }
 
+    /// Whether `find_request` has to read the file.
+    pub fn may_contain_key(&self, key_hash: ShortHash) -> bool {
+        self.0.summary.read().list_chains(key_hash).next().is_some()
+    }
+
     /// The records' hash and the receipt of the saved request with this key.
     pub fn find_request(&self, key_hash: ShortHash) -> Result<Option<(ShortHash, Receipt)>, IndexError> {
-        let (summary, (bucket_index, mask)) = (self.0.summary.read(), locate_key(key_hash));
-        let segments = summary.segments.iter().enumerate().rev();
-        for (segment_index, segment) in
-            segments.filter(|(_, segment)| segment.filters[bucket_index] & mask == mask)
-        {
-            let mut link = segment.heads[bucket_index];
+        let chains: Vec<_> = self.0.summary.read().list_chains(key_hash).collect();
+        for (segment_index, mut link) in chains {
             while link != 0 {
                 let entry_index = segment_index as u64 * SEGMENT_ENTRY_COUNT + u64::from(link - 1);
                 let mut bytes = [0; ENTRY_BYTES];

@@ -4,6 +4,7 @@
 //! background tasks have a second runtime, and reads of the log a third. The path of a receipt touches no disk.
 
 mod activity;
+mod admission;
 mod app_observer;
 mod identity;
 mod indexer;
@@ -36,7 +37,6 @@ use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::post;
 use futures::FutureExt;
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
@@ -47,6 +47,7 @@ use wildgate_server::{ChainIndex, ReadLimits, build_read_router, observe_app_rea
 use wildgate_types::{Committee, Peer};
 
 use crate::activity::ActivityLog;
+use crate::admission::WriteAdmitter;
 use crate::app_observer::AppObserver;
 use crate::indexer::Indexer;
 use crate::label_index::LabelIndex;
@@ -146,6 +147,12 @@ fn start_gateway(
     let labels = Arc::<LabelIndex>::default();
     let seal_labels = labels.clone();
     client.set_seal_observer(move |requests, sealed| seal_labels.observe_seal(requests, sealed));
+    let writes = Arc::new(WriteAdmitter {
+        table: Default::default(),
+        client: client.clone(),
+        chain_index: chain_index.clone(),
+        app_observer: app_observer.clone(),
+    });
     Ok(Gateway {
         producer,
         payloads: PayloadStore::new(
@@ -159,7 +166,7 @@ fn start_gateway(
         log,
         labels,
         skipped_rounds: Arc::new(skipped_rounds),
-        writes: Mutex::default(),
+        writes,
         activity,
         request_faults,
         app_observer,

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use wildgate_api::Problem;
 use wildgate_client::Client;
 use wildgate_node::NodeReport;
@@ -17,6 +16,7 @@ use wildgate_types::{
 };
 
 use crate::activity::ActivityLog;
+use crate::admission::WriteAdmitter;
 use crate::app_observer::AppObserver;
 use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
@@ -24,7 +24,6 @@ use crate::payloads::PayloadStore;
 use crate::request_faults::RequestFaults;
 use crate::skipped_rounds::SkippedRounds;
 use crate::trusted::TrustedValidator;
-use crate::write_table::WriteTable;
 
 pub(crate) struct Gateway {
     pub producer: ProducerId,
@@ -34,7 +33,7 @@ pub(crate) struct Gateway {
     pub payloads: PayloadStore,
     pub labels: Arc<LabelIndex>,
     pub skipped_rounds: Arc<SkippedRounds>,
-    pub writes: Mutex<WriteTable>,
+    pub writes: Arc<WriteAdmitter>,
     pub activity: Arc<ActivityLog>,
     pub request_faults: Arc<RequestFaults>,
     pub app_observer: Arc<AppObserver>,

@@ -1,4 +1,4 @@
-//! `POST /v1/records`.
+//! `POST /v1/records`. Every write takes the same steps: parsing, the request faults, admission and the wait.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -11,17 +11,13 @@ use axum::http::{HeaderMap, StatusCode, Uri};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::StreamExt;
-use wildgate_api::{Problem, Receipt};
+use wildgate_api::Problem;
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_node::RECEIPT_TIMEOUT;
-use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
-use crate::app_observer::WriteWatch;
-use crate::identity::{RequestIdentity, ShortHash};
-use crate::request_faults;
 use crate::state::Gateway;
-use crate::write_table::{Admission, NewWrite, convert_write_error, create_overload, create_unknown_outcome};
+use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
 
 /// The request bodies that are being received or parsed, in total.
 const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_REQUEST_BYTES;
@@ -30,19 +26,6 @@ const MAX_DISCARDED_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// A larger body is parsed off the threads that send receipts. Each such parse occupies a further thread
 /// with its own allocator arena, so ordinary requests of 1,000 records must stay below this.
 const MAX_INLINE_PARSE_BYTES: usize = 1 << 20;
-
-/// An attempt that may outlive its connection.
-pub(crate) struct WriteRequest {
-    pub key: Option<String>,
-    pub allow_late: bool,
-    pub body: Box<[u8]>,
-}
-
-impl WriteRequest {
-    pub fn admit_write(&self, gateway: &Gateway) -> Result<Admission, Problem> {
-        admit_attempt(gateway, self.key.as_deref(), self.allow_late, &self.body)
-    }
-}
 
 pub(crate) async fn post_records(
     State(gateway): State<Arc<Gateway>>,
@@ -54,47 +37,52 @@ pub(crate) async fn post_records(
     let key = parse_idempotency_key(&parts.headers)?;
     let allow_late = parse_allow_late(&parts.uri)?;
     if let Some(trusted) = &gateway.trusted_validator
-        && let Some(receipt) = trusted.offer_write(&parts.headers, body.clone()).await
+        && let Some(receipt) = Box::pin(trusted.offer_write(&parts.headers, body.clone())).await
     {
         return Ok(Json(receipt).into_response());
     }
-    if gateway.request_faults.can_affect_writes() {
-        let request = WriteRequest { key: key.map(str::to_owned), allow_late, body: body[..].into() };
-        drop((parts, body, reservation));
-        // Boxed, because every connection reserves space for this function's future.
-        return Box::pin(request_faults::answer_write(&gateway, request, start_time)).await;
-    }
-    let admission = admit_attempt(&gateway, key, allow_late, &body)?;
-    let watch = gateway.app_observer.watch_admission(key, &admission);
+    let admit_body = || {
+        let write = gateway.writes.parse_write(key, allow_late, &body)?;
+        gateway.request_faults.admit_write(&gateway.writes, write, &body)
+    };
+    let (admission, faults) = if body.len() <= MAX_INLINE_PARSE_BYTES {
+        admit_body()?
+    } else {
+        tokio::task::block_in_place(admit_body)?
+    };
+    let fault_id = faults.as_ref().and_then(|faults| faults.fault_id);
+    let mut watch = gateway.app_observer.watch_admission(key, &admission, fault_id);
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
-    let answer = limit_wait(admission.receive_receipt()).await;
-    deliver_answer(&gateway, answer, watch, start_time).await
+
+    let saved = wait_for_commit(admission).await.inspect_err(|_| {
+        if let Some(watch) = watch.take() {
+            watch.finish_with_error();
+        }
+    })?;
+    if let Some(watch) = &mut watch {
+        watch.observe_commit(&saved);
+    }
+    if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(faults, start_time)) {
+        // Boxed, because every connection reserves space for this function's future.
+        return Ok(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).await);
+    }
+    if let Some(watch) = watch {
+        watch.finish_with_receipt();
+    }
+    gateway.write_latency.record_latency(start_time.elapsed());
+    if let Some(trusted) = &gateway.trusted_validator {
+        Box::pin(trusted.wait_for_height(saved.receipt.height)).await;
+    }
+    Ok(Json(saved.receipt).into_response())
 }
 
-pub(crate) async fn limit_wait<T>(receipt: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
-    tokio::time::timeout(RECEIPT_TIMEOUT, receipt).await.unwrap_or_else(|_| {
+async fn wait_for_commit(admission: Admission) -> Result<SavedWrite, Problem> {
+    tokio::time::timeout(RECEIPT_TIMEOUT, admission.wait_for_commit()).await.unwrap_or_else(|_| {
         Err(create_unknown_outcome(format!(
             "the write was not committed within {RECEIPT_TIMEOUT:?} and may still be"
         )))
     })
-}
-
-pub(crate) async fn deliver_answer(
-    gateway: &Gateway,
-    answer: Result<Receipt, Problem>,
-    watch: Option<Box<WriteWatch>>,
-    start_time: Instant,
-) -> Result<Response, Problem> {
-    if let Some(watch) = watch {
-        watch.finish_attempt(&answer);
-    }
-    let receipt = answer?;
-    gateway.write_latency.record_latency(start_time.elapsed());
-    if let Some(trusted) = &gateway.trusted_validator {
-        trusted.wait_for_height(receipt.height).await;
-    }
-    Ok(Json(receipt).into_response())
 }
 
 /// A share of `MAX_BUFFERED_BODY_BYTES`.
@@ -191,54 +179,6 @@ fn parse_allow_late(uri: &Uri) -> Result<bool, Problem> {
     };
     value.to_ascii_lowercase().parse().map_err(|_| {
         Problem::new(StatusCode::BAD_REQUEST, format!("allow_late is {value:?}; expected true or false"))
-    })
-}
-
-fn admit_attempt(
-    gateway: &Gateway,
-    key: Option<&str>,
-    allow_late: bool,
-    body: &[u8],
-) -> Result<Admission, Problem> {
-    let admit_request = || admit_body(gateway, key, allow_late, body);
-    let admission = if body.len() <= MAX_INLINE_PARSE_BYTES {
-        admit_request()
-    } else {
-        tokio::task::block_in_place(admit_request)
-    };
-    admission.inspect_err(|problem| gateway.app_observer.observe_refusal(key, problem))
-}
-
-fn admit_body(
-    gateway: &Gateway,
-    key: Option<&str>,
-    allow_late: bool,
-    body: &[u8],
-) -> Result<Admission, Problem> {
-    let key_hash = key.map(ShortHash::hash_key);
-    // Parsing refused requests would take the CPU from the queued ones. A parsed request is larger than
-    // its body, and a retry of a known key needs no space.
-    if let Err(error) = gateway.client.check_capacity(body.len() + body.len() / 2)
-        && !key_hash.map_or(Ok(false), |key_hash| gateway.writes.lock().contains_key(key_hash))?
-    {
-        return Err(convert_write_error(error));
-    }
-    let records = parse_request_body(body).map_err(|error| match error {
-        RecordError::Malformed(_) => Problem::new(StatusCode::BAD_REQUEST, error),
-        RecordError::TooLarge { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
-    })?;
-    let identify_request = |key_hash| RequestIdentity {
-        key_hash,
-        records_hash: ShortHash::hash_records(records.iter().map(Record::get_leaf_hash)),
-    };
-    let mut draw_rounds: Vec<_> = records.iter().filter_map(Record::get_draw_round).collect();
-    draw_rounds.dedup();
-    let write = NewWrite { identity: key_hash.map(identify_request), draw_rounds };
-    let request = Request { idempotency_key: key.map(str::to_owned), records };
-    gateway.writes.lock().admit_write(write, key, || {
-        // Under the table's lock, which the indexer takes between making the gateway unready and ready.
-        gateway.chain_index.read_readiness().check_ready()?;
-        gateway.client.enqueue_write(request, allow_late).map_err(convert_write_error)
     })
 }
 

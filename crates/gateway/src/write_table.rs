@@ -1,12 +1,13 @@
 //! Admits each idempotency key once, and gives every retry the same receipt.
 //!
 //! A key is in memory from its admission until the `KeyIndex` has it, whether or not an HTTP client is
-//! still waiting. One lock covers the lookup and the admission.
+//! still waiting. One lock covers the end of the lookup and the admission. It is never held during a file read.
 
 use std::collections::{HashMap, VecDeque};
 
 use axum::http::StatusCode;
-use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::{Mutex, MutexGuard};
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_client::{SharedReceipt, WriteError};
 use wildgate_types::Round;
@@ -17,25 +18,54 @@ use crate::key_index::{IndexError, KeyIndex};
 /// More than the client's queue holds at 400 bytes a record.
 const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
 
+#[derive(Clone)]
 pub(crate) enum Admission {
     /// A retry of a write that is saved.
     Saved(Receipt),
     /// A retry of a write that may not be saved yet.
     Pending(SharedReceipt),
     New(SharedReceipt),
+    /// A request fault admits the write in a task of its own, possibly later.
+    Deferred(Shared<BoxFuture<'static, Result<SavedWrite, Problem>>>),
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SavedWrite {
+    pub receipt: Receipt,
+    /// Of concurrent attempts with a new key, only the admission shows which one is the first.
+    pub is_new: bool,
 }
 
 impl Admission {
-    pub async fn receive_receipt(self) -> Result<Receipt, Problem> {
+    pub async fn wait_for_commit(self) -> Result<SavedWrite, Problem> {
+        let (receipt, is_new) = match self {
+            Self::Saved(receipt) => return Ok(SavedWrite { receipt, is_new: false }),
+            Self::Deferred(result) => return result.await,
+            Self::Pending(receipt) => (receipt, false),
+            Self::New(receipt) => (receipt, true),
+        };
+        receipt.wait_for_receipt().await.map(|receipt| SavedWrite { receipt, is_new }).ok_or_else(|| {
+            create_unknown_outcome("this gateway was superseded or stopped before the write was committed")
+        })
+    }
+}
+
+#[derive(derive_more::From)]
+pub(crate) enum Refusal {
+    /// The key belongs to other records. It has their receipt, if they are saved.
+    #[from(skip)]
+    KeyReused(Option<Receipt>),
+    Other(Problem),
+}
+
+impl Refusal {
+    pub fn into_problem(self, key: &str) -> Problem {
         match self {
-            Self::Saved(receipt) => Ok(receipt),
-            Self::Pending(receipt) | Self::New(receipt) => {
-                receipt.wait_for_receipt().await.ok_or_else(|| {
-                    create_unknown_outcome(
-                        "this gateway was superseded or stopped before the write was committed",
-                    )
-                })
+            Self::KeyReused(receipt) => {
+                let detail = format!("Idempotency-Key {key:?} was already used with other records");
+                Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, receipt, detail)
             }
+            Self::Other(problem) => problem,
         }
     }
 }
@@ -46,9 +76,14 @@ pub(crate) struct NewWrite {
 }
 
 #[derive(Default)]
-pub(crate) struct WriteTable {
+pub(crate) struct WriteTable(Mutex<TableState>);
+
+#[derive(Default)]
+struct TableState {
     /// Complete, if present. Without it, no key is known to be new, and the gateway is not ready.
     index: Option<KeyIndex>,
+    /// Changes whenever a key can have left `by_key` for `index`, which outdates a read that did not find it.
+    index_version: u64,
     /// For the indexer, which then opens the index again.
     lookup_error: Option<IndexError>,
     /// The records' hash and the receipt of each keyed write in `unindexed`.
@@ -57,101 +92,134 @@ pub(crate) struct WriteTable {
     unindexed: VecDeque<(NewWrite, SharedReceipt)>,
 }
 
+enum Lookup<'a> {
+    Pending {
+        records_hash: ShortHash,
+        receipt: SharedReceipt,
+    },
+    Saved {
+        records_hash: ShortHash,
+        receipt: Receipt,
+    },
+    /// The key stays new while this guard is held.
+    New(MutexGuard<'a, TableState>),
+}
+
 impl WriteTable {
-    pub fn set_index(&mut self, index: Option<KeyIndex>) {
-        (self.index, self.lookup_error) = (index, None);
+    pub fn set_index(&self, index: Option<KeyIndex>) {
+        let mut state = self.0.lock();
+        (state.index, state.lookup_error) = (index, None);
+        state.index_version += 1;
     }
 
-    pub fn take_lookup_error(&mut self) -> Option<IndexError> {
-        self.lookup_error.take()
+    pub fn take_lookup_error(&self) -> Option<IndexError> {
+        self.0.lock().lookup_error.take()
     }
 
     /// Calls `enqueue` unless the key is known or the write is refused.
     pub fn admit_write(
-        &mut self,
+        &self,
         write: NewWrite,
-        key: Option<&str>,
         enqueue: impl FnOnce() -> Result<SharedReceipt, Problem>,
-    ) -> Result<Admission, Problem> {
-        if let Some(identity) = write.identity
-            && let Some((records_hash, admission)) = self.find_write(identity.key_hash)?
-        {
-            if records_hash == identity.records_hash {
-                return Ok(admission);
+    ) -> Result<Admission, Refusal> {
+        let Some(identity) = write.identity else { return Ok(self.0.lock().add_write(write, enqueue)?) };
+        match self.look_up_key(identity.key_hash)? {
+            Lookup::New(mut state) => Ok(state.add_write(write, enqueue)?),
+            Lookup::Pending { records_hash, receipt } if records_hash == identity.records_hash => {
+                Ok(Admission::Pending(receipt))
             }
-            return Err(create_key_conflict(key.unwrap_or_default(), admission));
+            Lookup::Saved { records_hash, receipt } if records_hash == identity.records_hash => {
+                Ok(Admission::Saved(receipt))
+            }
+            Lookup::Pending { receipt, .. } => Err(Refusal::KeyReused(receipt.get_result().flatten())),
+            Lookup::Saved { receipt, .. } => Err(Refusal::KeyReused(Some(receipt))),
         }
-        self.check_capacity()?;
-        let receipt = enqueue()?;
-        self.by_key.extend(
-            write.identity.map(|identity| (identity.key_hash, (identity.records_hash, receipt.clone()))),
-        );
-        if write.identity.is_some() || !write.draw_rounds.is_empty() {
-            self.unindexed.push_back((write, receipt.clone()));
-        }
-        Ok(Admission::New(receipt))
     }
 
-    pub fn contains_key(&mut self, key_hash: ShortHash) -> Result<bool, Problem> {
-        Ok(self.find_write(key_hash)?.is_some())
+    pub fn contains_key(&self, key_hash: ShortHash) -> Result<bool, Problem> {
+        Ok(!matches!(self.look_up_key(key_hash)?, Lookup::New(_)))
     }
 
-    fn find_write(&mut self, key_hash: ShortHash) -> Result<Option<(ShortHash, Admission)>, Problem> {
-        if let Some((records_hash, receipt)) = self.by_key.get(&key_hash) {
-            return Ok(Some((*records_hash, Admission::Pending(receipt.clone()))));
-        }
-        match self.index.as_ref().map_or(Ok(None), |index| index.find_request(key_hash)) {
-            Ok(saved) => Ok(saved.map(|(records_hash, receipt)| (records_hash, Admission::Saved(receipt)))),
-            Err(error) => {
-                let problem = Problem::create_unavailable(&error);
-                self.lookup_error = Some(error);
-                Err(problem)
+    fn look_up_key(&self, key_hash: ShortHash) -> Result<Lookup<'_>, Problem> {
+        let (mut state, mut searched_version) = (self.0.lock(), None);
+        loop {
+            if let Some((records_hash, receipt)) = state.by_key.get(&key_hash).cloned() {
+                return Ok(Lookup::Pending { records_hash, receipt });
+            }
+            let needs_read = |index: &&KeyIndex| {
+                searched_version != Some(state.index_version) && index.may_contain_key(key_hash)
+            };
+            let Some(index) = state.index.as_ref().filter(needs_read).cloned() else {
+                return Ok(Lookup::New(state));
+            };
+            searched_version = Some(state.index_version);
+            match MutexGuard::unlocked(&mut state, || index.find_request(key_hash)) {
+                Ok(Some((records_hash, receipt))) => return Ok(Lookup::Saved { records_hash, receipt }),
+                Ok(None) => {}
+                Err(error) => {
+                    let problem = Problem::create_unavailable(&error);
+                    state.lookup_error = Some(error);
+                    return Err(problem);
+                }
             }
         }
-    }
-
-    fn check_capacity(&self) -> Result<(), Problem> {
-        if self.unindexed.len() >= MAX_UNINDEXED_WRITE_COUNT {
-            return Err(create_overload(format!(
-                "the write queue holds its limit of {MAX_UNINDEXED_WRITE_COUNT} requests"
-            )));
-        }
-        Ok(())
     }
 
     /// Adds the writes that have their receipts to `update`, at most `limit`. Returns whether that was all.
-    pub fn take_saved_writes(&mut self, update: &mut IndexUpdate, limit: usize) -> bool {
+    pub fn take_saved_writes(&self, update: &mut IndexUpdate, limit: usize) -> bool {
+        let mut state = self.0.lock();
         for _ in 0..limit {
-            let Some(result) = self.unindexed.front().and_then(|(_, receipt)| receipt.get_result()) else {
+            let Some(result) = state.unindexed.front().and_then(|(_, receipt)| receipt.get_result()) else {
                 return true;
             };
-            let Some((write, _)) = self.unindexed.pop_front() else { return true };
-            match result {
-                Some(receipt) => {
-                    update.requests.extend(write.identity.map(|identity| (identity, receipt)));
+            let Some((write, _)) = state.unindexed.pop_front() else { return true };
+            match (result, write.identity) {
+                (Some(receipt), identity) => {
+                    update.requests.extend(identity.map(|identity| (identity, receipt)));
                     update.draw_rounds.extend(write.draw_rounds);
                 }
-                None => write.identity.iter().for_each(|identity| _ = self.by_key.remove(&identity.key_hash)),
+                (None, Some(identity)) => _ = state.by_key.remove(&identity.key_hash),
+                (None, None) => {}
             }
         }
         false
     }
 
     /// Call once `requests` are in the index.
-    pub fn evict_keys(&mut self, requests: &[(RequestIdentity, Receipt)]) {
-        requests.iter().for_each(|(identity, _)| _ = self.by_key.remove(&identity.key_hash));
+    pub fn evict_keys(&self, requests: &[(RequestIdentity, Receipt)]) {
+        let state = &mut *self.0.lock();
+        state.index_version += 1;
+        for (identity, _) in requests {
+            state.by_key.remove(&identity.key_hash);
+        }
         // Releases the memory of a backlog.
-        if self.by_key.capacity() > 8 * self.by_key.len().max(1 << 12) {
-            self.by_key.shrink_to(2 * self.by_key.len());
-            self.unindexed.shrink_to(2 * self.unindexed.len());
+        if state.by_key.capacity() > 8 * state.by_key.len().max(1 << 12) {
+            state.by_key.shrink_to(2 * state.by_key.len());
+            state.unindexed.shrink_to(2 * state.unindexed.len());
         }
     }
 }
 
-fn create_key_conflict(key: &str, first_write: Admission) -> Problem {
-    let receipt = first_write.receive_receipt().now_or_never().and_then(Result::ok);
-    let detail = format!("Idempotency-Key {key:?} was already used with other records");
-    Problem::create_unprocessable(ProblemCode::IdempotencyKeyReused, receipt, detail)
+impl TableState {
+    fn add_write(
+        &mut self,
+        write: NewWrite,
+        enqueue: impl FnOnce() -> Result<SharedReceipt, Problem>,
+    ) -> Result<Admission, Problem> {
+        if self.unindexed.len() >= MAX_UNINDEXED_WRITE_COUNT {
+            return Err(create_overload(format!(
+                "the write queue holds its limit of {MAX_UNINDEXED_WRITE_COUNT} requests"
+            )));
+        }
+        let receipt = enqueue()?;
+        if let Some(identity) = write.identity {
+            self.by_key.insert(identity.key_hash, (identity.records_hash, receipt.clone()));
+        }
+        if write.identity.is_some() || !write.draw_rounds.is_empty() {
+            self.unindexed.push_back((write, receipt.clone()));
+        }
+        Ok(Admission::New(receipt))
+    }
 }
 
 pub(crate) fn create_unknown_outcome(cause: impl std::fmt::Display) -> Problem {
@@ -184,43 +252,42 @@ mod tests {
     const RECEIPT: Receipt = Receipt { first_position: Position(8), record_count: 1, height: Height(2) };
 
     /// The status that a write gets at once; 202 stands for a pending receipt.
-    fn admit_write(table: &mut WriteTable, key: &str, record: &str, queued: Option<SharedReceipt>) -> u16 {
+    fn admit_write(table: &WriteTable, key: &str, record: &str, queued: Option<SharedReceipt>) -> u16 {
         let identity = RequestIdentity {
             key_hash: ShortHash::hash_key(key),
             records_hash: ShortHash::hash_records([wildgate_types::merkle::hash_leaf(record.as_bytes())]),
         };
         let write = NewWrite { identity: Some(identity), draw_rounds: Vec::new() };
-        match table.admit_write(write, Some(key), || queued.ok_or(create_overload("full"))) {
+        match table.admit_write(write, || queued.ok_or(create_overload("full"))) {
             Ok(Admission::Saved(receipt)) => {
                 assert_eq!(receipt, RECEIPT);
                 200
             }
-            Ok(Admission::Pending(_) | Admission::New(_)) => 202,
-            Err(problem) => problem.status,
+            Ok(_) => 202,
+            Err(refusal) => refusal.into_problem(key).status,
         }
     }
 
     #[test]
     fn knows_a_key_at_every_stage_from_admission_to_the_index() {
         let directory = tempfile::tempdir().unwrap();
-        let (mut table, index) =
+        let (table, index) =
             (WriteTable::default(), KeyIndex::open(&directory.path().join("index")).unwrap());
         table.set_index(Some(index.clone()));
-        assert_eq!(admit_write(&mut table, "a", "1", None), 429);
+        assert_eq!(admit_write(&table, "a", "1", None), 429);
         let (reply, receiver) = SharedReceipt::create_channel();
-        assert_eq!(admit_write(&mut table, "a", "1", Some(receiver)), 202);
-        let retry_write =
-            |table: &mut WriteTable| ["1", "2"].map(|record| admit_write(table, "a", record, None));
-        assert_eq!(retry_write(&mut table), [202, 422]);
+        assert_eq!(admit_write(&table, "a", "1", Some(receiver)), 202);
+        let retry_write = |table: &WriteTable| ["1", "2"].map(|record| admit_write(table, "a", record, None));
+        assert_eq!(retry_write(&table), [202, 422]);
 
         let mut update = IndexUpdate::default();
         assert!(table.take_saved_writes(&mut update, 10) && update.requests.is_empty());
         reply.send_receipt(RECEIPT);
         assert!(table.take_saved_writes(&mut update, 10));
-        assert_eq!(retry_write(&mut table), [202, 422]);
+        assert_eq!(retry_write(&table), [202, 422]);
         index.write_update(&update, crate::key_index::tests::create_checkpoint(Height(2))).unwrap();
         table.evict_keys(&update.requests);
-        assert!(table.by_key.is_empty());
-        assert_eq!(retry_write(&mut table), [200, 422]);
+        assert!(table.0.lock().by_key.is_empty());
+        assert_eq!(retry_write(&table), [200, 422]);
     }
 }

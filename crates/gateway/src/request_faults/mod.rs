@@ -16,7 +16,6 @@ use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction}
 use self::operators::OperatorClient;
 use self::selection::RequestSelector;
 pub(crate) use self::streams::break_streams;
-pub(crate) use self::writes::answer_write;
 use self::writes::{Hold, LossWindow};
 use crate::identity::ShortHash;
 
@@ -50,7 +49,7 @@ impl RequestFaults {
         }))
     }
 
-    pub fn can_affect_writes(&self) -> bool {
+    fn can_affect_writes(&self) -> bool {
         self.faults
             .borrow()
             .requests

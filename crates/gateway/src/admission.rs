@@ -1,0 +1,88 @@
+//! Turns a request body into a queued write, or into the receipt of the earlier write with its key.
+
+use std::sync::Arc;
+
+use axum::http::StatusCode;
+use wildgate_api::Problem;
+use wildgate_client::Client;
+use wildgate_payload::{Record, RecordError, Request, parse_request_body};
+use wildgate_server::ChainIndex;
+
+use crate::app_observer::AppObserver;
+use crate::identity::{RequestIdentity, ShortHash};
+use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
+
+/// A valid attempt that is not queued yet. It may outlive its connection.
+pub(crate) struct ParsedWrite {
+    pub request: Request,
+    pub identity: Option<RequestIdentity>,
+    allow_late: bool,
+}
+
+impl ParsedWrite {
+    pub fn get_key_hash(&self) -> Option<ShortHash> {
+        self.identity.map(|identity| identity.key_hash)
+    }
+}
+
+pub(crate) struct WriteAdmitter {
+    pub table: WriteTable,
+    pub client: Client,
+    pub chain_index: Arc<ChainIndex>,
+    pub app_observer: Arc<AppObserver>,
+}
+
+impl WriteAdmitter {
+    pub fn parse_write(
+        &self,
+        key: Option<&str>,
+        allow_late: bool,
+        body: &[u8],
+    ) -> Result<ParsedWrite, Problem> {
+        let key_hash = key.map(ShortHash::hash_key);
+        self.check_capacity(key_hash, body.len())
+            .inspect_err(|problem| self.app_observer.observe_refusal(key, problem))?;
+        let records = parse_request_body(body).map_err(|error| match error {
+            RecordError::Malformed(_) => Problem::new(StatusCode::BAD_REQUEST, error),
+            RecordError::TooLarge { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
+        })?;
+        let identity = key_hash.map(|key_hash| RequestIdentity {
+            key_hash,
+            records_hash: ShortHash::hash_records(records.iter().map(Record::get_leaf_hash)),
+        });
+        let request = Request { idempotency_key: key.map(str::to_owned), records };
+        Ok(ParsedWrite { request, identity, allow_late })
+    }
+
+    /// Parsing refused requests would take the CPU from the queued ones. A parsed request is larger than
+    /// its body, and a retry of a known key needs no space.
+    fn check_capacity(&self, key_hash: Option<ShortHash>, body_bytes: usize) -> Result<(), Problem> {
+        let Err(error) = self.client.check_capacity(body_bytes + body_bytes / 2) else { return Ok(()) };
+        if self.is_retry(key_hash)? { Ok(()) } else { Err(convert_write_error(error)) }
+    }
+
+    /// Whether a write with this key is queued or saved.
+    pub fn is_retry(&self, key_hash: Option<ShortHash>) -> Result<bool, Problem> {
+        key_hash.map_or(Ok(false), |key_hash| self.table.contains_key(key_hash))
+    }
+
+    /// A write for which this fails is never saved.
+    pub fn admit_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
+        let ParsedWrite { request, identity, allow_late } = write;
+        let mut draw_rounds: Vec<_> = request.records.iter().filter_map(Record::get_draw_round).collect();
+        draw_rounds.dedup();
+        let mut unqueued = Some(request);
+        let admission = self.table.admit_write(NewWrite { identity, draw_rounds }, || {
+            // Under the table's lock, which the indexer takes between making the gateway unready and ready.
+            self.chain_index.read_readiness().check_ready()?;
+            let request = unqueued.take().expect("the table enqueues a write at most once");
+            self.client.enqueue_write(request, allow_late).map_err(convert_write_error)
+        });
+        admission.map_err(|refusal| {
+            let key = unqueued.as_ref().and_then(|request| request.idempotency_key.as_deref());
+            let problem = refusal.into_problem(key.unwrap_or_default());
+            self.app_observer.observe_refusal(key, &problem);
+            problem
+        })
+    }
+}
