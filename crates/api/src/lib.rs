@@ -6,6 +6,7 @@ mod problem;
 mod proof;
 pub mod schema;
 mod test_controls;
+pub mod timed_out_views;
 
 pub use model::*;
 pub use problem::{PROBLEM_CONTENT_TYPE, Problem, ProblemCode};

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::Serialize;
 use wildgate_consensus::Schedule;
 use wildgate_sdk::{BeaconState, Client, LeaderSource};
-use wildgate_types::{Committee, Digest, Epoch, Height, Position};
+use wildgate_types::{Committee, Epoch, Height, Position};
 
 use crate::ledger::LogScope;
 use crate::load::Load;
@@ -69,7 +69,7 @@ pub(crate) async fn summarize_chain(
         }
     }
     for (epoch, last_attempt) in last_attempts {
-        let schedule = Schedule::new(committee, epoch, read_schedule_seed(client, committee, epoch).await?);
+        let schedule = read_schedule(client, committee, epoch).await?;
         for attempt in 0..=last_attempt {
             summary.turn_count += 1;
             summary.hostile_turn_count +=
@@ -79,10 +79,11 @@ pub(crate) async fn summarize_chain(
     Ok(summary)
 }
 
-async fn read_schedule_seed(client: &Client, committee: &Committee, epoch: Epoch) -> Result<Option<Digest>> {
+pub(crate) async fn read_schedule(client: &Client, committee: &Committee, epoch: Epoch) -> Result<Schedule> {
     let height = Height(epoch.0 * u64::from(committee.get_parameters().epoch_length));
-    Ok(match client.read_heights(height, 1).await?.pop().map(|entry| entry.beacon) {
+    let seed = match client.read_heights(height, 1).await?.pop().map(|entry| entry.beacon) {
         Some(BeaconState::Value { value, .. }) => Some(value),
         _ => None,
-    })
+    };
+    Ok(Schedule::new(committee, epoch, seed))
 }

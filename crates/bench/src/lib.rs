@@ -3,6 +3,7 @@
 mod chain;
 mod checks;
 mod connection;
+mod deposed_leaders;
 mod draws;
 mod host;
 mod latency;

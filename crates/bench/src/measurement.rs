@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::Write;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +10,7 @@ use anyhow::Result;
 use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use wildgate_control::{NetworkState, NodeState, Timeline};
+use wildgate_node::get_unix_time_ms;
 use wildgate_sdk::Network;
 use wildgate_types::{Height, Position};
 
@@ -30,9 +32,10 @@ pub(crate) struct Measurement {
     pub disk_mib: f64,
     pub heights: (Height, Height),
     pub timeline: Timeline,
+    pub load_unix_ms: Range<u64>,
     pub readers: Option<ReaderSummary>,
     start_state: NetworkState,
-    end_state: NetworkState,
+    pub end_state: NetworkState,
 }
 
 /// Progress is optional, so a closed standard error does not end the run.
@@ -49,10 +52,12 @@ pub(crate) async fn measure_load(network: &Network, load: &Arc<Load>) -> Result<
     let start_readers = || Readers::start(&urls, load, Position(status.record_count), start_height);
     let readers = load.options.readers.then(start_readers).transpose()?;
     let (start_cpu, mut scheduled_cpu) = (monitor.sample_processes()?, None);
+    let start_unix_ms = get_unix_time_ms();
     tokio::select! {
         result = offer_load(load) => result?,
         result = sample_periodically(&mut monitor, load, &mut scheduled_cpu) => result?,
     }
+    let load_unix_ms = start_unix_ms..get_unix_time_ms();
     let readers = readers.map(Readers::stop_readers);
     let end_cpu = monitor.sample_processes()?;
     let end_height = client.get_status().await?.committed_height;
@@ -64,6 +69,7 @@ pub(crate) async fn measure_load(network: &Network, load: &Arc<Load>) -> Result<
         disk_mib: measure_disk_mib(network.get_data_dir()),
         heights: (start_height, end_height),
         timeline: network.get_control().get_timeline().await?,
+        load_unix_ms,
         readers,
         start_state,
         end_state: network.get_control().get_state().await?,
@@ -110,28 +116,15 @@ impl Measurement {
         self.end_state.validators.iter().filter(is_hostile).map(|node| node.index).collect()
     }
 
-    fn list_counter_increases(&self) -> impl Iterator<Item = (&NodeState, &String, u64)> {
-        self.end_state.validators.iter().zip(&self.start_state.validators).flat_map(|(end, start)| {
-            end.report.counters.iter().map(move |(name, count)| {
-                (end, name, count.saturating_sub(start.report.counters.get(name).copied().unwrap_or(0)))
-            })
-        })
-    }
-
+    /// The increase of each validator counter, summed over the validators.
     pub fn sum_counters(&self) -> BTreeMap<String, u64> {
         let mut sums = BTreeMap::new();
-        for (_, name, increase) in self.list_counter_increases() {
-            *sums.entry(name.clone()).or_default() += increase;
+        for (end, start) in self.end_state.validators.iter().zip(&self.start_state.validators) {
+            for (name, count) in &end.report.counters {
+                let start_count = start.report.counters.get(name).copied().unwrap_or(0);
+                *sums.entry(name.clone()).or_default() += count.saturating_sub(start_count);
+            }
         }
         sums
-    }
-
-    /// The most that any honest validator saw.
-    pub fn count_timeout_certificates(&self) -> u64 {
-        self.list_counter_increases()
-            .filter(|(node, name, _)| node.past_behaviors.is_empty() && *name == "timeout_certificates")
-            .map(|(.., increase)| increase)
-            .max()
-            .unwrap_or(0)
     }
 }

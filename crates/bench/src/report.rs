@@ -49,6 +49,8 @@ pub struct BenchReport {
     /// Of all validators together.
     pub cpu_ms_per_block: f64,
     pub timeout_certificate_count: u64,
+    /// Those for views whose leader was neither hostile nor under a fault.
+    pub honest_timeout_certificates: u64,
     pub chain: ChainSummary,
     pub hostile_turn_share: f64,
     /// The faults that started since launch; each repeat counts.
@@ -196,7 +198,7 @@ impl BenchReport {
     }
 
     /// Scripts parse this line: add keys at its end, and never rename one.
-    fn list_summary_pairs(&self) -> [(&str, String); 21] {
+    fn list_summary_pairs(&self) -> [(&str, String); 22] {
         [
             ("result", if self.violations.is_empty() { "pass" } else { "fail" }.to_owned()),
             ("records", self.latency.count.to_string()),
@@ -219,6 +221,7 @@ impl BenchReport {
             ("faults_started", self.started_fault_count.to_string()),
             ("faults_unfired", self.unfired_faults.len().to_string()),
             ("schedule_lag_p99_ms", format!("{:.1}", self.schedule_lag.p99_ms)),
+            ("honest_timeout_certificates", self.honest_timeout_certificates.to_string()),
         ]
     }
 }

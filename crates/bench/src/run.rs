@@ -11,6 +11,7 @@ use wildgate_types::Committee;
 use crate::chain::{check_log, summarize_chain};
 use crate::checks::{list_failures, run_audit};
 use crate::connection::Target;
+use crate::deposed_leaders::{count_honest_timeouts, read_timed_out_views};
 use crate::ledger::LogScope;
 use crate::load::{DrawClock, Load};
 use crate::measurement::{Measurement, measure_load, print_progress};
@@ -160,6 +161,11 @@ async fn build_report(
     let hostile_validators = measurement.list_hostile_validators();
     let chain =
         summarize_chain(network.get_client(), committee, measurement.heights, &hostile_validators).await?;
+    let timed_out_views =
+        read_timed_out_views(&measurement.end_state, measurement.load_unix_ms.clone()).await?;
+    let honest_timeout_certificates =
+        count_honest_timeouts(network.get_client(), committee, &timed_out_views, &measurement.timeline)
+            .await?;
     let (statistics, options) = (load.statistics.lock(), &load.options);
     let Measurement { cpu, scheduled_cpu, .. } = measurement;
     let latency = statistics.total.summarize_samples();
@@ -202,7 +208,8 @@ async fn build_report(
         disk_mib: measurement.disk_mib,
         blocks_per_s: chain.block_count as f64 / cpu.elapsed_s,
         cpu_ms_per_block: cpu.validators_s * 1e3 / chain.block_count.max(1) as f64,
-        timeout_certificate_count: measurement.count_timeout_certificates(),
+        timeout_certificate_count: timed_out_views.len() as u64,
+        honest_timeout_certificates,
         hostile_turn_share: chain.hostile_turn_count as f64 / chain.turn_count.max(1) as f64,
         chain,
         started_fault_count: measurement.timeline.faults.len(),

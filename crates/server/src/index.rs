@@ -10,6 +10,7 @@ use wildgate_beacon::BeaconLedger;
 use wildgate_types::{Block, Committee, Height, Position, ValidatorIndex, View};
 
 use crate::signer_counts::SignerCounts;
+use crate::view_history::ViewHistory;
 use crate::{Readiness, Store};
 
 /// The index has one entry per this many heights, and readers search the blocks in between.
@@ -38,6 +39,7 @@ pub(crate) struct IndexState {
     pub ledger: BeaconLedger,
     pub view: View,
     pub leader: Option<ValidatorIndex>,
+    pub view_history: ViewHistory,
 }
 
 impl ChainIndex {
@@ -49,6 +51,7 @@ impl ChainIndex {
             ledger: BeaconLedger::new(&committee),
             view: View::default(),
             leader: None,
+            view_history: ViewHistory::default(),
         };
         Self {
             committee,
@@ -84,6 +87,7 @@ impl ChainIndex {
     pub fn set_view(&self, view: View, leader: ValidatorIndex) {
         let mut state = self.state.write();
         (state.view, state.leader) = (view, Some(leader));
+        state.view_history.enter_view(view, wildgate_node::get_unix_time_ms());
     }
 
     /// What a validator is waiting for; `None` makes it ready. Until then, reads of the log get 503.

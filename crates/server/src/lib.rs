@@ -19,6 +19,7 @@ mod scheduler;
 mod server;
 mod signer_counts;
 mod source;
+mod view_history;
 
 pub use app_reads::observe_app_reads;
 pub use drand::{RoundSource, build_drand_router};

@@ -52,6 +52,30 @@ fn bench_fails_on_a_running_network_that_has_no_quorum() {
 }
 
 #[test]
+fn bench_counts_a_deposed_leader_as_honest_unless_a_fault_covers_it() {
+    // The first epoch outlasts the test, so only a timeout certificate changes the leader.
+    let network = TestNetwork::start_scenario("validators = 7\nepoch_length = 10000");
+    let get_leader = || network.get_json("/v1/status")["leader"].as_u64().unwrap() as usize;
+    let (bench, _progress) = start_bench(&network, "--rate 100 --duration 10s --workload random");
+    wait_until("the load has begun", || network.get_json("/v1/status")["record_count"].as_u64() > Some(1));
+
+    let paused_leader = get_leader();
+    let fault_id = network.start_fault(json!({"type": "pause", "validators": [paused_leader]}));
+    wait_until("the paused leader is deposed", || get_leader() != paused_leader);
+    let stopped_leader = get_leader();
+    let pid = network.read_descriptor().validators[stopped_leader].pid.unwrap();
+    send_signal(pid, Signal::STOP);
+    wait_until("the stopped leader is deposed", || get_leader() != stopped_leader);
+    send_signal(pid, Signal::CONT);
+    network.end_fault(fault_id);
+
+    let report: Value = serde_json::from_str(&expect_success(bench.wait_with_output().unwrap())).unwrap();
+    let honest_count = report["honest_timeout_certificates"].as_u64().unwrap();
+    assert!(honest_count >= 1, "{report}");
+    assert_eq!(report["timeout_certificate_count"], honest_count + 1, "{report}");
+}
+
+#[test]
 fn bench_fails_if_a_process_exits_after_the_last_receipt() {
     let network = TestNetwork::start(&["--validators", "4"]);
     // The run waits for its draws after the load, and they stay pending until the stall ends.

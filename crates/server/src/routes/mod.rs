@@ -12,6 +12,7 @@ use std::sync::Arc;
 use axum::Router;
 use axum::routing::get;
 use utoipa::OpenApi;
+use wildgate_api::timed_out_views::TIMED_OUT_VIEWS_PATH;
 
 use crate::reader::ReadState;
 use crate::{ChainIndex, LogSource, ReadLimits, build_drand_router};
@@ -48,6 +49,7 @@ pub fn build_read_router(index: Arc<ChainIndex>, source: Arc<dyn LogSource>, lim
         .route("/readyz", get(status::get_readiness))
         .route("/metrics", get(status::get_metrics))
         .route("/openapi.json", get(status::get_openapi))
+        .route(TIMED_OUT_VIEWS_PATH, get(status::list_timed_out_views))
         .with_state(reader)
         .nest("/drand", drand_router)
 }

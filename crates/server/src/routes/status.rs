@@ -78,6 +78,14 @@ pub(super) async fn get_metrics(State(reader): State<ReadState>) -> Result<Respo
     Ok(([(header::CONTENT_TYPE, "text/plain; version=0.0.4; charset=utf-8")], text).into_response())
 }
 
+pub(super) async fn list_timed_out_views(State(reader): State<ReadState>) -> Result<Response, Problem> {
+    let read = async |reader: ReadState| {
+        let entries = reader.index.read_state().view_history.entries.clone();
+        reader.encode_response(&entries)
+    };
+    reader.schedule_read(ReadSize::Small, read).await
+}
+
 /// Reads this document.
 #[utoipa::path(get, path = "/openapi.json", tag = "node", responses(
     (status = 200, description = "The OpenAPI document", body = Object),
