@@ -115,6 +115,11 @@ impl Certificates {
         self.get_proven_view().max(self.highest_claimed_view)
     }
 
+    /// The rank of the certificate that committed the end of the chain.
+    pub fn get_commit_rank(&self) -> Rank {
+        self.commit_certificate.as_ref().map(|certificate| certificate.vote.rank).unwrap_or_default()
+    }
+
     /// The view that the latest commit proves.
     pub fn get_committed_view(&self) -> View {
         let certificate = self.commit_certificate.as_ref();

@@ -16,6 +16,7 @@ mod deferral;
 mod draft;
 mod effects;
 mod follower;
+mod freshness;
 mod interface;
 mod misconduct;
 mod on_demand;

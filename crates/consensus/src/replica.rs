@@ -203,6 +203,11 @@ impl Replica {
         self.startup.get_phase()
     }
 
+    /// Whether the chain has every block that was confirmed before this start. No read is answered until then.
+    pub fn is_fresh(&self) -> bool {
+        self.startup.is_fresh()
+    }
+
     /// Whether the validator abstains because it lost its voting state.
     pub fn is_recovering(&self) -> bool {
         self.certificates.safety.is_recovering()
@@ -279,9 +284,9 @@ impl Replica {
             Message::Timeout(timeout) => self.handle_timeout(sender, timeout),
             Message::TimeoutAggregate(aggregate) => self.handle_timeout_aggregate(sender, &aggregate)?,
             Message::Evidence(evidence) => self.handle_evidence(sender, &evidence)?,
-            Message::Status { nonce, evidence } => {
+            Message::Status { nonce, evidence, last_voted } => {
                 self.handle_evidence(sender, &evidence)?;
-                self.startup.record_status(sender, nonce);
+                self.startup.record_status(sender, nonce, last_voted);
             }
             Message::SyncResponse(response) => self.handle_sync_response(sender, &response)?,
             Message::DeferredCertificate(certificate) => {
@@ -528,7 +533,8 @@ impl Replica {
         if self.budgets.reserve_status_check(self.context.now) {
             self.certificates.verify_deferred(&mut self.effects);
         }
-        self.effects.send_message([sender], Message::Status { nonce, evidence: self.build_evidence() });
+        let (evidence, last_voted) = (self.build_evidence(), self.certificates.safety.get_state().last_voted);
+        self.effects.send_message([sender], Message::Status { nonce, evidence, last_voted });
     }
 
     fn answer_sync_request(&mut self, sender: ValidatorIndex, first_height: Height, history: &dyn History) {

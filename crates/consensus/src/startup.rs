@@ -1,13 +1,15 @@
-//! Start-up: learns the highest evidence of a quorum, and bounds the votes of a lost voting state.
+//! Start-up: learns the highest evidence of a quorum, bounds the votes of a lost voting state, and decides when
+//! the committed chain is fresh enough for reads.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wildgate_types::{Height, Message, Recovery, ValidatorIndex, View};
+use wildgate_types::{Height, Message, Rank, Recovery, ValidatorIndex, View};
 
 use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::effects::Effects;
+use crate::freshness::FreshnessProof;
 use crate::interface::Phase;
 use crate::timers::Timer;
 use crate::timing::STATUS_RESEND_INTERVAL;
@@ -15,7 +17,6 @@ use crate::timing::STATUS_RESEND_INTERVAL;
 #[derive(Default)]
 struct StatusQuery {
     responders: BTreeSet<ValidatorIndex>,
-    resend_time: Duration,
     /// Replies to an earlier query may predate votes that have been lost since.
     is_after_loss: bool,
 }
@@ -24,6 +25,9 @@ pub(crate) struct Startup {
     phase: Phase,
     nonce: u64,
     query: Option<StatusQuery>,
+    /// `None` once it is complete. Only reads wait for it, since the commit that it needs may need this vote.
+    freshness: Option<FreshnessProof>,
+    resend_time: Duration,
     /// The committed height at the start of `Phase::Repairing`.
     repair_height: Height,
     /// The last view whose leader was told that this validator is recovering.
@@ -36,6 +40,8 @@ impl Startup {
             phase: if is_first_start { Phase::Active } else { Phase::Querying },
             nonce,
             query: (!is_first_start).then(StatusQuery::default),
+            freshness: (!is_first_start).then(FreshnessProof::default),
+            resend_time: Duration::ZERO,
             repair_height: Height(0),
             announced_view: None,
         }
@@ -45,16 +51,24 @@ impl Startup {
         self.phase
     }
 
+    pub fn is_fresh(&self) -> bool {
+        self.freshness.is_none()
+    }
+
     pub fn build_status_request(&self) -> Message {
         Message::StatusRequest { nonce: self.nonce }
     }
 
     /// Call once the evidence in the reply is applied.
-    pub fn record_status(&mut self, sender: ValidatorIndex, nonce: u64) {
-        if let Some(query) = &mut self.query
-            && nonce == self.nonce
-        {
+    pub fn record_status(&mut self, sender: ValidatorIndex, nonce: u64, last_voted: Rank) {
+        if nonce != self.nonce {
+            return;
+        }
+        if let Some(query) = &mut self.query {
             query.responders.insert(sender);
+        }
+        if let Some(freshness) = &mut self.freshness {
+            freshness.record_last_vote(sender, last_voted);
         }
     }
 
@@ -88,6 +102,10 @@ impl Startup {
             self.phase = Phase::Repairing;
             self.repair_height = certificates.get_chain().get_height();
         }
+        if self.phase >= Phase::Repairing {
+            self.freshness.take_if(|freshness| freshness.advance_proof(context, certificates, effects));
+        }
+        self.send_status_requests(context, effects);
         if certificates.safety.is_recovering() && self.announced_view != Some(context.view) {
             self.announced_view = Some(context.view);
             effects.send_message([context.leader], Message::Recovering { view: context.view });
@@ -99,9 +117,9 @@ impl Startup {
         if is_state_lost && !self.query.as_ref().is_some_and(|query| query.is_after_loss) {
             self.nonce = self.nonce.wrapping_add(1);
             self.query = Some(StatusQuery { is_after_loss: true, ..StatusQuery::default() });
+            self.resend_time = context.now;
         }
-        let request = self.build_status_request();
-        let Some(query) = &mut self.query else { return };
+        let Some(query) = &self.query else { return };
         // A validator counts toward its own quorum only if it can trust its own log.
         if query.responders.len() + usize::from(!is_state_lost) >= context.committee.get_quorum() {
             if is_state_lost {
@@ -110,14 +128,22 @@ impl Startup {
             }
             self.query = None;
             self.phase = self.phase.max(Phase::CatchingUp);
+        }
+    }
+
+    fn send_status_requests(&mut self, context: &Context, effects: &mut Effects) {
+        if self.query.is_none() && self.freshness.is_none() {
             return;
         }
-        if query.resend_time <= context.now {
-            let recipients =
-                context.committee.list_validators().filter(|index| !query.responders.contains(index));
-            effects.send_message(recipients, request);
-            query.resend_time = context.now + STATUS_RESEND_INTERVAL;
+        if self.resend_time <= context.now {
+            let is_awaited = |&index: &ValidatorIndex| {
+                self.query.as_ref().is_some_and(|query| !query.responders.contains(&index))
+                    || self.freshness.as_ref().is_some_and(|freshness| !freshness.has_report(index))
+            };
+            let recipients = context.committee.list_validators().filter(is_awaited);
+            effects.send_message(recipients, self.build_status_request());
+            self.resend_time = context.now + STATUS_RESEND_INTERVAL;
         }
-        effects.timers.set_timer(Timer::StatusResend, query.resend_time);
+        effects.timers.set_timer(Timer::StatusResend, self.resend_time);
     }
 }

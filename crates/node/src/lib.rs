@@ -65,8 +65,10 @@ pub struct NodeConfig {
     pub data_dir: PathBuf,
     pub addresses: AddressBook,
     pub tuning: Tuning,
-    /// This node has never run: it creates its initial state, and has nothing to catch up on.
+    /// This node has never run: it creates its initial state.
     pub is_first_start: bool,
+    /// The network has been ready, so even a first start has confirmed records to catch up on.
+    pub was_network_ready: bool,
     pub http_access: HttpAccess,
     /// Makes a gateway believe this validator without verifying anything.
     pub trusted_validator: Option<ValidatorIndex>,

@@ -36,6 +36,8 @@ pub(crate) struct Directive {
     pub heal_count: u64,
     /// Whether this node has certainly never run. It applies to one start only.
     pub is_first_start: bool,
+    /// At the time of that start.
+    pub was_network_ready: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -229,7 +231,12 @@ impl NodeTask {
             .stderr(open_log(&data_dir.get_log_path(identity))?)
             .spawn()
             .context("cannot start the process")?;
-        let config = NodeConfig { is_first_start, addresses: address_book.clone(), ..self.config.clone() };
+        let config = NodeConfig {
+            is_first_start,
+            was_network_ready: self.directive.was_network_ready,
+            addresses: address_book.clone(),
+            ..self.config.clone()
+        };
         let launch = NodeLaunch {
             network_dir: data_dir.clone(),
             config,

@@ -108,6 +108,7 @@ impl Supervisor {
             addresses: AddressBook::default(),
             tuning: self.tuning,
             is_first_start: false,
+            was_network_ready: false,
             http_access: self.addresses.get_http_access(),
             trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
         };
@@ -198,6 +199,7 @@ impl Supervisor {
         let may_start =
             state.history.is_replacement.is_some() && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.collect_history();
+        history.was_ready |= state.plan.ready_clock_ms.is_some();
         let mut updates = Vec::new();
         for (&identity, node) in &state.nodes {
             let effects = compute_effects(&records, identity, &settings.scenario);
@@ -208,10 +210,10 @@ impl Supervisor {
                 Directive { heal_count: state.plan.heal_count, ..node.handle.directive.borrow().clone() };
             if is_enabled && effects.crashes.is_empty() && history.started_nodes.insert(identity) {
                 next.is_first_start = history.is_replacement == Some(false);
+                next.was_network_ready = history.was_ready;
             }
             updates.push((effects, is_enabled, next));
         }
-        history.was_ready |= state.plan.ready_clock_ms.is_some();
         // A node's first start, and a validator's hostility, are durable before they take effect.
         self.store_history(state, history)?;
         for (node, (effects, is_enabled, next)) in state.nodes.values_mut().zip(updates) {

@@ -9,6 +9,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use wildgate_control::history::Incarnation;
 use wildgate_node::role::Role;
 
@@ -16,6 +17,14 @@ use crate::Supervisor;
 use crate::machines::MachineMessage;
 
 pub(crate) const REGISTRATION_PATH: &str = "/v1/machine/registration";
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RegistrationResponse {
+    /// Of each machine, as far as the responder knows.
+    first_incarnations: BTreeMap<usize, Incarnation>,
+    /// The validators of a machine that joins a ready network must catch up before they answer.
+    was_ready: bool,
+}
 
 impl Supervisor {
     /// Makes one attempt to learn whether this machine replaces an earlier one, unless that is known.
@@ -30,7 +39,7 @@ impl Supervisor {
             self.store_history(state, state.history.clone())?;
             state.history.incarnation
         };
-        let responses = parking_lot::Mutex::new(BTreeMap::<usize, BTreeMap<usize, Incarnation>>::new());
+        let responses = parking_lot::Mutex::new(BTreeMap::<usize, RegistrationResponse>::new());
         let handle_response =
             |machine, known: Option<_>| responses.lock().extend(known.map(|known| (machine, known)));
         self.call_machines(REGISTRATION_PATH, incarnation, handle_response).await;
@@ -39,11 +48,13 @@ impl Supervisor {
         let machines = responses.keys().chain([&settings.machine]);
         let witness_count: usize =
             machines.map(|machine| settings.placement.count_validators(*machine, validator_count)).sum();
-        let is_replacement =
-            responses.values().any(|known| known.get(&settings.machine) != Some(&incarnation));
+        let is_replacement = responses
+            .values()
+            .any(|known| known.first_incarnations.get(&settings.machine) != Some(&incarnation));
         let state = &mut *self.state.lock();
         let mut history = state.history.clone();
-        for (machine, incarnation) in responses.into_values().flatten() {
+        history.was_ready |= responses.values().any(|known| known.was_ready);
+        for (machine, incarnation) in responses.into_values().flat_map(|known| known.first_incarnations) {
             history.first_incarnations.entry(machine).or_insert(incarnation);
         }
         if is_replacement || witness_count >= settings.get_quorum() {
@@ -54,16 +65,18 @@ impl Supervisor {
         self.store_history(state, history)
     }
 
-    /// Returns the first incarnation of each machine, as far as this one knows.
     pub(crate) fn handle_registration(
         &self,
         message: &MachineMessage<Incarnation>,
-    ) -> Result<BTreeMap<usize, Incarnation>> {
+    ) -> Result<RegistrationResponse> {
         self.check_sender(message)?;
         let state = &mut *self.state.lock();
         let mut history = state.history.clone();
         history.first_incarnations.entry(message.machine).or_insert(message.body);
         self.store_history(state, history)?;
-        Ok(state.history.first_incarnations.clone())
+        Ok(RegistrationResponse {
+            first_incarnations: state.history.first_incarnations.clone(),
+            was_ready: state.history.was_ready,
+        })
     }
 }

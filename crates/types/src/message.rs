@@ -8,7 +8,7 @@ use crate::encoding::decode_bounded_list;
 use crate::limits::{MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
     Batch, BatchNumber, BeaconAttestation, Blob, Block, BlsSignature, CommittedSegment, Height,
-    QuorumCertificate, Round, Shard, TimeoutCertificate, View, VoteData,
+    QuorumCertificate, Rank, Round, Shard, TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -30,6 +30,8 @@ pub enum Message {
     Status {
         nonce: u64,
         evidence: Evidence,
+        /// Bounds the blocks that can have been confirmed with the sender's vote.
+        last_voted: Rank,
     },
     SyncRequest {
         first_height: Height,

@@ -67,7 +67,7 @@ pub(crate) fn create_participant(
         tag_keys: WriterTagKey::derive_keys(committee, Peer::Validator(index), &config.keys),
         tuning: config.tuning,
         nonce: rand::random(),
-        is_first_start: config.is_first_start,
+        is_first_start: config.is_first_start && !config.was_network_ready,
     };
     let restored =
         Restored { chain, voting_state: log.get_voting_state(), uncommitted: log.list_uncommitted_blocks() };

@@ -42,6 +42,7 @@ impl ReportSchedule {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct DriverStatus {
     phase: Phase,
+    is_fresh: bool,
     is_recovering: bool,
     view: View,
     leader: ValidatorIndex,
@@ -51,6 +52,7 @@ impl DriverStatus {
     pub fn read_status(replica: &Replica) -> Self {
         Self {
             phase: replica.get_phase(),
+            is_fresh: replica.is_fresh(),
             is_recovering: replica.is_recovering(),
             view: replica.get_view(),
             leader: replica.get_leader(),
@@ -58,16 +60,21 @@ impl DriverStatus {
     }
 
     fn describe_pending(&self) -> Option<String> {
-        (self.phase != Phase::Active).then(|| self.phase.to_string())
+        match (self.phase, self.is_fresh) {
+            (Phase::Active, true) => None,
+            (Phase::Active, false) => Some("waiting for a commit at the last votes of a quorum".to_owned()),
+            (phase, _) => Some(phase.to_string()),
+        }
     }
 
     #[cold]
     pub fn publish_change(self, previous: Option<Self>, validator: &Validator) {
-        let Self { phase, is_recovering, leader, .. } = self;
-        let has_new_phase =
-            previous.is_none_or(|old| (old.phase, old.is_recovering) != (phase, is_recovering));
+        let Self { phase, is_fresh, is_recovering, leader, .. } = self;
+        let has_new_phase = previous.is_none_or(|old| {
+            (old.phase, old.is_fresh, old.is_recovering) != (phase, is_fresh, is_recovering)
+        });
         if has_new_phase {
-            tracing::info!(height = %validator.chain_index.get_committed_height(), is_recovering, "{phase}");
+            tracing::info!(height = %validator.chain_index.get_committed_height(), is_fresh, is_recovering, "{phase}");
             validator.chain_index.set_pending(self.describe_pending());
             if phase >= Phase::Repairing {
                 validator.repair.start_repair();

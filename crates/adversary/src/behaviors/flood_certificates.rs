@@ -98,7 +98,7 @@ impl FloodCertificates {
         context.send_envelope(Envelope { recipients: recipients.clone(), message });
         let message = match self.round_count % 6 {
             0 => Message::Evidence(evidence),
-            1 => Message::Status { nonce: 0, evidence },
+            1 => Message::Status { nonce: 0, evidence, last_voted: Default::default() },
             2 => Message::DeferredCertificate(evidence.highest_certificate),
             3 => Message::StatusRequest { nonce: 0 },
             4 => Message::SyncRequest { first_height: block.get_height() },

@@ -2,14 +2,14 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::{Value, json};
 use wildgate_control::{NodeState, ProcessState};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 
-use crate::harness::{TestNetwork, create_http_client, wait_until};
+use crate::harness::{TIMEOUT, TestNetwork, create_http_client, wait_until};
 use crate::load::{Load, WRITER_COUNT, check_network, check_receipts, create_records};
 
 /// Seven validators tolerate two faults. Short epochs make the faults span changes of leader.
@@ -282,4 +282,47 @@ fn a_full_disk_stops_the_validators_with_the_cause_and_keeps_the_history() {
     network.run_successfully(&["heal"]);
     load.wait_for_progress();
     check_network(&network, &load.stop_writers());
+}
+
+/// The `record_count` of the first status that `validator` serves.
+fn read_first_record_count(validator: &NodeState) -> u64 {
+    let (client, deadline) = (create_http_client(), Instant::now() + TIMEOUT);
+    loop {
+        let response = client.get(format!("{}/v1/status", validator.url)).send();
+        if let Ok(status) = response.and_then(|response| response.error_for_status()?.json::<Value>()) {
+            return status["record_count"].as_u64().unwrap();
+        }
+        assert!(Instant::now() < deadline, "validator {} does not answer", validator.index);
+        std::thread::sleep(Duration::from_millis(2));
+    }
+}
+
+/// Heals `network` while each of `validators` is polled, and expects `record_count` in its first answer.
+fn check_first_answers(network: &TestNetwork, validators: &[NodeState], record_count: u64) {
+    std::thread::scope(|scope| {
+        for validator in validators {
+            scope.spawn(move || assert_eq!(read_first_record_count(validator), record_count));
+        }
+        network.run_successfully(&["heal"]);
+    });
+}
+
+#[test]
+fn no_validator_answers_without_a_confirmed_record_after_a_restart_of_all() {
+    let network = TestNetwork::start(&["--validators", "7"]);
+    let validators = network.get_state().validators;
+    for record_count in 1..=8 {
+        network.submit_bet(&record_count.to_string());
+        network.start_fault(json!({"type": "crash", "validators": "all"}));
+        check_first_answers(&network, &validators, record_count);
+    }
+}
+
+#[test]
+fn a_first_start_in_a_ready_network_catches_up_before_it_answers() {
+    let network =
+        TestNetwork::start_scenario("validators = 4\nfaults = [{type = 'crash', validators = [0]}]");
+    network.submit_bet("first");
+    check_first_answers(&network, &[get_validator(&network, 0)], 1);
+    assert_eq!(get_counter(&network, 0, "voting_state_losses"), 0);
 }

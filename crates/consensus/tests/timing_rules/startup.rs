@@ -1,7 +1,7 @@
 //! How long a restarted validator waits for blocks.
 
-use wildgate_consensus::Phase;
-use wildgate_types::{Evidence, Message, SyncResponse};
+use wildgate_consensus::{Input, Phase};
+use wildgate_types::{Evidence, Height, Message, Rank, SyncResponse};
 
 use crate::fixture::*;
 
@@ -12,7 +12,10 @@ fn validator_stops_waiting_for_a_certificate_that_its_peers_have_lost() {
     fixture.build_block(0, Vec::new());
     let evidence = Evidence { highest_certificate: fixture.certificate.clone(), ..durable_evidence.clone() };
     (0..3).for_each(|peer| {
-        fixture.deliver_message(peer, Message::Status { nonce: 1, evidence: evidence.clone() })
+        fixture.deliver_message(
+            peer,
+            Message::Status { nonce: 1, evidence: evidence.clone(), last_voted: Default::default() },
+        )
     });
     fixture.run_for(SECOND);
     assert_eq!(fixture.replica.get_phase(), Phase::CatchingUp);
@@ -20,4 +23,29 @@ fn validator_stops_waiting_for_a_certificate_that_its_peers_have_lost() {
     (0..3).for_each(|peer| fixture.deliver_message(peer, Message::SyncResponse(response.clone())));
     fixture.run_for(SECOND);
     assert_eq!(fixture.replica.get_phase(), Phase::Repairing);
+}
+
+/// An intact validator of four that has restarted, and has the statuses of its peers with these last steps.
+fn restart_with_last_votes(steps: [u32; 3]) -> Fixture {
+    let setup = Setup { is_first_start: false, last_voted: Some(Rank::default()), ..Setup::new(4, 3) };
+    let mut fixture = Fixture::new(setup);
+    for (peer, step) in (0..).zip(steps) {
+        let (evidence, last_voted) = (fixture.replica.build_evidence(), Rank { view: get_view(0), step });
+        fixture.deliver_message(peer, Message::Status { nonce: 0, evidence, last_voted });
+    }
+    fixture.handle_input(Input::ShardsRepaired);
+    fixture
+}
+
+#[test]
+fn restarted_validator_votes_at_once_and_is_fresh_after_a_commit_at_the_last_votes_of_a_quorum() {
+    // The third peer overstates its vote, which only keeps it out of the quorum.
+    let mut fixture = restart_with_last_votes([2, 3, u32::MAX]);
+    for step in 1..=4 {
+        assert!(!fixture.replica.is_fresh(), "before step {step}");
+        fixture.propose_block(false);
+        assert_eq!(fixture.list_sent("vote").len(), step);
+    }
+    assert!(fixture.replica.is_fresh());
+    assert_eq!(fixture.replica.get_chain().get_height(), Height(2));
 }

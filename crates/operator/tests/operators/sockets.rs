@@ -47,6 +47,7 @@ impl Operators {
                 addresses: addresses.clone(),
                 tuning: Tuning::new(VALIDATOR_COUNT.into(), 1),
                 is_first_start: true,
+                was_network_ready: false,
                 http_access: HttpAccess::default(),
                 trusted_validator: None,
             };

@@ -17,6 +17,7 @@ impl LivenessGoal {
     pub fn is_validator_live(&self, replica: &Replica) -> bool {
         replica.get_chain().get_height() > self.start_height
             && replica.get_phase() == Phase::Active
+            && replica.is_fresh()
             && !replica.is_recovering()
     }
 

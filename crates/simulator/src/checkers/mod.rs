@@ -31,6 +31,8 @@ pub enum Invariant {
     Durable,
     Agreement,
     Integrity,
+    /// A validator that may answer reads has every block that any node had committed before its start.
+    Fresh,
     BeaconState,
     OneLeader,
     /// No honest validator signs two blocks of one rank, or a block below its lock.

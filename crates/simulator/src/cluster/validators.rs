@@ -39,6 +39,8 @@ pub(super) struct ValidatorProcess {
     pub clock_offset_ms: i64,
     pub crash_point: Option<CrashPoint>,
     committed_height: Height,
+    /// The highest that any node had committed when this process started.
+    start_height: Height,
     is_repair_started: bool,
 }
 
@@ -90,6 +92,7 @@ impl Cluster {
         let mut participant = Participant::new(config, restored, &process.disk, now);
         participant.set_hostility(process.hostility.clone());
         (process.committed_height, process.is_repair_started) = (participant.get_chain().get_height(), false);
+        process.start_height = self.checkers.agreement.get_height();
         self.checkers.check_chain(participant.get_chain());
         if !process.is_byzantine {
             self.checkers.check_restart(&participant);
@@ -116,6 +119,11 @@ impl Cluster {
         let participant = process.participant.as_ref().expect("the process is running");
         if !output.committed.is_empty() {
             self.checkers.check_chain(participant.get_chain());
+        }
+        let (height, start_height) = (participant.get_chain().get_height(), process.start_height);
+        if participant.is_fresh() && height < start_height && !process.is_byzantine {
+            let detail = format!("validator {endpoint} is fresh at height {height}; expected {start_height}");
+            self.checkers.record_verdict(Invariant::Fresh, Err(detail));
         }
         if participant.get_phase() == Phase::Repairing
             && !std::mem::replace(&mut process.is_repair_started, true)

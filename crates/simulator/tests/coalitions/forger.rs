@@ -224,9 +224,11 @@ impl Forger<'_> {
             5 => {
                 Message::TimeoutAggregate(self.traffic.find_timeouts(view, committee.get_fault_limit() + 1)?)
             }
-            6 if is_real => {
-                Message::Status { nonce: *self.traffic.nonces.get(&self.target.get_index())?, evidence }
-            }
+            6 if is_real => Message::Status {
+                nonce: *self.traffic.nonces.get(&self.target.get_index())?,
+                evidence,
+                last_voted: Default::default(),
+            },
             7 if !is_leader || self.generator.random_ratio(1, 10) => {
                 let signature =
                     CheapSigner(sender).sign_share(&TimeoutCertificate::hash_message(&committee, view));

@@ -37,7 +37,7 @@ fn claim_of_a_huge_height_starts_no_sync() {
     let response = SyncResponse { committed: None, uncommitted: Vec::new(), evidence: evidence.clone() };
     for (forger, claim) in [
         (others[0], Message::Evidence(evidence.clone())),
-        (others[1], Message::Status { nonce: 0, evidence }),
+        (others[1], Message::Status { nonce: 0, evidence, last_voted: Default::default() }),
     ] {
         cluster.mark_byzantine(forger);
         for message in [Message::SyncResponse(response.clone()), claim] {
