@@ -84,7 +84,7 @@ pub struct Envelope {
     pub message: Message,
 }
 
-/// The driver applies an output completely before it passes the next input.
+/// The driver applies outputs in order. [`crate::GroupCommit`] lets several share an fsync.
 #[derive(Debug, Default)]
 pub struct Output {
     /// May leave at once.

@@ -48,6 +48,8 @@ pub(crate) enum ScheduledEvent {
     },
     Input(Box<Input>),
     Timer,
+    /// A validator without a machine ends its group commit.
+    Fsync,
     /// The load generator sends a request to a producer.
     Request,
     /// A thread's computation or fsync ends.

@@ -1,6 +1,6 @@
 //! The voting thread's poll loop: passes inputs to the state machine, and applies its outputs in a safe order.
 //!
-//! A follower's block takes five system calls: one poll, read, write, sync and send.
+//! A follower's block takes five system calls: one poll, read, write, fsync and send.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -8,7 +8,9 @@ use std::time::{Duration, Instant};
 use anyhow::Context;
 use tokio::sync::watch;
 use wildgate_adversary::Participant;
-use wildgate_consensus::{ChainState, Envelope, Input, Now, Output, Phase, ReplicaConfig, Restored};
+use wildgate_consensus::{
+    ChainState, Envelope, GroupCommit, Input, Now, Output, Phase, ReplicaConfig, Restored,
+};
 use wildgate_node::{NodeConfig, NodeFaults, get_unix_time_ms};
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::LogReader;
@@ -24,7 +26,6 @@ use crate::events::EventRecorder;
 use crate::offload::run_at_low_priority;
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
-use crate::sync_gate::{PendingSync, SyncGate};
 
 /// The round trip time is measured at doubling intervals between these, since it rarely changes.
 const MIN_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -36,7 +37,9 @@ pub(crate) struct Driver {
     poller: Poller,
     faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
-    sync_gate: SyncGate,
+    group_commit: GroupCommit,
+    /// The start of the current pass, if it has had a proposal.
+    proposal_time: Option<Duration>,
     start_time: Instant,
     next_round_trip_time: Duration,
     status: Option<DriverStatus>,
@@ -89,7 +92,8 @@ impl Driver {
             poller,
             faults,
             shard_requests: RequestQueue::default(),
-            sync_gate: SyncGate::default(),
+            group_commit: GroupCommit::default(),
+            proposal_time: None,
             start_time,
             next_round_trip_time: Duration::ZERO,
             status: None,
@@ -104,7 +108,7 @@ impl Driver {
         self.handle_input(Input::Timer)?;
         early_events.into_iter().try_for_each(|event| self.handle_transport_event(event))?;
         loop {
-            self.finish_sync()?;
+            self.finish_group_commit()?;
             // One response per pass, so that a proposal waits for at most one.
             if !self.shard_requests.is_empty() {
                 self.serve_shard_request();
@@ -127,16 +131,19 @@ impl Driver {
         }
         // Messages come before the timer: after a stall they may show that the view is healthy.
         while let Some(event) = self.poller.take_event() {
+            if matches!(event, TransportEvent::Message(_, Message::Proposal(_))) {
+                self.proposal_time = Some(now);
+            }
             self.handle_transport_event(event)?;
-            if self.sync_gate.is_overdue(|| self.start_time.elapsed()) {
-                self.finish_sync()?;
+            if self.group_commit.is_overdue(|| self.start_time.elapsed()) {
+                self.finish_group_commit()?;
             }
         }
         if now >= self.participant.get_next_deadline() {
             self.handle_input(Input::Timer)?;
         }
         // No vote waits for the rest.
-        self.finish_sync()?;
+        self.finish_group_commit()?;
         for request in self.validator.requests.take_requests() {
             self.handle_request(request)?;
         }
@@ -203,11 +210,6 @@ impl Driver {
             TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {
                 return run_at_low_priority(|| self.handle_input(Input::Message(peer, message)))?;
             }
-            TransportEvent::Message(peer, message @ Message::Proposal(_)) => {
-                self.handle_input(Input::Message(peer, message))?;
-                self.sync_gate.record_arrival(self.poller.get_arrival_time());
-                return Ok(());
-            }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
             TransportEvent::Connected(peer) => Input::Connected(peer),
             TransportEvent::Disconnected(peer) => Input::Disconnected(peer),
@@ -231,7 +233,7 @@ impl Driver {
     }
 
     fn apply_output(&mut self, now: Duration, mut output: Output) -> anyhow::Result<()> {
-        let envelopes = self.sync_gate.admit_messages(now, &mut output);
+        let envelopes = self.group_commit.admit_messages(now, &mut output);
         self.send_envelopes(envelopes);
         let Output { records, committed, events, .. } = output;
         if !records.is_empty() {
@@ -252,11 +254,12 @@ impl Driver {
     }
 
     /// Makes the log durable if an output has asked for that, and sends what waited for it.
-    fn finish_sync(&mut self) -> anyhow::Result<()> {
-        while let Some(PendingSync { envelopes, arrival_time, .. }) = self.sync_gate.take_sync() {
+    fn finish_group_commit(&mut self) -> anyhow::Result<()> {
+        let mut proposal_time = self.proposal_time.take();
+        while let Some(envelopes) = self.group_commit.take_envelopes() {
             self.validator.log.lock().sync()?;
             self.send_envelopes(envelopes);
-            if let Some(Ok(delay)) = arrival_time.map(|time| time.elapsed()) {
+            if let Some(delay) = proposal_time.take().map(|time| self.start_time.elapsed() - time) {
                 self.validator.vote_delays.lock().record_delay(delay);
                 self.handle_input(Input::VoteDelayMeasured(delay))?;
             }

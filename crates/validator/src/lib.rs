@@ -14,7 +14,6 @@ mod repair;
 mod report;
 mod requests;
 mod restore;
-mod sync_gate;
 mod vote_delays;
 
 use std::collections::BTreeMap;

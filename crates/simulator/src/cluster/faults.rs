@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_consensus::Input;
+use wildgate_consensus::{GroupCommit, Input};
 use wildgate_types::{Behavior, Message, Peer, ProducerId, ValidatorIndex};
 
 use super::Cluster;
@@ -58,7 +58,7 @@ impl Cluster {
         let process = &mut self.validators[endpoint];
         process.disk.apply_fault(disk, &mut self.generator);
         process.is_byzantine |= disk == DiskFault::Rollback;
-        process.crash_point = None;
+        (process.crash_point, process.group_commit) = (None, GroupCommit::default());
         let Some(participant) = process.participant.take() else { return };
         self.discard_work(endpoint);
         self.statistics.crashes += 1;

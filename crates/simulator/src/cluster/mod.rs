@@ -307,6 +307,7 @@ impl Cluster {
                 Input::Timer
             }
             ScheduledEvent::Timer => return,
+            ScheduledEvent::Fsync => return self.start_fsync(endpoint),
             ScheduledEvent::Request => return self.send_request(endpoint - self.validators.len()),
             ScheduledEvent::Resume => return self.resume_thread(endpoint),
         };

@@ -29,6 +29,7 @@ pub(super) enum ThreadEffect {
     IssueReceipt { producer_index: usize },
     StartSyncTimer,
     StopSyncTimer,
+    FinishFsync { envelopes: Vec<Envelope> },
 }
 
 /// The time that a validator lost to its machine.
@@ -193,6 +194,7 @@ impl Cluster {
                 self.queue_request(producer_index, send_time)
             }
             ThreadEffect::IssueReceipt { producer_index } => self.issue_receipt(producer_index),
+            ThreadEffect::FinishFsync { envelopes } => self.finish_fsync(thread, envelopes),
             ThreadEffect::StartSyncTimer => self.inboxes[thread].sync_start_time = now,
             ThreadEffect::StopSyncTimer => {
                 self.report_delay(thread, LocalDelay::Sync(now - self.inboxes[thread].sync_start_time));
@@ -209,13 +211,24 @@ impl Cluster {
         }
     }
 
-    /// Returns `false` if the inbox of `thread` is empty.
+    /// Returns `false` if `thread` has no input and no pending group commit.
     fn run_next_work(&mut self, thread: ThreadIndex) -> bool {
         let Some(inbox) = self.inboxes.get_mut(thread) else { return false };
+        let group_commit = self.validators.get(thread).map(|process| &process.group_commit);
+        let is_inbox_empty = inbox.work.is_empty() && inbox.timer_time.is_none();
+        match group_commit.filter(|group| group.is_pending()) {
+            Some(group) if is_inbox_empty || group.is_overdue(|| self.network.now) => {
+                self.start_fsync(thread);
+                return true;
+            }
+            Some(_) => {}
+            None => inbox.proposal_time = None,
+        }
         let take_timer = || Some((inbox.timer_time.take()?, Work::Input(Input::Timer)));
         let Some((arrival_time, work)) = inbox.work.pop_front().or_else(take_timer) else { return false };
-        inbox.proposal_time =
-            matches!(work, Work::Input(Input::Message(_, Message::Proposal(_)))).then_some(arrival_time);
+        if matches!(work, Work::Input(Input::Message(_, Message::Proposal(_)))) {
+            inbox.proposal_time.get_or_insert(arrival_time);
+        }
         if thread < self.validators.len() {
             self.report_delay(thread, LocalDelay::Input(self.get_time() - arrival_time));
         }

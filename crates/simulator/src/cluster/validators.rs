@@ -4,22 +4,22 @@ use std::time::Duration;
 
 use rand::Rng;
 use wildgate_adversary::Participant;
-use wildgate_consensus::{Envelope, Event, Input, Now, Output, Phase, ReplicaConfig};
+use wildgate_consensus::{Envelope, Event, GroupCommit, Input, Now, Output, Phase, ReplicaConfig};
 use wildgate_types::{
     CommittedSegment, Committee, Height, Hostility, LogRecord, Message, Peer, ProducerId, ValidatorIndex,
     VotingState,
 };
 
-use super::threads::Work;
+use super::threads::{ThreadEffect, Work};
 use super::{Cluster, START_UNIX_TIME};
 use crate::checkers::{LivenessGoal, require_condition};
 use crate::disk::SimulatedDisk;
 use crate::mutation::mutate_message;
-use crate::network::ScheduledEvent::Input as InputEvent;
+use crate::network::ScheduledEvent;
 use crate::scheme::{CountingSigner, create_tag_key, read_prefix};
 use crate::{CheapSigner, DiskFault, Invariant, LocalDelay, ProcessIndex};
 
-/// A point in the handling of the next output that has a vote, a proposal or a timeout.
+/// A point in the next group commit that has a vote, a proposal or a timeout.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CrashPoint {
     BeforeFsync,
@@ -32,6 +32,7 @@ pub(super) struct ValidatorProcess {
     pub index: ValidatorIndex,
     pub participant: Option<Box<Participant>>,
     pub disk: SimulatedDisk,
+    pub group_commit: GroupCommit,
     pub hostility: Hostility,
     /// Exempt from the voting rules and from liveness, for the rest of the run.
     pub is_byzantine: bool,
@@ -129,7 +130,11 @@ impl Cluster {
             && !std::mem::replace(&mut process.is_repair_started, true)
         {
             let time = now.elapsed + self.generator.random_range(self.config.repair_durations.clone());
-            self.network.schedule_event(time, endpoint, InputEvent(Box::new(Input::ShardsRepaired)));
+            self.network.schedule_event(
+                time,
+                endpoint,
+                ScheduledEvent::Input(Box::new(Input::ShardsRepaired)),
+            );
         }
         self.set_timer(endpoint, deadline);
         self.apply_output(endpoint, output);
@@ -144,22 +149,40 @@ impl Cluster {
         }
     }
 
-    fn apply_output(&mut self, endpoint: ProcessIndex, output: Output) {
-        let Output { messages, records, must_sync, durable_messages, committed, events } = output;
+    fn apply_output(&mut self, endpoint: ProcessIndex, mut output: Output) {
+        let group_commit = &mut self.validators[endpoint].group_commit;
+        let is_group_start = output.must_sync && !group_commit.is_pending();
+        let envelopes = group_commit.admit_messages(self.network.now, &mut output);
+        let Output { records, committed, events, .. } = output;
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
         committed.iter().for_each(|segment| self.check_validator_commit(endpoint, segment));
         for record in records {
             let verdict = self.validators[endpoint].disk.append_record(record);
             self.checkers.record_verdict(Invariant::Durable, verdict);
         }
-        let crash_point = self.validators[endpoint].crash_point.take_if(|_| !durable_messages.is_empty());
-        messages.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
-        if must_sync && crash_point != Some(CrashPoint::BeforeFsync) {
-            self.validators[endpoint].disk.sync_records();
+        envelopes.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
+        // Without a machine no input waits, so a group takes those that arrive within a random time.
+        if is_group_start && self.machine.is_none() {
+            let delay = self.generator.random_range(Duration::ZERO..=GroupCommit::MAX_DELAY);
+            self.network.schedule_event(self.get_time() + delay, endpoint, ScheduledEvent::Fsync);
+        }
+    }
+
+    /// Ends the pending group commit, if there is one. The process handles no input until `finish_fsync`.
+    pub(super) fn start_fsync(&mut self, endpoint: ProcessIndex) {
+        if let Some(envelopes) = self.validators[endpoint].group_commit.take_envelopes() {
             self.charge_sync(endpoint);
+            self.push_effect(endpoint, ThreadEffect::FinishFsync { envelopes });
+        }
+    }
+
+    pub(super) fn finish_fsync(&mut self, endpoint: ProcessIndex, envelopes: Vec<Envelope>) {
+        let crash_point = self.validators[endpoint].crash_point.take_if(|_| !envelopes.is_empty());
+        if crash_point != Some(CrashPoint::BeforeFsync) {
+            self.validators[endpoint].disk.sync_records();
         }
         if crash_point.is_none_or(|point| point == CrashPoint::AfterSend) {
-            durable_messages.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
+            envelopes.into_iter().for_each(|envelope| self.send_envelope(endpoint, envelope));
         }
         if crash_point.is_some() {
             self.crash_validator(endpoint, DiskFault::PowerLoss);
