@@ -38,7 +38,15 @@ fn restrict_name_lookups() {
     unsafe { __nss_configure_lookup(c"hosts".as_ptr(), c"files dns".as_ptr()) };
 }
 
+/// A parent that ignores SIGCHLD passes that on, and the kernel would then discard each child's exit status.
+#[expect(unsafe_code)]
+fn reset_child_signal() {
+    // SAFETY: the default action runs no code of this process.
+    unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
+}
+
 fn main() -> ExitCode {
+    reset_child_signal();
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     restrict_name_lookups();
     commands::run_command(Cli::parse().command).unwrap_or_else(|error| {

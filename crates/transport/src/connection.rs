@@ -1,12 +1,9 @@
 //! The socket options of a connection, and the half that reads from it.
 
-use std::io::{self, IoSliceMut};
-use std::os::fd::AsRawFd;
+use std::io::{self, Read};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use nix::errno::Errno;
-use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg, setsockopt, sockopt};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use wildgate_types::Message;
@@ -26,26 +23,21 @@ const MAX_UNSENT_BYTES: u32 = 1 << 20;
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Room for one control message with a timestamp.
-#[repr(align(8))]
-struct ControlBuffer([u8; 64]);
-
-pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) -> io::Result<()> {
-    stream.set_nodelay(true)?;
-    setsockopt(stream, sockopt::ReceiveTimestamp, &true)?;
+/// The options only shorten delays, so a connection works without those that a sandbox refuses.
+pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
+    let _ = stream.set_nodelay(true);
     let socket = SockRef::from(stream);
     #[cfg(target_os = "linux")]
-    socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT))?;
+    let _ = socket.set_tcp_user_timeout(Some(UNACKNOWLEDGED_TIMEOUT));
     // On loopback the kernel reports the death of a peer, so probes would only cost CPU time.
-    if !stream.peer_addr()?.ip().is_loopback() {
+    if stream.peer_addr().is_ok_and(|address| !address.ip().to_canonical().is_loopback()) {
         #[cfg(target_os = "linux")]
-        socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES)?;
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
         let validator_count = endpoint.credentials.committee.get_validator_count();
         let idle_time = KEEPALIVE_IDLE_TIME * validator_count.div_ceil(100) as u32;
-        socket
-            .set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time).with_interval(KEEPALIVE_INTERVAL))?;
+        let _ = socket
+            .set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time).with_interval(KEEPALIVE_INTERVAL));
     }
-    Ok(())
 }
 
 pub(crate) struct Reader {
@@ -55,13 +47,11 @@ pub(crate) struct Reader {
     is_readable: bool,
     /// The end of the stream is pending, so a short read does not drain the socket.
     is_closing: bool,
-    /// When the kernel received the last bytes that were read.
-    pub arrival_time: Option<SystemTime>,
 }
 
 impl Reader {
     pub fn new(socket: Arc<mio::net::TcpStream>, decoder: Decoder) -> Self {
-        Self { socket, decoder, is_readable: false, is_closing: false, arrival_time: None }
+        Self { socket, decoder, is_readable: false, is_closing: false }
     }
 
     pub fn mark_readable(&mut self, is_closing: bool) {
@@ -80,31 +70,17 @@ impl Reader {
 
     /// Reads once. `buffer` is scratch space that all connections share, so that an idle one owns none.
     pub fn read_socket(&mut self, buffer: &mut [u8]) -> Result<(), ConnectionError> {
-        match self.receive_bytes(buffer) {
+        match self.socket.as_ref().read(buffer) {
             Ok(0) => Err(ConnectionError::Closed),
             Ok(byte_count) => {
                 self.is_readable = byte_count == buffer.len() || self.is_closing;
                 self.decoder.push_bytes(&buffer[..byte_count])
             }
-            Err(Errno::EAGAIN) => {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.is_readable = false;
                 Ok(())
             }
-            Err(error) => Err(io::Error::from(error).into()),
+            Err(error) => Err(error.into()),
         }
-    }
-
-    fn receive_bytes(&mut self, buffer: &mut [u8]) -> nix::Result<usize> {
-        let (mut slices, mut control) = ([IoSliceMut::new(buffer)], ControlBuffer([0; _]));
-        let received =
-            recvmsg::<()>(self.socket.as_raw_fd(), &mut slices, Some(&mut control.0), MsgFlags::empty())?;
-        self.arrival_time = match received.cmsgs()?.next() {
-            Some(ControlMessageOwned::ScmTimestamp(time)) => {
-                let microseconds = Duration::from_micros(time.tv_usec() as u64);
-                SystemTime::UNIX_EPOCH.checked_add(Duration::from_secs(time.tv_sec() as u64) + microseconds)
-            }
-            _ => None,
-        };
-        Ok(received.bytes)
     }
 }

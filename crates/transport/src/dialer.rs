@@ -157,7 +157,7 @@ async fn dial_peer(
     }
     let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
     let mut stream = connection.map_err(|_| ConnectionError::Timeout(CONNECT_TIMEOUT))??;
-    configure_socket(endpoint, &stream)?;
+    configure_socket(endpoint, &stream);
     let expire_handshake = async {
         sleep(RESPONSE_TIMEOUT).await;
         endpoint.send_notice(Notice::DialFailed(link.peer, ConnectionError::Timeout(RESPONSE_TIMEOUT))).await;

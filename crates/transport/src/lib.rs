@@ -18,6 +18,7 @@ mod event;
 mod framing;
 mod handshake;
 mod link;
+mod link_faults;
 mod link_table;
 mod listener;
 mod noise;
@@ -34,7 +35,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use wildgate_node::{AddressBook, NodeFaults};
 use wildgate_types::{Committee, Message, NodeKeys, Peer};
@@ -44,10 +45,11 @@ use crate::endpoint::Endpoint;
 pub use crate::event::{EventReceiver, TransportEvent};
 use crate::handshake::Credentials;
 use crate::link::{Link, LinkNeed};
+use crate::link_faults::{is_blocked, sample_delay};
 use crate::link_table::LinkTable;
 use crate::noise::ExchangeKey;
+use crate::poller::MAX_QUEUED_NOTICE_COUNT;
 pub use crate::poller::Poller;
-use crate::poller::{MAX_QUEUED_NOTICE_COUNT, Notice};
 use crate::traffic::Traffic;
 pub use crate::traffic::TrafficCount;
 
@@ -93,6 +95,7 @@ impl Transport {
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
             credentials: Credentials { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0) },
             faults,
+            delay_change: Notify::new(),
             notices,
             waker: mio::Waker::new(poll.registry(), poller::WAKER_TOKEN)?,
             runtime: Handle::current(),
@@ -104,7 +107,7 @@ impl Transport {
             endpoint.spawn_task(listener::accept_connections(endpoint.clone(), listener));
         }
         dialer::start_initial_dialers(&endpoint);
-        endpoint.spawn_task(report_unblocked_peers(endpoint.clone()));
+        endpoint.spawn_task(link_faults::watch_fault_changes(endpoint.clone()));
         let guard = Arc::new(endpoint.shutdown.clone().drop_guard());
         let poller = Poller::new(endpoint.clone(), poll, notice_receiver);
         Ok((Self { endpoint, traffic: Arc::default(), _shutdown_guard: guard }, poller))
@@ -120,10 +123,14 @@ impl Transport {
         let endpoint = &self.endpoint;
         let (frame, now) = (framing::encode_frame(message), Instant::now());
         let (mut message_count, mut dropped_count) = (0, 0);
+        // Faults cannot change during this borrow, so `watch_fault_changes` sees each frame that they delay.
+        let faults = &endpoint.faults.borrow().links;
         for link in peers.into_iter().filter_map(|peer| endpoint.links.get(peer)) {
-            let send_frame = |delay| link.send_frame(frame.clone(), now, delay);
-            let (is_queued, need) =
-                endpoint.sample_delay(link.peer).map_or((false, LinkNeed::Dialer), send_frame);
+            let (is_queued, need) = if is_blocked(faults, link.peer) {
+                (false, LinkNeed::Dialer)
+            } else {
+                link.send_frame(frame.clone(), now, sample_delay(faults.delay))
+            };
             *if is_queued { &mut message_count } else { &mut dropped_count } += 1;
             poller::serve_link(endpoint, link, need);
         }
@@ -175,20 +182,5 @@ impl Transport {
     /// The messages that were refused by a link fault or by a full queue.
     pub fn get_dropped_count(&self) -> u64 {
         self.traffic.lock().dropped_count
-    }
-}
-
-/// Repeats `Connected` when a block ends, so that the node resends what the peer has missed.
-fn report_unblocked_peers(endpoint: Arc<Endpoint>) -> impl Future<Output = ()> {
-    let mut faults = endpoint.faults.clone();
-    let mut blocked = faults.borrow_and_update().links.blocked_validators.clone();
-    async move {
-        while faults.changed().await.is_ok() {
-            let current = faults.borrow_and_update().links.blocked_validators.clone();
-            for &index in blocked.iter().filter(|index| !current.contains(index)) {
-                endpoint.send_notice(Notice::Unblocked(Peer::Validator(index))).await;
-            }
-            blocked = current;
-        }
     }
 }

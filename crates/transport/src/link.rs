@@ -21,8 +21,6 @@ const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_PRODUCER_QUEUED_BYTES: usize = MAX_IN_FLIGHT_PAYLOAD_BYTES * MAX_EXPANSION_FACTOR;
 /// A third of the validators can be down for long, so their queues hold only a few small frames.
 const MAX_DOWN_PEER_QUEUED_BYTES: usize = 4 << 10;
-/// Keeps the release time of a frame within the range of the clock.
-const MAX_DELAY: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -109,7 +107,6 @@ impl Link {
 
     /// Returns `false` if the frame was dropped.
     pub fn send_frame(&self, frame: Bytes, now: Instant, delay: Duration) -> (bool, LinkNeed) {
-        let release_time = now + delay.min(MAX_DELAY);
         let state = &mut *self.state.lock();
         if state.connections.is_empty() {
             self.demand.notify_one();
@@ -117,12 +114,16 @@ impl Link {
             let byte_limit = if state.is_down { MAX_DOWN_PEER_QUEUED_BYTES } else { self.byte_limit };
             let is_queueable = self.address.is_some() && (!state.is_down || frame.len() <= byte_limit);
             return (
-                is_queueable && state.outbox.push_frame(frame, release_time, byte_limit),
+                is_queueable && state.outbox.push_frame(frame, now, delay, byte_limit),
                 LinkNeed::Dialer,
             );
         }
-        let is_queued = state.outbox.push_frame(frame, release_time, self.byte_limit);
+        let is_queued = state.outbox.push_frame(frame, now, delay, self.byte_limit);
         (is_queued, state.flush_outbox(now).map_or(LinkNeed::Nothing, |_| LinkNeed::ReleaseTimer))
+    }
+
+    pub fn limit_delays(&self, max_delay: Duration) {
+        self.state.lock().outbox.limit_delays(max_delay);
     }
 
     pub fn discard_large_frames(&self) {

@@ -54,7 +54,7 @@ async fn authenticate_peer(
     refusal_count: Arc<AtomicU32>,
 ) {
     let handshake = timeout(HANDSHAKE_TIMEOUT, async {
-        configure_socket(&endpoint, &stream)?;
+        configure_socket(&endpoint, &stream);
         let (peer, cipher) = endpoint.credentials.accept_handshake(&mut stream).await?;
         Ok(Notice::from_handshake(peer, Direction::Accepted, stream, cipher)?)
     });

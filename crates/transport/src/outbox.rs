@@ -24,6 +24,8 @@ const IDLE_FRAME_CAPACITY: usize = 4;
 struct QueuedFrame {
     bytes: Bytes,
     release_time: Instant,
+    /// The part of `release_time` that a fault has added.
+    delay: Duration,
 }
 
 #[derive(Default)]
@@ -45,14 +47,20 @@ pub(crate) enum FlushOutcome {
 impl Outbox {
     /// Returns `false` if the queue is full. The first frame does not count toward `byte_limit`, so
     /// that one frame of any size passes and does not displace the next.
-    pub fn push_frame(&mut self, bytes: Bytes, release_time: Instant, byte_limit: usize) -> bool {
+    pub fn push_frame(&mut self, bytes: Bytes, now: Instant, delay: Duration, byte_limit: usize) -> bool {
         let front_bytes = self.frames.front().map_or(0, |frame| frame.bytes.len());
         if self.byte_count - front_bytes >= byte_limit || self.frames.len() >= MAX_QUEUED_FRAME_COUNT {
             return false;
         }
         self.byte_count += bytes.len();
-        self.frames.push_back(QueuedFrame { bytes, release_time });
+        self.frames.push_back(QueuedFrame { bytes, release_time: now + delay, delay });
         true
+    }
+
+    pub fn limit_delays(&mut self, max_delay: Duration) {
+        for frame in self.frames.iter_mut().filter(|frame| frame.delay > max_delay) {
+            frame.release_time -= std::mem::replace(&mut frame.delay, max_delay) - max_delay;
+        }
     }
 
     pub fn discard_large_frames(&mut self) {
@@ -155,7 +163,12 @@ mod tests {
         for (front_offset, expected) in [(0, vec![10]), (1, vec![LARGE_FRAME_BYTES, 10])] {
             let mut outbox = Outbox::default();
             for length in [LARGE_FRAME_BYTES, 10, LARGE_FRAME_BYTES + 1] {
-                assert!(outbox.push_frame(vec![0; length].into(), Instant::now(), usize::MAX));
+                assert!(outbox.push_frame(
+                    vec![0; length].into(),
+                    Instant::now(),
+                    Duration::ZERO,
+                    usize::MAX
+                ));
             }
             outbox.front_offset = front_offset;
             outbox.discard_large_frames();

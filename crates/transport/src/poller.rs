@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use mio::{Interest, Token};
 use snow::StatelessTransportState;
@@ -21,6 +21,7 @@ use crate::error::ConnectionError;
 use crate::event::TransportEvent;
 use crate::framing::{Decoder, Encryptor, compute_frame_limit};
 use crate::link::{Connection, Direction, Link, LinkNeed};
+use crate::link_faults::ensure_release_timer;
 use crate::outbox::Writer;
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -86,7 +87,6 @@ pub struct Poller {
     turn_count: usize,
     turn: Turn,
     buffer: Box<[u8]>,
-    arrival_time: Option<SystemTime>,
 }
 
 fn encode_token(link_index: usize, direction: Direction) -> Token {
@@ -101,7 +101,7 @@ pub(crate) fn serve_link(endpoint: &Arc<Endpoint>, link: &Link, need: LinkNeed) 
     match need {
         LinkNeed::Nothing => {}
         LinkNeed::Dialer => ensure_dialer(endpoint, link),
-        LinkNeed::ReleaseTimer => endpoint.ensure_release_timer(link),
+        LinkNeed::ReleaseTimer => ensure_release_timer(endpoint, link),
     }
 }
 
@@ -120,7 +120,6 @@ impl Poller {
             turn_count: 0,
             turn: Turn::default(),
             buffer: vec![0; READ_BUFFER_BYTES].into(),
-            arrival_time: None,
         }
     }
 
@@ -193,17 +192,11 @@ impl Poller {
         None
     }
 
-    /// When the kernel received the end of the last message that was taken, or a later one from that peer.
-    pub fn get_arrival_time(&self) -> Option<SystemTime> {
-        self.arrival_time
-    }
-
     fn continue_turn(&mut self, token: Token) -> Result<Option<Message>, ConnectionError> {
         let Some(reader) = &mut self.slots[token.0].reader else { return Ok(None) };
         while self.turn.message_count < MAX_TURN_MESSAGE_COUNT {
             if let message @ Some(_) = reader.pop_message()? {
                 self.turn.message_count += 1;
-                self.arrival_time = reader.arrival_time;
                 return Ok(message);
             }
             if !reader.is_readable() || std::mem::replace(&mut self.turn.has_read, true) {

@@ -2,7 +2,7 @@
 
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -268,7 +268,26 @@ async fn a_delay_with_jitter_keeps_the_order() {
 }
 
 #[tokio::test]
-async fn a_backlog_of_one_peer_does_not_delay_another_and_keeps_its_arrival_time() {
+async fn queued_messages_are_released_when_a_delay_ends_or_shrinks() {
+    let create_delay = |delay| Some(Delay { delay, jitter: Duration::ZERO });
+    let (first, mut second) = Network::new().start_pair().await;
+    for remaining_delay in [None, create_delay(Duration::from_millis(200))] {
+        first.faults.send_modify(|faults| faults.links.delay = create_delay(100 * TIMEOUT));
+        let start_time = Instant::now();
+        first.transport.send(SECOND, &create_message(1));
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        assert!(second.events.try_recv().is_err());
+        first.faults.send_modify(|faults| faults.links.delay = remaining_delay);
+        first.transport.send(SECOND, &create_message(2));
+        for nonce in 1..=2 {
+            assert_eq!(second.receive_message().await, (FIRST, create_message(nonce)));
+            assert!(start_time.elapsed() >= remaining_delay.map_or(Duration::ZERO, |fault| fault.delay));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_backlog_of_one_peer_does_not_delay_another() {
     let network = Network::new();
     let (keys, listener) = (NodeKeys::derive_from_seed(SEED, FIRST), network.listeners[0].try_clone().ok());
     let (committee, faults) = (network.committee.clone(), watch::Sender::new(NodeFaults::default()));
@@ -292,16 +311,14 @@ async fn a_backlog_of_one_peer_does_not_delay_another_and_keeps_its_arrival_time
     for sender in &mut senders {
         sender.wait_for_event(TransportEvent::Connected(FIRST)).await;
     }
-    let start_time = SystemTime::now();
     (0..500).for_each(|nonce| senders[0].transport.send(FIRST, &create_message(nonce)));
     senders[1].transport.send(FIRST, &create_message(0));
     std::thread::sleep(Duration::from_millis(100));
 
-    let (mut poller, mut peers, read_time) = (poller.into_poller(), Vec::new(), SystemTime::now());
+    let (mut poller, mut peers) = (poller.into_poller(), Vec::new());
     poller.poll_sockets(TIMEOUT).unwrap();
     while let Some(event) = poller.take_event() {
         if let TransportEvent::Message(peer, _) = event {
-            assert!((start_time..read_time).contains(&poller.get_arrival_time().unwrap()));
             peers.push(peer);
         }
     }

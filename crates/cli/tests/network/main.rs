@@ -25,6 +25,7 @@ mod request_faults;
 mod run_report;
 mod run_signals;
 mod rust_sdk;
+mod sandboxes;
 mod validator_api;
 mod verify;
 mod version_1;
