@@ -80,28 +80,26 @@ pub(crate) async fn serve_connection(
     admission: ConnectionAdmission,
     service: impl Service<Request<Incoming>, Response = Response, Error = ConnectionReset>,
 ) {
-    if configure_socket(&stream).is_ok() {
-        let connection = http1::Builder::new()
-            .keep_alive(admission == ConnectionAdmission::Accepted)
-            .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
-            .timer(TokioTimer::new())
-            .header_read_timeout(IDLE_TIMEOUT)
-            .serve_connection(TokioIo::new(&mut stream), service);
-        if connection
-            .await
-            .is_err_and(|error| error.source().is_some_and(|cause| cause.is::<ConnectionReset>()))
-        {
-            let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
-        }
+    configure_socket(&stream);
+    let connection = http1::Builder::new()
+        .keep_alive(admission == ConnectionAdmission::Accepted)
+        .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
+        .timer(TokioTimer::new())
+        .header_read_timeout(IDLE_TIMEOUT)
+        .serve_connection(TokioIo::new(&mut stream), service);
+    if connection.await.is_err_and(|error| error.source().is_some_and(|cause| cause.is::<ConnectionReset>()))
+    {
+        let _ = socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO));
     }
 }
 
-fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+/// A connection works without the options that a sandbox refuses.
+fn configure_socket(stream: &TcpStream) {
     #[cfg(target_os = "linux")]
     {
         let socket = socket2::SockRef::from(stream);
-        socket.set_tcp_user_timeout(Some(IDLE_TIMEOUT))?;
-        socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
+        let _ = socket.set_tcp_user_timeout(Some(IDLE_TIMEOUT));
+        let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES);
     }
-    stream.set_nodelay(true)
+    let _ = stream.set_nodelay(true);
 }

@@ -96,7 +96,8 @@ pub async fn run_supervisor() -> Result<()> {
     let request: LaunchRequest =
         serde_json::from_str(&launcher.lines.next_line().await?.context("no launch request")?)?;
     // Terminal signals then reach only the launcher, and a detached network survives its terminal.
-    rustix::process::setsid()?;
+    // Under some versions of gVisor the call returns 0, which `rustix` takes for a process id.
+    nix::unistd::setsid()?;
     let (supervisor, listener) =
         prepare_supervisor(&request).await.inspect_err(|error| send_launch_result(Err(error)))?;
     let result = tokio::select! {

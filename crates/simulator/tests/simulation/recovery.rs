@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
-use wildgate_consensus::{Input, Phase};
+use wildgate_consensus::{GroupCommit, Input, Phase};
 use wildgate_simulator::{Cluster, CrashPoint, DiskFault, Noise};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Behavior, Message, Peer, ValidatorIndex};
@@ -181,6 +181,7 @@ fn finished_recovery_survives_a_power_loss() {
             recipient != Peer::Validator(ValidatorIndex(0)) || !matches!(message, Message::Proposal(_))
         });
         wait_until(&mut cluster, |cluster| is_voting(cluster, 0));
+        cluster.run_for(GroupCommit::MAX_DELAY);
         cut_power(&mut cluster, 0..4);
         cluster.heal_faults();
         assert!(!get_replica(&cluster, 0).is_recovering(), "seed {seed}");

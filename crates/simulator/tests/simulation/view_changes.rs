@@ -24,6 +24,8 @@ fn view_change_costs_each_validator_about_one_check() {
 #[test]
 fn leader_finishes_its_turn_four_blocks_after_its_epoch() {
     let mut cluster = start_cluster(1, 7, 8);
+    // The turn's length holds under a load that gives every block a batch.
+    cluster.set_batch_interval(Some(cluster.get_config().tuning.block_interval / 10));
     wait_for_height(&mut cluster, 29);
     let epochs: Vec<_> =
         cluster.list_committed_blocks().take(28).map(|block| block.rank.view.epoch.0).collect();
