@@ -5,14 +5,14 @@
 //! describe. So the file is a valid index up to any checkpoint and it needs no fsync: after a crash, damage, a
 //! rollback or a deletion, the gateway indexes the log from the last one.
 //!
-//! Each segment of the file is a hash table whose chains are on disk. Memory holds only each bucket's
-//! newest entry and a Bloom filter, 2.5 bytes per key, so a new key rarely costs a read.
+//! Each segment of the file is a hash table whose chains are on disk. `key_buckets` has a Bloom filter and the
+//! newest entry of each bucket, so a new key rarely costs a read of a chain.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::fs::File;
 use std::io::{self, BufReader, Read as _};
 use std::os::unix::fs::FileExt as _;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,20 +21,15 @@ use wildgate_api::Receipt;
 use wildgate_types::{Digest, Height, Position, ProducerId, Round};
 
 use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
+use crate::key_buckets::{
+    ChainPointer, GROUP_SEGMENT_COUNT, KeyLocation, SEGMENT_ENTRY_COUNT, SegmentBuckets, SegmentGroup,
+};
 
 /// Version 1 did not identify its chain, so such a file is rebuilt from the log.
 const INDEX_FORMAT_VERSION: u32 = 2;
 const ENTRY_BYTES: usize = 64;
 const BODY_BYTES: usize = ENTRY_BYTES - size_of::<u32>();
-/// Small in tests, so that they span several segments.
-const SEGMENT_ENTRY_COUNT: u64 = if cfg!(test) { 1 << 8 } else { 1 << 21 };
-/// Eight keys share a filter of 128 bits.
-const SEGMENT_BUCKET_COUNT: usize = SEGMENT_ENTRY_COUNT as usize / 8;
-const FILTER_BITS_PER_KEY: usize = 6;
 const READ_BUFFER_BYTES: usize = 1 << 16;
-
-/// One more than an entry's index in its segment; 0 ends a chain.
-type ChainPointer = u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Checkpoint {
@@ -97,18 +92,6 @@ pub(crate) enum IndexError {
     Io(#[from] io::Error),
 }
 
-struct Segment {
-    filters: Vec<u128>,
-    heads: Vec<ChainPointer>,
-}
-
-/// A key's bucket, and its bits in that bucket's filter.
-fn locate_key(key_hash: ShortHash) -> (usize, u128) {
-    let [first, second, third, rest @ ..] = key_hash.0;
-    let bucket_index = u32::from_le_bytes([first, second, third, 0]) as usize % SEGMENT_BUCKET_COUNT;
-    (bucket_index, rest[..FILTER_BITS_PER_KEY].iter().fold(0, |mask, byte| mask | 1 << (byte % 128)))
-}
-
 /// The index of an entry's segment, and the link to the entry.
 fn locate_entry(entry_index: u64) -> (usize, ChainPointer) {
     ((entry_index / SEGMENT_ENTRY_COUNT) as usize, (entry_index % SEGMENT_ENTRY_COUNT) as ChainPointer + 1)
@@ -120,12 +103,16 @@ struct IndexSummary {
     entry_count: u64,
     checkpoint: Option<Checkpoint>,
     draw_rounds: BTreeSet<Round>,
-    segments: Vec<Segment>,
+    /// The first `stored_segment_count` segments. All groups but the last are full.
+    groups: Arc<[Arc<SegmentGroup>]>,
+    stored_segment_count: usize,
+    /// The further segments: one, except during an update.
+    segments: VecDeque<SegmentBuckets>,
 }
 
 impl IndexSummary {
     /// Covers the entries up to the last checkpoint before any damage.
-    fn read_file(file: &File) -> Result<Self, IndexError> {
+    fn read_file(file: &File, directory: &Path) -> Result<Self, IndexError> {
         let (mut summary, mut uncovered) = (Self::default(), Vec::new());
         let (mut reader, mut bytes) = (BufReader::with_capacity(READ_BUFFER_BYTES, file), [0; ENTRY_BYTES]);
         for entry_index in 0..file.metadata()?.len() / ENTRY_BYTES as u64 {
@@ -139,6 +126,9 @@ impl IndexSummary {
                 }
                 Some(entry @ KeyIndexEntry::Checkpoint(_)) => {
                     uncovered.drain(..).chain([entry]).for_each(|entry| summary.apply_entry(&entry));
+                    while let Some(group) = summary.write_full_segment(directory)? {
+                        summary.replace_full_segment(group);
+                    }
                 }
                 Some(entry) => uncovered.push(entry),
                 None => {
@@ -153,32 +143,42 @@ impl IndexSummary {
         Ok(summary)
     }
 
-    /// The index and the newest entry of each segment whose filter passes `key_hash`, newest first.
-    fn list_chains(&self, key_hash: ShortHash) -> impl Iterator<Item = (usize, ChainPointer)> {
-        let (bucket_index, mask) = locate_key(key_hash);
-        (self.segments.iter().enumerate().rev())
-            .filter(move |(_, segment)| segment.filters[bucket_index] & mask == mask)
-            .map(move |(segment_index, segment)| (segment_index, segment.heads[bucket_index]))
+    /// The index and the newest entry of each segment in memory whose filter passes the key.
+    fn list_chains(&self, location: KeyLocation) -> impl Iterator<Item = (usize, ChainPointer)> {
+        (self.stored_segment_count..)
+            .zip(&self.segments)
+            .filter_map(move |(segment_index, segment)| Some((segment_index, segment.find_chain(location)?)))
+    }
+
+    /// The group for `replace_full_segment`, if a full segment is in memory. Blocks on the disk.
+    fn write_full_segment(&self, directory: &Path) -> io::Result<Option<SegmentGroup>> {
+        let open_group = self.groups.get(self.stored_segment_count / GROUP_SEGMENT_COUNT).map(Arc::as_ref);
+        let full_segment = self.segments.front().filter(|_| self.segments.len() > 1);
+        full_segment.map(|segment| SegmentGroup::write_group(directory, open_group, segment)).transpose()
+    }
+
+    /// Returns the former groups, since closing a large unnamed file blocks.
+    fn replace_full_segment(&mut self, group: SegmentGroup) -> Arc<[Arc<SegmentGroup>]> {
+        let full_groups = &self.groups[..self.stored_segment_count / GROUP_SEGMENT_COUNT];
+        let groups = full_groups.iter().cloned().chain([Arc::new(group)]).collect();
+        self.segments.pop_front();
+        self.stored_segment_count += 1;
+        std::mem::replace(&mut self.groups, groups)
     }
 
     fn apply_entry(&mut self, entry: &KeyIndexEntry) {
         let (segment_index, link) = locate_entry(self.entry_count);
+        let segment_index = segment_index - self.stored_segment_count;
         self.entry_count += 1;
         if segment_index == self.segments.len() {
-            self.segments.push(Segment {
-                filters: vec![0; SEGMENT_BUCKET_COUNT],
-                heads: vec![0; SEGMENT_BUCKET_COUNT],
-            });
+            self.segments.push_back(SegmentBuckets::new());
         }
         match entry {
             KeyIndexEntry::Header { .. } => {}
             KeyIndexEntry::Checkpoint(checkpoint) => self.checkpoint = Some(*checkpoint),
             KeyIndexEntry::DrawRound(round) => _ = self.draw_rounds.insert(*round),
             KeyIndexEntry::Request { identity, .. } => {
-                let (segment, (bucket_index, mask)) =
-                    (&mut self.segments[segment_index], locate_key(identity.key_hash));
-                segment.filters[bucket_index] |= mask;
-                segment.heads[bucket_index] = link;
+                self.segments[segment_index].insert_key(KeyLocation::new(identity.key_hash), link);
             }
         }
     }
@@ -186,6 +186,8 @@ impl IndexSummary {
 
 struct SharedIndex {
     file: File,
+    /// For the unnamed files of `summary`.
+    directory: PathBuf,
     /// Covers only entries that are already in `file`.
     summary: RwLock<IndexSummary>,
     /// Held for a whole update, whereas `summary` is never locked for writing during IO.
@@ -199,24 +201,29 @@ impl KeyIndex {
     /// Creates the file if needed, and drops what follows its last intact checkpoint. Blocks on the disk.
     pub fn open(path: &Path) -> Result<Self, IndexError> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let summary = IndexSummary::read_file(&file)?;
-        Self::resume_file(file, summary)
+        let directory = path.with_file_name(".");
+        let summary = IndexSummary::read_file(&file, &directory)?;
+        Self::resume_file(file, directory, summary)
     }
 
     /// An empty index in the same file. Blocks on the disk.
     pub fn clear_entries(self) -> Result<Self, IndexError> {
-        Self::resume_file(self.0.file.try_clone()?, IndexSummary::default())
+        Self::resume_file(self.0.file.try_clone()?, self.0.directory.clone(), IndexSummary::default())
     }
 
-    fn resume_file(file: File, summary: IndexSummary) -> Result<Self, IndexError> {
+    fn resume_file(file: File, directory: PathBuf, summary: IndexSummary) -> Result<Self, IndexError> {
         let byte_count = summary.entry_count * ENTRY_BYTES as u64;
         if byte_count < file.metadata()?.len() {
             // After a power loss, the dropped entries must not reappear behind new ones.
             file.set_len(byte_count)?;
             file.sync_data()?;
         }
-        let index =
-            Self(Arc::new(SharedIndex { file, summary: RwLock::new(summary), writer: Mutex::new(()) }));
+        let index = Self(Arc::new(SharedIndex {
+            file,
+            directory,
+            summary: RwLock::new(summary),
+            writer: Mutex::new(()),
+        }));
         if byte_count == 0 {
             index.append_entries(&[KeyIndexEntry::Header { format_version: INDEX_FORMAT_VERSION }])?;
         }
@@ -242,12 +249,21 @@ impl KeyIndex {
 
     /// Whether `find_request` has to read the file.
     pub fn may_contain_key(&self, key_hash: ShortHash) -> bool {
-        self.0.summary.read().list_chains(key_hash).next().is_some()
+        let summary = self.0.summary.read();
+        !summary.groups.is_empty() || summary.list_chains(KeyLocation::new(key_hash)).next().is_some()
     }
 
     /// The records' hash and the receipt of the saved request with this key.
     pub fn find_request(&self, key_hash: ShortHash) -> Result<Option<(ShortHash, Receipt)>, IndexError> {
-        let chains: Vec<_> = self.0.summary.read().list_chains(key_hash).collect();
+        let (summary, location) = (self.0.summary.read(), KeyLocation::new(key_hash));
+        let (mut chains, groups): (Vec<_>, _) =
+            (summary.list_chains(location).collect(), summary.groups.clone());
+        drop(summary);
+        for (first_index, group) in (0..).step_by(GROUP_SEGMENT_COUNT).zip(&*groups) {
+            chains.extend(
+                group.read_chains(location)?.into_iter().map(|(index, link)| (first_index + index, link)),
+            );
+        }
         for (segment_index, mut link) in chains {
             while link != 0 {
                 let entry_index = segment_index as u64 * SEGMENT_ENTRY_COUNT + u64::from(link - 1);
@@ -276,11 +292,11 @@ impl KeyIndex {
         let summary = self.0.summary.read();
         let mut new_heads = HashMap::with_capacity(update.requests.len());
         let link_request = |(entry_index, &(identity, receipt)): (u64, &(RequestIdentity, Receipt))| {
-            let ((segment_index, link), (bucket_index, _)) =
-                (locate_entry(entry_index), locate_key(identity.key_hash));
-            let get_old_head = || Some(summary.segments.get(segment_index)?.heads[bucket_index]);
-            let previous =
-                new_heads.insert((segment_index, bucket_index), link).or_else(get_old_head).unwrap_or(0);
+            let ((segment_index, link), location) =
+                (locate_entry(entry_index), KeyLocation::new(identity.key_hash));
+            let segment = summary.segments.get(segment_index - summary.stored_segment_count);
+            let previous = (new_heads.insert((segment_index, location.bucket_index), link))
+                .unwrap_or_else(|| segment.map_or(0, |segment| segment.get_head(location)));
             let Receipt { first_position, record_count, height } = receipt;
             KeyIndexEntry::Request { identity, first_position, record_count, height, previous }
         };
@@ -303,7 +319,13 @@ impl KeyIndex {
             let mut summary = self.0.summary.write();
             chunk.iter().for_each(|entry| summary.apply_entry(entry));
         }
-        Ok(())
+        loop {
+            // Lookups go on under this read lock, because only this function waits for the write lock.
+            let Some(group) = self.0.summary.read().write_full_segment(&self.0.directory)? else {
+                return Ok(());
+            };
+            let _former_groups = self.0.summary.write().replace_full_segment(group);
+        }
     }
 }
 

@@ -1,29 +1,24 @@
 //! Finds the batches that may hold a record with a given `kind` or `key`, with one Bloom filter per batch.
 //!
-//! The index is in memory and covers a prefix of the log. Readers scan whatever lies beyond it, so it is
+//! The index covers a prefix of the log. Readers scan whatever lies beyond it, so it is
 //! extended in the background, and built again after each start. See `journal/filtered-reads.md`.
 
 use std::collections::HashMap;
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use fastbloom::BloomFilter;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use wildgate_payload::{DecodedBatch, LabelFilter, Record, Request, SealedPayload, read_labels};
 use wildgate_types::{Digest, Height, History, Position};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::label_pages::{self, LabelPages};
 use crate::local_log::LocalLog;
 
-/// With these, a reader decompresses about 1 in 1,700 of the batches that have no match.
-const BITS_PER_LABEL: usize = 16;
-const HASH_COUNT: u32 = 8;
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
-
-struct BatchLabels {
-    end_position: Position,
-    filter: BloomFilter,
-}
 
 /// `records` are canonical text.
 fn build_filter<'a>(records: impl Iterator<Item = &'a [u8]>) -> BloomFilter {
@@ -37,32 +32,28 @@ fn build_filter<'a>(records: impl Iterator<Item = &'a [u8]>) -> BloomFilter {
     }
     hashes.sort_unstable();
     hashes.dedup();
-    let mut filter = BloomFilter::with_num_bits(BITS_PER_LABEL * hashes.len().max(1)).hashes(HASH_COUNT);
-    hashes.into_iter().for_each(|hash| _ = filter.insert_hash(hash));
-    filter
+    label_pages::build_filter(&hashes)
 }
 
-#[derive(Default)]
 pub(crate) struct LabelIndex {
-    /// Consecutive, from position 0.
-    batches: RwLock<Vec<BatchLabels>>,
+    pages: LabelPages,
     /// The filters of this gateway's newest batches by `records_root`, which then need no decompression.
     sealed: Mutex<HashMap<Digest, BloomFilter>>,
 }
 
 impl LabelIndex {
+    /// Keeps the filters of older batches in an unnamed file in `directory`.
+    pub fn create(directory: &Path) -> io::Result<Self> {
+        Ok(Self { pages: LabelPages::new(tempfile::tempfile_in(directory)?), sealed: Mutex::default() })
+    }
+
     /// The first position from `position` on that is in a batch with a possible match, or beyond the index.
     pub fn find_candidate(&self, position: Position, filter: &LabelFilter) -> Position {
         if filter.is_empty() {
             return position;
         }
         let hashes: Vec<_> = filter.list_labels().map(xxh3_64).collect();
-        let batches = self.batches.read();
-        batches[batches.partition_point(|batch| batch.end_position <= position)..]
-            .iter()
-            .take_while(|batch| !hashes.iter().all(|&hash| batch.filter.contains_hash(hash)))
-            .last()
-            .map_or(position, |batch| batch.end_position)
+        self.pages.find_candidate(position, &hashes)
     }
 
     pub fn observe_seal(&self, requests: &[Request], sealed: &SealedPayload) {
@@ -71,13 +62,6 @@ impl LabelIndex {
                 build_filter(requests.iter().flat_map(|request| &request.records).map(Record::as_bytes));
             self.sealed.lock().insert(sealed.records_root, filter);
         }
-    }
-
-    fn append_filter(&self, record_count: u32, filter: BloomFilter) {
-        let mut batches = self.batches.write();
-        let first_position = batches.last().map_or(0, |last| last.end_position.0);
-        batches
-            .push(BatchLabels { end_position: Position(first_position + u64::from(record_count)), filter });
     }
 
     /// `None` if `log` does not have the block at `height` with the payloads that this needs.
@@ -94,7 +78,7 @@ impl LabelIndex {
             });
             filters.push((header.record_count, filter?));
         }
-        filters.into_iter().for_each(|(record_count, filter)| self.append_filter(record_count, filter));
+        filters.into_iter().for_each(|(record_count, filter)| self.pages.append_filter(record_count, filter));
         Some(())
     }
 
@@ -120,13 +104,15 @@ mod tests {
 
     #[test]
     fn skips_no_match_and_nearly_every_batch_without_one() {
-        let index = LabelIndex::default();
+        let index = LabelIndex::create(&std::env::temp_dir()).unwrap();
         for first_position in (0..BATCH_COUNT).map(|batch_index| batch_index * RECORDS_PER_BATCH) {
             let records: Vec<_> = (first_position..first_position + RECORDS_PER_BATCH)
                 .map(|position| format!(r#"{{"kind":"bet","key":"{position}","data":0}}"#))
                 .map(|json| Record::parse_json(json.as_bytes()).unwrap())
                 .collect();
-            index.append_filter(RECORDS_PER_BATCH as u32, build_filter(records.iter().map(Record::as_bytes)));
+            index
+                .pages
+                .append_filter(RECORDS_PER_BATCH as u32, build_filter(records.iter().map(Record::as_bytes)));
         }
         let end_position = BATCH_COUNT * RECORDS_PER_BATCH;
         let mut false_count = 0;

@@ -8,8 +8,10 @@ mod admission;
 mod app_observer;
 mod identity;
 mod indexer;
+mod key_buckets;
 mod key_index;
 mod label_index;
+mod label_pages;
 mod local_log;
 mod maintenance;
 mod payloads;
@@ -144,7 +146,8 @@ fn start_gateway(
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
     let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), app_observer.clone())?;
     let client = Client::start(ClientConfig { producer, keys, addresses, tuning }, follower, observer)?;
-    let labels = Arc::<LabelIndex>::default();
+    let labels =
+        Arc::new(LabelIndex::create(&data_dir).context("cannot create the file of the label filters")?);
     let seal_labels = labels.clone();
     client.set_seal_observer(move |requests, sealed| seal_labels.observe_seal(requests, sealed));
     let writes = Arc::new(WriteAdmitter {
