@@ -49,7 +49,7 @@ pub fn inspect_record(
         ready_height: (chain.get_ledger().get_round(round))
             .map(|committed| Height(committed.height.0 + u64::from(parameters.beacon_lag))),
         // Format version 1 has no writer's clock, so none of its draws is known to be overdue.
-        due_round: (!parameters.is_on_demand()).then(|| batch.header.clock.unwrap_or_default().round),
+        due_round: chain.get_ledger().get_policy().get_stated_round(batch.header.clock.unwrap_or_default()),
     };
     let (height, producer) = (batch.height, batch.header.producer);
     inspector.inspect_record(&LoggedRecord {

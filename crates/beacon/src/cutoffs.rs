@@ -67,8 +67,12 @@ impl DrawCutoffs {
         self.runs[..self.runs.partition_point(|(first_position, _)| *first_position <= position)].last()?.1
     }
 
-    /// The height of the last draw of `producer` that no header covers.
-    pub fn find_uncovered_height(&self, producer: ProducerId) -> Option<Height> {
-        self.uncovered.iter().rfind(|batch| batch.producer == producer).map(|batch| batch.height)
+    pub fn has_uncovered_batch(&self) -> bool {
+        !self.uncovered.is_empty()
+    }
+
+    /// The heights of the draws of `producer` that no header covers, ascending.
+    pub fn list_uncovered_heights(&self, producer: ProducerId) -> impl DoubleEndedIterator<Item = Height> {
+        self.uncovered.iter().filter(move |batch| batch.producer == producer).map(|batch| batch.height)
     }
 }

@@ -42,14 +42,38 @@ pub fn verify_attestation_signature(committee: &Committee, attestation: &BeaconA
     committee.get_scheme().verify_operator(signer.operator, &statement, &signer.signature)
 }
 
-/// Two operator signatures accept the value, and the group signature makes it unique. The pairing
-/// check comes last, so a forged entry is cheap to refuse.
-pub fn verify_entry(committee: &Committee, entry: &BeaconEntry) -> Result<(), EntryError> {
-    verify_entry_given(committee, entry, &[])
+/// Two operator signatures accept a value, and the group signature makes it unique. The pairing
+/// check comes last, so a forged entry is cheap to refuse, and one check covers all of `entries`.
+pub fn verify_entries(committee: &Committee, entries: &[BeaconEntry]) -> Result<(), EntryError> {
+    verify_entries_given(committee, entries, &[])
 }
 
 /// Skips the checks that `valid_attestations` have passed: each has a valid operator and group signature.
-pub(crate) fn verify_entry_given(
+pub(crate) fn verify_entries_given(
+    committee: &Committee,
+    entries: &[BeaconEntry],
+    valid_attestations: &[BeaconAttestation],
+) -> Result<(), EntryError> {
+    entries.iter().try_for_each(|entry| verify_signers(committee, entry, valid_attestations))?;
+    let is_unknown = |claim: &(Round, BlsSignature)| {
+        valid_attestations.iter().all(|valid| (valid.round, valid.group_signature) != *claim)
+    };
+    let claims: Vec<_> =
+        entries.iter().map(|entry| (entry.round, entry.group_signature)).filter(is_unknown).collect();
+    find_false_claim(committee, &claims)
+        .map_or(Ok(()), |index| Err(EntryError::GroupSignature { round: claims[index].0 }))
+}
+
+/// The index of the first invalid group signature. One pairing check finds that there is none.
+pub(crate) fn find_false_claim(committee: &Committee, claims: &[(Round, BlsSignature)]) -> Option<usize> {
+    let (scheme, last_index) = (committee.get_scheme(), claims.len().checked_sub(1)?);
+    let is_false =
+        |&(round, signature): &(Round, BlsSignature)| !scheme.verify_beacon_round(round, &signature);
+    (!scheme.verify_beacon_rounds(claims))
+        .then(|| claims[..last_index].iter().position(is_false).unwrap_or(last_index))
+}
+
+fn verify_signers(
     committee: &Committee,
     entry: &BeaconEntry,
     valid_attestations: &[BeaconAttestation],
@@ -70,9 +94,5 @@ pub(crate) fn verify_entry_given(
             return Err(EntryError::OperatorSignature { round, operator: signer.operator });
         }
     }
-    let is_valid = valid_attestations
-        .iter()
-        .any(|valid| (valid.round, valid.group_signature) == (round, group_signature))
-        || committee.get_scheme().verify_beacon_round(round, &group_signature);
-    is_valid.then_some(()).ok_or(EntryError::GroupSignature { round })
+    Ok(())
 }

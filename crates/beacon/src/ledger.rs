@@ -13,7 +13,7 @@ use wildgate_types::{
 
 use crate::cutoffs::DrawCutoffs;
 use crate::forcing::ForcedOutcomes;
-use crate::{MAX_AGE_PERIOD_COUNT, get_current_round, get_next_draw_round, is_timely};
+use crate::{ChainClock, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
 
 /// The value that a height shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,13 +44,12 @@ impl CommittedRound {
 pub struct BeaconLedger {
     format_version: FormatVersion,
     parameters: Parameters,
+    policy: RoundPolicy,
     height: Height,
     /// In ascending order of round. Rounds are committed nearly in that order, so an insertion moves few.
     rounds: Vec<CommittedRound>,
     last_entry_height: Option<Height>,
-    clock_round: Round,
-    /// The height at which `clock_round` last changed.
-    clock_height: Height,
+    clock: ChainClock,
     /// The round that heights show unless it is too old.
     candidate: Option<Round>,
     /// The deciding heights at which the shown round changes, in ascending order.
@@ -61,14 +60,15 @@ pub struct BeaconLedger {
 
 impl BeaconLedger {
     pub fn new(committee: &Committee) -> Self {
+        let policy = RoundPolicy::new(committee);
         Self {
+            policy,
             format_version: committee.get_format_version(),
             parameters: *committee.get_parameters(),
             height: Height(0),
             rounds: Vec::new(),
             last_entry_height: None,
-            clock_round: Round(0),
-            clock_height: Height(0),
+            clock: ChainClock::new(policy),
             candidate: None,
             transitions: Vec::new(),
             cutoffs: DrawCutoffs::default(),
@@ -97,40 +97,33 @@ impl BeaconLedger {
         }
     }
 
-    /// Must precede the update of `clock_round`.
+    /// Must precede the update of `clock`.
     fn append_draws(&mut self, block: &Block) {
         for header in block.list_headers() {
-            header.clock.into_iter().for_each(|clock| self.cutoffs.cover_batches(header.producer, clock));
+            if let Some(clock) = header.clock {
+                self.cutoffs.cover_batches(header.producer, clock);
+            }
         }
         for (position, header) in block.locate_headers() {
             self.forced.append_header(position, header);
             if header.draw_count == 0 || header.record_count == 0 {
                 continue;
             }
-            match header.clock.filter(|_| !self.parameters.is_on_demand()) {
-                Some(clock) => {
-                    self.cutoffs.push_uncovered_batch(position, self.height, header.producer, clock.round)
+            match header.clock.and_then(|clock| self.policy.get_stated_round(clock)) {
+                Some(round) => {
+                    self.cutoffs.push_uncovered_batch(position, self.height, header.producer, round)
                 }
                 // On demand, only a round that an earlier block closed can be public. Version 1 has clock 0.
-                None => self.cutoffs.push_covered_batch(position, self.clock_round),
+                None => self.cutoffs.push_covered_batch(position, self.clock.get_round()),
             }
         }
     }
 
     fn select_round_by_writer_clocks(&mut self, block: &Block) -> Option<Round> {
-        for clock in block.list_headers().filter_map(|header| header.clock) {
-            // A closed round stays closed, whereas a maximum of clock readings would keep one wrong reading for good.
-            // Only a later reading corrects one, since a leader can hold a stopped writer's header for any time.
-            let is_correction = !self.parameters.is_on_demand()
-                && clock.round < self.clock_round
-                && clock.verified_height >= self.clock_height;
-            if clock.round > self.clock_round || is_correction {
-                (self.clock_round, self.clock_height) = (clock.round, self.height);
-            }
-        }
-        self.candidate =
-            self.candidate.max(self.get_latest_round(self.clock_round).map(|latest| latest.round));
-        self.candidate.filter(|round| round.0.abs_diff(self.clock_round.0) <= MAX_AGE_PERIOD_COUNT)
+        self.clock.append_block(block);
+        let clock_round = self.clock.get_round();
+        self.candidate = self.candidate.max(self.get_latest_round(clock_round).map(|latest| latest.round));
+        self.candidate.filter(|round| round.0.abs_diff(clock_round.0) <= MAX_AGE_PERIOD_COUNT)
     }
 
     fn select_round_by_leader_time(&mut self, block: &Block) -> Option<Round> {
@@ -161,25 +154,31 @@ impl BeaconLedger {
 
     /// The chain's clock: on demand the highest closed round, and 0 in format version 1.
     pub fn get_clock_round(&self) -> Round {
-        self.clock_round
+        self.clock.get_round()
+    }
+
+    pub fn get_clock(&self) -> ChainClock {
+        self.clock
+    }
+
+    pub fn get_policy(&self) -> RoundPolicy {
+        self.policy
     }
 
     /// The highest round that is due at `unix_ms` or, on demand, closed. After a clock has stepped back it is
     /// at least the candidate, which two operators and a writer have all seen fall due.
     pub fn get_due_round(&self, unix_ms: u64) -> Round {
-        if self.parameters.is_on_demand() {
-            return self.clock_round;
-        }
+        let Some(clock_round) = self.policy.get_clock_round(unix_ms) else { return self.clock.get_round() };
         let proven_round = self.candidate.filter(|_| self.format_version >= FormatVersion::V2);
-        get_current_round(&self.parameters, unix_ms).max(proven_round.unwrap_or_default())
+        clock_round.max(proven_round.unwrap_or_default())
     }
 
-    /// The round for a new draw of a writer that refuses the rounds up to `closed_round`.
-    pub fn find_next_draw_round(&self, unix_ms: u64, closed_round: Round) -> Round {
-        let mut first_round = closed_round.max(self.get_due_round(unix_ms)).get_next();
-        if !self.parameters.is_on_demand() {
-            first_round = first_round.max(get_next_draw_round(&self.parameters, unix_ms));
-        }
+    /// The round for a new draw of a writer whose gate has `taken_round`.
+    pub fn find_next_draw_round(&self, unix_ms: u64, taken_round: Round) -> Round {
+        let first_round = taken_round
+            .max(self.get_due_round(unix_ms))
+            .get_next()
+            .max(self.policy.get_first_draw_round(unix_ms));
         // Two operators and a leader can commit a round early.
         let mut rounds = (first_round.0..=u64::MAX).map(Round);
         rounds.find(|round| !self.contains_round(*round)).unwrap_or(Round(u64::MAX))
@@ -256,9 +255,14 @@ impl BeaconLedger {
         }
     }
 
-    /// The height of the last draw of `producer` that waits for a further header of that writer.
-    pub fn find_uncovered_height(&self, producer: ProducerId) -> Option<Height> {
-        self.cutoffs.find_uncovered_height(producer)
+    /// Whether a draw of any writer waits for a header that covers it.
+    pub(crate) fn has_uncovered_draw(&self) -> bool {
+        self.cutoffs.has_uncovered_batch()
+    }
+
+    /// The heights of the draws of `producer` that wait for a further header of that writer, ascending.
+    pub fn list_uncovered_heights(&self, producer: ProducerId) -> impl DoubleEndedIterator<Item = Height> {
+        self.cutoffs.list_uncovered_heights(producer)
     }
 
     /// By record key: the committed instructions that no committed draw has used.

@@ -5,18 +5,22 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{BeaconAttestation, BeaconEntry, Committee, Misconduct, Round};
+use wildgate_types::{BeaconAttestation, BeaconEntry, BlsSignature, Committee, Misconduct, Round};
 
-use crate::entry::verify_entry_given;
-use crate::{EntryError, get_current_round, verify_attestation_signature};
+use crate::entry::{find_false_claim, verify_entries_given};
+use crate::{BeaconLedger, EntryError, verify_attestation_signature};
 
 /// Beyond this, an operator's earliest arrival is dropped. Eviction by arrival, and per operator,
 /// keeps far-future rounds from displacing current ones.
 pub const MAX_ATTESTATIONS_PER_OPERATOR: usize = 256;
-/// Bounds the time that two colluding operators can add to one proposal.
-pub const MAX_CHECKS_PER_SELECTION: usize = 2;
+/// After a failed pairing check the pool makes none for this long. Only two colluding operators can cause one, and
+/// they could withhold the rounds as well.
+pub const FAILED_CHECK_PAUSE: Duration = Duration::from_millis(500);
+/// Beyond this, the earliest previewed entry is dropped.
+const MAX_PREVIEWED_ENTRY_COUNT: usize = 256;
 /// The evidence that is kept between calls of `take_misconduct`.
 pub const MAX_MISCONDUCT_COUNT: usize = 64;
 
@@ -59,6 +63,9 @@ pub struct AttestationPool {
     arrivals: [VecDeque<Round>; OPERATOR_COUNT],
     /// The rounds for which `find_pair` succeeds.
     candidates: BTreeSet<Round>,
+    /// The verified entries of writers' previews, in order of arrival.
+    previewed: VecDeque<BeaconEntry>,
+    next_check_time: Duration,
     misconduct: Vec<Misconduct>,
 }
 
@@ -69,6 +76,8 @@ impl AttestationPool {
             rounds: BTreeMap::new(),
             arrivals: Default::default(),
             candidates: BTreeSet::new(),
+            previewed: VecDeque::new(),
+            next_check_time: Duration::ZERO,
             misconduct: Vec::new(),
         }
     }
@@ -97,79 +106,75 @@ impl AttestationPool {
         }
     }
 
-    /// The due rounds for which two operators agree, in ascending order.
-    fn list_due_rounds(&self, now_unix_ms: u64) -> impl DoubleEndedIterator<Item = Round> {
-        let parameters = self.committee.get_parameters();
-        // On demand, the operators may have verified a round's closure before the caller has.
-        let current_round = if parameters.is_on_demand() {
-            Round(u64::MAX)
-        } else {
-            get_current_round(parameters, now_unix_ms)
-        };
-        self.candidates.range(..=current_round).copied()
+    /// The rounds up to `last_round` for which two operators agree, in ascending order.
+    pub fn list_rounds(&self, last_round: Round) -> impl DoubleEndedIterator<Item = Round> {
+        self.candidates.range(..=last_round).copied()
     }
 
-    /// The newest due round that is not in the chain and whose entry would take a pairing check.
-    pub fn find_unverified_round(
-        &self,
-        now_unix_ms: u64,
-        is_in_chain: impl Fn(Round) -> bool,
-    ) -> Option<Round> {
-        self.list_due_rounds(now_unix_ms)
-            .rfind(|&round| self.build_entry(round).is_none() && !is_in_chain(round))
-    }
-
-    /// The newest due entry that is not excluded and needs no further check.
-    pub fn find_verified_entry(
-        &self,
-        now_unix_ms: u64,
-        is_excluded: impl Fn(Round) -> bool,
-    ) -> Option<BeaconEntry> {
-        self.list_due_rounds(now_unix_ms)
-            .rev()
-            .filter(|&round| !is_excluded(round))
-            .find_map(|round| self.build_entry(round))
+    /// The last of those, unless `ledger` has that round or a later one up to `last_round`.
+    pub fn find_newest_round(&self, ledger: &BeaconLedger, last_round: Round) -> Option<Round> {
+        let round = self.list_rounds(last_round).next_back()?;
+        ledger.get_latest_round(last_round).is_none_or(|latest| latest.round < round).then_some(round)
     }
 
     /// `None` unless two attestations for `round` are verified.
-    fn build_entry(&self, round: Round) -> Option<BeaconEntry> {
+    pub fn build_entry(&self, round: Round) -> Option<BeaconEntry> {
         let pair = find_pair(self.rounds.get(&round)?).filter(is_valid_pair)?;
         let (group_signature, signers) =
             (pair[0].attestation.group_signature, pair.map(|slot| slot.attestation.signer));
         Some(BeaconEntry { round, group_signature, signers })
     }
 
-    /// Checks the value that two operators claim for `round`, with at most one pairing check.
-    pub fn verify_round(&mut self, round: Round) {
-        if let Some([slot, _]) = self.rounds.get(&round).and_then(|slots| find_pair(slots)) {
-            self.check_value(&slot.attestation);
+    /// Checks the values that two operators claim for `rounds`: with one pairing check if all are true, and
+    /// otherwise up to the first false one.
+    pub fn verify_rounds(&mut self, now: Duration, rounds: &[Round]) {
+        if now < self.next_check_time {
+            return;
+        }
+        let claims: Vec<_> =
+            rounds.iter().filter_map(|&round| Some((round, self.verify_signers(round)?))).collect();
+        let false_index = find_false_claim(&self.committee, &claims);
+        for &(round, signature) in &claims[..false_index.unwrap_or(claims.len())] {
+            self.record_verdict(round, signature, ShareStatus::Valid);
+        }
+        if let Some((round, signature)) = false_index.map(|index| claims[index]) {
+            self.record_verdict(round, signature, ShareStatus::Invalid);
+            self.next_check_time = now + FAILED_CHECK_PAUSE;
         }
     }
 
-    /// The result of [`crate::verify_entry`], without the checks that the pool has already made.
-    pub fn verify_entry(&self, entry: &BeaconEntry) -> Result<(), EntryError> {
-        let slots = self.rounds.get(&entry.round).into_iter().flat_map(|slots| slots.iter().flatten());
+    /// Verifies the entries that a writer is about to submit, and keeps them if all are valid.
+    pub fn verify_preview(&mut self, now: Duration, ledger: &BeaconLedger, mut entries: Vec<BeaconEntry>) {
+        if now < self.next_check_time {
+            return;
+        }
+        entries.retain(|entry| !ledger.contains_round(entry.round) && !self.previewed.contains(entry));
+        match self.verify_entries(&entries) {
+            Ok(()) => self.previewed.extend(entries),
+            Err(EntryError::GroupSignature { .. }) => self.next_check_time = now + FAILED_CHECK_PAUSE,
+            Err(_) => {}
+        }
+        self.previewed.drain(..self.previewed.len().saturating_sub(MAX_PREVIEWED_ENTRY_COUNT));
+    }
+
+    /// The result of [`crate::verify_entries`], without the checks that the pool has already made.
+    pub fn verify_entries(&self, entries: &[BeaconEntry]) -> Result<(), EntryError> {
         let valid: Vec<_> =
-            slots.filter(|slot| slot.status == ShareStatus::Valid).map(|slot| slot.attestation).collect();
-        verify_entry_given(&self.committee, entry, &valid)
+            entries.iter().flat_map(|entry| self.list_valid_attestations(entry.round)).collect();
+        verify_entries_given(&self.committee, entries, &valid)
     }
 
-    /// A verified entry for the newest round that is due and not in the chain.
-    pub fn select_entry(
-        &mut self,
-        now_unix_ms: u64,
-        is_in_chain: impl Fn(Round) -> bool,
-    ) -> Option<BeaconEntry> {
-        let mut check_count = 0;
-        loop {
-            let round = self.list_due_rounds(now_unix_ms).rfind(|round| !is_in_chain(*round))?;
-            let entry = self.build_entry(round);
-            if entry.is_some() || check_count == MAX_CHECKS_PER_SELECTION {
-                return entry;
-            }
-            check_count += 1;
-            self.verify_round(round);
-        }
+    fn list_valid_attestations(&self, round: Round) -> impl Iterator<Item = BeaconAttestation> {
+        let slots = self.rounds.get(&round).into_iter().flat_map(|slots| slots.iter().flatten());
+        let previewed =
+            self.previewed.iter().filter(move |entry| entry.round == round).flat_map(move |entry| {
+                entry.signers.map(|signer| BeaconAttestation {
+                    round,
+                    group_signature: entry.group_signature,
+                    signer,
+                })
+            });
+        slots.filter(|slot| slot.status == ShareStatus::Valid).map(|slot| slot.attestation).chain(previewed)
     }
 
     /// Drops the round of `entry`, which must be from `BeaconLedger::list_first_entries`. Attestations that
@@ -184,6 +189,7 @@ impl AttestationPool {
             }
         }
         let round = entry.round;
+        self.previewed.retain(|previewed| previewed.round != round);
         if self.rounds.remove(&round).is_some() {
             self.candidates.remove(&round);
             self.arrivals.iter_mut().for_each(|arrivals| arrivals.retain(|other| *other != round));
@@ -198,27 +204,40 @@ impl AttestationPool {
         self.arrivals.iter().map(VecDeque::len).sum()
     }
 
-    /// Advances the verdicts of all attestations with the round and the value of `claim`.
-    fn check_value(&mut self, claim: &BeaconAttestation) {
-        let slots = self.rounds.entry(claim.round).or_default().iter_mut().flatten();
-        let mut slots: Vec<_> =
-            slots.filter(|slot| slot.attestation.group_signature == claim.group_signature).collect();
-        for slot in slots.iter_mut().filter(|slot| slot.status == ShareStatus::Unchecked) {
+    /// Checks operators' signatures until two agree on a value of `round`. Returns that value if it needs a pairing check.
+    fn verify_signers(&mut self, round: Round) -> Option<BlsSignature> {
+        let pair = loop {
+            let slots = self.rounds.get_mut(&round)?;
+            let Some(pair) = find_pair(slots) else {
+                self.update_round(round);
+                return None;
+            };
+            let Some(slot) = pair.iter().find(|slot| slot.status == ShareStatus::Unchecked) else {
+                break pair;
+            };
             let is_signed = verify_attestation_signature(&self.committee, &slot.attestation);
-            slot.status = if is_signed { ShareStatus::Signed } else { ShareStatus::Invalid };
+            let status = if is_signed { ShareStatus::Signed } else { ShareStatus::Invalid };
+            slots[slot.attestation.signer.operator.to_usize()] = Some(ShareSlot { status, ..*slot });
+        };
+        let signature = pair[0].attestation.group_signature;
+        if self.list_valid_attestations(round).any(|valid| valid.group_signature == signature) {
+            self.record_verdict(round, signature, ShareStatus::Valid);
+            return None;
         }
-        slots.retain(|slot| slot.status != ShareStatus::Invalid);
-        if slots.len() >= 2 {
-            let is_true = slots.iter().any(|slot| slot.status == ShareStatus::Valid)
-                || self.committee.get_scheme().verify_beacon_round(claim.round, &claim.group_signature);
-            for slot in slots {
-                slot.status = if is_true { ShareStatus::Valid } else { ShareStatus::Invalid };
-                if !is_true {
+        Some(signature)
+    }
+
+    /// Sets the status of the signed attestations of `round` with `signature`.
+    fn record_verdict(&mut self, round: Round, signature: BlsSignature, status: ShareStatus) {
+        for slot in self.rounds.entry(round).or_default().iter_mut().flatten() {
+            if slot.status == ShareStatus::Signed && slot.attestation.group_signature == signature {
+                slot.status = status;
+                if status == ShareStatus::Invalid {
                     record_false_value(&mut self.misconduct, slot.attestation);
                 }
             }
         }
-        self.update_round(claim.round);
+        self.update_round(round);
     }
 
     fn update_round(&mut self, round: Round) {

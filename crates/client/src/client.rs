@@ -59,6 +59,7 @@ impl Client {
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: ByteArray(rand::random()),
             block_interval: tuning.block_interval,
+            covering_clocks: Vec::new(),
         };
         let producer = Producer::new(config, follower, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());

@@ -126,7 +126,7 @@ impl ClientDriver {
     }
 
     fn apply_output(&mut self, output: ProducerOutput<Reply>) {
-        let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders } = output;
+        let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders, .. } = output;
         for job in seal_jobs {
             let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());
             let seal_requests = move |requests: &[Request]| {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_beacon::verify_entry;
+use wildgate_beacon::verify_entries;
 use wildgate_types::limits::{
     MAX_BATCH_PAYLOAD_BYTES, MAX_IN_FLIGHT_BATCH_COUNT, MAX_IN_FLIGHT_PAYLOAD_BYTES,
 };
@@ -53,7 +53,7 @@ impl BatchPool {
         {
             return Ok(());
         }
-        header.beacon_entries.iter().try_for_each(|entry| verify_entry(committee, entry))?;
+        verify_entries(committee, &header.beacon_entries)?;
         let shards = batch.verify_shards(committee)?;
         stream.insert(header.number, PooledBatch { signed_header: batch.signed_header, shards });
         Ok(())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use wildgate_beacon::{AttestationPool, BeaconLedger, EntryError, verify_entry};
+use wildgate_beacon::{AttestationPool, BeaconLedger, ChainClock, EntryError, verify_entries};
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_BEACON_ENTRY_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{
     BatchError, BatchHeader, BatchNumber, BeaconEntry, Block, Committee, Digest, Epoch, Height, Position,
@@ -49,6 +49,10 @@ pub enum BlockError {
     Sequence { producer: ProducerId, number: BatchNumber },
     #[error("beacon round {0} is already in the chain")]
     RepeatedRound(Round),
+    #[error(
+        "the leader's entry of beacon round {round} is too far from the chain's clock, round {clock_round}"
+    )]
+    DistantRound { round: Round, clock_round: Round },
     #[error(transparent)]
     Batch(#[from] BatchError),
     #[error(transparent)]
@@ -153,6 +157,7 @@ impl ChainState {
             next_position: self.next_position,
             cursors: self.cursors.clone(),
             rounds: BTreeSet::new(),
+            clock: self.ledger.get_clock(),
         };
         uncommitted.iter().for_each(|block| state.append_block(&self.committee, block));
         self.resume_branch(state)
@@ -192,8 +197,9 @@ impl Shortcuts<'_> {
         batch.verify_tag_or_signature(committee, self.tag_keys, &tag)
     }
 
-    fn verify_entry(&self, committee: &Committee, entry: &BeaconEntry) -> Result<(), EntryError> {
-        self.attestations.map_or_else(|| verify_entry(committee, entry), |pool| pool.verify_entry(entry))
+    fn verify_entries(&self, committee: &Committee, entries: &[BeaconEntry]) -> Result<(), EntryError> {
+        self.attestations
+            .map_or_else(|| verify_entries(committee, entries), |pool| pool.verify_entries(entries))
     }
 }
 
@@ -204,11 +210,14 @@ pub(crate) struct BranchState {
     cursors: Vec<ProducerCursor>,
     /// Of the uncommitted blocks.
     rounds: BTreeSet<Round>,
+    /// As of the last block, without the headers of its child.
+    clock: ChainClock,
 }
 
 impl BranchState {
     pub fn append_block(&mut self, committee: &Committee, block: &Block) {
         self.next_position = block.get_end_position();
+        self.clock.append_block(block);
         self.rounds.extend(block.list_beacon_entries().map(|entry| entry.round));
         block.list_headers().for_each(|header| advance_cursor(&mut self.cursors, committee, header));
     }
@@ -242,6 +251,26 @@ impl Branch<'_> {
         self.state.rounds.contains(&round) || self.chain.ledger.contains_round(round)
     }
 
+    /// Whether the leader may add an entry of `round` to the child at `height`.
+    pub fn admits_leader_entry(&self, round: Round, height: Height) -> bool {
+        !self.contains_round(round) && self.state.clock.admits_leader_entry(round, height)
+    }
+
+    /// A rule for votes alone: the stored chains of earlier releases have such entries.
+    pub fn check_leader_entries(&self, block: &Block) -> Result<(), BlockError> {
+        let clock = self.state.clock;
+        match block
+            .beacon_entries
+            .iter()
+            .find(|entry| !clock.admits_leader_entry(entry.round, block.get_height()))
+        {
+            Some(entry) => {
+                Err(BlockError::DistantRound { round: entry.round, clock_round: clock.get_round() })
+            }
+            None => Ok(()),
+        }
+    }
+
     pub fn append_header(&mut self, header: &BatchHeader) {
         advance_cursor(&mut self.state.cursors, &self.chain.committee, header);
         self.state.rounds.extend(header.beacon_entries.iter().map(|entry| entry.round));
@@ -269,20 +298,19 @@ impl Branch<'_> {
             if self.contains_round(entry.round) {
                 return Err(BlockError::RepeatedRound(entry.round));
             }
-            shortcuts.verify_entry(committee, entry)?;
             self.state.rounds.insert(entry.round);
         }
+        let mut new_entries = block.beacon_entries.clone();
         for (index, batch) in block.batches.iter().enumerate() {
             let header = &batch.header;
             if !self.get_cursor(header.producer).is_some_and(|cursor| cursor.accepts_header(header)) {
                 return Err(BlockError::Sequence { producer: header.producer, number: header.number });
             }
             shortcuts.verify_batch(committee, index, batch)?;
-            for entry in header.beacon_entries.iter().filter(|entry| !self.contains_round(entry.round)) {
-                shortcuts.verify_entry(committee, entry)?;
-            }
+            new_entries
+                .extend(header.beacon_entries.iter().filter(|entry| !self.contains_round(entry.round)));
             self.append_header(header);
         }
-        Ok(())
+        Ok(shortcuts.verify_entries(committee, &new_entries)?)
     }
 }

@@ -51,8 +51,11 @@ impl Pools {
         let is_work_pending = !self.work.is_empty();
         // Producers submit the rounds that this postpones.
         let may_add_entry = !has_batch_entry && !is_work_pending;
-        let is_in_chain = |round| branch.contains_round(round);
-        let select_entry = || self.round_checks.select_entry(context, &mut self.attestations, is_in_chain);
+        let height = certificates.get_highest().vote.height.get_next();
+        let is_admitted = |round| branch.admits_leader_entry(round, height);
+        let select_entry = || {
+            self.round_checks.select_entry(context, chain.get_ledger(), &mut self.attestations, is_admitted)
+        };
         let beacon_entry = may_add_entry.then(select_entry).flatten();
         Some(Draft {
             first_position: branch.get_next_position(),

@@ -1,5 +1,6 @@
 //! With rounds on demand, a test waits for each draw, which takes `beacon_lag + 4` blocks in a row.
 
+use wildgate_beacon::RoundPolicy;
 use wildgate_types::{BatchHeader, Block};
 
 use crate::certificates::Certificates;
@@ -19,7 +20,7 @@ pub(crate) fn is_draw_waiting(context: &Context, certificates: &Certificates, dr
             .find_path(certificates.get_highest().vote.block)
             .is_some_and(|path| path.iter().any(is_step))
     };
-    context.committee.get_parameters().is_on_demand()
+    RoundPolicy::new(&context.committee).is_draw_urgent()
         && (draft.beacon_entry.is_some()
             || draft.batches.iter().any(|batch| advances_draw(&batch.signed_header.header))
             || certificates.get_chain().has_shallow_beacon_entry()

@@ -194,7 +194,7 @@ impl Proposer {
         // A certificate that validators cannot defer is best verified while they would wait anyway. On demand,
         // the pause after a draw's commit ends as soon as its round is released.
         let is_idle = time > context.now + 2 * context.timing.get_block_interval()
-            && !context.committee.get_parameters().is_on_demand();
+            && !certificates.get_chain().get_ledger().get_policy().is_draw_urgent();
         if new_certificate.is_some_and(|certificate| is_idle || !certificate.is_deferrable) {
             let evidence = Message::Evidence(certificates.build_evidence(context.view));
             effects.send_message(context.list_successors(), evidence);

@@ -345,6 +345,9 @@ impl Replica {
             Message::Announcement(announcement) => {
                 self.pools.work.insert_announcement(now, chain, producer, announcement);
             }
+            Message::EntryPreview(entries) => {
+                self.pools.round_checks.insert_preview(&self.context, producer, entries)
+            }
             Message::ProgressRequest { first_height } => {
                 self.answer_progress_request(producer, first_height, history)
             }

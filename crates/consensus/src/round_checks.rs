@@ -1,18 +1,20 @@
-//! Verifies a new beacon round before a block carries it, at a different time on each validator.
+//! Verifies beacon entries before a block carries them, at a different time on each validator.
 //!
 //! If all voters verified an entry when its block arrived, that block would take several times as long as others.
-//! Under load, a new round therefore opens a window. Each validator verifies the round at its own time in that
-//! window, and a leader proposes it after the window. This changes no vote: a voter verifies whatever it has not.
+//! So a new round under load, and each preview of a writer, opens a window. Each validator checks at its own time in
+//! that window, and the block follows it. This changes no vote: a voter verifies whatever it has not.
+//!
+//! Of the operators' rounds only the newest is verified or proposed. Writers submit the older ones that draws need.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_beacon::AttestationPool;
-use wildgate_types::{BeaconEntry, Block, Round};
+use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy};
+use wildgate_types::{BeaconEntry, Block, ProducerId, Round};
 
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::timers::{Timer, Timers};
-use crate::timing::{MAX_ROUND_CHECK_WINDOW, ROUND_CHECK_WINDOW_FACTOR};
 
 struct Window {
     round: Round,
@@ -21,24 +23,40 @@ struct Window {
     end_time: Duration,
 }
 
-/// One window is open at a time, which also bounds the checks that false attestations can cause.
 #[derive(Default)]
 pub(crate) struct RoundChecks {
+    /// That of the operators' newest round.
     window: Option<Window>,
     /// The network counts as loaded until then.
     load_end_time: Duration,
+    /// Each writer's latest preview, with the time of its check.
+    previews: BTreeMap<ProducerId, (Duration, Vec<BeaconEntry>)>,
 }
 
-fn get_window_duration(context: &Context) -> Duration {
-    context.timing.scale_block_interval(ROUND_CHECK_WINDOW_FACTOR).min(MAX_ROUND_CHECK_WINDOW)
+fn compute_window_duration(context: &Context, entry_count: usize) -> Duration {
+    RoundPolicy::new(&context.committee).compute_check_window(entry_count)
+}
+
+/// This validator's time in a window of `entry_count` entries that starts now.
+fn compute_check_time(context: &Context, entry_count: usize) -> Duration {
+    let slot_count = context.committee.get_validator_count() as u32 + 1;
+    context.now
+        + compute_window_duration(context, entry_count) * (u32::from(context.index.0) + 1) / slot_count
+}
+
+fn find_newest_round(context: &Context, ledger: &BeaconLedger, pool: &AttestationPool) -> Option<Round> {
+    pool.find_newest_round(ledger, ledger.get_policy().get_last_proposable_round(context.unix_ms))
 }
 
 impl RoundChecks {
-    /// On demand, a draw waits for each round, so there is no window.
     pub fn record_block(&mut self, context: &Context, block: &Block) {
-        if block.count_records() > 0 && !context.committee.get_parameters().is_on_demand() {
-            self.load_end_time = context.now + get_window_duration(context);
+        if block.count_records() > 0 && !RoundPolicy::new(&context.committee).is_draw_urgent() {
+            self.load_end_time = context.now + compute_window_duration(context, 1);
         }
+    }
+
+    pub fn insert_preview(&mut self, context: &Context, producer: ProducerId, entries: Vec<BeaconEntry>) {
+        self.previews.insert(producer, (compute_check_time(context, entries.len()), entries));
     }
 
     pub fn advance_window(
@@ -48,41 +66,45 @@ impl RoundChecks {
         pool: &mut AttestationPool,
         timers: &mut Timers,
     ) {
+        for (_, (_, entries)) in self.previews.extract_if(.., |_, (time, _)| *time <= context.now) {
+            pool.verify_preview(context.now, chain.get_ledger(), entries);
+        }
         if let Some(window) = &mut self.window
             && window.check_time.take_if(|time| *time <= context.now).is_some()
         {
-            pool.verify_round(window.round);
+            pool.verify_rounds(context.now, &[window.round]);
         }
         self.window.take_if(|window| window.end_time <= context.now);
-        if self.window.is_none() && context.now < self.load_end_time {
-            let duration = get_window_duration(context);
-            let offset =
-                duration * (u32::from(context.index.0) + 1) / context.committee.get_validator_count() as u32;
-            let (check_time, end_time) = (Some(context.now + offset), context.now + duration);
-            let round =
-                pool.find_unverified_round(context.unix_ms, |round| chain.get_ledger().contains_round(round));
-            self.window = round.map(|round| Window { round, check_time, end_time });
-        }
-        if let Some(time) = self
-            .window
-            .as_ref()
-            .and_then(|window| window.check_time.or(context.is_leader().then_some(window.end_time)))
+        if context.now < self.load_end_time
+            && let Some(round) = find_newest_round(context, chain.get_ledger(), pool)
+            && self.window.as_ref().is_none_or(|window| window.round < round)
+            && pool.build_entry(round).is_none()
         {
+            let end_time = context.now + compute_window_duration(context, 1);
+            self.window = Some(Window { round, check_time: Some(compute_check_time(context, 1)), end_time });
+        }
+        let get_window_time =
+            |window: &Window| window.check_time.or(context.is_leader().then_some(window.end_time));
+        let preview_times = self.previews.values().map(|(time, _)| *time);
+        if let Some(time) = preview_times.chain(self.window.as_ref().and_then(get_window_time)).min() {
             timers.set_timer(Timer::RoundCheck, time);
         }
     }
 
-    /// The entry for a leader's next block. Under load, it is one whose window has ended.
+    /// The entry for a leader's next block, unless `is_admitted` excludes its round. Under load, its window has ended.
     pub fn select_entry(
         &self,
         context: &Context,
+        ledger: &BeaconLedger,
         pool: &mut AttestationPool,
-        is_in_chain: impl Fn(Round) -> bool,
+        is_admitted: impl Fn(Round) -> bool,
     ) -> Option<BeaconEntry> {
+        let round = find_newest_round(context, ledger, pool).filter(|round| is_admitted(*round))?;
         if context.now >= self.load_end_time {
-            return pool.select_entry(context.unix_ms, is_in_chain);
+            pool.verify_rounds(context.now, &[round]);
+        } else if self.window.as_ref().is_some_and(|window| window.round == round) {
+            return None;
         }
-        let open_round = self.window.as_ref().map(|window| window.round);
-        pool.find_verified_entry(context.unix_ms, |round| open_round == Some(round) || is_in_chain(round))
+        pool.build_entry(round)
     }
 }

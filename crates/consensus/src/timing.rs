@@ -53,10 +53,6 @@ pub(crate) const BACKLOG_WAIT_FACTOR: f64 = 0.05;
 
 /// After a pause, this many blocks beyond the first may follow back to back: enough for a commit.
 pub(crate) const BURST_BLOCK_COUNT: u32 = 2;
-/// In block intervals: the time over which the validators spread their checks of a new beacon round.
-pub(crate) const ROUND_CHECK_WINDOW_FACTOR: f64 = 12.0;
-/// Below the age at which a producer submits a round itself.
-pub(crate) const MAX_ROUND_CHECK_WINDOW: Duration = Duration::from_millis(400);
 /// An idle leader proposes this often.
 pub(crate) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) const MIN_NO_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);

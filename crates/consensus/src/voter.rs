@@ -173,7 +173,9 @@ fn check_contents(
         return Err(Violation::ShardCount { rank: block.rank, shard_count, batch_count });
     }
     let shortcuts = Shortcuts { tag_keys: &context.tag_keys, shards, attestations: Some(attestations) };
-    certificates.create_branch(block.get_parent()).check_block(block, &shortcuts)?;
+    let branch = certificates.create_branch(block.get_parent());
+    branch.check_leader_entries(block)?;
+    branch.check_block(block, &shortcuts)?;
     for (header, shard) in block.list_headers().zip(shards) {
         shard.verify_path(&context.committee, header, context.index)?;
     }

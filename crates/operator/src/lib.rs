@@ -16,7 +16,6 @@ mod process;
 mod selected_rounds;
 mod selection_route;
 mod threshold;
-mod timetable;
 
 pub use operator::{MAX_BACKLOG_ROUND_COUNT, Operator};
 pub use outbox::Recipient;

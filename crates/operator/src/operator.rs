@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wildgate_beacon::sign_attestation;
+use wildgate_beacon::{RoundPolicy, sign_attestation};
 use wildgate_node::{BeaconFaults, RequestFault};
 use wildgate_types::{
     BlsSignature, BlsSigner, CommittedSegment, Committee, Ed25519Signer, Message, NodeKeys, OperatorIndex,
@@ -42,7 +42,7 @@ impl Operator {
         keys: &NodeKeys,
         unix_ms: u64,
     ) -> Option<Self> {
-        let outbox = RoundOutbox::new(*committee.get_parameters(), index);
+        let outbox = RoundOutbox::new(RoundPolicy::new(&committee), index);
         Some(Self {
             exchange: Exchange::new(committee.clone(), index, BlsSigner::new(&keys.bls)?),
             last_round: Round(outbox.timetable.get_due_round(unix_ms).0.saturating_sub(1)),
@@ -126,14 +126,11 @@ impl Operator {
 
     /// The commit proof shows that the draws on the closed rounds can no longer be withdrawn.
     fn handle_closure(&mut self, unix_ms: u64, segment: &CommittedSegment) {
-        let (round, previous_round) = (segment.find_closed_round(), self.outbox.timetable.get_closed_round());
-        if !self.committee.get_parameters().is_on_demand() || round <= previous_round {
-            return;
-        }
+        let Some(round) = self.outbox.timetable.find_new_closure(segment) else { return };
         if segment.verify_commit(&self.committee).is_err() {
             return self.increment_counter("invalid_closures");
         }
-        if previous_round == Round(0) {
+        if self.outbox.timetable.get_closed_round() == Round(0) {
             // As after a start in periodic mode, older rounds are served only on request.
             self.last_round = Round(round.0 - 1);
         }

@@ -5,12 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_beacon::RandomStream;
+use wildgate_beacon::{RandomStream, RoundPolicy, Timetable};
 use wildgate_node::Delay;
-use wildgate_types::{OperatorIndex, Parameters, Peer, Round, encode_value, hash_parts};
+use wildgate_types::{OperatorIndex, Peer, Round, encode_value, hash_parts};
 
 use crate::selected_rounds::SelectedRounds;
-use crate::timetable::Timetable;
 
 /// 128 rounds for 1,000 validators. Beyond it a delivery is dropped, and producers request the round.
 const MAX_DELIVERY_COUNT: usize = 1 << 17;
@@ -32,9 +31,9 @@ pub struct RoundOutbox {
 }
 
 impl RoundOutbox {
-    pub fn new(parameters: Parameters, operator: OperatorIndex) -> Self {
+    pub fn new(policy: RoundPolicy, operator: OperatorIndex) -> Self {
         Self {
-            timetable: Timetable::new(parameters),
+            timetable: Timetable::new(policy),
             selected: SelectedRounds::default(),
             operator,
             delay: None,

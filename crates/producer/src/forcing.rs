@@ -7,7 +7,7 @@ use wildgate_payload::{Record, RecordFields};
 use wildgate_types::limits::MAX_FORCED_OUTCOME_BYTES;
 use wildgate_types::{BatchHeader, ForcedOutcome};
 
-/// The size of all instructions that wait for a draw. One header then holds all their uses and a new one.
+/// The size of all instructions that wait for a draw. One header then holds all their uses, and as many new ones.
 pub const MAX_PENDING_OUTCOME_BYTES: usize = MAX_FORCED_OUTCOME_BYTES / 2;
 
 /// The index and the key of each draw that has a key.

@@ -8,9 +8,8 @@
 //!
 //! `Reply` is the driver's handle for one request. It is returned with the request's [`Receipt`].
 
-mod clock;
 mod deferral;
-mod draw_gate;
+mod entries;
 mod forcing;
 mod model;
 mod network_pace;
@@ -23,7 +22,6 @@ mod sealing;
 mod share;
 mod stream;
 
-pub use draw_gate::MAX_ROUND_ADVANCE;
 pub use forcing::MAX_PENDING_OUTCOME_BYTES;
 pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
 pub use producer::{Producer, ProducerConfig, ProducerOutput};

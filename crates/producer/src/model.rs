@@ -1,12 +1,11 @@
 //! What a client reports to its owner.
 
 pub use wildgate_api::Receipt;
+use wildgate_beacon::MAX_ROUND_ADVANCE;
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
 use wildgate_types::{CommittedSegment, Height, Round, StoredPayload, ValidatorIndex, View};
 
-use crate::{
-    MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES, MAX_QUEUED_BYTES, MAX_ROUND_ADVANCE, ProducerPhase,
-};
+use crate::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES, MAX_QUEUED_BYTES, ProducerPhase};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum WriteError {

@@ -8,20 +8,17 @@ use std::time::Duration;
 use wildgate_beacon::BeaconLedger;
 use wildgate_consensus::{Envelope, FollowError, Follower, Now};
 use wildgate_payload::SealedPayload;
-use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BatchHeader, BeaconEntry, Block, CommittedSegment, Committee, Digest, Evidence, Height, Message,
-    OperatorIndex, Peer, Position, ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View,
-    compute_transfer_time,
+    BatchHeader, Block, CommittedSegment, Committee, Digest, Evidence, Height, Message, Peer, Position,
+    ProducerId, Progress, Round, StoredPayload, ValidatorIndex, View, WriterClock, compute_transfer_time,
 };
 
-use crate::clock::HeaderClock;
 use crate::deferral::{ReportDeferral, list_blocks};
 use crate::forcing::assign_outcomes;
 use crate::network_pace::NetworkPace;
 use crate::pacer::SealPacer;
 use crate::poller::ProgressPoller;
-use crate::rounds::{ROUND_POLL_INTERVAL, RoundTracker};
+use crate::rounds::{BeaconDuties, ROUND_POLL_INTERVAL};
 use crate::sealing::BatchDraws;
 use crate::share::compute_writer_spacing;
 use crate::stream::BatchStream;
@@ -35,11 +32,7 @@ const MIN_RESEND_DELAY: Duration = Duration::from_secs(1);
 const MAX_RESEND_DELAY: Duration = Duration::from_secs(4);
 /// Extends those delays by this many transfer times, because a second copy of a large backlog would only queue behind the first.
 const RESEND_TRANSFER_FACTOR: f64 = 2.5;
-/// The beacon entries that wait for a batch; each batch carries one.
-const MAX_WAITING_ENTRY_COUNT: usize = 8;
 
-/// An entry doubles the cost of its block, so batches with records carry one per this many block intervals.
-const ENTRY_INTERVAL_COUNT: u32 = 8;
 const MAX_UNANSWERED_BATCH_COUNT: u32 = 4;
 /// A batch normally commits within 1.5 block intervals. Only a later one is announced, because each
 /// announcement wakes every validator.
@@ -68,6 +61,8 @@ pub struct ProducerOutput<Reply> {
     pub seal_jobs: Vec<SealJob<Reply>>,
     /// The batches that are still queued for these would take bandwidth from the new leader's.
     pub former_leaders: Vec<ValidatorIndex>,
+    /// To be stored before `messages` leave, for the `ProducerConfig` of this writer's next process.
+    pub covering_clocks: Option<Vec<WriterClock>>,
 }
 
 impl<Reply> Default for ProducerOutput<Reply> {
@@ -78,6 +73,7 @@ impl<Reply> Default for ProducerOutput<Reply> {
             messages: Vec::new(),
             seal_jobs: Vec::new(),
             former_leaders: Vec::new(),
+            covering_clocks: None,
         }
     }
 }
@@ -88,6 +84,8 @@ pub struct ProducerConfig {
     /// Random, so that no other process has the same fence.
     pub nonce: Digest,
     pub block_interval: Duration,
+    /// The last `ProducerOutput::covering_clocks` of this writer's earlier process.
+    pub covering_clocks: Vec<WriterClock>,
 }
 
 pub struct Producer<Reply> {
@@ -108,11 +106,7 @@ pub struct Producer<Reply> {
     sealed_batches: VecDeque<SealedWrites<Reply>>,
     /// When the next seal job is due, unless that takes an input.
     seal_time: Option<Duration>,
-    next_beacon_poll_time: Duration,
-    clock: HeaderClock,
-    rounds: RoundTracker,
-    waiting_entries: VecDeque<BeaconEntry>,
-    next_entry_time: Duration,
+    beacon: BeaconDuties,
     last_commit_time: Duration,
     /// The view and the leader that the in-flight batches were sent for.
     turn: Option<(View, ValidatorIndex)>,
@@ -133,7 +127,7 @@ pub struct Producer<Reply> {
 
 impl<Reply> Producer<Reply> {
     pub fn new(config: ProducerConfig, follower: Follower, now: Now) -> Self {
-        let ProducerConfig { producer, signer, nonce, block_interval } = config;
+        let ProducerConfig { producer, signer, nonce, block_interval, covering_clocks } = config;
         let committee = follower.get_chain().get_committee().clone();
         let generation = follower.get_chain().get_cursor(producer).next.generation;
         let mut state = Self {
@@ -150,9 +144,7 @@ impl<Reply> Producer<Reply> {
             running_job_count: 0,
             sealed_batches: VecDeque::new(),
             seal_time: None,
-            next_beacon_poll_time: now.elapsed,
-            clock: HeaderClock::new(&committee, producer),
-            rounds: RoundTracker::new(committee.clone(), producer),
+            beacon: BeaconDuties::new(committee.clone(), producer, covering_clocks),
             committee,
             producer,
             block_interval,
@@ -160,8 +152,6 @@ impl<Reply> Producer<Reply> {
             announced_count: 0,
             unanswered_batch_count: 0,
             follower,
-            waiting_entries: VecDeque::new(),
-            next_entry_time: now.elapsed,
             last_commit_time: now.elapsed,
             turn: None,
             standby_leader: None,
@@ -181,14 +171,7 @@ impl<Reply> Producer<Reply> {
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
             self.verify_deferred_report(now);
         }
-        queue.gate.close_round(self.get_ledger().get_due_round(now.unix_ms));
-        for event in &self.output.events {
-            if let ChainEvent::Committed(commit) = event {
-                for entry in commit.segment.blocks.iter().flat_map(Block::list_beacon_entries) {
-                    queue.gate.record_committed_round(entry.round);
-                }
-            }
-        }
+        self.beacon.update_gate(now, self.follower.get_chain().get_ledger(), &mut queue.gate);
         if let ProducerPhase::Superseded { generation } = self.stream.get_phase() {
             queue.close_queue(WriteError::Superseded { generation });
         }
@@ -199,6 +182,8 @@ impl<Reply> Producer<Reply> {
             self.send_batch(now, writes.sealed, writes.replies, writes.draws);
         }
         self.seal_time = self.start_seal_jobs(now, queue);
+        self.beacon.update_gate(now, self.follower.get_chain().get_ledger(), &mut queue.gate);
+        self.output.covering_clocks = self.beacon.clock.take_covering_clocks();
         std::mem::take(&mut self.output)
     }
 
@@ -239,18 +224,23 @@ impl<Reply> Producer<Reply> {
 
     /// The time until a beacon entry, the clock or a draw needs a header, even without records.
     fn compute_empty_batch_delay(&self, now: Now) -> Option<Duration> {
-        if !self.waiting_entries.is_empty() || self.clock.has_uncovered_draw(self.get_ledger()) {
+        if self.beacon.is_header_needed(self.get_ledger()) {
             return Some(Duration::ZERO);
         }
         // The uncommitted batch has a deadline already. Without a quorum, further ones would only form a backlog.
         if self.has_uncommitted_batch() {
             return None;
         }
-        let lag_delay = self.rounds.is_draw_waiting_for_lag(self.get_ledger()).then(|| {
+        let lag_delay = self.beacon.is_draw_waiting_for_lag(self.get_ledger()).then(|| {
             (self.last_commit_time + self.block_interval * LAG_BLOCK_INTERVAL_COUNT)
                 .saturating_sub(now.elapsed)
         });
-        self.clock.compute_header_delay(self.get_ledger(), now.unix_ms).into_iter().chain(lag_delay).min()
+        self.beacon
+            .clock
+            .compute_header_delay(self.get_ledger(), now.unix_ms)
+            .into_iter()
+            .chain(lag_delay)
+            .min()
     }
 
     fn get_ledger(&self) -> &BeaconLedger {
@@ -320,10 +310,7 @@ impl<Reply> Producer<Reply> {
             (Peer::Operator(sender), Message::Attestation(attestation))
                 if attestation.signer.operator == sender =>
             {
-                let is_awaited = self.rounds.insert_attestation(attestation);
-                if is_awaited {
-                    self.next_beacon_poll_time = now.elapsed;
-                }
+                self.beacon.insert_attestation(now, attestation);
             }
             _ => {}
         }
@@ -346,13 +333,8 @@ impl<Reply> Producer<Reply> {
 
     /// Whether nothing that `progress` claims would change this writer's receipts, recipient or draws.
     fn is_routine(&self, progress: &Progress) -> bool {
-        let is_on_demand = self.committee.get_parameters().is_on_demand();
         let is_relevant = |header: &BatchHeader| {
-            let closes_round =
-                header.clock.is_some_and(|clock| clock.round > self.get_ledger().get_clock_round());
-            header.producer == self.producer
-                || !header.forced_outcomes.is_empty()
-                || (is_on_demand && closes_round)
+            header.producer == self.producer || self.beacon.is_header_relevant(self.get_ledger(), header)
         };
         !self.claims_later_view(&progress.evidence)
             && !list_blocks(progress).iter().flat_map(Block::list_headers).any(is_relevant)
@@ -406,9 +388,7 @@ impl<Reply> Producer<Reply> {
         let payloads = segment.blocks.iter().map(|block| self.apply_block(now, block)).collect();
         self.acknowledge_batches(previous_count - self.stream.list_in_flight().count());
         self.last_commit_time = now.elapsed;
-        if self.rounds.record_closure(&segment, self.producer) {
-            self.next_beacon_poll_time = now.elapsed;
-        }
+        self.beacon.record_segment(now, self.follower.get_chain().get_ledger(), &segment);
         self.output.events.push(ChainEvent::Committed(Box::new(Commit { segment, payloads })));
         self.poller.record_progress(now.elapsed);
         true
@@ -433,10 +413,6 @@ impl<Reply> Producer<Reply> {
 
     /// Issues the receipts of `block`, and returns the payloads of the batches that this producer sent.
     fn apply_block(&mut self, now: Now, block: &Block) -> Vec<Option<StoredPayload>> {
-        for entry in self.follower.get_chain().get_ledger().list_first_entries(block) {
-            self.rounds.record_committed_entry(entry);
-            self.waiting_entries.retain(|waiting| waiting.round != entry.round);
-        }
         let (height, mut batch_position) = (block.get_height(), block.first_position.0);
         let apply_header = |header: &BatchHeader| {
             let mut position = batch_position;
@@ -484,27 +460,14 @@ impl<Reply> Producer<Reply> {
         if !self.has_uncommitted_batch() {
             self.resend_start = now.elapsed;
         }
-        let entry = self.waiting_entries.pop_front_if(|_| {
-            // The entries of a backlog would all fall into a new leader's first block.
-            let has_entry_in_flight =
-                self.stream.list_in_flight().any(|sent| !sent.get_header().beacon_entries.is_empty());
-            // On demand, each batch may close a round, so each must be able to carry one.
-            replies.is_empty()
-                || self.committee.get_parameters().is_on_demand()
-                || (self.next_entry_time <= now.elapsed && !has_entry_in_flight)
-        });
-        if entry.is_some() {
-            self.next_entry_time = now.elapsed + self.block_interval * ENTRY_INTERVAL_COUNT;
-        }
         self.counters.batches_sent += 1;
-        self.counters.beacon_entries_submitted += u64::from(entry.is_some());
         let attachment = Attachment { payload: sealed.build_stored_payload(), replies };
         let (ledger, in_flight) = (self.follower.get_chain().get_ledger(), self.stream.list_in_flight());
         let forced_outcomes = assign_outcomes(ledger, in_flight.map(|sent| sent.get_header()), &draws.keys);
         let complete_header = |header: &mut BatchHeader| {
-            header.beacon_entries.extend(entry);
-            header.clock = self.clock.read_clock(ledger, now.unix_ms, draws.releasable_round);
-            header.forced_outcomes.extend(forced_outcomes.into_iter().chain(draws.instruction));
+            self.beacon.complete_header(now, ledger, draws.releasable_round, header);
+            self.counters.beacon_entries_submitted += header.beacon_entries.len() as u64;
+            header.forced_outcomes.extend(forced_outcomes.into_iter().chain(draws.instructions));
         };
         let batch = self.stream.sign_batch(now.elapsed, sealed, complete_header, attachment).batch.clone();
         self.unanswered_batch_count += 1;
@@ -595,7 +558,7 @@ impl<Reply> Producer<Reply> {
             .chain(self.get_announcement_time())
             .chain(self.seal_time)
             .chain(self.deferral.get_deadline())
-            .chain([self.next_beacon_poll_time])
+            .chain([self.beacon.get_next_deadline()])
             .fold(self.compute_poll_time(), Duration::min)
     }
 
@@ -607,10 +570,8 @@ impl<Reply> Producer<Reply> {
         {
             self.verify_deferred_report(now);
         }
-        if self.next_beacon_poll_time <= now.elapsed {
-            self.next_beacon_poll_time = now.elapsed + ROUND_POLL_INTERVAL;
-            self.poll_beacon(now.unix_ms);
-        }
+        let (ledger, can_submit) = (self.follower.get_chain().get_ledger(), self.stream.is_window_open());
+        self.beacon.handle_timer(now, ledger, can_submit, &mut self.output.messages);
         if self.compute_poll_time() <= now.elapsed {
             let validators = self.poller.select_validators(now.elapsed);
             self.request_progress(validators);
@@ -631,37 +592,12 @@ impl<Reply> Producer<Reply> {
 
     /// Makes sure that `round`, which a draw names, gets committed once it is due.
     pub fn request_round(&mut self, round: Round) {
-        if !self.get_ledger().contains_round(round) {
-            self.rounds.insert_draw_round(round);
-        }
-    }
-
-    fn poll_beacon(&mut self, unix_ms: u64) {
-        if !self.stream.is_window_open() || self.waiting_entries.len() >= MAX_WAITING_ENTRY_COUNT {
-            return;
-        }
-        let ledger = self.follower.get_chain().get_ledger();
-        let actions =
-            self.rounds.poll_rounds(unix_ms, ledger.get_height(), |round| ledger.contains_round(round));
-        self.waiting_entries.extend(actions.entries);
-        if !actions.requests.is_empty() {
-            self.send_closure();
-        }
-        for round in actions.requests {
-            self.send_to_operators(Message::AttestationRequest { round });
-        }
+        self.beacon.insert_draw_round(self.follower.get_chain().get_ledger(), round);
     }
 
     /// Call when an operator connects: it stores nothing, so it has to learn which on-demand rounds are closed.
     pub fn send_closure(&mut self) {
-        if let Some(segment) = self.rounds.get_closure() {
-            self.send_to_operators(Message::RoundClosure(segment.clone()));
-        }
-    }
-
-    fn send_to_operators(&mut self, message: Message) {
-        let recipients = (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator).collect();
-        self.output.messages.push(Envelope { recipients, message });
+        self.output.messages.extend(self.beacon.build_closure_envelope());
     }
 }
 

@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
+use wildgate_beacon::{DrawGate, RoundRefusal};
 use wildgate_consensus::ChainState;
-use wildgate_payload::Request;
+use wildgate_payload::{Record, Request};
 use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
 use wildgate_types::{ForcedOutcome, Parameters, Round};
 
-use crate::draw_gate::DrawGate;
 use crate::{MAX_PENDING_OUTCOME_BYTES, WriteError};
 
 const MIB: usize = 1 << 20;
@@ -29,6 +29,16 @@ pub(crate) struct QueuedWrite<Reply> {
     pub byte_count: usize,
 }
 
+impl<Reply> QueuedWrite<Reply> {
+    fn count_instruction_bytes(&self) -> usize {
+        self.instruction.as_deref().map_or(0, ForcedOutcome::count_bytes)
+    }
+}
+
+fn list_draw_rounds(request: &Request) -> impl Iterator<Item = Round> {
+    request.records.iter().filter_map(Record::get_draw_round)
+}
+
 /// Separate from the producer, so that writers append under a lock of its own, and the driver wakes per batch.
 pub struct WriteQueue<Reply> {
     parameters: Parameters,
@@ -48,7 +58,7 @@ impl<Reply> WriteQueue<Reply> {
             writes: VecDeque::new(),
             byte_count: 0,
             batch_bytes: TARGET_PAYLOAD_BYTES,
-            gate: DrawGate::new(parameters, chain.get_ledger(), unix_ms),
+            gate: DrawGate::new(chain.get_ledger(), unix_ms),
             closing_error: None,
         }
     }
@@ -88,14 +98,35 @@ impl<Reply> WriteQueue<Reply> {
         {
             return Err(WriteError::RequestSize { record_count, text_bytes, key_bytes });
         }
-        self.gate.check_draws(&request.records, allow_late, unix_ms)?;
+        self.check_draws(&request, allow_late, unix_ms)?;
         let byte_count = request.count_bytes() + size_of_val(&request.records[..]) + REQUEST_OVERHEAD_BYTES;
         self.check_capacity(byte_count)?;
         let (was_empty, was_full) = (self.is_empty(), self.has_full_batch());
         self.byte_count += byte_count;
-        self.gate.add_queued_draws(&request.records);
+        self.gate.add_queued_draws(list_draw_rounds(&request));
         self.writes.push_back(QueuedWrite { request, instruction: None, reply, byte_count });
         Ok(was_empty || was_full != self.has_full_batch())
+    }
+
+    /// Whether the queue admits the rounds of the draws in `request`.
+    pub fn check_draws(
+        &mut self,
+        request: &Request,
+        allow_late: bool,
+        unix_ms: u64,
+    ) -> Result<(), WriteError> {
+        for (record_index, record) in request.records.iter().enumerate() {
+            let Some(round) = record.get_draw_round() else { continue };
+            self.gate.check_round(round, allow_late, unix_ms).map_err(|refusal| match refusal {
+                RoundRefusal::Public(current_round) => {
+                    WriteError::PublicRound { record_index, round, current_round }
+                }
+                RoundRefusal::Distant(current_round) => {
+                    WriteError::DistantRound { record_index, round, current_round }
+                }
+            })?;
+        }
+        Ok(())
     }
 
     pub fn check_capacity(&self, byte_count: usize) -> Result<(), WriteError> {
@@ -105,17 +136,17 @@ impl<Reply> WriteQueue<Reply> {
         Ok(())
     }
 
-    /// The highest round that a new draw must not name, apart from the clock and from rounds that were committed early.
+    /// The highest round that is not given to new draws, apart from the clock and from rounds that were committed early.
     pub fn get_closed_round(&self) -> Round {
-        self.gate.get_closed_round()
+        self.gate.get_taken_round()
     }
 
     /// Closes the next on-demand round and returns it. `reply` gets a receipt without records.
     pub fn push_round_advance(&mut self, reply: Reply) -> Result<Round, WriteError> {
-        self.parameters.is_on_demand().then_some(()).ok_or(WriteError::PeriodicBeacon)?;
+        let round = self.gate.find_round_to_advance().ok_or(WriteError::PeriodicBeacon)?;
         self.push_control_write(None, reply)?;
-        self.gate.close_round(self.get_closed_round().get_next());
-        Ok(self.get_closed_round())
+        self.gate.close_round(round);
+        Ok(round)
     }
 
     /// Forces the next draw on `key` that is sealed after `reply` has its receipt, which has no records.
@@ -149,16 +180,17 @@ impl<Reply> WriteQueue<Reply> {
         Ok(())
     }
 
-    /// Removes the oldest requests, up to one batch with one instruction. A request is never split.
+    /// Removes the oldest requests, up to one batch. A request is never split.
     pub(crate) fn take_batch(&mut self) -> Vec<QueuedWrite<Reply>> {
-        let (mut writes, mut byte_count): (Vec<QueuedWrite<Reply>>, _) = (Vec::new(), 0);
-        while writes.last().is_none_or(|write| write.instruction.is_none())
-            && let Some(write) = self
-                .writes
-                .pop_front_if(|write| byte_count == 0 || byte_count + write.byte_count <= self.batch_bytes)
-        {
+        let (mut writes, mut byte_count, mut instruction_bytes) = (Vec::new(), 0, 0);
+        while let Some(write) = self.writes.pop_front_if(|write| {
+            let has_room = byte_count + write.byte_count <= self.batch_bytes
+                && instruction_bytes + write.count_instruction_bytes() <= MAX_PENDING_OUTCOME_BYTES;
+            byte_count == 0 || has_room
+        }) {
             byte_count += write.byte_count;
-            self.gate.remove_queued_draws(&write.request.records);
+            instruction_bytes += write.count_instruction_bytes();
+            self.gate.remove_queued_draws(list_draw_rounds(&write.request));
             writes.push(write);
         }
         self.byte_count -= byte_count;
@@ -184,7 +216,6 @@ impl<Reply> WriteQueue<Reply> {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_payload::Record;
     use wildgate_types::{BeaconMode, Committee, Digest, generate_genesis};
 
     use super::*;
@@ -247,12 +278,11 @@ mod tests {
     }
 
     #[test]
-    fn refuses_a_draw_whose_round_is_due_or_committed() {
+    fn refuses_a_draw_whose_round_is_due() {
         let mut queue = create_queue();
-        queue.gate.record_committed_round(Round(9));
-        let results = [2, 3, 9].map(|round| queue.push_request(create_draw(round), (), UNIX_MS).is_ok());
-        assert_eq!(results, [false, true, false]);
-        assert!([2, 9].iter().all(|&round| queue.push_write(create_draw(round), true, (), UNIX_MS).is_ok()));
+        let results = [2, 3].map(|round| queue.push_request(create_draw(round), (), UNIX_MS).is_ok());
+        assert_eq!(results, [false, true]);
+        assert!(queue.push_write(create_draw(2), true, (), UNIX_MS).is_ok());
     }
 
     #[test]

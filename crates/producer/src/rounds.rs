@@ -1,125 +1,147 @@
-//! Finds the beacon rounds that leaders have left out, and builds their entries.
-//!
-//! The producer submits such an entry in a batch header, which the work deadline then protects. While
-//! leaders are honest, every round is committed before it is overdue and nothing is requested.
-//! On demand, it also holds the proof on which the operators release a round.
+//! A writer's work for the beacon: its clock, the closure of rounds on demand, and the rounds that leaders leave out.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{AttestationPool, BeaconLedger, get_current_round};
+use wildgate_beacon::{BeaconLedger, DrawGate, HeaderClock, MAX_GRACE_MS, RoundPolicy};
+use wildgate_consensus::{Envelope, Now};
+use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BeaconAttestation, BeaconEntry, Block, CommittedSegment, Committee, Height, ProducerId, Round,
+    BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, Message, OperatorIndex, Peer,
+    ProducerId, Round, WriterClock,
 };
 
-/// The time between calls of `RoundTracker::poll_rounds`. Attestations wait this long before they are
-/// submitted, so that an honest leader that has just received them too goes first.
+use crate::entries::EntryQueue;
+
+/// The time between two searches for rounds to request and to submit.
 pub(crate) const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const OVERDUE_AGE_MS: u64 = 600;
-const REQUEST_INTERVAL_MS: u64 = 1_000;
+const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// The draws' rounds that are requested at once, oldest first.
 const MAX_REQUESTED_ROUND_COUNT: usize = 32;
 /// Beyond this, the rounds that are farthest in the future are forgotten.
 const MAX_DRAW_ROUND_COUNT: usize = 1 << 16;
-/// Bounds the pairing checks of one poll.
-const MAX_ENTRIES_PER_POLL: usize = 4;
-/// A writer holds an entry for this many polls per writer of a lower index, and counts only the polls after
-/// a commit. A block takes one entry, so 60 gateways that submit the same one would need 60 blocks.
-const HELD_POLL_COUNT_PER_WRITER: u32 = 2;
+/// On demand, any writer closes the round of a saved draw after this time, because its own may have stopped.
+const CLOSURE_TIMEOUT: Duration = Duration::from_millis(MAX_GRACE_MS + 1_000);
 
-#[derive(Default)]
-pub(crate) struct RoundActions {
-    /// To be requested from every operator.
-    pub requests: Vec<Round>,
-    /// To be submitted.
-    pub entries: Vec<BeaconEntry>,
-}
-
-pub(crate) struct RoundTracker {
+pub(crate) struct BeaconDuties {
     committee: Arc<Committee>,
-    pool: AttestationPool,
+    policy: RoundPolicy,
+    producer: ProducerId,
+    pub clock: HeaderClock,
+    entries: EntryQueue,
     /// The uncommitted rounds that draws name.
     draw_rounds: BTreeSet<Round>,
     /// The round of a draw that was committed last.
     last_draw_round: Option<Round>,
-    /// The uncommitted rounds whose entries are held or were returned. The stream retransmits them.
-    submitted_rounds: BTreeSet<Round>,
-    /// The entries that other writers get the time to submit, each with its remaining polls.
-    held_entries: BTreeMap<Round, (u32, BeaconEntry)>,
-    held_poll_count: u32,
-    polled_height: Height,
-    /// The Unix time of the last request, and the latest overdue round at that time.
-    last_request: (u64, Round),
-    /// On demand: the highest closed round, and a commit of a header that closes it.
-    closure: Option<(Round, CommittedSegment)>,
+    next_poll_time: Duration,
+    /// When the next request is due, and the overdue round of the last one.
+    next_request: (Duration, Round),
+    /// On demand: a commit of a header that closes the highest closed round.
+    closure: Option<CommittedSegment>,
+    /// On demand: a draw's round that is still open, and when this writer closes it.
+    open_round: Option<(Round, Duration)>,
+    /// What the gate last allowed a header to close, and when that changes.
+    releasable_round: Round,
+    release_time: Option<Duration>,
 }
 
-impl RoundTracker {
-    pub fn new(committee: Arc<Committee>, producer: ProducerId) -> Self {
+fn build_operator_envelope(message: Message) -> Envelope {
+    Envelope {
+        recipients: (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator).collect(),
+        message,
+    }
+}
+
+impl BeaconDuties {
+    pub fn new(committee: Arc<Committee>, producer: ProducerId, covering_clocks: Vec<WriterClock>) -> Self {
         Self {
-            pool: AttestationPool::new(committee.clone()),
+            policy: RoundPolicy::new(&committee),
+            producer,
+            clock: HeaderClock::new(&committee, producer, covering_clocks),
+            entries: EntryQueue::new(committee.clone(), producer),
             committee,
             draw_rounds: BTreeSet::new(),
             last_draw_round: None,
-            submitted_rounds: BTreeSet::new(),
-            held_entries: BTreeMap::new(),
-            held_poll_count: HELD_POLL_COUNT_PER_WRITER * u32::from(producer.0),
-            polled_height: Height(0),
-            last_request: (0, Round(0)),
+            next_poll_time: Duration::ZERO,
+            next_request: (Duration::ZERO, Round(0)),
             closure: None,
+            open_round: None,
+            releasable_round: Round(0),
+            release_time: None,
         }
     }
 
-    /// `round` must not be committed.
-    pub fn insert_draw_round(&mut self, round: Round) {
-        self.draw_rounds.insert(round);
+    /// Makes sure that `round`, which a draw names, gets committed once it is due.
+    pub fn insert_draw_round(&mut self, ledger: &BeaconLedger, round: Round) {
+        if !ledger.contains_round(round) {
+            self.draw_rounds.insert(round);
+        }
         if self.draw_rounds.len() > MAX_DRAW_ROUND_COUNT {
             self.draw_rounds.pop_last();
         }
     }
 
-    /// Returns whether to poll at once, because a draw waits for the round on demand.
-    pub fn insert_attestation(&mut self, attestation: BeaconAttestation) -> bool {
-        self.pool.insert(attestation);
-        self.is_awaited_on_demand(attestation.round)
-    }
-
-    fn is_awaited_on_demand(&self, round: Round) -> bool {
-        self.closure.is_some() && self.draw_rounds.contains(&round)
-    }
-
-    /// Takes each verified segment. Returns whether to poll at once, because `producer` has closed a round.
-    pub fn record_closure(&mut self, segment: &CommittedSegment, producer: ProducerId) -> bool {
-        if !self.committee.get_parameters().is_on_demand() {
-            return false;
+    pub fn insert_attestation(&mut self, now: Now, attestation: BeaconAttestation) {
+        self.entries.pool.insert(attestation);
+        if self.policy.is_draw_urgent() && self.draw_rounds.contains(&attestation.round) {
+            self.next_poll_time = now.elapsed;
         }
-        let (round, previous_round) = (segment.find_closed_round(), self.get_closed_round());
-        if round <= previous_round {
-            return false;
+    }
+
+    /// Whether the commit of another writer's `header` would change this writer's draws.
+    pub fn is_header_relevant(&self, ledger: &BeaconLedger, header: &BatchHeader) -> bool {
+        !header.forced_outcomes.is_empty() || self.find_closed_round(header) > Some(ledger.get_clock_round())
+    }
+
+    fn find_closed_round(&self, header: &BatchHeader) -> Option<Round> {
+        self.policy.get_closed_round(header.clock?)
+    }
+
+    /// Takes each verified segment, which `ledger` includes.
+    pub fn record_segment(&mut self, now: Now, ledger: &BeaconLedger, segment: &CommittedSegment) {
+        for entry in segment.blocks.iter().flat_map(|block| ledger.list_first_entries(block)) {
+            self.entries.remove_committed(entry);
+            self.last_draw_round = self.draw_rounds.take(&entry.round).or(self.last_draw_round);
         }
-        let index = segment.blocks.iter().rposition(|block| block.find_closed_round() == round);
-        let blocks = segment.blocks[index.unwrap_or(0)..].to_vec();
-        self.closure = Some((round, CommittedSegment { blocks, proof: segment.proof.clone() }));
-        let mut headers = segment.blocks.iter().flat_map(Block::list_headers);
-        headers.any(|header| {
-            header.producer == producer && header.clock.is_some_and(|clock| clock.round > previous_round)
-        })
+        let previous_round = self.closure.as_ref().map_or(Round(0), CommittedSegment::find_closed_round);
+        let is_closing = |header: &BatchHeader| self.find_closed_round(header) > Some(previous_round);
+        let mut closing_headers = segment
+            .blocks
+            .iter()
+            .flat_map(Block::list_headers)
+            .filter(|header| is_closing(header))
+            .peekable();
+        if closing_headers.peek().is_none() {
+            return;
+        }
+        if closing_headers.any(|header| header.producer == self.producer) {
+            self.next_poll_time = now.elapsed;
+        }
+        let round = segment.find_closed_round();
+        let index = segment.blocks.iter().rposition(|block| block.find_closed_round() == round).unwrap_or(0);
+        self.closure =
+            Some(CommittedSegment { blocks: segment.blocks[index..].to_vec(), proof: segment.proof.clone() });
     }
 
-    fn get_closed_round(&self) -> Round {
-        self.closure.as_ref().map_or(Round(0), |(round, _)| *round)
+    /// Must precede each `take_batch` of the gate's queue, and follow the last one.
+    pub fn update_gate(&mut self, now: Now, ledger: &BeaconLedger, gate: &mut DrawGate) {
+        if let Some((round, _)) = self.open_round.take_if(|(_, time)| *time <= now.elapsed) {
+            gate.close_round(round);
+        }
+        gate.update_rounds(ledger, now.unix_ms);
+        if self.policy.is_draw_urgent() && self.open_round.is_none() {
+            let last_round = self.draw_rounds.last().filter(|round| **round > ledger.get_clock_round());
+            self.open_round = last_round.map(|&round| (round, now.elapsed + CLOSURE_TIMEOUT));
+        }
+        self.releasable_round = gate.get_releasable_round();
+        self.release_time =
+            gate.get_closure_delay_ms().map(|delay_ms| now.elapsed + Duration::from_millis(delay_ms));
     }
 
-    pub fn get_closure(&self) -> Option<&CommittedSegment> {
-        self.closure.as_ref().map(|(_, segment)| segment)
-    }
-
-    pub fn record_committed_entry(&mut self, entry: &BeaconEntry) {
-        self.pool.remove_committed(entry);
-        self.last_draw_round = self.draw_rounds.take(&entry.round).or(self.last_draw_round);
-        self.submitted_rounds.remove(&entry.round);
-        self.held_entries.remove(&entry.round);
+    /// Whether an entry or a draw needs a header now, even without records.
+    pub fn is_header_needed(&self, ledger: &BeaconLedger) -> bool {
+        self.entries.has_ready_entry() || self.clock.is_header_needed(ledger, self.releasable_round)
     }
 
     /// Whether a draw lacks only the `beacon_lag` blocks above its round's entry.
@@ -127,51 +149,74 @@ impl RoundTracker {
         self.last_draw_round.is_some_and(|round| ledger.get_published_round(round).is_none())
     }
 
-    fn take_due_entries(
+    /// Adds the clock and the entries. `releasable_round` is the gate's when the batch left the queue.
+    pub fn complete_header(
         &mut self,
-        unix_ms: u64,
-        height: Height,
-        is_committed: impl Fn(Round) -> bool,
-    ) -> Vec<BeaconEntry> {
-        if std::mem::replace(&mut self.polled_height, height) < height {
-            self.held_entries.values_mut().for_each(|(poll_count, _)| *poll_count -= 1);
-        }
-        for _ in 0..MAX_ENTRIES_PER_POLL {
-            let is_excluded = |round| is_committed(round) || self.submitted_rounds.contains(&round);
-            let Some(entry) = self.pool.select_entry(unix_ms, is_excluded) else { break };
-            let poll_count = if self.is_awaited_on_demand(entry.round) { 0 } else { self.held_poll_count };
-            self.submitted_rounds.insert(entry.round);
-            self.held_entries.insert(entry.round, (poll_count, entry));
-        }
-        let due = self.held_entries.extract_if(.., |_, (poll_count, _)| *poll_count == 0);
-        due.map(|(_, (_, entry))| entry).collect()
+        now: Now,
+        ledger: &BeaconLedger,
+        releasable_round: Round,
+        header: &mut BatchHeader,
+    ) {
+        header.beacon_entries = self.entries.take_ready_entries();
+        header.clock = self.clock.read_clock(ledger, now.unix_ms, releasable_round);
     }
 
-    /// `height` is the committed height.
-    pub fn poll_rounds(
+    pub fn get_next_deadline(&self) -> Duration {
+        let other_times = [self.release_time, self.entries.get_preview_end_time()];
+        other_times.into_iter().flatten().fold(self.next_poll_time, Duration::min)
+    }
+
+    pub fn handle_timer(
         &mut self,
-        unix_ms: u64,
-        height: Height,
-        is_committed: impl Fn(Round) -> bool,
-    ) -> RoundActions {
-        let entries = self.take_due_entries(unix_ms, height, &is_committed);
-        let mut actions = RoundActions { entries, requests: Vec::new() };
-        let parameters = self.committee.get_parameters();
-        let latest = match parameters.is_on_demand() {
-            true => self.get_closed_round(),
-            false => get_current_round(parameters, unix_ms.saturating_sub(OVERDUE_AGE_MS)),
-        };
-        let (last_request_ms, last_round) = self.last_request;
-        if latest != last_round || unix_ms.abs_diff(last_request_ms) >= REQUEST_INTERVAL_MS {
-            self.last_request = (unix_ms, latest);
-            let is_absent = |round: &Round| {
-                round.0 > 0 && !is_committed(*round) && !self.submitted_rounds.contains(round)
-            };
-            let draw_rounds = self.draw_rounds.range(..latest).copied().filter(is_absent);
-            actions.requests =
-                draw_rounds.take(MAX_REQUESTED_ROUND_COUNT).chain(Some(latest).filter(is_absent)).collect();
+        now: Now,
+        ledger: &BeaconLedger,
+        can_submit: bool,
+        messages: &mut Vec<Envelope>,
+    ) {
+        if !self.entries.end_preview(now.elapsed) && now.elapsed < self.next_poll_time {
+            return;
         }
-        actions
+        self.next_poll_time = now.elapsed + ROUND_POLL_INTERVAL;
+        if !can_submit {
+            return;
+        }
+        let overdue_round = self.policy.get_overdue_round(now.unix_ms, ledger.get_clock_round());
+        if let Some(entries) = self.entries.poll_entries(now, ledger, &self.draw_rounds, overdue_round) {
+            let recipients = self.committee.list_validators().map(Peer::Validator).collect();
+            messages.push(Envelope { recipients, message: Message::EntryPreview(entries) });
+        }
+        let rounds = self.list_requested_rounds(now.elapsed, ledger, overdue_round);
+        if !rounds.is_empty() {
+            messages.extend(self.build_closure_envelope());
+        }
+        messages.extend(
+            rounds.into_iter().map(|round| build_operator_envelope(Message::AttestationRequest { round })),
+        );
+    }
+
+    /// The overdue round, and then the earlier ones that draws name.
+    fn list_requested_rounds(
+        &mut self,
+        now: Duration,
+        ledger: &BeaconLedger,
+        overdue_round: Round,
+    ) -> Vec<Round> {
+        let (request_time, last_round) = self.next_request;
+        if overdue_round == last_round && now < request_time {
+            return Vec::new();
+        }
+        self.next_request = (now + REQUEST_INTERVAL, overdue_round);
+        let is_absent = |round: &Round| {
+            round.0 > 0 && !ledger.contains_round(*round) && !self.entries.contains_round(*round)
+        };
+        let draw_rounds = self.draw_rounds.range(..overdue_round).copied().filter(is_absent);
+        let limit = MAX_REQUESTED_ROUND_COUNT.saturating_sub(self.entries.count_held_entries());
+        Some(overdue_round).filter(is_absent).into_iter().chain(draw_rounds.take(limit)).collect()
+    }
+
+    /// Operators store nothing, so each new connection has to learn which on-demand rounds are closed.
+    pub fn build_closure_envelope(&self) -> Option<Envelope> {
+        Some(build_operator_envelope(Message::RoundClosure(self.closure.clone()?)))
     }
 }
 
@@ -182,26 +227,39 @@ mod tests {
     use super::*;
 
     /// Round `r` is due at `3_000 * (r - 1)` ms.
-    fn create_tracker() -> RoundTracker {
+    fn create_duties() -> (BeaconDuties, BeaconLedger) {
         let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
-        RoundTracker::new(Arc::new(Committee::new(genesis).unwrap()), ProducerId(0))
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        (BeaconDuties::new(committee.clone(), ProducerId(0), Vec::new()), BeaconLedger::new(&committee))
+    }
+
+    fn list_requests(duties: &mut BeaconDuties, ledger: &BeaconLedger, unix_ms: u64) -> Vec<u64> {
+        let mut messages = Vec::new();
+        duties.handle_timer(
+            Now { elapsed: Duration::from_millis(unix_ms), unix_ms },
+            ledger,
+            true,
+            &mut messages,
+        );
+        let get_round = |envelope: Envelope| match envelope.message {
+            Message::AttestationRequest { round } => round.0,
+            message => panic!("unexpected {message:?}"),
+        };
+        messages.into_iter().map(get_round).collect()
     }
 
     #[test]
-    fn requests_a_round_only_once_it_is_overdue_and_then_once_a_second() {
-        let mut tracker = create_tracker();
-        let requests = [3_500, 3_750, 4_000, 4_750]
-            .map(|unix_ms| tracker.poll_rounds(unix_ms, Height(0), |round| round == Round(1)).requests);
-        assert_eq!(requests, [vec![], vec![Round(2)], vec![], vec![Round(2)]]);
+    fn requests_a_round_only_once_it_is_overdue_and_then_twice_a_second() {
+        let (mut duties, ledger) = create_duties();
+        let requests =
+            [3_500, 3_750, 4_000, 4_250].map(|unix_ms| list_requests(&mut duties, &ledger, unix_ms));
+        assert_eq!(requests, [vec![1], vec![2], vec![], vec![2]]);
     }
 
     #[test]
     fn requests_old_rounds_only_for_draws() {
-        let mut tracker = create_tracker();
-        [5, 7, 5_000].map(Round).into_iter().for_each(|round| tracker.insert_draw_round(round));
-        assert_eq!(
-            tracker.poll_rounds(3_001_000, Height(0), |round| round == Round(7)).requests,
-            [Round(5), Round(1_001)]
-        );
+        let (mut duties, ledger) = create_duties();
+        [5, 7, 5_000].into_iter().for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
+        assert_eq!(list_requests(&mut duties, &ledger, 3_001_000), [1_001, 5, 7]);
     }
 }

@@ -24,7 +24,7 @@ pub(crate) struct BatchDraws {
     pub releasable_round: Round,
     /// By record index; empty unless draws can be forced.
     pub keys: Vec<(u32, String)>,
-    pub instruction: Option<ForcedOutcome>,
+    pub instructions: Vec<ForcedOutcome>,
 }
 
 /// A sealed batch with the record count and the reply handle of each request.
@@ -44,7 +44,8 @@ impl<Reply> SealJob<Reply> {
         seal_requests: impl FnOnce(&[Request]) -> Result<SealedPayload, SealError>,
     ) -> Result<SealedWrites<Reply>, SealError> {
         let queued_bytes = self.writes.iter().map(|write| write.byte_count).sum();
-        let instruction = self.writes.last_mut().and_then(|write| write.instruction.take());
+        let instructions =
+            self.writes.iter_mut().filter_map(|write| Some(*write.instruction.take()?)).collect();
         let split_write = |QueuedWrite { request, reply, .. }| {
             let record_count = request.records.len() as u32;
             (request, (record_count, reply))
@@ -56,7 +57,7 @@ impl<Reply> SealJob<Reply> {
             rounds: list_records().filter_map(Record::get_draw_round).collect(),
             releasable_round: self.releasable_round,
             keys: if self.allow_forced_draws { list_draw_keys(list_records()) } else { Vec::new() },
-            instruction: instruction.map(|instruction| *instruction),
+            instructions,
         };
         let sealed = seal_requests(&requests)?;
         Ok(SealedWrites { sealed, replies, draws, queued_bytes, start_time: self.start_time })

@@ -16,6 +16,8 @@ pub enum Operation {
     FurtherClaim,
     /// The verification of a beacon round's group signature.
     BeaconPairing,
+    /// Each round after the first in one such verification.
+    FurtherRound,
     /// The decoding of one share and its addition to an aggregate.
     Aggregation,
     /// The verification of a writer's or an operator's signature.
@@ -45,6 +47,7 @@ impl Operation {
             Self::Pairing => 350,
             Self::FurtherClaim => 100,
             Self::BeaconPairing => 1_250,
+            Self::FurtherRound => 300,
             Self::Aggregation => 3,
             Self::Ed25519Check => 60,
             Self::Sync => 100,

@@ -116,9 +116,10 @@ impl SignatureScheme for CheapScheme {
         sign_digest(Peer::Operator(operator), message) == *signature
     }
 
-    fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool {
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
         self.operations.add_count(Operation::BeaconPairing, 1);
-        sign_round(self.seed, round) == *signature
+        self.operations.add_count(Operation::FurtherRound, claims.len().saturating_sub(1));
+        claims.iter().all(|(round, signature)| sign_round(self.seed, *round) == *signature)
     }
 }
 

@@ -34,7 +34,9 @@ pub(crate) fn compute_frame_limit(committee: &Committee, sender: Peer, receiver:
                 + MAX_BATCH_OVERHEAD_BYTES
         }
         // The producer forwards a segment that it has received from a validator.
-        (Peer::Producer(_), Peer::Operator(_)) if committee.get_parameters().is_on_demand() => {
+        (Peer::Producer(_), Peer::Operator(_))
+            if committee.get_parameters().beacon_mode == wildgate_types::BeaconMode::OnDemand =>
+        {
             MAX_VALIDATOR_FRAME_BYTES
         }
         _ => MAX_OPERATOR_FRAME_BYTES,

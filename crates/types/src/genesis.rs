@@ -159,10 +159,6 @@ impl Parameters {
         }
     }
 
-    pub fn is_on_demand(&self) -> bool {
-        self.beacon_mode == BeaconMode::OnDemand
-    }
-
     pub fn check_ranges(&self, validator_count: usize, writer_count: usize) -> Result<(), GenesisError> {
         check_range("validators", validator_count, MIN_VALIDATOR_COUNT, MAX_VALIDATOR_COUNT)?;
         check_range("writers", writer_count, 1, MAX_WRITER_COUNT)?;
@@ -202,7 +198,7 @@ impl Genesis {
     pub(crate) fn check_structure(&self) -> Result<FormatVersion, GenesisError> {
         let version = self.parse_format_version()?;
         if version == FormatVersion::V1
-            && (self.parameters.is_on_demand() || self.parameters.allow_forced_draws)
+            && (self.parameters.beacon_mode != BeaconMode::Periodic || self.parameters.allow_forced_draws)
         {
             return Err(GenesisError::VersionParameters);
         }

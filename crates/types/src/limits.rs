@@ -12,14 +12,15 @@ pub const MAX_REQUEST_BYTES: usize = 16 * MIB;
 /// One incompressible request of `MAX_REQUEST_BYTES`, with its framing.
 pub const MAX_BATCH_PAYLOAD_BYTES: usize = 17 * MIB;
 pub const MAX_BATCH_RECORD_COUNT: u32 = 1 << 20;
-pub const MAX_BATCH_BEACON_ENTRY_COUNT: usize = 1;
+/// One pairing check covers a header's entries, so a backlog is cheapest in few headers.
+pub const MAX_BATCH_BEACON_ENTRY_COUNT: usize = 16;
 /// The encoded size of a header's forced outcomes, which every validator receives and stores.
 pub const MAX_FORCED_OUTCOME_BYTES: usize = 256 << 10;
 
 /// The total payload of a block with several batches. A single batch may be larger.
 pub const MAX_BLOCK_PAYLOAD_BYTES: usize = 8 * MIB;
 pub const MAX_BLOCK_BATCH_COUNT: usize = 64;
-/// Each entry costs every validator a pairing check, so a backlog is spread over blocks.
+/// A leader adds only the newest round.
 pub const MAX_BLOCK_BEACON_ENTRY_COUNT: usize = 1;
 
 /// The uncommitted batches that one producer may have sent; a leader drops any beyond that.

@@ -5,9 +5,9 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::decode_bounded_list;
-use crate::limits::{MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
+use crate::limits::{MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
-    Batch, BatchNumber, BeaconAttestation, Blob, Block, BlsSignature, CommittedSegment, Height,
+    Batch, BatchNumber, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Height,
     QuorumCertificate, Rank, Round, Shard, TimeoutCertificate, View, VoteData,
 };
 
@@ -97,6 +97,12 @@ pub enum Message {
     Attestation(BeaconAttestation),
     /// From a producer to the operators: releases the on-demand rounds that the segment's headers close.
     RoundClosure(CommittedSegment),
+    /// From a producer to the validators: the entries that it submits after their check window.
+    EntryPreview(#[borsh(deserialize_with = "decode_entries")] Vec<BeaconEntry>),
+}
+
+fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {
+    decode_bounded_list(reader, MAX_BATCH_BEACON_ENTRY_COUNT, BeaconEntry::deserialize_reader)
 }
 
 fn decode_block_shards(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {

@@ -5,7 +5,7 @@ use std::cell::Cell;
 use blst::min_sig;
 use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 
-use crate::bls::{decode_key, verify_pairing};
+use crate::bls::{decode_key, verify_signatures};
 use crate::voting_keys::VotingKeys;
 use crate::{
     ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignerSet, hash_parts,
@@ -46,7 +46,11 @@ pub trait SignatureScheme: Send + Sync {
         message: &Digest,
         signature: &Ed25519Signature,
     ) -> bool;
-    fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool;
+    /// Whether each signature is the group's on its round. One call costs less than a call for each.
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool;
+    fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool {
+        self.verify_beacon_rounds(&[(round, *signature)])
+    }
 }
 
 /// Holds a validator's voting key.
@@ -142,7 +146,9 @@ impl SignatureScheme for GenesisKeys {
         verify_ed25519(self.operators.get(operator.to_usize()), message, signature)
     }
 
-    fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool {
-        verify_pairing(&self.beacon, &crate::hash_round(round).0, BEACON_DST, signature)
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
+        let claims: Vec<_> =
+            claims.iter().map(|&(round, signature)| (crate::hash_round(round), signature)).collect();
+        verify_signatures(&self.beacon, &claims, BEACON_DST)
     }
 }

@@ -2,8 +2,8 @@
 //! proposal as `slow_leader` does, but adds the batches that arrive meanwhile. Every gap is then near the
 //! deadline, which stretches any timer that follows the leader's pace.
 //!
-//! It asks the operators for old rounds, and keeps enough of them as choices. Each further one fills another block,
-//! whose voters then measure a longer delay. Each choice is evaluated with the production ledger, so the search follows the chain's rules.
+//! It asks the operators for old rounds, and keeps enough of them as choices. Each further one fills another block
+//! if voters accept it there, which costs each a pairing check. Each choice is evaluated with the production ledger, so the search follows the chain's rules.
 
 use std::collections::BTreeMap;
 
@@ -53,6 +53,18 @@ fn build_entry(attestations: &BTreeMap<OperatorIndex, BeaconAttestation>) -> Opt
     Some(BeaconEntry { round, group_signature, signers: [signer, second.signer] })
 }
 
+/// Whether voters accept a leader's entry of `round` in the next block.
+fn is_admitted(context: &AttackContext<'_>, round: Round) -> bool {
+    let Some(path) = context.replica.find_certified_path() else { return false };
+    let ledger = context.replica.get_chain().get_ledger();
+    let mut clock = ledger.get_clock();
+    path.iter().for_each(|block| clock.append_block(block));
+    let height = path.last().map_or(ledger.get_height(), |block| block.get_height()).get_next();
+    clock.admits_leader_entry(round, height)
+        && !ledger.contains_round(round)
+        && path.into_iter().flat_map(Block::list_beacon_entries).all(|entry| entry.round != round)
+}
+
 /// Whether the next epoch's seed is the beacon state that `block` decides.
 fn is_deciding_block(context: &AttackContext<'_>, block: &Block) -> bool {
     let parameters = context.get_committee().get_parameters();
@@ -94,10 +106,10 @@ impl GrindSchedule {
 
     /// `block` with a stale time, with each usable entry and a matching time, and each of those without its
     /// batches, whose headers carry entries and rounds of their own. `block` itself is last, to win a tie.
-    fn list_choices(&self, context: &AttackContext<'_>, ledger: &BeaconLedger, block: &Block) -> Vec<Block> {
+    fn list_choices(&self, context: &AttackContext<'_>, block: &Block) -> Vec<Block> {
         let parameters = context.get_committee().get_parameters();
         let entries = self.attestations.values().filter_map(build_entry);
-        let with_entries = entries.filter(|entry| !ledger.contains_round(entry.round)).map(|entry| Block {
+        let with_entries = entries.filter(|entry| is_admitted(context, entry.round)).map(|entry| Block {
             proposer_time_ms: get_due_time_ms(parameters, entry.round),
             beacon_entries: vec![entry],
             ..block.clone()
@@ -112,7 +124,7 @@ impl GrindSchedule {
     fn choose_block(&self, context: &AttackContext<'_>, block: &Block) -> Option<Block> {
         let mut ledger = context.replica.get_chain().get_ledger().clone();
         context.replica.find_certified_path()?.into_iter().for_each(|ancestor| ledger.append_block(ancestor));
-        let choices = self.list_choices(context, &ledger, block).into_iter();
+        let choices = self.list_choices(context, block).into_iter();
         choices.max_by_key(|choice| count_colluding_leaders(context, ledger.clone(), choice))
     }
 
@@ -121,10 +133,7 @@ impl GrindSchedule {
             return None;
         }
         let entry = build_entry(&self.attestations.pop_first()?.1)?;
-        let path = context.replica.find_certified_path()?;
-        let is_in_chain = context.replica.get_chain().get_ledger().contains_round(entry.round)
-            || path.into_iter().flat_map(Block::list_beacon_entries).any(|other| other.round == entry.round);
-        (!is_in_chain).then_some(entry)
+        is_admitted(context, entry.round).then_some(entry)
     }
 
     fn create_replacement(&mut self, context: &AttackContext<'_>, original: &Block) -> Replacement {

@@ -1,13 +1,13 @@
 //! Which entries are valid.
 
-use wildgate_beacon::{EntryError, verify_entry};
+use wildgate_beacon::{EntryError, verify_entries};
 use wildgate_types::{ByteArray, Committee, OperatorIndex, Round};
 
 use crate::fixture::{build_entry, create_committee, sign_round};
 
 fn verify_signed_entry(operators: [u8; 2], round: u64, signed_round: u64) -> Result<(), EntryError> {
     let committee = create_committee();
-    verify_entry(&committee, &build_entry(&committee, operators, round, sign_round(signed_round)))
+    verify_entries(&committee, &[build_entry(&committee, operators, round, sign_round(signed_round))])
 }
 
 #[test]
@@ -31,7 +31,7 @@ fn one_signature_under_two_indexes_is_refused() {
     let mut entry = build_entry(&committee, [0, 1], 5, sign_round(5));
     entry.signers[1].signature = entry.signers[0].signature;
     let expected = EntryError::OperatorSignature { round: Round(5), operator: OperatorIndex(1) };
-    assert_eq!(verify_entry(&committee, &entry), Err(expected));
+    assert_eq!(verify_entries(&committee, &[entry]), Err(expected));
 }
 
 #[test]
@@ -40,7 +40,7 @@ fn two_colluding_operators_cannot_certify_a_false_value() {
     let committee = create_committee();
     let mut identity = ByteArray([0; 48]);
     identity.0[0] = 0xc0;
-    assert!(verify_entry(&committee, &build_entry(&committee, [0, 1], 5, identity)).is_err());
+    assert!(verify_entries(&committee, &[build_entry(&committee, [0, 1], 5, identity)]).is_err());
 }
 
 #[test]
@@ -54,6 +54,6 @@ fn an_entry_of_another_network_with_the_same_keys_is_refused() {
     let mut genesis = committee.get_genesis().clone();
     genesis.nonce.0[0] ^= 1;
     let entry = build_entry(&committee, [0, 1], 5, sign_round(5));
-    let result = verify_entry(&Committee::new(genesis).unwrap(), &entry);
+    let result = verify_entries(&Committee::new(genesis).unwrap(), &[entry]);
     assert!(matches!(result, Err(EntryError::OperatorSignature { .. })));
 }

@@ -104,12 +104,12 @@ fn a_draw_is_pending_until_its_writer_has_read_the_clock_after_the_commit() {
         chain.append_block(&[], [build_header(0, 4, 0), build_header(1, 4, 1)]);
         chain.publish_round(5);
         assert_eq!(
-            (chain.get_lateness(5, 1), chain.0.find_uncovered_height(ProducerId(0))),
+            (chain.get_lateness(5, 1), chain.0.list_uncovered_heights(ProducerId(0)).next_back()),
             (None, Some(Height(1)))
         );
         chain.append_block(&[], [build_header(0, covering_round, 1), build_header(0, 9, 2)]);
         assert_eq!(
-            (chain.get_lateness(5, 1), chain.0.find_uncovered_height(ProducerId(0))),
+            (chain.get_lateness(5, 1), chain.0.list_uncovered_heights(ProducerId(0)).next_back()),
             (Some(expected), None)
         );
     }

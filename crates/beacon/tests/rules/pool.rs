@@ -2,16 +2,17 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use wildgate_beacon::{
-    AttestationPool, MAX_ATTESTATIONS_PER_OPERATOR, MAX_CHECKS_PER_SELECTION, verify_entry,
+    AttestationPool, BeaconLedger, FAILED_CHECK_PAUSE, MAX_ATTESTATIONS_PER_OPERATOR, verify_entries,
 };
 use wildgate_types::{
-    AggregateClaim, BeaconAttestation, BlsSignature, Committee, Digest, Ed25519Signature, GenesisKeys,
-    Misconduct, OperatorIndex, ProducerId, Round, SignatureScheme,
+    AggregateClaim, BeaconAttestation, BeaconEntry, Block, BlsSignature, Committee, Digest, Ed25519Signature,
+    GenesisKeys, Misconduct, OperatorIndex, ProducerId, Round, SignatureScheme,
 };
 
-use crate::fixture::{build_attestation, build_entry, create_committee, get_time_ms, sign_round};
+use crate::fixture::{build_attestation, build_block, build_entry, create_committee, sign_round};
 
 struct CountingScheme {
     keys: GenesisKeys,
@@ -40,15 +41,16 @@ impl SignatureScheme for CountingScheme {
         self.keys.verify_operator(operator, message, signature)
     }
 
-    fn verify_beacon_round(&self, round: Round, signature: &BlsSignature) -> bool {
+    fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
         self.pairing_count.fetch_add(1, Ordering::Relaxed);
-        self.keys.verify_beacon_round(round, signature)
+        self.keys.verify_beacon_rounds(claims)
     }
 }
 
 struct Leader {
     committee: Arc<Committee>,
     pool: AttestationPool,
+    now: Duration,
     pairing_count: Arc<AtomicUsize>,
 }
 
@@ -58,7 +60,12 @@ impl Leader {
         let keys = GenesisKeys::new(committee.get_genesis()).unwrap();
         let scheme = Box::new(CountingScheme { keys, pairing_count: pairing_count.clone() });
         let counting_committee = Committee::with_scheme(committee.get_genesis().clone(), scheme).unwrap();
-        Self { committee, pool: AttestationPool::new(Arc::new(counting_committee)), pairing_count }
+        Self {
+            committee,
+            now: Duration::ZERO,
+            pool: AttestationPool::new(Arc::new(counting_committee)),
+            pairing_count,
+        }
     }
 
     /// The value is false unless `signed_round` equals `round`.
@@ -73,10 +80,18 @@ impl Leader {
     }
 
     fn select_round(&mut self, current_round: u64, chain_rounds: &[u64]) -> Option<u64> {
-        let entry =
-            self.pool.select_entry(get_time_ms(current_round), |round| chain_rounds.contains(&round.0))?;
-        verify_entry(&self.committee, &entry).unwrap();
+        let mut ledger = BeaconLedger::new(&self.committee);
+        let beacon_entries = chain_rounds.iter().map(|&round| self.create_entry(round, round)).collect();
+        ledger.append_block(&Block { beacon_entries, ..build_block(&ledger, &[], Vec::new()) });
+        let round = self.pool.find_newest_round(&ledger, Round(current_round))?;
+        self.pool.verify_rounds(self.now, &[round]);
+        let entry = self.pool.build_entry(round)?;
+        verify_entries(&self.committee, &[entry]).unwrap();
         Some(entry.round.0)
+    }
+
+    fn create_entry(&self, round: u64, signed_round: u64) -> BeaconEntry {
+        build_entry(&self.committee, [0, 1], round, sign_round(signed_round))
     }
 
     fn count_pairings(&self) -> usize {
@@ -85,12 +100,12 @@ impl Leader {
 }
 
 #[test]
-fn the_newest_due_round_outside_the_chain_is_selected() {
+fn only_the_newest_due_round_is_selected() {
     let mut leader = Leader::new();
     [1, 3, 2, 9].into_iter().for_each(|round| leader.receive_round(round));
     assert_eq!(leader.select_round(8, &[]), Some(3));
-    assert_eq!(leader.select_round(8, &[3]), Some(2));
-    assert_eq!(leader.select_round(8, &[1, 2, 3]), None);
+    assert_eq!(leader.select_round(8, &[2]), Some(3));
+    assert_eq!(leader.select_round(8, &[3]), None, "older rounds are left to the writers");
     assert_eq!(leader.select_round(9, &[1, 2, 3]), Some(9));
 }
 
@@ -144,16 +159,59 @@ fn colluders_are_checked_once_leave_evidence_and_can_correct_themselves() {
     }
     assert_eq!((leader.pool.take_misconduct(), leader.count_pairings()), (expected, 1));
     leader.receive_attestation(0, 1, 1);
+    leader.now += FAILED_CHECK_PAUSE;
     assert_eq!(leader.select_round(1, &[]), Some(1));
 }
 
 #[test]
-fn one_selection_makes_a_bounded_number_of_pairing_checks() {
+fn a_flood_of_false_values_causes_one_pairing_check_per_pause() {
     let mut leader = Leader::new();
-    for (operator, round) in (1..=20).flat_map(|round| [(0, round), (1, round)]) {
-        leader.receive_attestation(operator, round, 100);
+    for signed_round in 100..140 {
+        (0..2).for_each(|operator| _ = leader.receive_attestation(operator, 20, signed_round));
+        assert_eq!(leader.select_round(20, &[]), None);
+        leader.now += FAILED_CHECK_PAUSE / 20;
     }
-    assert_eq!((leader.select_round(20, &[]), leader.count_pairings()), (None, MAX_CHECKS_PER_SELECTION));
+    assert_eq!(leader.count_pairings(), 2);
+}
+
+#[test]
+fn one_operator_with_invalid_signatures_pauses_no_check() {
+    let mut leader = Leader::new();
+    let mut attestation = leader.receive_attestation(1, 1, 1);
+    attestation.signer.operator = OperatorIndex(0);
+    leader.pool.insert(attestation);
+    assert_eq!((leader.select_round(1, &[]), leader.count_pairings()), (None, 0));
+    leader.receive_attestation(2, 1, 1);
+    assert_eq!(leader.select_round(1, &[]), Some(1));
+}
+
+#[test]
+fn a_list_of_rounds_costs_one_pairing_check_and_a_false_one_is_singled_out() {
+    let mut writer = Leader::new();
+    (1..=6).for_each(|round| writer.receive_round(round));
+    (0..2).for_each(|operator| _ = writer.receive_attestation(operator, 5, 50));
+    writer.pool.verify_rounds(writer.now, &[1, 2, 3].map(Round));
+    assert_eq!(writer.count_pairings(), 1);
+    writer.pool.verify_rounds(writer.now, &[4, 5, 6].map(Round));
+    writer.pool.verify_rounds(writer.now + FAILED_CHECK_PAUSE, &[5, 6].map(Round));
+    let rounds: Vec<_> = (1..=6).filter(|&round| writer.pool.build_entry(Round(round)).is_some()).collect();
+    assert_eq!((rounds, writer.pool.take_misconduct().len()), (vec![1, 2, 3, 4, 6], 2));
+}
+
+#[test]
+fn a_preview_spares_the_checks_of_its_entries_only_if_all_are_valid() {
+    let mut voter = Leader::new();
+    let ledger = BeaconLedger::new(&voter.committee);
+    let entries: Vec<_> = (1..=16).map(|round| voter.create_entry(round, round)).collect();
+    voter.pool.verify_preview(voter.now, &ledger, entries.clone());
+    assert_eq!((voter.pool.verify_entries(&entries), voter.count_pairings()), (Ok(()), 1));
+
+    // The sums of the two signatures and of the two hashes match, which an unweighted check would accept.
+    let swapped = [voter.create_entry(20, 21), voter.create_entry(21, 20)];
+    voter.pool.verify_preview(voter.now, &ledger, swapped.to_vec());
+    for invalid in [&swapped[..], &swapped[1..], &[entries[0], voter.create_entry(2, 3)]] {
+        assert!(voter.pool.verify_entries(invalid).is_err());
+    }
 }
 
 #[test]
@@ -174,21 +232,19 @@ fn far_future_rounds_are_bounded_and_do_not_displace_other_operators_or_later_ar
 fn a_verified_round_spares_only_the_checks_that_were_made() {
     let mut voter = Leader::new();
     voter.receive_round(1);
-    assert_eq!(voter.pool.find_unverified_round(get_time_ms(1), |_| false), Some(Round(1)));
-    voter.pool.verify_round(Round(1));
-    assert_eq!(voter.pool.find_unverified_round(get_time_ms(1), |_| false), None);
+    voter.pool.verify_rounds(voter.now, &[Round(1)]);
     let create_entry = |operators, round, signed_round| {
         build_entry(&voter.committee, operators, round, sign_round(signed_round))
     };
     for operators in [[0, 1], [1, 2]] {
-        assert_eq!(voter.pool.verify_entry(&create_entry(operators, 1, 1)), Ok(()));
+        assert_eq!(voter.pool.verify_entries(&[create_entry(operators, 1, 1)]), Ok(()));
     }
     assert_eq!(voter.count_pairings(), 1);
     let mut forged = create_entry([0, 1], 1, 1);
     forged.signers[1].signature = forged.signers[0].signature;
     for entry in [forged, create_entry([0, 0], 1, 1), create_entry([0, 1], 1, 2), create_entry([0, 1], 2, 1)]
     {
-        let error = verify_entry(&voter.committee, &entry).unwrap_err();
-        assert_eq!(voter.pool.verify_entry(&entry), Err(error));
+        let error = verify_entries(&voter.committee, &[entry]).unwrap_err();
+        assert_eq!(voter.pool.verify_entries(&[entry]), Err(error));
     }
 }

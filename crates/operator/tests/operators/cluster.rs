@@ -2,8 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
-use wildgate_beacon::{AttestationPool, get_due_time_ms, verify_entry};
+use wildgate_beacon::{AttestationPool, FAILED_CHECK_PAUSE, get_due_time_ms, verify_entries};
 use wildgate_node::BeaconFaults;
 use wildgate_operator::Operator;
 use wildgate_types::{
@@ -142,11 +143,13 @@ impl Cluster {
     /// The rounds for which `recipient` can build a valid entry from what it has received.
     pub fn list_entry_rounds(&self, recipient: Peer) -> Vec<u64> {
         let mut pool = AttestationPool::new(self.committee.clone());
-        let mut rounds = BTreeSet::new();
+        let (mut rounds, mut now) = (BTreeSet::new(), Duration::ZERO);
         for delivery in self.deliveries.iter().filter(|delivery| delivery.recipient == recipient) {
             pool.insert(delivery.attestation);
-            while let Some(entry) = pool.select_entry(u64::MAX, |round| rounds.contains(&round.0)) {
-                verify_entry(&self.committee, &entry).unwrap();
+            now += FAILED_CHECK_PAUSE;
+            pool.verify_rounds(now, &[delivery.attestation.round]);
+            if let Some(entry) = pool.build_entry(delivery.attestation.round) {
+                verify_entries(&self.committee, &[entry]).unwrap();
                 rounds.insert(entry.round.0);
             }
         }

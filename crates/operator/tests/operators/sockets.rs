@@ -118,7 +118,8 @@ async fn a_producer_obtains_an_entry_for_a_round_from_before_the_start() {
             TransportEvent::Message(_, Message::Attestation(attestation)) => pool.insert(attestation),
             _ => {}
         }
-        if let Some(entry) = pool.select_entry(get_unix_time_ms(), |_| false) {
+        pool.verify_rounds(Duration::ZERO, &[Round(9)]);
+        if let Some(entry) = pool.build_entry(Round(9)) {
             break entry;
         }
     };

@@ -1,8 +1,8 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, CommitProof, Epoch, Evidence, FormatVersion, NodeKeys, OperatorSignature, Parameters,
-    QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, TimeoutCertificate, VoteSigner,
-    WriterClock, generate_genesis,
+    AggregateSignature, BeaconEntry, CommitProof, Epoch, Evidence, FormatVersion, NodeKeys, OperatorIndex,
+    OperatorSignature, Parameters, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet,
+    TimeoutCertificate, VoteSigner, WriterClock, generate_genesis,
 };
 
 use super::*;
@@ -43,6 +43,7 @@ impl Fixture {
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: Digest::default(),
             block_interval: INTERVAL,
+            covering_clocks: Vec::new(),
         };
         let mut producer = Producer::new(config, Follower::new(committee.clone()), now);
         let mut queue = WriteQueue::new(producer.follower.get_chain(), now.unix_ms);

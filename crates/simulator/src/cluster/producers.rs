@@ -89,6 +89,7 @@ impl Cluster {
             signer: HeaderSigner { sign_hash: Box::new(sign_header), tag_keys },
             nonce: ByteArray(self.generator.random()),
             block_interval: self.config.tuning.block_interval,
+            covering_clocks: Vec::new(),
         };
         let follower = Follower::new(self.committee.clone());
         let queue = WriteQueue::new(follower.get_chain(), now.unix_ms);
