@@ -1,8 +1,8 @@
-//! Gets the records of committed batches: from a cache, from the local log, or from the validators' shards.
+//! Gets the records of committed batches: from the local log, or from the validators' shards.
 //!
 //! A fetched payload is verified once, before it is stored; a stored one is only decompressed.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -19,14 +19,8 @@ use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, History, LogRe
 use crate::identity::list_draw_rounds;
 use crate::local_log::{LocalLog, build_data_record};
 
-/// A reader asks for a batch once per page, and all followers of the log ask for the newest ones.
-const MAX_CACHED_BYTES: usize = 8 << 20;
-const MAX_CACHED_BATCH_COUNT: usize = 64;
 /// A reader that has met a missing payload is expected to read on for this long.
 const READER_LIFETIME: Duration = Duration::from_secs(10);
-
-/// A height, and a batch's index in its block.
-type PayloadKey = (Height, usize);
 
 pub(crate) struct PayloadStore {
     committee: Arc<Committee>,
@@ -34,8 +28,6 @@ pub(crate) struct PayloadStore {
     log: Arc<LocalLog>,
     /// The groups of blocks that are decoded at once.
     pub thread_count: usize,
-    /// Oldest first.
-    cache: Mutex<VecDeque<(PayloadKey, Arc<DecodedBatch>)>>,
     /// Makes the readers of one missing block share a fetch.
     fetch_lock: tokio::sync::Mutex<()>,
     fetched_block_count: AtomicU64,
@@ -45,8 +37,8 @@ pub(crate) struct PayloadStore {
 
 impl PayloadStore {
     pub fn new(committee: Arc<Committee>, client: Client, log: Arc<LocalLog>, thread_count: usize) -> Self {
-        let (cache, fetch_lock, fetched_block_count, last_miss_time) = Default::default();
-        Self { committee, client, log, thread_count, cache, fetch_lock, fetched_block_count, last_miss_time }
+        let (fetch_lock, fetched_block_count, last_miss_time) = Default::default();
+        Self { committee, client, log, thread_count, fetch_lock, fetched_block_count, last_miss_time }
     }
 
     pub fn count_fetched_blocks(&self) -> u64 {
@@ -64,23 +56,11 @@ impl PayloadStore {
         batch_index: usize,
         header: &BatchHeader,
     ) -> anyhow::Result<Arc<DecodedBatch>> {
-        let key = (height, batch_index);
-        if let Some((_, batch)) = self.cache.lock().iter().rfind(|(cached_key, _)| *cached_key == key) {
-            return Ok(batch.clone());
-        }
         let payload = match self.log.read_payload(height, batch_index) {
             Some(payload) => payload,
             None => self.fetch_payload(height, batch_index).await?,
         };
-        let batch = Arc::new(DecodedBatch::from_verified_payload(header, &payload));
-        let mut cache = self.cache.lock();
-        while cache.len() >= MAX_CACHED_BATCH_COUNT
-            || cache.iter().map(|(_, cached)| cached.count_bytes()).sum::<usize>() > MAX_CACHED_BYTES
-        {
-            cache.pop_front();
-        }
-        cache.push_back((key, batch.clone()));
-        Ok(batch)
+        Ok(Arc::new(DecodedBatch::from_verified_payload(header, &payload)))
     }
 
     async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {

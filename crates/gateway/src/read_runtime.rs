@@ -10,6 +10,8 @@ use wildgate_node::{ThreadPriority, lower_thread_priority};
 use wildgate_server::ReadLimits;
 
 const MAX_RESPONSE_BYTES: usize = 192 << 20;
+/// About two seconds of the log at 20,000 records/s.
+const MAX_CACHED_BYTES: usize = 12 << 20;
 const MAX_THREAD_COUNT: usize = 8;
 /// A read may wait for the validators' shards, and must not block all others meanwhile.
 const MIN_CONCURRENCY: usize = 2;
@@ -27,5 +29,6 @@ pub(crate) fn start_read_runtime(core_count: usize) -> io::Result<ReadLimits> {
         runtime: Box::leak(Box::new(runtime)).handle().clone(),
         concurrency: MIN_CONCURRENCY.max(thread_count / 2),
         max_response_bytes: MAX_RESPONSE_BYTES,
+        max_cached_bytes: MAX_CACHED_BYTES,
     })
 }

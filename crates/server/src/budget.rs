@@ -42,9 +42,10 @@ impl ResponseBudget {
         Self { max_bytes, used_bytes: Arc::default() }
     }
 
-    pub fn get_page_limit(&self) -> usize {
+    /// For each of `page_count` pages that are written at once.
+    pub fn get_page_limit(&self, page_count: usize) -> usize {
         let free_bytes = (self.max_bytes / 2).saturating_sub(self.used_bytes.load(Ordering::Relaxed));
-        (free_bytes / PAGE_SHARE_DIVISOR).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES)
+        (free_bytes / page_count.max(PAGE_SHARE_DIVISOR)).clamp(MIN_PAGE_BYTES, MAX_PAGE_BYTES)
     }
 
     /// Admits a body of any size unless the budget is used up.
@@ -68,7 +69,7 @@ mod tests {
     #[test]
     fn unread_pages_shrink_later_ones_until_they_are_refused() {
         let budget = ResponseBudget::new(32 << 20);
-        let charge_page = || budget.charge_body(vec![0; budget.get_page_limit()]).ok();
+        let charge_page = || budget.charge_body(vec![0; budget.get_page_limit(1)]).ok();
         let pages: Vec<_> = std::iter::from_fn(charge_page).collect();
         assert!(pages.is_sorted_by(|earlier, later| earlier.len() >= later.len()));
         assert_eq!((pages[0].len(), pages[100].len()), (MAX_PAGE_BYTES, MIN_PAGE_BYTES));

@@ -2,12 +2,14 @@
 //! `docs/http-api.md` is the reference for users.
 
 mod app_reads;
+mod batch_cache;
 mod budget;
 mod drand;
 mod event_source;
 mod guard;
 mod index;
 mod listener;
+mod loaded_batch;
 mod metrics;
 mod openapi;
 mod query;
@@ -15,10 +17,14 @@ mod reader;
 mod readiness;
 mod routes;
 mod scan;
+mod scan_cursor;
 mod scheduler;
 mod server;
+mod shared_scan;
 mod signer_counts;
 mod source;
+#[cfg(test)]
+mod test_log;
 mod view_history;
 
 pub use app_reads::observe_app_reads;

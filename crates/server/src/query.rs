@@ -8,6 +8,9 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use wildgate_api::Problem;
 use wildgate_payload::LabelFilter;
+use wildgate_types::Position;
+
+use crate::scan::{Scan, ScanFormat};
 
 const DEFAULT_LIMIT: u64 = 1_000;
 /// Longer waits are shortened, so that a request does not outlive the proxies on its path.
@@ -56,6 +59,13 @@ impl QueryParameters {
             return Err(create_bad_request("limit is 0; expected at least 1"));
         }
         Ok((self.parse_from()?, limit.min(max_limit as u64) as usize))
+    }
+
+    /// The scan for a page of at most `max_limit` entries.
+    pub fn parse_page_scan(&self, format: &'static ScanFormat, max_limit: usize) -> Result<Scan, Problem> {
+        self.check_names(&["from", "limit", "key", "kind"])?;
+        let (from, limit) = self.parse_page(max_limit)?;
+        Ok(Scan { format, filter: self.parse_filter(), position: Position(from), limit })
     }
 
     pub fn parse_filter(&self) -> LabelFilter {

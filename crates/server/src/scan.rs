@@ -1,22 +1,19 @@
 //! Reads consecutive records or draws into pages, and into the chunks of a stream.
 
 use std::ops::Range;
-use std::pin::pin;
 
 use axum::body::Bytes;
-use futures::TryStreamExt;
 use wildgate_api::Problem;
 use wildgate_payload::LabelFilter;
 use wildgate_types::Position;
 
 use crate::ResponseEditor;
-use crate::reader::{EntryKind, LoadedBatch, ReadState};
+use crate::loaded_batch::{EntryKind, LoadedBatch};
+use crate::reader::ReadState;
 use crate::scheduler::ReadSize;
 
-/// Bounds the time for which one scan holds a permit of the scheduler.
-const MAX_STEP_BATCH_COUNT: usize = 256;
-/// A filtered scan may use one record of each batch, so decompression is nearly all of its time.
-const FILTERED_LOAD_COUNT: usize = 6;
+/// Bounds the time for which a scan holds entries back, or holds a permit of the scheduler.
+const MAX_OUTPUT_BATCH_COUNT: usize = 256;
 
 /// A matching record, with what is needed to render it.
 pub(crate) struct ScannedRecord<'a> {
@@ -27,103 +24,125 @@ pub(crate) struct ScannedRecord<'a> {
     pub index: usize,
 }
 
-#[derive(Clone)]
-pub(crate) struct Scan {
+/// What a route reads, and how it renders that.
+pub(crate) struct ScanFormat {
     pub kind: EntryKind,
-    pub filter: LabelFilter,
-    /// The first position that has not been examined.
-    pub position: Position,
-    /// The most entries of one step.
-    pub limit: usize,
+    /// A page is `{"NAME": [...]}`. A stream has no name.
+    pub page_name: Option<&'static str>,
+    /// An entry of a page ends with a comma.
     pub write_entry: fn(&mut Vec<u8>, ScannedRecord<'_>),
 }
 
+#[derive(Clone)]
+pub(crate) struct Scan {
+    pub format: &'static ScanFormat,
+    pub filter: LabelFilter,
+    /// The first position that has not been examined.
+    pub position: Position,
+    /// The most entries of one page or chunk.
+    pub limit: usize,
+}
+
+/// A page or chunk that is being written.
+#[derive(Default)]
+pub(crate) struct ScanOutput {
+    pub bytes: Vec<u8>,
+    entry_count: usize,
+    /// The batches that were examined since the first entry.
+    batch_count: usize,
+    served: Vec<Range<u64>>,
+}
+
+impl ScanOutput {
+    pub fn is_overdue(&self) -> bool {
+        self.batch_count >= MAX_OUTPUT_BATCH_COUNT
+    }
+}
+
+/// A page, or whole events of a stream.
+pub(crate) struct Chunk {
+    pub bytes: Bytes,
+    /// Where the scan continues.
+    pub next_position: Position,
+}
+
 impl Scan {
-    /// `{"NAME": [...]}`, which is empty only at the end of the log. `write_entry` must end with a comma.
-    pub async fn read_page(mut self, reader: &ReadState, name: &'static str) -> Result<Bytes, Problem> {
-        let end_position = Position(reader.index.get_record_count());
-        loop {
-            let step_reader = reader.clone();
-            let size = self.estimate_size(reader);
-            let step = async move {
-                let mut body = format!("{{\"{name}\":[").into_bytes();
-                let entry_count = self.write_entries(&step_reader, &mut body).await?;
-                if entry_count == 0 && self.position < end_position {
-                    return Ok::<_, Problem>((self, None));
-                }
-                self.close_page(&mut body);
-                Ok((self, Some(step_reader.budget.charge_body(body)?)))
-            };
-            match reader.scheduler.run_read(size, step).await? {
-                (_, Some(page)) => return Ok(page),
-                (scan, None) => self = scan,
-            }
-        }
-    }
-
-    fn close_page(&self, body: &mut Vec<u8>) {
-        body.pop_if(|last| *last == b',');
-        body.push(b']');
-        if !self.filter.is_empty() {
-            body.extend_from_slice(format!(",\"next_position\":{}", self.position).as_bytes());
-        }
-        body.push(b'}');
-    }
-
-    /// The entries of one step; empty if none matched. The position advances only on success.
-    pub async fn read_chunk(&mut self, reader: &ReadState) -> Result<Bytes, Problem> {
-        let (mut scan, step_reader) = (self.clone(), reader.clone());
-        let step = async move {
-            let mut chunk = Vec::new();
-            scan.write_entries(&step_reader, &mut chunk).await?;
-            Ok::<_, Problem>((scan.position, step_reader.budget.charge_body(chunk)?))
-        };
-        let (position, chunk) = reader.scheduler.run_read(self.estimate_size(reader), step).await?;
-        self.position = position;
-        Ok(chunk)
-    }
-
-    fn estimate_size(&self, reader: &ReadState) -> ReadSize {
-        let remaining_count = reader.index.get_record_count().saturating_sub(self.position.0);
-        let is_dense = self.kind == EntryKind::Record && self.filter.is_empty();
-        ReadSize::from_entry_count(if is_dense {
-            remaining_count.min(self.limit as u64)
-        } else {
-            remaining_count
-        })
-    }
-
-    /// One step of the scan. Returns the number of entries that it appended to `output`.
-    async fn write_entries(&mut self, reader: &ReadState, output: &mut Vec<u8>) -> Result<usize, Problem> {
-        let (editor, max_bytes) = (reader.source.get_editor(), reader.budget.get_page_limit());
-        let (mut entry_count, mut served) = (0, Vec::new());
-        let end_position = Position(reader.index.get_record_count());
-        let load_count = if self.filter.is_empty() { 1 } else { FILTERED_LOAD_COUNT.min(self.limit) };
-        let mut batches = pin!(reader.stream_batches(self.position, self.kind, &self.filter, load_count));
-        'batches: for _ in 0..MAX_STEP_BATCH_COUNT {
-            let Some(batch) = batches.try_next().await? else {
+    /// Reads one page or chunk by itself. Without a filter, each batch that it loads gives it entries.
+    pub async fn read_unfiltered(mut self, reader: ReadState) -> Result<Chunk, Problem> {
+        let (mut output, max_bytes) = (ScanOutput::default(), reader.budget.get_page_limit(1));
+        let (editor, end_position) = (reader.source.get_editor(), reader.get_end_position());
+        while !output.is_overdue() {
+            let Some(slot) = reader.locate_batch(self.position, self.format.kind).await? else {
                 self.position = self.position.max(end_position);
                 break;
             };
-            for index in batch.list_matches(self.position, self.kind, &self.filter) {
-                (self.write_entry)(
-                    output,
-                    ScannedRecord { reader, editor: editor.as_deref(), batch: &batch, index },
-                );
-                entry_count += 1;
-                append_position(&mut served, batch.get_position(index));
-                if entry_count == self.limit || output.len() >= max_bytes {
-                    self.position = batch.get_position(index + 1);
-                    break 'batches;
-                }
+            let batch = reader.cache.load_batch(&slot).await?;
+            if self.append_matches(&reader, editor.as_deref(), &batch, &mut output, max_bytes) {
+                break;
             }
-            self.position = batch.get_end_position();
+        }
+        self.finish_output(&reader, output)
+    }
+
+    pub fn estimate_unfiltered_size(&self, reader: &ReadState) -> ReadSize {
+        let remaining_count = reader.get_end_position().0.saturating_sub(self.position.0);
+        ReadSize::from_entry_count(match self.format.kind {
+            EntryKind::Record => remaining_count.min(self.limit as u64),
+            EntryKind::Draw => remaining_count,
+        })
+    }
+
+    /// Advances through `batch`. Returns true if it stopped because `output` reached `self.limit` or `max_bytes`.
+    pub fn append_matches(
+        &mut self,
+        reader: &ReadState,
+        editor: Option<&dyn ResponseEditor>,
+        batch: &LoadedBatch,
+        output: &mut ScanOutput,
+        max_bytes: usize,
+    ) -> bool {
+        for index in batch.list_matches(self.position, self.format.kind, &self.filter) {
+            if output.entry_count == 0 {
+                self.open_page(&mut output.bytes);
+            }
+            (self.format.write_entry)(&mut output.bytes, ScannedRecord { reader, editor, batch, index });
+            output.entry_count += 1;
+            append_position(&mut output.served, batch.get_position(index));
+            if output.entry_count == self.limit || output.bytes.len() >= max_bytes {
+                self.position = batch.get_position(index + 1);
+                return true;
+            }
+        }
+        self.position = batch.get_end_position();
+        output.batch_count += usize::from(output.entry_count > 0);
+        false
+    }
+
+    fn open_page(&self, bytes: &mut Vec<u8>) {
+        if let Some(name) = self.format.page_name {
+            bytes.extend_from_slice(format!("{{\"{name}\":[").as_bytes());
+        }
+    }
+
+    /// The result counts against the response budget.
+    pub fn finish_output(&self, reader: &ReadState, output: ScanOutput) -> Result<Chunk, Problem> {
+        let ScanOutput { mut bytes, entry_count, served, .. } = output;
+        if self.format.page_name.is_some() {
+            if entry_count == 0 {
+                self.open_page(&mut bytes);
+            }
+            bytes.pop_if(|last| *last == b',');
+            bytes.push(b']');
+            if !self.filter.is_empty() {
+                bytes.extend_from_slice(format!(",\"next_position\":{}", self.position).as_bytes());
+            }
+            bytes.push(b'}');
         }
         reader.source.observe_served(&served);
-        if self.kind == EntryKind::Draw {
+        if self.format.kind == EntryKind::Draw {
             reader.source.observe_served_draws(&served);
         }
-        Ok(entry_count)
+        Ok(Chunk { bytes: reader.budget.charge_body(bytes)?, next_position: self.position })
     }
 }
 

@@ -13,10 +13,12 @@ const MAX_SMALL_ENTRY_COUNT: u64 = 256;
 pub struct ReadLimits {
     /// Runs every read of the log.
     pub runtime: Handle,
-    /// The reads of each size that run at once. Each holds one page, and one batch or with a filter a few.
+    /// The unfiltered reads of each size that run at once. Each holds one page and one batch.
     pub concurrency: usize,
     /// The total of the responses that clients have not read yet.
     pub max_response_bytes: usize,
+    /// The total of the decompressed batches that are kept. Those in use and the latest one may exceed it.
+    pub max_cached_bytes: usize,
 }
 
 /// Each size has its own first-in, first-out queue, so that scans do not delay lookups and followers.
@@ -41,6 +43,10 @@ pub(crate) struct ReadScheduler {
 impl ReadScheduler {
     pub fn new(runtime: Handle, concurrency: usize) -> Self {
         Self { runtime, permits: std::array::from_fn(|_| Arc::new(Semaphore::new(concurrency))) }
+    }
+
+    pub fn get_runtime(&self) -> &Handle {
+        &self.runtime
     }
 
     /// Dropping the result cancels `read`.

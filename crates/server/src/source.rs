@@ -15,8 +15,7 @@ use crate::LatencyHistogram;
 pub trait LogSource: History + Send + Sync + 'static {
     /// The records of the batch with `header`, which is at `batch_index` in the block at `height`.
     ///
-    /// A reader asks for the same batch once per page, so implementations cache recent batches. It is
-    /// called on the runtime of the `ReadLimits`.
+    /// It is called on the runtime of the `ReadLimits`, behind a cache.
     fn load_batch<'a>(
         &'a self,
         height: Height,

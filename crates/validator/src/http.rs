@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::extract::{Query, Request, State};
 use axum::http::Uri;
@@ -11,7 +10,6 @@ use axum::middleware::map_request_with_state;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
@@ -31,17 +29,13 @@ use crate::requests::DriverRequest;
 /// Each read holds a whole batch in memory, and may send requests to a quarter of the validators.
 const MAX_CONCURRENT_READ_COUNT: usize = 2;
 const MAX_RESPONSE_BYTES: usize = 32 << 20;
-/// Long enough for a reader to request its next page.
-const CACHE_LIFETIME: Duration = Duration::from_secs(3);
 
 /// A height, and a batch's index in its block.
 type BatchKey = (Height, usize);
-type CacheEntry = (BatchKey, Arc<DecodedBatch>);
 
-/// Reads records from a gateway's copy or else from the peers' shards, and caches only the latest batch.
+/// Reads records from a gateway's copy or else from the peers' shards.
 struct ShardSource {
     validator: Arc<Validator>,
-    cache: Arc<Mutex<Option<CacheEntry>>>,
 }
 
 #[derive(Serialize)]
@@ -56,11 +50,12 @@ pub(crate) async fn serve_routes(
     access: HttpAccess,
     recorder: AppRecorder,
 ) -> std::io::Result<()> {
-    let source = ShardSource { validator: validator.clone(), cache: Arc::default() };
+    let source = ShardSource { validator: validator.clone() };
     let limits = ReadLimits {
         runtime: Handle::current(),
         concurrency: MAX_CONCURRENT_READ_COUNT,
         max_response_bytes: MAX_RESPONSE_BYTES,
+        max_cached_bytes: 0,
     };
     let read_router = build_read_router(validator.chain_index.clone(), Arc::new(source), limits)
         .layer(map_request_with_state(validator.clone(), verify_chain));
@@ -101,23 +96,6 @@ async fn list_misconduct(State(validator): State<Arc<Validator>>) -> Json<Miscon
 }
 
 impl ShardSource {
-    fn get_cached_batch(&self, key: BatchKey) -> Option<Arc<DecodedBatch>> {
-        self.cache
-            .lock()
-            .as_ref()
-            .filter(|(cached_key, _)| *cached_key == key)
-            .map(|(_, batch)| batch.clone())
-    }
-
-    fn cache_batch(&self, key: BatchKey, batch: Arc<DecodedBatch>) {
-        let cache = self.cache.clone();
-        *cache.lock() = Some((key, batch));
-        tokio::spawn(async move {
-            tokio::time::sleep(CACHE_LIFETIME).await;
-            cache.lock().take_if(|(cached_key, _)| *cached_key == key);
-        });
-    }
-
     async fn fetch_copy(
         &self,
         (height, batch_index): BatchKey,
@@ -165,15 +143,10 @@ impl LogSource for ShardSource {
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>> {
         Box::pin(async move {
             let key = (height, batch_index);
-            if let Some(batch) = self.get_cached_batch(key) {
-                return Ok(batch);
-            }
-            let batch = Arc::new(match self.fetch_copy(key, header).await {
+            Ok(Arc::new(match self.fetch_copy(key, header).await {
                 Some(batch) => batch,
                 None => self.fetch_shards(key, header.clone()).await?,
-            });
-            self.cache_batch(key, batch.clone());
-            Ok(batch)
+            }))
         })
     }
 

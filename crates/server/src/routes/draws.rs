@@ -7,12 +7,16 @@ use wildgate_api::schema::{FilterParameters, PageParameters, ProblemResponse};
 use wildgate_api::{Draw, DrawPage, DrawStatus, Problem};
 use wildgate_types::{Height, Position};
 
+use crate::loaded_batch::{EntryKind, LoadedBatch};
 use crate::query::{QueryParameters, parse_integer};
-use crate::reader::{EntryKind, LoadedBatch, ReadState, build_json_response};
-use crate::scan::{Scan, ScannedRecord};
+use crate::reader::ReadState;
+use crate::scan::{ScanFormat, ScannedRecord};
+use crate::scan_cursor::ScanCursor;
 use crate::scheduler::ReadSize;
 
 const MAX_PAGE_DRAW_COUNT: usize = 5_000;
+const PAGE_FORMAT: ScanFormat =
+    ScanFormat { kind: EntryKind::Draw, page_name: Some("draws"), write_entry: write_page_entry };
 
 /// The draw of the record at `index`, if it has one.
 pub(super) fn resolve_draw(reader: &ReadState, batch: &LoadedBatch, index: usize) -> Option<Draw> {
@@ -75,17 +79,7 @@ pub(super) async fn list_draws(
     State(reader): State<ReadState>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
-    query.check_names(&["from", "limit", "key", "kind"])?;
-    let ((from, limit), filter) = (query.parse_page(MAX_PAGE_DRAW_COUNT)?, query.parse_filter());
-    reader.check_readable()?;
-    let scan = Scan {
-        kind: EntryKind::Draw,
-        filter,
-        position: Position(from),
-        limit,
-        write_entry: write_page_entry,
-    };
-    scan.read_page(&reader, "draws").await.map(build_json_response)
+    ScanCursor::new(reader, query.parse_page_scan(&PAGE_FORMAT, MAX_PAGE_DRAW_COUNT)?).read_page().await
 }
 
 fn write_page_entry(output: &mut Vec<u8>, entry: ScannedRecord<'_>) {

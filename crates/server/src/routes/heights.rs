@@ -31,7 +31,7 @@ pub(super) async fn list_heights(
     let height_count = (reader.index.get_committed_height().0 + 1).saturating_sub(from).min(limit as u64);
     let read = move |reader: ReadState| async move {
         let (editor, mut heights) = (reader.source.get_editor(), Vec::new());
-        for height in (from..from + height_count).take(reader.budget.get_page_limit() / SUMMARY_BYTES) {
+        for height in (from..from + height_count).take(reader.budget.get_page_limit(1) / SUMMARY_BYTES) {
             tokio::task::coop::consume_budget().await;
             let mut summary = summarize_height(&reader, Height(height))?;
             editor.iter().for_each(|editor| editor.edit_height(&mut summary));

@@ -10,8 +10,9 @@ use wildgate_types::{Position, encode_value};
 
 use super::draws::resolve_draw;
 use crate::RoundSource;
+use crate::loaded_batch::LoadedBatch;
 use crate::query::parse_integer;
-use crate::reader::{LoadedBatch, ReadState, create_unreadable};
+use crate::reader::{ReadState, create_unreadable};
 use crate::scheduler::ReadSize;
 
 /// Reads a proof of one record, and of its outcome if it is a ready draw. It verifies offline against `GET /v1/genesis`.
@@ -72,84 +73,14 @@ fn build_draw_proof(reader: &ReadState, batch: &LoadedBatch, index: usize) -> Op
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
-    use std::sync::Arc;
-    use std::thread::{self, ThreadId};
-
-    use futures::FutureExt;
-    use futures::future::BoxFuture;
-    use wildgate_payload::{DecodedBatch, Record, Request, seal_batch};
-    use wildgate_types::{
-        BatchHeader, Blob, Block, CommitProof, Committee, Height, History, Parameters, ProducerId,
-        QuorumCertificate, SignedBatchHeader, generate_genesis,
-    };
-
     use super::*;
-    use crate::{ChainIndex, LogSource, ReadLimits};
-
-    /// One unsigned block with one record.
-    struct TestSource {
-        block: Block,
-        payload: Blob,
-        runtime_thread: ThreadId,
-    }
-
-    impl History for TestSource {
-        fn get_latest_proof(&self) -> Option<CommitProof> {
-            assert_ne!(thread::current().id(), self.runtime_thread);
-            let mut child = self.block.clone();
-            child.parent_certificate.vote = self.block.build_vote_data();
-            Some(CommitProof { certificate: child.parent_certificate.clone(), child })
-        }
-
-        fn read_block(&self, _: Height) -> Option<Block> {
-            Some(self.block.clone())
-        }
-    }
-
-    impl LogSource for TestSource {
-        fn load_batch<'a>(
-            &'a self,
-            _: Height,
-            _: usize,
-            header: &'a BatchHeader,
-        ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>> {
-            std::future::ready(Ok(Arc::new(DecodedBatch::from_verified_payload(header, &self.payload))))
-                .boxed()
-        }
-
-        fn list_counters(&self) -> BTreeMap<String, u64> {
-            BTreeMap::new()
-        }
-    }
+    use crate::test_log::TestLog;
 
     #[tokio::test]
     async fn proof_is_built_off_the_runtime_thread() {
         const RECORD: &str = r#"{"kind":"bet","data":1}"#;
-        let committee =
-            Committee::new(generate_genesis(1, Default::default(), Parameters::new(4, 0), 4, 1)).unwrap();
-        let records = vec![Record::parse_json(RECORD.as_bytes()).unwrap()];
-        let sealed = seal_batch(&committee, &[Request { idempotency_key: None, records }]).unwrap();
-        let header = sealed.build_header(ProducerId(0), Default::default(), Default::default());
-        let block = Block {
-            rank: Default::default(),
-            proposer: Default::default(),
-            proposer_time_ms: 0,
-            first_position: Position(0),
-            parent_certificate: QuorumCertificate::create_genesis(&committee).into_inner(),
-            beacon_entries: Vec::new(),
-            batches: vec![SignedBatchHeader { header, signature: Default::default() }],
-        };
-        let index = Arc::new(ChainIndex::new(Arc::new(committee)));
-        index.append_block(&block);
-        index.set_pending(None);
-        let source = TestSource { block, payload: sealed.payload, runtime_thread: thread::current().id() };
-        let limits = ReadLimits {
-            runtime: tokio::runtime::Handle::current(),
-            concurrency: 1,
-            max_response_bytes: 1 << 20,
-        };
-        let reader = ReadState::new(index, Arc::new(source), limits);
+        let (log, reader) = TestLog::create_reader();
+        log.append_batch([RECORD.to_owned()]);
         let response = get_proof(State(reader), Path("0".to_owned())).await.unwrap();
         let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.unwrap();
         assert_eq!(serde_json::from_slice::<RecordProof>(&body).unwrap().record, RECORD);

@@ -8,18 +8,28 @@ use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::HeaderMap;
 use axum::response::{IntoResponse, Response};
-use tokio::time::Instant;
+use futures::{StreamExt, stream};
 use wildgate_api::Problem;
 use wildgate_api::schema::{FilterParameters, PageParameters, RecordPageSchema};
 use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
 use crate::event_source::EVENT_STREAM_HEADERS;
+use crate::loaded_batch::EntryKind;
 use crate::query::{QueryParameters, parse_integer};
-use crate::reader::{EntryKind, ReadState, build_json_response};
-use crate::scan::{Scan, ScannedRecord};
+use crate::reader::ReadState;
+use crate::scan::{Scan, ScanFormat, ScannedRecord};
+use crate::scan_cursor::ScanCursor;
 
 const KEEP_ALIVE_PERIOD: Duration = Duration::from_secs(15);
+const KEEP_ALIVE_COMMENT: Bytes = Bytes::from_static(b": keep-alive\n\n");
+const PAGE_FORMAT: ScanFormat =
+    ScanFormat { kind: EntryKind::Record, page_name: Some("records"), write_entry: write_page_entry };
+const STREAM_FORMAT: ScanFormat = ScanFormat {
+    kind: EntryKind::Record,
+    page_name: None,
+    write_entry: |output, entry| write_record(output, entry, write_event),
+};
 
 fn write_record(
     output: &mut Vec<u8>,
@@ -61,17 +71,7 @@ pub(super) async fn list_records(
     State(reader): State<ReadState>,
     query: QueryParameters,
 ) -> Result<Response, Problem> {
-    query.check_names(&["from", "limit", "key", "kind"])?;
-    let ((from, limit), filter) = (query.parse_page(usize::MAX)?, query.parse_filter());
-    reader.check_readable()?;
-    let scan = Scan {
-        kind: EntryKind::Record,
-        filter,
-        position: Position(from),
-        limit,
-        write_entry: write_page_entry,
-    };
-    scan.read_page(&reader, "records").await.map(build_json_response)
+    ScanCursor::new(reader, query.parse_page_scan(&PAGE_FORMAT, usize::MAX)?).read_page().await
 }
 
 /// Follows the log as server-sent events.
@@ -96,38 +96,20 @@ pub(super) async fn stream_records(
             Position(parse_integer("Last-Event-ID", &String::from_utf8_lossy(value.as_bytes()))?).get_next();
     }
     reader.check_readable()?;
-    let scan = Scan {
-        kind: EntryKind::Record,
-        filter: query.parse_filter(),
-        position,
-        limit: usize::MAX,
-        write_entry: |output, entry| write_record(output, entry, write_event),
-    };
-    // The connection pulls each chunk from the log, so a slow reader has no queue and delays nobody.
-    let chunks = futures::stream::unfold((reader, scan), |(reader, mut scan)| async move {
-        let chunk = wait_for_chunk(&reader, &mut scan).await;
-        chunk
-            .inspect_err(
-                |problem| tracing::debug!(position = %scan.position, %problem, "a record stream ends"),
-            )
-            .ok()
-            .map(|chunk| (Ok::<_, Infallible>(chunk), (reader, scan)))
+    let scan = Scan { format: &STREAM_FORMAT, filter: query.parse_filter(), position, limit: usize::MAX };
+    // The connection pulls each chunk, so a slow reader has no growing queue and delays nobody.
+    let events = stream::unfold(ScanCursor::new(reader, scan), async |mut cursor| {
+        // An error ends the stream, and the client then resumes with `Last-Event-ID`.
+        let chunk = cursor.wait_for_events().await;
+        Some((chunk.inspect_err(|problem| tracing::debug!(%problem, "a record stream ends")).ok()?, cursor))
+    });
+    let chunks = stream::unfold(events.boxed(), async |mut events| {
+        let chunk = tokio::time::timeout(KEEP_ALIVE_PERIOD, events.next())
+            .await
+            .unwrap_or(Some(KEEP_ALIVE_COMMENT))?;
+        Some((Ok::<_, Infallible>(chunk), events))
     });
     Ok((EVENT_STREAM_HEADERS, Body::from_stream(chunks)).into_response())
-}
-
-/// An error ends the stream, and the client then resumes with `Last-Event-ID`.
-async fn wait_for_chunk(reader: &ReadState, scan: &mut Scan) -> Result<Bytes, Problem> {
-    let deadline = Instant::now() + KEEP_ALIVE_PERIOD;
-    while let Some(timeout) = deadline.checked_duration_since(Instant::now())
-        && reader.index.wait_until(|| reader.index.get_record_count() > scan.position.0, timeout).await
-    {
-        let chunk = scan.read_chunk(reader).await?;
-        if !chunk.is_empty() {
-            return Ok(chunk);
-        }
-    }
-    Ok(Bytes::from_static(b": keep-alive\n\n"))
 }
 
 #[cfg(test)]

@@ -1,0 +1,138 @@
+//! Shares the decompressed batches among a node's readers.
+//!
+//! Concurrent readers of a batch wait for one load, and a reader of a cached position reads no block.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+use wildgate_api::Problem;
+use wildgate_types::{BatchHeader, Height, Position};
+
+use crate::LogSource;
+use crate::loaded_batch::LoadedBatch;
+
+/// Bounds the cache for tiny batches, and the time of an eviction.
+const MAX_CACHED_BATCH_COUNT: usize = 128;
+/// Long enough for a reader to request its next page.
+const CACHE_LIFETIME: Duration = Duration::from_secs(3);
+
+pub(crate) struct BatchLocation {
+    pub height: Height,
+    /// In its block.
+    pub batch_index: usize,
+    pub header: BatchHeader,
+    /// Not empty.
+    pub positions: Range<Position>,
+}
+
+/// A batch that is loaded at most once. It stays in the cache while a reader holds the slot.
+pub(crate) struct BatchSlot {
+    pub location: BatchLocation,
+    batch: OnceCell<Arc<LoadedBatch>>,
+}
+
+struct CacheEntry {
+    slot: Arc<BatchSlot>,
+    use_time: Instant,
+}
+
+impl CacheEntry {
+    fn is_held(&self) -> bool {
+        Arc::strong_count(&self.slot) > 1
+    }
+
+    fn count_bytes(&self) -> usize {
+        self.slot.batch.get().map_or(0, |batch| batch.count_bytes())
+    }
+}
+
+#[derive(Default)]
+struct CacheState {
+    /// By the batch's first position.
+    entries: BTreeMap<Position, CacheEntry>,
+    has_expiry_task: bool,
+}
+
+pub(crate) struct BatchCache {
+    source: Arc<dyn LogSource>,
+    max_bytes: usize,
+    state: Arc<Mutex<CacheState>>,
+}
+
+impl BatchCache {
+    pub fn new(source: Arc<dyn LogSource>, max_bytes: usize) -> Self {
+        Self { source, max_bytes, state: Arc::default() }
+    }
+
+    /// The slot of the batch that contains `position`, if it is cached.
+    pub fn find_slot(&self, position: Position) -> Option<Arc<BatchSlot>> {
+        let mut state = self.state.lock();
+        let (_, entry) = state.entries.range_mut(..=position).next_back()?;
+        (position < entry.slot.location.positions.end).then(|| {
+            entry.use_time = Instant::now();
+            entry.slot.clone()
+        })
+    }
+
+    pub fn insert_slot(&self, location: BatchLocation) -> Arc<BatchSlot> {
+        let mut state = self.state.lock();
+        if !std::mem::replace(&mut state.has_expiry_task, true) {
+            tokio::spawn(expire_entries(self.state.clone()));
+        }
+        let entry = state.entries.entry(location.positions.start).or_insert_with(|| CacheEntry {
+            slot: Arc::new(BatchSlot { location, batch: OnceCell::new() }),
+            use_time: Instant::now(),
+        });
+        let slot = entry.slot.clone();
+        while state.entries.len() > MAX_CACHED_BATCH_COUNT && state.evict_oldest().is_some() {}
+        slot
+    }
+
+    pub async fn load_batch(&self, slot: &BatchSlot) -> Result<Arc<LoadedBatch>, Problem> {
+        let mut is_new = false;
+        let decode_batch = async || {
+            let BatchLocation { height, batch_index, header, positions } = &slot.location;
+            let records = self.source.load_batch(*height, *batch_index, header).await?;
+            is_new = true;
+            Ok::<_, Problem>(Arc::new(LoadedBatch::new(*height, positions.start, records)))
+        };
+        let batch = slot.batch.get_or_try_init(decode_batch).await?.clone();
+        if is_new {
+            let mut state = self.state.lock();
+            let mut cached_bytes: usize = state.entries.values().map(CacheEntry::count_bytes).sum();
+            while cached_bytes > self.max_bytes
+                && let Some(evicted) = state.evict_oldest()
+            {
+                cached_bytes = cached_bytes.saturating_sub(evicted.count_bytes());
+            }
+        }
+        Ok(batch)
+    }
+}
+
+impl CacheState {
+    /// Removes the least recently used entry that no reader holds.
+    fn evict_oldest(&mut self) -> Option<CacheEntry> {
+        let unheld = self.entries.iter().filter(|(_, entry)| !entry.is_held());
+        let position = *unheld.min_by_key(|(_, entry)| entry.use_time)?.0;
+        self.entries.remove(&position)
+    }
+}
+
+/// Returns once the cache is empty, so that a node without readers has no timer.
+async fn expire_entries(state: Arc<Mutex<CacheState>>) {
+    loop {
+        tokio::time::sleep(CACHE_LIFETIME).await;
+        let mut state = state.lock();
+        state.entries.retain(|_, entry| entry.is_held() || entry.use_time.elapsed() < CACHE_LIFETIME);
+        if state.entries.is_empty() {
+            state.has_expiry_task = false;
+            return;
+        }
+    }
+}
