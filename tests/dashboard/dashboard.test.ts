@@ -6,7 +6,7 @@ import { createServer } from "node:http";
 import type { AddressInfo } from "node:net";
 import { after, test } from "node:test";
 
-import { Network } from "wildgate";
+import { type Fault, Network } from "wildgate";
 
 import {
   assertLayoutFits,
@@ -149,6 +149,65 @@ test("a double click injects one fault and heals one fault", async () => {
   await waitUntilIdle();
   assert.match((await rows.allInnerTexts()).join(), /^beacon_delay \(11ms\)[^]*until healed\s*Heal$/);
   await healFault("beacon_delay");
+});
+
+test("a fault that ends or starts under the pointer moves no other row", async () => {
+  const startDelay = (delay: string) => network.startFault({ type: "beacon_delay", operators: [0], delay });
+  const [olderId, newerId] = [await startDelay("21ms"), await startDelay("22ms")];
+  const row = faultRows.filter({ hasText: "(22ms)" });
+  await page.mouse.move(0, 0);
+  await faultRows.first().filter({ hasText: "(22ms)" }).waitFor();
+  await row.getByRole("button").hover();
+  await network.endFault(newerId);
+  const newestId = await startDelay("23ms");
+  await faultRows.filter({ hasText: "(23ms)" }).waitFor();
+  assert.match(await page.locator("#fault-list tr:hover").innerText(), /\(22ms\)[^]*ended/);
+  await page.mouse.down();
+  await page.mouse.up();
+  await page.mouse.move(0, 0);
+  await row.waitFor({ state: "detached" });
+  const delays = (await network.listFaults()).filter(({ fault }) => fault.type === "beacon_delay");
+  assert.deepEqual(
+    delays.map(({ id }) => id),
+    [olderId, newestId],
+  );
+  for (const { id } of delays) await network.endFault(id);
+});
+
+test("a fault's row shows every field that changes its effect", async () => {
+  const validators = [hostileIndex];
+  for (const [fault, text] of [
+    [{ type: "delay", validators, delay: "0s", jitter: "5ms" }, "delay (jitter 5ms)"],
+    [{ type: "beacon_delay", operators: [0], delay: "2ms", jitter: "5ms" }, "beacon_delay (2ms, jitter 5ms)"],
+    [{ type: "partition", validators, one_way: true }, "partition (one_way)"],
+    [{ type: "hostile", validators, behaviors: ["censor"], censored_key: "t/1" }, 'censored_key "t/1"'],
+    [{ type: "beacon_drift", operators: [0], drift_ms_per_s: 2 }, "beacon_drift (drift 2 ms/s)"],
+    [{ type: "beacon_stall", operators: [0], release_backlog: false }, "beacon_stall (no backlog)"],
+    [{ type: "beacon_equivocation", operators: [0], colluding: true }, "beacon_equivocation (colluding)"],
+  ] satisfies [Fault, string][])
+    await network.runWithFault(fault, () => faultRows.filter({ hasText: text }).waitFor());
+});
+
+test("the form's errors name no Rust type", async () => {
+  for (const [type, name, value, expected] of [
+    ["refuse_write", "status", "-1", "an integer from 0 to 65535"],
+    ["refuse_write", "probability", "half", "a number"],
+    ["refuse_write", "count", "1.5", "an integer of at least 0"],
+    ["pause", "validators", "70000", "an integer from 0 to 65535"],
+  ] as const) {
+    await injectFault(type, { [name]: value });
+    assert.match(await page.getByRole("alert").innerText(), new RegExp(`^${name}.*expected ${expected}$`));
+  }
+});
+
+test("the status stays in view at the end of the page", async () => {
+  await page.setViewportSize({ width: 1280, height: 720 });
+  await page.evaluate(() => scrollTo(0, document.body.scrollHeight));
+  const isOnTop = await page.locator("#health").evaluate((status) => {
+    const { x, y, height } = status.getBoundingClientRect();
+    return scrollY > 0 && document.elementFromPoint(x + height, y + height / 2) === status;
+  });
+  assert(isOnTop);
 });
 
 test("the form takes every spelling of a selector, and a refusal is a sentence", async () => {

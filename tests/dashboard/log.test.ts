@@ -99,7 +99,7 @@ test("records are paged by position, and found by key and kind", async () => {
   await clickButton(page, "Previous");
   await waitForRow("first", '"bet-0"');
 
-  await submitSearch({ key: "table/ü&1" });
+  await submitSearch({ from: "0", key: "table/ü&1" });
   await waitForRow("last", '"bet-1800"');
   await clickButton(page, "Next");
   await waitForRow("last", '"bet-2400"');
@@ -108,6 +108,59 @@ test("records are paged by position, and found by key and kind", async () => {
   await waitForRow("first", '"bet-2400"');
   await submitSearch({ key: "table/3" });
   await page.getByText("No matching records").waitFor();
+});
+
+test("a search after paging covers the whole log, and starts at the newest match", async () => {
+  const createBet = (_: unknown, index: number) => ({
+    kind: "bet",
+    key: `seat/${index % 4}`,
+    data: `n${index}`,
+  });
+  await client.submitRecords(Array.from({ length: 400 }, createBet));
+  await client.submitRecords(Array.from({ length: 300 }, () => ({ kind: "bet", data: "later" })));
+  for (const [tab, text] of [
+    ["Records", "later"],
+    ["Heights", "…"],
+  ] as const) {
+    await clickButton(page, tab);
+    await waitForRow("last", text);
+    await clickButton(page, "Previous");
+    await clickButton(page, "Next");
+    await page.locator("#log-key").fill("seat/1");
+    await clickButton(page, "Find");
+    await waitForRow("last", '"n397"');
+    await waitForRow("first", '"n361"');
+  }
+  await clickButton(page, "Previous");
+  await waitForRow("first", '"n321"');
+  await clickButton(page, "Next");
+  await waitForRow("first", '"n361"');
+  await clickButton(page, "Find");
+  await client.submitRecords([{ kind: "bet", key: "seat/1", data: "newest" }]);
+  await waitForRow("last", '"newest"');
+  await waitForRow("first", '"n365"');
+});
+
+test("an open dialog follows its draw, and a gateway's error is a sentence", async () => {
+  const position = await network.runWithFault({ type: "beacon_stall", operators: [0, 1, 2] }, async () => {
+    const position = await client.submitDraw({ kind: "roll", data: {} }, "stalled", {
+      type: "shuffle",
+      size: 6,
+      count: 1,
+    });
+    await clickButton(page, "Draws");
+    await clickButton(page, `Show draw ${position}`);
+    await page.locator("#details").getByRole("button", { name: "Show round" }).click();
+    assert.match((await readDetail("Not available")) ?? "", /^[^{}"]*round[^{}"]*$/);
+    await clickButton(page, "Close");
+    await clickButton(page, `Show draw ${position}`);
+    assert.equal(await readDetail("Status"), "pending");
+    return position;
+  });
+  const { outcome } = await client.waitForDraw(position);
+  await page.locator("#details").getByText(JSON.stringify(outcome)).waitFor();
+  assert.equal(await readDetail("Status"), "ready");
+  await clickButton(page, "Close");
 });
 
 test("the Draws tab follows new draws, and a draw leads to its parameters and its own round", async () => {

@@ -41,6 +41,33 @@ test("a partition without a quorum is named, with the time since the last commit
   await waitForHealth("live", "passed");
 });
 
+test("an idle network that commits nothing is not live", async () => {
+  await network.runWithFault({ type: "delay", validators: "all", delay: "30s" }, () =>
+    waitForHealth(/^no commit for \d+ s$/, "failed"),
+  );
+  await waitForHealth("live", "passed");
+});
+
+test("an on-demand beacon is missing only under a fault", async (context) => {
+  const onDemand = await Network.start({ validators: 4, beaconMode: "on_demand" });
+  context.after(onDemand.close);
+  const { page } = await openPage(browser, onDemand.readDescriptor().dashboard_url);
+  // A periodic beacon may be starting for 10 s.
+  await page.locator("#network", { hasText: /up (1[3-9]|[2-9]\d) s/ }).waitFor();
+  assert.equal(await page.locator(".figures .bad").count(), 0);
+  assert.equal(await findLaneTitles(page, "beacon missing").count(), 0);
+  await onDemand.runWithFault({ type: "beacon_stall", operators: [0, 1, 2] }, async () => {
+    for (let index = 0; index < 4; index++)
+      await onDemand.client.submitDraw({ kind: "roll", data: {} }, `${index}`, {
+        type: "shuffle",
+        size: 6,
+        count: 1,
+      });
+    await findFigure(page, "Beacon").and(page.locator(".bad")).getByText("missing").waitFor();
+  });
+  await page.close();
+});
+
 test("crashed validators and a crashed gateway are not live", async () => {
   await network.runWithFault({ type: "crash", validators: "all" }, () =>
     waitForHealth("no quorum: 0 of 5", "failed"),

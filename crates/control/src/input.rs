@@ -135,6 +135,23 @@ pub(crate) fn parse_name<T: VariantArray + Display + Copy>(text: &str) -> Result
         .ok_or_else(|| format!("unknown name {text:?}; {}", suggest_name(text, &names)))
 }
 
+/// Replaces the Rust types and the terms of Serde's data model in a deserialization error.
+pub fn translate_type_names(message: &str) -> String {
+    const TRANSLATIONS: [(&str, &str); 10] = [
+        ("expected a sequence", "expected a list in square brackets"),
+        ("expected a boolean", "expected true or false"),
+        ("expected u8", "expected an integer from 0 to 255"),
+        ("expected u16", "expected an integer from 0 to 65535"),
+        ("expected u32", "expected an integer from 0 to 2^32 - 1"),
+        ("expected u64", "expected an integer of at least 0"),
+        ("expected usize", "expected an integer of at least 0"),
+        ("expected i64", "expected an integer"),
+        ("expected f64", "expected a number"),
+        ("expected struct FaultFields", "expected a fault with a `type`"),
+    ];
+    TRANSLATIONS.iter().fold(message.to_owned(), |message, (from, to)| message.replace(from, to))
+}
+
 /// Deserializes through `parse_name`.
 pub(crate) struct Name<T>(pub T);
 

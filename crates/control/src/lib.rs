@@ -35,7 +35,7 @@ pub use descriptor::{MachineDescriptor, NetworkDescriptor, NodeDescriptor};
 pub use fault::{Disk, Effect, Fault, FaultFields, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
 pub use finding::{Finding, FindingName, FindingSettings};
 pub use init::{InitOptions, InitSummary, init_network};
-pub use input::{FieldError, TimeSpan, parse_duration};
+pub use input::{FieldError, TimeSpan, parse_duration, translate_type_names};
 pub use launcher::{LaunchOptions, LaunchedNetwork, NetworkSnapshot, SUPERVISOR_COMMAND};
 pub use lock::{StopScope, stop_network};
 pub use network_options::NetworkOptions;

@@ -14,6 +14,8 @@ import { loadFaultForm, readFault } from "./fault-form.js";
 const MIN_BUSY_TIME_MS = 600;
 
 let latestSnapshot = null;
+/** The faults that have a Heal button, top to bottom. */
+let listedFaults = [];
 
 /** What "Heal all" ends besides the faults that a user thinks of as temporary. */
 function listLastingEffects({ validators, upcoming_faults: upcomingFaults }) {
@@ -66,7 +68,8 @@ function createFaultRow(description, timeText, control) {
   );
 }
 
-function describeEnd({ remaining_ms: remainingMs, has_duration: hasDuration }) {
+function describeEnd({ remaining_ms: remainingMs, has_duration: hasDuration, hasEnded }) {
+  if (hasEnded) return "ended";
   if (remainingMs !== null) return `${formatWait(remainingMs)} left`;
   return hasDuration ? "timed by the app" : "until healed";
 }
@@ -78,7 +81,7 @@ function createActiveRow(fault) {
   return createFaultRow(
     text,
     describeEnd(fault),
-    createElement("button", { value: id, title: description }, "Heal"),
+    createElement("button", { value: id, title: description, disabled: Boolean(fault.hasEnded) }, "Heal"),
   );
 }
 
@@ -87,12 +90,21 @@ function createScheduledRow({ description, wait_ms: waitMs }) {
   return createFaultRow(description, `in ${formatWait(waitMs)}`, badge);
 }
 
+/**
+ * The newest fault is first. Under the pointer every row keeps its index, even if its fault has ended, so that a
+ * click cannot reach another fault. While a request is in progress, clicks are ignored and rows may move.
+ */
+function orderFaults(activeFaults) {
+  if (!getElement("fault-list").matches(":hover:not([aria-busy=true] *)")) return activeFaults.toReversed();
+  const faults = new Map(listedFaults.map((fault) => [fault.id, { ...fault, hasEnded: true }]));
+  for (const fault of activeFaults) faults.set(fault.id, fault);
+  return [...faults.values()];
+}
+
 export async function renderFaults(snapshot) {
   latestSnapshot = snapshot;
-  const rows = [
-    ...snapshot.active_faults.map(createActiveRow).reverse(),
-    ...snapshot.upcoming_faults.map(createScheduledRow),
-  ];
+  listedFaults = orderFaults(snapshot.active_faults);
+  const rows = [...listedFaults.map(createActiveRow), ...snapshot.upcoming_faults.map(createScheduledRow)];
   updateChildren(getElement("fault-list"), rows);
   await loadFaultForm(snapshot.behaviors);
 }

@@ -42,30 +42,40 @@ const COLUMNS = {
 };
 
 /**
- * What the log shows. Without `from` and `filter` it follows the latest items.
+ * What the log shows. Without `from` it follows the latest items that match `filter`.
  * A new object replaces it on each change, which cancels the reads for the old one.
  */
 let selection = createSelection("heights");
 
-function createSelection(name, from = null, filter = null, earlierStarts = []) {
-  return { name, from, filter, earlierStarts, items: [], nextFrom: from ?? 0 };
+function createSelection(name, from = null, filter = null) {
+  const controller = new AbortController();
+  return { name, from, filter, controller, signal: controller.signal, items: [], nextFrom: from ?? 0 };
 }
 
 function isFollowing() {
-  return selection.from === null && !selection.filter;
+  return selection.from === null;
 }
 
+/** Records never change, so a search continues where it ended. A draw's status does. */
 async function readPage(current) {
-  const { name, from, filter, items } = current;
-  if (filter) {
-    // Records never change, so a search continues where it ended.
-    const isCancelled = () => current !== selection;
-    const page = await readItems(name, current.nextFrom, PAGE_SIZE - items.length, filter, isCancelled);
-    return { items: [...items, ...page.items], nextFrom: page.nextFrom };
+  const { name, from, filter, items, nextFrom } = current;
+  const keptItems = filter ? items : [];
+  if (from !== null) {
+    const page = await readItems(name, filter ? nextFrom : from, PAGE_SIZE - keptItems.length, current);
+    return { items: [...keptItems, ...page.items], nextFrom: page.nextFrom };
   }
-  if (from !== null) return readItems(name, from, PAGE_SIZE);
-  const end = await readEnd(name);
-  return { items: await readLastItems(name, end, items.length > 0 ? getIndex(items[0]) : 0), nextFrom: end };
+  const low = filter ? nextFrom : items.length > 0 ? getIndex(items[0]) : 0;
+  const end = Math.max(low, await readEnd(name));
+  const lastItems = await readLastItems(name, low, end, current);
+  return { items: [...keptItems, ...lastItems].slice(-PAGE_SIZE), nextFrom: end };
+}
+
+function describeEmptyPage({ name, from, filter }) {
+  return `No ${filter ? "matching " : ""}${name}${from ? ` from ${getIndexName()} ${from}` : ""}.`;
+}
+
+function getIndexName() {
+  return selection.name === "heights" ? "height" : "position";
 }
 
 function renderTable({ name, items }) {
@@ -81,12 +91,12 @@ function renderTable({ name, items }) {
 }
 
 function renderControls(message) {
-  const { name, from, filter, earlierStarts, items } = selection;
+  const { name, from, items } = selection;
   getElement("log-message").textContent = message;
-  getElement("log-from").placeholder = `from ${name === "heights" ? "height" : "position"}`;
-  getElement("log-previous").disabled = filter ? earlierStarts.length === 0 : (from ?? items.length) === 0;
+  getElement("log-from").placeholder = `from ${getIndexName()}`;
+  getElement("log-previous").disabled = isFollowing() ? items.length < PAGE_SIZE : from === 0;
   getElement("log-next").disabled = isFollowing() || items.length < PAGE_SIZE;
-  getElement("log-latest").disabled = isFollowing();
+  getElement("log-latest").disabled = isFollowing() && !selection.filter;
   for (const tab of document.querySelectorAll("[data-resource]"))
     tab.ariaPressed = tab.dataset.resource === name;
 }
@@ -104,7 +114,7 @@ export async function refreshLog() {
     .then((page) => Object.assign(current, page))
     .finally(() => (current.read = null));
   const message = await current.read.then(
-    ({ name, items, filter }) => (items.length > 0 ? "" : `No ${filter ? "matching " : ""}${name} here.`),
+    ({ items }) => (items.length > 0 ? "" : describeEmptyPage(current)),
     (error) => `The log cannot be read: ${error.message}.`,
   );
   if (current !== selection || isPaused()) return;
@@ -112,10 +122,12 @@ export async function refreshLog() {
   renderControls(message);
 }
 
+/** Empties the `from` field, so that the start of this page does not restrict the next search. */
 function showSelection(...fields) {
+  selection.controller.abort();
   selection = createSelection(...fields);
-  const { from, filter } = selection;
-  getElement("log-from").value = from ?? "";
+  const { filter } = selection;
+  getElement("log-from").value = "";
   for (const name of ["key", "kind"]) getElement(`log-${name}`).value = filter?.[name] ?? "";
   renderTable(selection);
   renderControls(filter ? "Searching…" : "");
@@ -128,16 +140,16 @@ function submitSearch(event) {
     .map((name) => [name, getElement(`log-${name}`).value])
     .filter(([, text]) => text);
   const from = getElement("log-from").value === "" ? null : getElement("log-from").valueAsNumber;
-  if (terms.length > 0) showSelection("records", from, Object.fromEntries(terms));
-  else showSelection(selection.name, from);
+  if (terms.length === 0) return showSelection(selection.name, from);
+  // A height is not a position.
+  showSelection("records", selection.name === "heights" ? null : from, Object.fromEntries(terms));
 }
 
 async function showPreviousPage() {
-  const { name, from, filter, earlierStarts, items } = selection;
-  if (earlierStarts.length > 0)
-    return showSelection(name, earlierStarts.at(-1), filter, earlierStarts.slice(0, -1));
-  const [first] = await readLastItems(name, from ?? getIndex(items[0])).catch(() => items);
-  showSelection(name, first ? getIndex(first) : 0);
+  const current = selection;
+  const { name, from, filter, items } = current;
+  const page = await readLastItems(name, 0, from ?? getIndex(items[0]), current).catch(() => items);
+  if (current === selection) showSelection(name, page.length === PAGE_SIZE ? getIndex(page[0]) : 0, filter);
 }
 
 export function initializeLogBrowser() {
@@ -147,8 +159,5 @@ export function initializeLogBrowser() {
   getElement("log-search").onsubmit = submitSearch;
   getElement("log-latest").onclick = () => showSelection(selection.name);
   getElement("log-previous").onclick = showPreviousPage;
-  getElement("log-next").onclick = () => {
-    const { name, from, nextFrom, filter, earlierStarts } = selection;
-    showSelection(name, nextFrom, filter, [...earlierStarts, from ?? 0]);
-  };
+  getElement("log-next").onclick = () => showSelection(selection.name, selection.nextFrom, selection.filter);
 }

@@ -1,9 +1,12 @@
 // A dialog with everything about one height, record, draw or beacon round, and the links between them.
 
-import { createElement, formatView, getElement } from "./common.js";
+import { createElement, formatView, getElement, updateChildren } from "./common.js";
 import { readItem, readResource } from "./log-reader.js";
 
-let requestCount = 0;
+const ERROR_LABEL = "Not available";
+
+/** What the dialog shows. A new object replaces it on each change, which cancels the read for the old one. */
+let selection = null;
 
 /** A button that opens the details of `type` at `index`; an empty text if `index` is absent. */
 export function createLink(type, index, text = `${index}`) {
@@ -73,16 +76,28 @@ const FIELD_READERS = {
   round: listRoundFields,
 };
 
-async function showDetails(type, index) {
-  const [dialog, list, requestIndex] = [getElement("details"), getElement("details-fields"), ++requestCount];
+/** Reads again what can still change: a pending draw, and anything that was not available. */
+export async function refreshDetails() {
+  const current = selection;
+  if (!getElement("details").open || current.isFinal) return;
+  const fields = await FIELD_READERS[current.type](current.index).catch((error) => ({
+    [ERROR_LABEL]: error.message,
+  }));
+  if (current !== selection || current.isFinal) return;
+  current.isFinal = !(ERROR_LABEL in fields || fields.Status?.startsWith("pending"));
+  const createField = ([name, value]) =>
+    value == null ? [] : [createElement("dt", {}, name), createElement("dd", {}, value)];
+  updateChildren(getElement("details-fields"), Object.entries(fields).flatMap(createField));
+}
+
+function showDetails(type, index) {
+  const dialog = getElement("details");
+  selection = { type, index, isFinal: false };
   getElement("details-title").textContent = `${type[0].toUpperCase()}${type.slice(1)} ${index}`;
-  list.replaceChildren();
+  getElement("details-fields").replaceChildren();
   if (!dialog.open) dialog.showModal();
   getElement("details-close").focus();
-  const fields = await FIELD_READERS[type](index).catch((error) => ({ "Not available": error.message }));
-  if (requestIndex !== requestCount) return;
-  for (const [name, value] of Object.entries(fields))
-    if (value != null) list.append(createElement("dt", {}, name), createElement("dd", {}, value));
+  refreshDetails();
 }
 
 export function initializeDetails() {

@@ -13,15 +13,16 @@ export function getIndex(item) {
 }
 
 /**
- * Reads `count` items, or all up to the end of the log; the gateway's pages can be shorter.
- * `nextFrom` is where a later read continues. The search ends early once `isCancelled` returns true.
+ * Reads `count` items, or all before `end` or the end of the log; the gateway's pages can be shorter.
+ * `nextFrom` is where a later read continues. It throws once `signal` is aborted.
  */
-export async function readItems(name, from, count, filter = {}, isCancelled = () => false) {
+export async function readItems(name, from, count, { filter, signal, end = Infinity } = {}) {
   const items = [];
-  while (items.length < count && !isCancelled()) {
+  while (items.length < count && from < end) {
+    signal?.throwIfAborted();
     const page = await readResource(name, { ...filter, from, limit: count - items.length });
     const nextFrom = page.next_position ?? (page[name].length > 0 ? getIndex(page[name].at(-1)) + 1 : from);
-    items.push(...page[name]);
+    items.push(...page[name].filter((item) => getIndex(item) < end));
     if (nextFrom <= from) break;
     from = nextFrom;
   }
@@ -41,23 +42,22 @@ export async function readEnd(name) {
 }
 
 /**
- * The last page of draws before `end`. The gateway pages only forwards and draws are sparse, so this
- * bisects the positions. The page must not start before `low`.
+ * The last page of items from `low` to `end`. The gateway pages only forwards, so for draws and search results,
+ * which are sparse, this bisects the positions.
  */
-async function readLastDraws(end, low) {
+export async function readLastItems(name, low, end, { filter, signal }) {
+  if (name !== "draws" && !filter)
+    return (await readItems(name, Math.max(low, end - PAGE_SIZE), PAGE_SIZE, { end })).items;
   const limit = 2 * PAGE_SIZE;
-  let [from, high] = [low, end];
-  for (;;) {
-    const draws = (await readItems("draws", from, limit)).items.filter((draw) => draw.position < end);
-    if (draws.length === limit) low = draws[PAGE_SIZE].position;
-    else if (draws.length >= PAGE_SIZE || from === low) return draws.slice(-PAGE_SIZE);
-    else high = from;
-    from = Math.floor((low + high) / 2);
+  const lastItems = [];
+  for (let from = low; ; from = Math.floor((low + end) / 2)) {
+    const { items } = await readItems(name, from, limit, { filter, signal, end });
+    if (items.length === limit) {
+      low = getIndex(items[PAGE_SIZE]);
+      continue;
+    }
+    lastItems.unshift(...items);
+    if (lastItems.length >= PAGE_SIZE || from === low) return lastItems.slice(-PAGE_SIZE);
+    end = from;
   }
-}
-
-/** `low` is the start of an earlier result for the same or a lower `end`, which saves the search. */
-export async function readLastItems(name, end, low = 0) {
-  if (name === "draws") return readLastDraws(end, low);
-  return (await readItems(name, Math.max(0, end - PAGE_SIZE), Math.min(end, PAGE_SIZE))).items;
 }

@@ -10,6 +10,7 @@ import {
 } from "./common.js";
 import { initializeFaultControls, renderFaults } from "./faults.js";
 import { initializeLogBrowser, refreshLog } from "./log-browser.js";
+import { refreshDetails } from "./log-details.js";
 import { initializeValidatorGrid, renderNodes } from "./nodes.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -30,7 +31,7 @@ function renderFigures(snapshot) {
     ["Latency p50", formatNumber(recent.latency_p50_ms, " ms")],
     ["Latency p99", formatNumber(recent.latency_p99_ms, " ms")],
     ["Failed writes", formatNumber(failedCount), failedCount > 0],
-    ["Beacon", recent.beacon ?? "–", recent.beacon === "missing"],
+    ["Beacon", recent.beacon?.replace("_", " ") ?? "–", recent.beacon === "missing"],
   ];
   const createFigure = ([name, value, isBad]) =>
     createElement(
@@ -97,3 +98,4 @@ initializeFaultControls(refreshState);
 initializeLogBrowser();
 repeatRefresh(refreshState);
 repeatRefresh(refreshLog);
+repeatRefresh(refreshDetails);

@@ -131,7 +131,7 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
         timeline.samples.iter().flat_map(|sample| sample.failed_write_counts.values()).sum();
     let upcoming_faults: Vec<_> =
         timeline.upcoming_faults.iter().map(|upcoming| describe_upcoming_fault(upcoming, now_ms)).collect();
-    let history = RunHistory::new(timeline, window_ms.start);
+    let history = RunHistory::new(timeline, window_ms.start, state.scenario.beacon_mode);
     json!({
         "network_id": state.network_id,
         "seed": state.seed.to_string(),

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use wildgate_control::timeline::{Outage, OutageCause, Sample};
 use wildgate_control::{FaultType, Role};
+use wildgate_types::BeaconMode;
 
 use crate::format::{format_count, format_nodes};
 use crate::history::{FaultSummary, IrregularTurn, RunHistory, has_overlap};
@@ -75,12 +76,15 @@ fn convert_turn(IrregularTurn { turn, behaviors, fault_types }: &IrregularTurn) 
     }
 }
 
+fn is_beacon_fault(fault: &FaultSummary) -> bool {
+    fault.fault_type.get_target_role() == Role::Operator
+        || matches!(fault.fault_type, FaultType::WithholdRound | FaultType::LeakRound)
+}
+
 /// A `hostile` fault is drawn as the turns of its validators.
 fn convert_fault(fault: &FaultSummary, now_ms: u64) -> Option<TimelineEvent> {
-    let is_on_beacon = fault.fault_type.get_target_role() == Role::Operator
-        || matches!(fault.fault_type, FaultType::WithholdRound | FaultType::LeakRound);
     (fault.fault_type != FaultType::Hostile).then_some(TimelineEvent {
-        kind: if is_on_beacon { EventKind::BeaconFault } else { EventKind::Fault },
+        kind: if is_beacon_fault(fault) { EventKind::BeaconFault } else { EventKind::Fault },
         lane: fault.fault_type.to_string(),
         span_ms: fault.start_ms?..fault.end_ms.unwrap_or(now_ms),
         class: "fault",
@@ -107,6 +111,26 @@ pub(crate) enum BeaconCondition {
     Starting,
     Value,
     Missing,
+    /// Heights show no value before the first draw, or while draws close rounds faster than heights show them.
+    OnDemand,
+}
+
+/// Whether a fault or a lost operator can have kept a round from the chain during `sample`.
+fn is_beacon_impaired(sample: &Sample, history: &RunHistory) -> bool {
+    let is_during_sample = |start_ms: u64, end_ms: Option<u64>| {
+        has_overlap(&(start_ms..end_ms.unwrap_or(u64::MAX)), &(sample.start_ms..sample.end_ms))
+    };
+    let has_fault = history.faults.iter().any(|fault| {
+        is_beacon_fault(fault)
+            && fault.fault_type != FaultType::LeakRound
+            && fault.request_count != Some(0)
+            && is_during_sample(fault.start_ms.unwrap_or(u64::MAX), fault.end_ms)
+    });
+    has_fault
+        || history.outages.iter().any(|outage| {
+            matches!(outage.cause, OutageCause::NodeLost { role: Role::Operator, .. })
+                && is_during_sample(outage.start_ms, outage.end_ms)
+        })
 }
 
 /// `None` if the sample has no height.
@@ -127,6 +151,9 @@ pub(crate) fn classify_beacon(sample: &Sample, history: &RunHistory) -> Option<B
     };
     (sample.height_count > 0).then(|| match sample.missing_beacon_height_count {
         0 => BeaconCondition::Value,
+        _ if history.beacon_mode == BeaconMode::OnDemand && !is_beacon_impaired(sample, history) => {
+            BeaconCondition::OnDemand
+        }
         _ if is_starting() => BeaconCondition::Starting,
         _ => BeaconCondition::Missing,
     })
@@ -145,7 +172,7 @@ fn list_beacon_events(history: &RunHistory) -> Vec<TimelineEvent> {
     }
     let create_event = |(condition, span_ms)| {
         let (lane, class, description) = match condition {
-            BeaconCondition::Starting => return None,
+            BeaconCondition::Starting | BeaconCondition::OnDemand => return None,
             BeaconCondition::Value => ("beacon value", "good", "heights showed a beacon value"),
             BeaconCondition::Missing => ("beacon missing", "bad", "heights showed no beacon value"),
         };
@@ -173,7 +200,7 @@ mod tests {
     use crate::fixtures::{create_fault, create_timeline};
 
     fn list_missing_spans(timeline: Timeline) -> Vec<(u64, u64)> {
-        let events = list_beacon_events(&RunHistory::new(timeline, 0));
+        let events = list_beacon_events(&RunHistory::new(timeline, 0, BeaconMode::Periodic));
         let missing = events.iter().filter(|event| event.lane == "beacon missing");
         missing.map(|event| (event.span_ms.start, event.span_ms.end)).collect()
     }

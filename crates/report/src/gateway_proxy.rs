@@ -55,8 +55,12 @@ pub async fn forward_read(sampler: &Sampler, resource: &str, query: &str) -> Res
     };
     let (status, body) =
         read_body.await.map_err(|_| Problem::new(StatusCode::BAD_GATEWAY, "the gateway did not answer"))?;
-    if status.is_success() && resource == "records" {
+    if !status.is_success() {
+        let create_problem = |_| Problem::new(status, format!("the gateway answered {status}"));
+        return Err(serde_json::from_slice(&body).unwrap_or_else(create_problem));
+    }
+    if resource == "records" {
         return quote_record_fields(&body).map_err(|error| Problem::new(StatusCode::BAD_GATEWAY, error));
     }
-    Ok((status, [(header::CONTENT_TYPE, "application/json")], body).into_response())
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::Serialize;
 use wildgate_control::timeline::{LeaderTurn, Outage, Sample};
 use wildgate_control::{FaultRecord, FaultType, Role, Timeline, UnfiredFault};
-use wildgate_types::Behavior;
+use wildgate_types::{BeaconMode, Behavior};
 
 /// Times are in milliseconds since the network became ready.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -46,6 +46,8 @@ pub struct RunHistory {
     pub outages: Vec<Outage>,
     pub leader_turns: Vec<IrregularTurn>,
     pub samples: Vec<Sample>,
+    #[serde(skip)]
+    pub beacon_mode: BeaconMode,
 }
 
 pub(crate) fn has_overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
@@ -81,7 +83,7 @@ fn classify_turn(turn: LeaderTurn, faults: &[(&FaultRecord, Range<u64>)]) -> Opt
 
 impl RunHistory {
     /// Leaves out what ended before `start_ms`.
-    pub(crate) fn new(timeline: Timeline, start_ms: u64) -> Self {
+    pub(crate) fn new(timeline: Timeline, start_ms: u64, beacon_mode: BeaconMode) -> Self {
         let Timeline { ready_unix_ms, mut samples, mut outages, leader_turns, .. } = timeline;
         let to_elapsed_ms = |unix_ms: u64| unix_ms.saturating_sub(ready_unix_ms.unwrap_or(u64::MAX));
         let get_span_ms = |record: &FaultRecord| {
@@ -109,6 +111,7 @@ impl RunHistory {
             outages,
             leader_turns: turns.filter_map(|turn| classify_turn(turn, &records)).collect(),
             samples,
+            beacon_mode,
         }
     }
 }

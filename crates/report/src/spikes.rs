@@ -86,7 +86,7 @@ mod tests {
             ..Default::default()
         };
         timeline.leader_turns = [(0, 2_000, 1), (2_000, 3_400, 5), (3_400, 9_000, 2)].map(create_turn).into();
-        let history = RunHistory::new(timeline, 0);
+        let history = RunHistory::new(timeline, 0, Default::default());
         let events = list_events(&history, 9_000);
         let spikes: Vec<(_, Vec<_>)> = list_spikes(&history.samples, &events)
             .iter()

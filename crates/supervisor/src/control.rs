@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 use wildgate_api::Problem;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultFields, FaultId};
-use wildgate_control::{ProcessState, Timeline};
+use wildgate_control::{ProcessState, Timeline, translate_type_names};
 
 use crate::dashboard::create_dashboard_routes;
 use crate::machines::SYNC_PATH;
@@ -167,7 +167,7 @@ async fn list_faults(State(supervisor): SupervisorExtractor) -> Json<Value> {
 /// An error in a value names its field, and not a column of JSON that a form or an SDK has generated.
 fn parse_fault_fields(body: &[u8]) -> Result<FaultFields> {
     let value: Value = serde_json::from_slice(body).context("the body is not valid JSON")?;
-    serde_path_to_error::deserialize(value).map_err(|error| anyhow!("{error}"))
+    serde_path_to_error::deserialize(value).map_err(|error| anyhow!(translate_type_names(&error.to_string())))
 }
 
 async fn start_fault(State(supervisor): SupervisorExtractor, body: Bytes) -> Result<Json<Value>, Problem> {

@@ -23,14 +23,32 @@ impl Fault {
     }
 }
 
+/// A `span` of zero is left out if the fault has a `variation`.
+fn list_time_details(span: TimeSpan, variation: Option<String>) -> Vec<String> {
+    let span = (span.milliseconds != 0 || variation.is_none()).then(|| span.to_string());
+    span.into_iter().chain(variation).collect()
+}
+
 fn list_details(effect: &Effect) -> Vec<String> {
     match effect {
-        Effect::Hostile { behaviors, .. } => behaviors.iter().map(ToString::to_string).collect(),
+        Effect::Hostile { behaviors, censored_key } => {
+            let key = censored_key.iter().map(|key| format!("censored_key {key:?}"));
+            behaviors.iter().map(ToString::to_string).chain(key).collect()
+        }
         Effect::Crash { disk } | Effect::GatewayCrash { disk } if *disk != Disk::Keep => {
             vec![disk.to_string()]
         }
-        Effect::Delay(delay) | Effect::BeaconDelay(delay) => vec![TimeSpan::from(delay.delay).to_string()],
-        Effect::BeaconDrift { offset, .. } => vec![offset.to_string()],
+        Effect::Partition { one_way: true } => vec!["one_way".into()],
+        Effect::Delay(delay) | Effect::BeaconDelay(delay) => {
+            let jitter =
+                (!delay.jitter.is_zero()).then(|| format!("jitter {}", TimeSpan::from(delay.jitter)));
+            list_time_details(delay.delay.into(), jitter)
+        }
+        Effect::BeaconDrift { offset, drift_ms_per_s: drift } => {
+            list_time_details(*offset, (*drift != 0.0).then(|| format!("drift {drift} ms/s")))
+        }
+        Effect::BeaconStall { release_backlog: false } => vec!["no backlog".into()],
+        Effect::BeaconEquivocation { colluding: true } => vec!["colluding".into()],
         Effect::Request { action, filter, .. } => {
             describe_action(*action).into_iter().chain(describe_filter(filter)).collect()
         }

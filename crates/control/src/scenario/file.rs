@@ -14,7 +14,7 @@ use toml::de::{DeTable, DeValue};
 
 use super::Scenario;
 use crate::fault::{Fault, FaultFields};
-use crate::input::{FieldError, normalize_name, suggest_name};
+use crate::input::{FieldError, normalize_name, suggest_name, translate_type_names};
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 
@@ -96,7 +96,10 @@ impl ScenarioFile {
             Some((key, valid_keys)) if error.message().starts_with("unknown field") => {
                 format!("unknown key `{key}`; {}", suggest_name(key, valid_keys))
             }
-            _ => translate_type_names(error.message()),
+            _ => translate_type_names(&error.message().replace(
+                "map, expected a sequence",
+                "table, expected a list; start each fault with `[[faults]]`",
+            )),
         };
         self.render_error(message, error.span())
     }
@@ -111,19 +114,6 @@ impl ScenarioFile {
         handler.render_report(&mut rendered, report.as_ref()).expect("a String accepts every write");
         anyhow!("invalid scenario {}\n{}", self.name, rendered.trim_end())
     }
-}
-
-/// Serde names Rust types and its own data model; the file's author knows TOML.
-fn translate_type_names(message: &str) -> String {
-    const TRANSLATIONS: [(&str, &str); 6] = [
-        ("map, expected a sequence", "table, expected a list; start each fault with `[[faults]]`"),
-        ("expected a sequence", "expected a list in square brackets"),
-        ("expected u16", "expected an integer from 0 to 65535"),
-        ("expected u32", "expected an integer from 0 to 2^32 - 1"),
-        ("expected u64", "expected an integer of at least 0"),
-        ("expected i64", "expected an integer"),
-    ];
-    TRANSLATIONS.iter().fold(message.to_owned(), |message, (from, to)| message.replace(from, to))
 }
 
 /// The span of the value at `path`, or of its innermost ancestor that the document has.

@@ -103,7 +103,7 @@ impl RunReport {
     pub fn new(state: &NetworkState, input: RunInput) -> Self {
         let RunInput { mut timeline, command_exit_code, .. } = input;
         add_unsampled_records(&mut timeline, input.log_record_count);
-        let history = RunHistory::new(timeline, 0);
+        let history = RunHistory::new(timeline, 0, state.scenario.beacon_mode);
         let duration_ms = history.samples.last().map_or(0, |sample| sample.end_ms);
         let mut checks = vec![check_command(command_exit_code)];
         checks.extend(input.checks);
