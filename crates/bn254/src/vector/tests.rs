@@ -1,5 +1,8 @@
 //! Compares the vector code with the portable code. A CPU without the instructions never runs it, and skips these.
 
+use std::cell::Cell;
+use std::io::Write;
+
 use ark_bn254::Fr;
 use ark_ec::{AffineRepr, CurveGroup};
 use proptest::prelude::*;
@@ -10,6 +13,18 @@ use crate::curve::{G1Affine, G2Affine};
 use crate::field::{Fq, compute_inverse_root, convert_fq};
 use crate::tests::generate_element;
 use crate::verification::compute_portable_pairings;
+
+/// The test harness has no skip at run time, and hides what a passing test prints with `eprintln!`.
+fn detect_or_report_skip() -> Option<VectorUnit> {
+    thread_local!(static IS_REPORTED: Cell<bool> = const { Cell::new(false) });
+    let unit = VectorUnit::detect_support();
+    if unit.is_none() && !IS_REPORTED.replace(true) {
+        let test_name = std::thread::current().name().unwrap_or_default().to_owned();
+        let line = format!("skipped: {test_name}, because this CPU has no AVX-512 IFMA\n");
+        std::io::stderr().write_all(line.as_bytes()).unwrap();
+    }
+    unit
+}
 
 #[target_feature(enable = "avx512ifma,avx512dq")]
 fn reduce_multiple(element: Fq, is_offset: bool, factor: i64) -> Fq {
@@ -22,7 +37,7 @@ proptest! {
 
     #[test]
     fn reduction_covers_its_whole_range(element in generate_element(), is_offset: bool) {
-        let Some(_unit) = VectorUnit::detect_support() else { return Ok(()) };
+        let Some(_unit) = detect_or_report_skip() else { return Ok(()) };
         // The division makes the extreme limbs of `element` those of the lanes.
         let element = convert_fq(element) / Fq::from(16);
         for factor in -15..=26 {
@@ -33,14 +48,14 @@ proptest! {
 
     #[test]
     fn roots_match(elements in prop::collection::vec(generate_element().prop_map(convert_fq), 0..20)) {
-        let Some(unit) = VectorUnit::detect_support() else { return Ok(()) };
+        let Some(unit) = detect_or_report_skip() else { return Ok(()) };
         let expected: Vec<_> = elements.iter().copied().map(compute_inverse_root).collect();
         prop_assert_eq!(unit.compute_inverse_roots(&elements), expected);
     }
 
     #[test]
     fn pairings_match(scalars in prop::collection::vec([1..=u128::MAX, 1..=u128::MAX], 1..11)) {
-        let Some(unit) = VectorUnit::detect_support() else { return Ok(()) };
+        let Some(unit) = detect_or_report_skip() else { return Ok(()) };
         let create_pair = |[first, second]: [Fr; 2]| {
             ((G1Affine::generator() * first).into_affine(), (G2Affine::generator() * second).into_affine())
         };

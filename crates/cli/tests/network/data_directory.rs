@@ -71,7 +71,7 @@ fn parents_of_a_new_data_directory_are_synced() {
     command.args(["-f", "-y", "-e", "trace=fsync", "-o"]).arg(&trace_path);
     command.args([BINARY, "run", "--validators", "4", "--data-dir", "parent/network", "--", "true"]);
     let Ok(output) = command.current_dir(&directory).output() else {
-        return eprintln!("skipped: strace is not installed");
+        return crate::harness::report_skip("strace is not installed");
     };
     expect_success(output);
     let (trace, root) = (fs::read_to_string(trace_path).unwrap(), directory.path().canonicalize().unwrap());

@@ -1,5 +1,6 @@
 //! Starts networks with the built binary, and limits how many run at once.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::{Command, Output};
 use std::time::{Duration, Instant};
@@ -45,6 +46,12 @@ pub fn create_command(arguments: &[&str]) -> Command {
     command
 }
 
+/// Bypasses the test harness, which hides what a passing test prints with `eprintln!`.
+pub fn report_skip(reason: &str) {
+    let line = format!("skipped: {}, because {reason}\n", std::thread::current().name().unwrap_or_default());
+    std::io::stderr().write_all(line.as_bytes()).unwrap();
+}
+
 /// A command whose arguments run as PID 1 of a new PID namespace; `None` where that is not permitted.
 pub fn create_pid_namespace_command() -> Option<Command> {
     let create_unshare = || {
@@ -55,7 +62,7 @@ pub fn create_pid_namespace_command() -> Option<Command> {
     };
     let is_permitted = create_unshare().arg("true").output().is_ok_and(|output| output.status.success());
     if !is_permitted {
-        eprintln!("skipped: this user cannot create a PID namespace");
+        report_skip("this user cannot create a PID namespace");
     }
     is_permitted.then(create_unshare)
 }
