@@ -1,4 +1,4 @@
-"""Writes an OCI image archive that holds only the static binary: build_image.py BINARY VERSION OUTPUT"""
+"""Writes an OCI image archive of the static binary: build_image.py BINARY NOTICES VERSION OUTPUT"""
 
 import gzip
 import hashlib
@@ -55,12 +55,14 @@ def create_tar(entries: list[Entry]) -> bytes:
     return output.getvalue()
 
 
-def create_root_file_system(binary: bytes) -> bytes:
+def create_root_file_system(binary: bytes, notices: bytes) -> bytes:
     license_text = (Path(__file__).parent.parent / "LICENSE").read_bytes()
     return create_tar(
         [
             Entry("LICENSE", license_text, 0o644),
-            Entry("data", owner_id=USER_ID),
+            Entry("THIRD-PARTY-NOTICES.txt", notices, 0o644),
+            # `docker run --user` and OpenShift select other users.
+            Entry("data", mode=0o1777, owner_id=USER_ID),
             Entry("tmp", mode=0o1777),
             *map(Entry, ["usr", "usr/local", "usr/local/bin"]),
             Entry("usr/local/bin/wildgate", binary),
@@ -84,8 +86,8 @@ def encode_json(value: object) -> bytes:
     return json.dumps(value).encode()
 
 
-def create_image(binary: bytes, version: str) -> bytes:
-    root_file_system = create_root_file_system(binary)
+def create_image(binary: bytes, notices: bytes, version: str) -> bytes:
+    root_file_system = create_root_file_system(binary, notices)
     layer = gzip.compress(root_file_system, compresslevel=6, mtime=0)
     config = encode_json(
         {
@@ -123,5 +125,6 @@ def create_image(binary: bytes, version: str) -> bytes:
 
 
 if __name__ == "__main__":
-    binary_path, image_version, output_path = sys.argv[1:]
-    Path(output_path).write_bytes(create_image(Path(binary_path).read_bytes(), image_version))
+    binary_path, notices_path, image_version, output_path = sys.argv[1:]
+    image = create_image(Path(binary_path).read_bytes(), Path(notices_path).read_bytes(), image_version)
+    Path(output_path).write_bytes(image)

@@ -106,11 +106,15 @@ def run_container(root: Path, config: Any, network_pid: int) -> Iterator[None]:
             engine.kill()
 
 
-def test_image_serves_another_host_across_a_restart(tmp_path: Path, namespace_pids: list[int]) -> None:
+@pytest.mark.parametrize("user", [None, "1000:1000", "1000680000:0"])
+def test_image_serves_another_host_across_a_restart(
+    tmp_path: Path, namespace_pids: list[int], user: str | None
+) -> None:
     server_pid, client_pid = namespace_pids
     bin_directory = create_virtual_environment(tmp_path / "venv", "pytest", find_package("sdk-only/*.whl"))
     root = tmp_path / "root"
     config = unpack_image(root)
+    config["User"] = user or config["User"]
     for expected_record_count in (1, 2):
         with run_container(root, config, server_pid):
             output = run_command(*enter_network(client_pid), bin_directory / "python", "-c", CLIENT_SCRIPT)
