@@ -68,23 +68,28 @@ const { values } = parseArgs({
     draws: { type: "string", default: "100000" },
   },
 });
-const bets = Array.from({ length: Number(values.records) }, (_, index) => generateBet(index));
-const network = await Network.start({
-  validators: Number(values.validators),
-  hostile: Number(values.hostile),
-});
-try {
-  const written = await measureRate(bets.length, () => writeBets(network.client, bets));
-  const followed = await measureRate(bets.length, () => followBets(network.client, bets));
-  await submitDraws(network.client, Number(values.draws));
-  const draws = await measureRate(Number(values.draws), () => countValidDraws(network.client));
-  console.log(
-    JSON.stringify({
-      written_records_per_s: written,
-      followed_records_per_s: followed,
-      draw_results_per_s: draws,
-    }),
-  );
-} finally {
-  await network.close();
+
+async function runBenchmark(): Promise<void> {
+  const bets = Array.from({ length: Number(values.records) }, (_, index) => generateBet(index));
+  const network = await Network.start({
+    validators: Number(values.validators),
+    hostile: Number(values.hostile),
+  });
+  try {
+    const written = await measureRate(bets.length, () => writeBets(network.client, bets));
+    const followed = await measureRate(bets.length, () => followBets(network.client, bets));
+    await submitDraws(network.client, Number(values.draws));
+    const draws = await measureRate(Number(values.draws), () => countValidDraws(network.client));
+    console.log(
+      JSON.stringify({
+        written_records_per_s: written,
+        followed_records_per_s: followed,
+        draw_results_per_s: draws,
+      }),
+    );
+  } finally {
+    await network.close();
+  }
 }
+
+void runBenchmark();

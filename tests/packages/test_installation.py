@@ -23,6 +23,18 @@ def test_hand(wildgate_client):
     assert len(wildgate_client.wait_for_draw(position)["outcome"]) == 5
 """
 
+JEST_TEST = """
+const assert = require("node:assert");
+const { runWithFreshNetwork } = require("wildgate");
+test("a failure shows the seed", async () => {
+  const result = runWithFreshNetwork({ validators: 4, seed: 12 }, async ({ client }) => {
+    const receipt = await client.submitRecords([{ kind: "bet", data: 2n ** 63n }]);
+    for await (const { data } of client.followRecords(receipt.first_position)) assert.fail(`read ${data}`);
+  });
+  await expect(result).rejects.toThrow(/read 9223372036854775808[^]*seed 12/);
+}, 120_000);
+"""
+
 
 def read_template_command(name: str) -> str:
     [command] = re.findall(r"wildgate run .*", (REPOSITORY / "examples/ci" / name).read_text())
@@ -49,3 +61,28 @@ def test_npm_package_runs_the_dice_example(tmp_path: Path) -> None:
     script = 'await (await (await import("wildgate")).Network.start({ validators: 4 })).close()'
     run_command("node", "--input-type=module", "--eval", script, cwd=project)
     run_command("npx", "--no", "--", "wildgate", "run", "--validators=7", "--", "npm", "test", cwd=project)
+
+
+@pytest.mark.parametrize("option", ["--target", "--prefix", "--user"])
+def test_sdk_finds_its_binary_outside_an_environment(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, option: str
+) -> None:
+    monkeypatch.setenv("PYTHONUSERBASE", str(tmp_path / "user"))
+    monkeypatch.setenv("PIP_BREAK_SYSTEM_PACKAGES", "1")
+    options = [option] if option == "--user" else [option, str(tmp_path / "packages")]
+    run_command("python3", "-m", "pip", "install", "--quiet", "--ignore-installed", *options, find_package("*.whl"))
+    [module] = tmp_path.rglob("wildgate/__init__.py")
+    monkeypatch.setenv("PYTHONPATH", str(module.parent.parent))
+    run_command("python3", "-c", START_NETWORK, cwd=tmp_path)
+
+
+def test_npm_package_works_in_jest_and_in_every_module_setting_of_typescript(tmp_path: Path) -> None:
+    (tmp_path / "package.json").write_text("{}")
+    (tmp_path / "game.test.js").write_text(JEST_TEST)
+    (tmp_path / "game.ts").write_text('import { Network } from "wildgate"; void Network.start;')
+    packages = ["jest@29", "typescript@5", "@types/node@20"]
+    run_command("npm", "install", "--no-audit", "--no-fund", find_package("*.tgz"), *packages, cwd=tmp_path)
+    run_command("npx", "--no", "--", "jest", cwd=tmp_path)
+    for module in ["commonjs", "node16", "preserve"]:
+        options = ["--noEmit", "--strict", "--target", "es2022", "--module", module]
+        run_command("npx", "--no", "--", "tsc", *options, "game.ts", cwd=tmp_path)

@@ -33,10 +33,15 @@ pub struct TargetArguments {
 }
 
 impl TargetArguments {
-    pub async fn find_network(&self) -> Result<NetworkDescriptor> {
+    /// `None` if the network is selected by its directory.
+    pub fn get_control_url(&self) -> Option<String> {
         let default_url = std::env::var(CONTROL_URL_VARIABLE).ok();
         let default_url = default_url.filter(|url| !url.is_empty() && self.data_dir.data_dir.is_none());
-        let Some(url) = self.control_url.clone().or(default_url) else {
+        self.control_url.clone().or(default_url)
+    }
+
+    pub async fn find_network(&self) -> Result<NetworkDescriptor> {
+        let Some(url) = self.get_control_url() else {
             return NetworkDescriptor::read_running(self.data_dir.get_path());
         };
         let token = read_token_variable(CONTROL_TOKEN_VARIABLE)?;

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use wildgate_control::ControlClient;
 use wildgate_control::access::{WRITE_TOKEN_VARIABLE, read_token_variable};
-use wildgate_sdk::Client;
+use wildgate_sdk::{Client, locate_gateway};
 
 use crate::arguments::TargetArguments;
 
@@ -23,8 +23,11 @@ impl GatewayArguments {
     /// Fails at once, not after the retry timeout, if nothing serves the address.
     pub async fn connect_client(&self) -> Result<Client> {
         let Some(url) = &self.url else {
-            let descriptor = self.target.find_network().await?;
+            let mut descriptor = self.target.find_network().await?;
             ControlClient::new(&descriptor)?.get_state().await?;
+            if self.target.get_control_url().is_some() {
+                locate_gateway(&mut descriptor, None).await?;
+            }
             let client = Client::new(&descriptor.gateway_url)?;
             return Ok(descriptor.write_token.iter().fold(client, |client, token| client.with_token(token)));
         };

@@ -23,7 +23,7 @@ pub struct Network {
     started: Option<wildgate_control::LaunchedNetwork>,
 }
 
-fn read_variable(name: &str) -> Option<String> {
+pub(crate) fn read_variable(name: &str) -> Option<String> {
     env::var(name).ok().filter(|value| !value.is_empty())
 }
 
@@ -71,10 +71,22 @@ impl Network {
     }
 
     /// Uses a network with no shared directory, waiting for it to start, and leaves it running.
+    /// If the gateway's port is published under another number, `WILDGATE_URL` is its address.
     pub async fn connect(control_url: &str, token: &str) -> Result<Self, Error> {
+        Self::connect_with_gateway(control_url, token, None).await
+    }
+
+    /// As `connect`; `gateway_url` takes precedence over `WILDGATE_URL`.
+    pub async fn connect_with_gateway(
+        control_url: &str,
+        token: &str,
+        gateway_url: Option<&str>,
+    ) -> Result<Self, Error> {
         let mut control = HttpEndpoint::new(control_url)?;
         control.token = Some(token.into());
-        Self::new(control.get_json("/v1/descriptor", control.create_deadline()).await?, None)
+        let mut descriptor = control.get_json("/v1/descriptor", control.create_deadline()).await?;
+        crate::locate_gateway(&mut descriptor, gateway_url).await?;
+        Self::new(descriptor, None)
     }
 
     /// The network of the enclosing `wildgate run` or of `WILDGATE_CONTROL_URL`, or else a new one.

@@ -1,5 +1,6 @@
 import json
 import shutil
+import socket
 import subprocess
 import sys
 import time
@@ -31,18 +32,44 @@ def test_close_stops_the_processes_and_removes_the_data() -> None:
     assert not network.data_dir.exists()
 
 
-def test_network_and_its_data_end_when_its_owner_is_killed() -> None:
-    script = "import wildgate; network = wildgate.Network.start(validators=4); input(f'{network.data_dir}\\n')"
-    command = [sys.executable, "-c", script]
+OWNER_SCRIPT = """
+import os, sys, wildgate
+network = wildgate.Network.start(validators=4)
+if sys.argv[1] == "False" or os.fork():
+    print(network.data_dir, flush=True)
+sys.stdin.read()
+"""
+
+FORKED_CLIENT_SCRIPT = """
+import os, sys, wildgate
+with wildgate.Network.start(validators=4) as network:
+    network.client.get_status()
+    child_pid = os.fork()
+    for record_count in range(1, 11) if child_pid else range(11, 21):
+        receipt = network.client.submit_records([{"kind": "bet", "data": 1}] * record_count)
+        assert receipt["record_count"] == record_count
+    if child_pid:
+        assert os.waitpid(child_pid, 0)[1] == 0
+        assert network.client.get_status()["record_count"] == 210
+"""
+
+
+def test_forked_child_has_its_own_connections_and_does_not_stop_the_network() -> None:
+    subprocess.run([sys.executable, "-c", FORKED_CLIENT_SCRIPT], check=True)
+
+
+@pytest.mark.parametrize("has_forked_child", [False, True])
+def test_network_and_its_data_end_when_its_owner_is_killed(has_forked_child: bool) -> None:
+    command = [sys.executable, "-c", OWNER_SCRIPT, str(has_forked_child)]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as owner:
         assert owner.stdout is not None
         data_dir = Path(owner.stdout.readline().strip())
         pids = list_pids(Network.attach(data_dir))
         owner.kill()
-    deadline = time.monotonic() + 30
-    while any(map(is_running, pids)) or data_dir.exists():
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
+        deadline = time.monotonic() + 30
+        while any(map(is_running, pids)) or data_dir.exists():
+            assert time.monotonic() < deadline
+            time.sleep(0.05)
 
 
 def test_stopped_network_and_a_copy_cannot_be_attached(tmp_path: Path) -> None:
@@ -79,6 +106,24 @@ def test_connected_network_writes_and_injects_faults(
         assert network.read_descriptor()["network_id"] == descriptor["network_id"]
         with pytest.raises(WildgateError, match="no data directory"):
             network.audit_log()
+
+
+def test_connect_uses_the_published_gateway_and_refuses_any_other_address(
+    wildgate_network: Network, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    descriptor = wildgate_network.read_descriptor()
+    control = descriptor["control_url"], descriptor["control_token"]
+    published_url = descriptor["gateway_url"].replace("127.0.0.1", "localhost")
+    monkeypatch.setenv("WILDGATE_URL", published_url + "/")
+    with wildgate_network.inject_fault("gateway_crash"), Network.connect(*control) as network:
+        assert network.read_descriptor()["gateway_url"] == published_url
+    with socket.socket() as closed_port, Network.start(validators=4) as other:
+        closed_port.bind(("127.0.0.1", 0))
+        closed_url = f"http://127.0.0.1:{closed_port.getsockname()[1]}"
+        for url in [closed_url, descriptor["control_url"], other.read_descriptor()["gateway_url"]]:
+            with pytest.raises(WildgateError, match=f"not at {url}; if its port"):
+                Network.connect(*control, gateway_url=url)
+    assert wildgate_network.client.submit_records([{"kind": "bet", "data": 1}])["record_count"] == 1
 
 
 def test_data_directory_is_resumed(tmp_path: Path) -> None:

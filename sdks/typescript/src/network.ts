@@ -6,6 +6,7 @@ import { Client } from "./client.js";
 import { type NetworkDescriptor, readDescriptor, readRunningDescriptor } from "./descriptor.js";
 import { ApiError, WildgateError } from "./errors.js";
 import type { Fault, FaultRecord } from "./faults.js";
+import { checkGatewayAddress } from "./gateway-address.js";
 import { Endpoint, type RequestOptions } from "./http.js";
 import { encodeJson } from "./json.js";
 import type { Integer } from "./model.js";
@@ -80,11 +81,18 @@ export class Network {
     return new Network(readRunningDescriptor(resolve(dataDir)), resolve(dataDir));
   }
 
-  /** Connects to a network with no shared directory, waiting for it to start, and never stops it. */
+  /**
+   * Connects to a network with no shared directory, waiting for it to start, and never stops it.
+   * `gatewayUrl` is the gateway's address if its port is published under another number.
+   */
   static async connect(
     controlUrl = process.env.WILDGATE_CONTROL_URL,
     token = process.env.WILDGATE_CONTROL_TOKEN,
-    { timeoutMs = DEFAULT_TIMEOUT_MS } = {},
+    {
+      timeoutMs = DEFAULT_TIMEOUT_MS,
+      // Inside `wildgate run`, the variable names the gateway of that run.
+      gatewayUrl = process.env.WILDGATE_DATA_DIR ? undefined : process.env.WILDGATE_URL,
+    } = {},
   ): Promise<Network> {
     if (!controlUrl || !token)
       throw new WildgateError(
@@ -94,6 +102,8 @@ export class Network {
     const descriptor = await control
       .getJson<NetworkDescriptor>("/v1/descriptor", new Deadline(timeoutMs))
       .finally(() => control.close());
+    if (gatewayUrl) descriptor.gateway_url = gatewayUrl.replace(/\/+$/, "");
+    await checkGatewayAddress(descriptor);
     return new Network(descriptor);
   }
 

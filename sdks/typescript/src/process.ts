@@ -4,9 +4,9 @@ import { spawn, type ChildProcessWithoutNullStreams } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
 import type { Socket } from "node:net";
+import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { text as readText } from "node:stream/consumers";
-import { fileURLToPath } from "node:url";
 
 import type { NetworkDescriptor } from "./descriptor.js";
 import { TimeoutError, WildgateError } from "./errors.js";
@@ -19,7 +19,7 @@ const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** The package's own binary is on `PATH` only under `npm run` and `npx`. */
 function getBinary(): string {
-  const packagedBinary = fileURLToPath(new URL("../bin/wildgate", import.meta.url));
+  const packagedBinary = join(__dirname, "../bin/wildgate");
   return process.env.WILDGATE_BINARY || (existsSync(packagedBinary) ? packagedBinary : "wildgate");
 }
 

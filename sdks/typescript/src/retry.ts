@@ -9,7 +9,7 @@ export const FIRST_RETRY_DELAY_MS = 50;
 const MAX_RETRY_DELAY_MS = 1000;
 /** Doubles each time that it expires, so that a slow server still succeeds and a lost response is noticed early. */
 const FIRST_ATTEMPT_TIMEOUT_MS = 10_000;
-const RETRYABLE_STATUSES = new Set([408, 429, 502, 503, 504]);
+export const RETRYABLE_STATUSES = new Set([408, 429, 502, 503, 504]);
 
 export class Deadline {
   readonly #endTime: number;

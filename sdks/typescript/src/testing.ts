@@ -1,5 +1,7 @@
 /** Helpers for any test runner. */
 
+import { types } from "node:util";
+
 import { encodeJson } from "./json.js";
 import { Network, type NetworkOptions } from "./network.js";
 
@@ -21,7 +23,8 @@ export async function runWithDiagnostics<T>(
   try {
     return await callback(network);
   } catch (error) {
-    if (!(error instanceof Error)) throw error;
+    // Under Jest, the errors of Node.js's own modules are not instances of the test's `Error`.
+    if (!(error instanceof Error || types.isNativeError(error))) throw error;
     const description = await describeNetwork(network, startUnixMs).catch(
       (cause: unknown) => `the faults are unknown: ${String(cause)}`,
     );

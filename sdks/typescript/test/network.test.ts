@@ -93,7 +93,15 @@ test("a connected network writes and injects faults", () =>
   runWithFreshNetwork({ validators: 4 }, async (started) => {
     const { control_url, control_token } = started.readDescriptor();
     await assert.rejects(Network.connect(control_url, "wrong"), /HTTP 401/);
-    const network = await Network.connect(control_url, control_token);
+    await assert.rejects(
+      Network.connect(control_url, control_token, { gatewayUrl: control_url }),
+      /not at .*port/,
+    );
+    const gatewayUrl = started.readDescriptor().gateway_url.replace("127.0.0.1", "localhost");
+    const network = await started.runWithFault({ type: "gateway_crash", gateways: [0] }, () =>
+      Network.connect(control_url, control_token, { gatewayUrl }),
+    );
+    assert.equal(network.readDescriptor().gateway_url, gatewayUrl);
     await network.startFault({ type: "beacon_stall", operators: [2] });
     assert.equal((await network.client.submitRecords([{ kind: "bet", data: 1 }])).first_position, 0);
     await assert.rejects(network.auditLog(), /no data directory/);

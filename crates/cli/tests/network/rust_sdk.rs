@@ -175,6 +175,12 @@ async fn a_connected_network_writes_and_injects_faults() {
     let descriptor = started.get_descriptor();
     let refusal = Network::connect(&descriptor.control_url, "wrong").await.err().unwrap();
     assert_eq!(refusal.get_status(), Some(401));
+    let connect =
+        |url| Network::connect_with_gateway(&descriptor.control_url, &descriptor.control_token, Some(url));
+    let error = connect(&descriptor.control_url).await.err().unwrap();
+    assert!(error.to_string().contains("WILDGATE_URL"), "{error}");
+    let published_url = descriptor.gateway_url.replace("127.0.0.1", "localhost");
+    assert_eq!(connect(&published_url).await.unwrap().get_descriptor().gateway_url, published_url);
     let network = Network::connect(&descriptor.control_url, &descriptor.control_token).await.unwrap();
     let fault = parse_fault(json!({"type": "beacon_stall", "operators": [2]}));
     let id = network.start_fault(&fault).await.unwrap();

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import os
 from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
@@ -27,7 +28,7 @@ def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
 
 
 class Endpoint:
-    """Safe to share between threads."""
+    """Safe to share between threads, and with forked processes."""
 
     def __init__(self, url: str, token: str | None, instance_id: str | None) -> None:
         parts = urllib3.util.parse_url(url)
@@ -39,10 +40,17 @@ class Endpoint:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         if instance_id:
             self._headers["Wildgate-Instance"] = instance_id
-        self._pool = urllib3.PoolManager(maxsize=MAX_IDLE_CONNECTION_COUNT, retries=False)
+        # A forked child must not read responses from its parent's connections.
+        self._pools_by_pid: dict[int, urllib3.PoolManager] = {}
+
+    def _get_pool(self) -> urllib3.PoolManager:
+        pid = os.getpid()
+        return self._pools_by_pid.get(pid) or self._pools_by_pid.setdefault(
+            pid, urllib3.PoolManager(maxsize=MAX_IDLE_CONNECTION_COUNT, retries=False)
+        )
 
     def close(self) -> None:
-        self._pool.clear()
+        self._get_pool().clear()
 
     def send_request(
         self,
@@ -58,7 +66,7 @@ class Endpoint:
         utf8_headers = {
             name: value.encode().decode("latin-1") for name, value in {**self._headers, **(headers or {})}.items()
         }
-        response = self._pool.request(
+        response = self._get_pool().request(
             method, self.url + path, body=body, headers=utf8_headers, timeout=timeout_s, preload_content=not is_stream
         )
         if not 200 <= response.status < 300:

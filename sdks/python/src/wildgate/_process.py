@@ -6,10 +6,10 @@ import os
 import selectors
 import subprocess
 import tempfile
+import weakref
 from collections.abc import Sequence
-from contextlib import suppress
 from pathlib import Path
-from typing import Any
+from typing import IO, Any
 
 from wildgate._json import parse_json
 from wildgate.errors import WildgateError
@@ -22,11 +22,12 @@ MAX_START_TIMEOUT_S = 86_400.0
 @functools.cache
 def find_packaged_binary() -> str | None:
     """The binary that the wheel installed, which is not on `PATH` unless its environment is activated."""
-    with suppress(importlib.metadata.PackageNotFoundError):
-        for file in importlib.metadata.files("wildgate") or []:
-            if file.name == "wildgate" and (path := Path(file.locate())).is_file():
-                return str(path.resolve())
-    return None
+    site_directory = Path(__file__).parent.parent
+    # `pip install --target` moves the scripts to `bin` after it has recorded their paths.
+    paths = [site_directory / "bin/wildgate"]
+    for distribution in importlib.metadata.distributions(name="wildgate", path=[str(site_directory)]):
+        paths += [Path(file.locate()) for file in distribution.files or [] if file.name == "wildgate"]
+    return next((str(path.resolve()) for path in paths if path.is_file()), None)
 
 
 def get_binary() -> str:
@@ -49,6 +50,19 @@ def run_command(*arguments: str | Path, input_bytes: bytes = b"") -> bytes:
     return result.stdout
 
 
+_SUPERVISOR_INPUTS: weakref.WeakSet[IO[bytes]] = weakref.WeakSet()
+
+
+def close_supervisor_inputs() -> None:
+    """A forked child's copy of a pipe would keep the network running after its owner has died."""
+    for pipe in _SUPERVISOR_INPUTS:
+        pipe.close()
+
+
+if hasattr(os, "register_at_fork"):  # Windows has no fork.
+    os.register_at_fork(after_in_child=close_supervisor_inputs)
+
+
 class Supervisor:
     """A `wildgate up` that stops when its standard input closes, as it does when this process dies."""
 
@@ -63,6 +77,9 @@ class Supervisor:
         except OSError as error:
             self._error_output.close()
             raise create_spawn_error(error) from error
+        assert self._process.stdin is not None
+        _SUPERVISOR_INPUTS.add(self._process.stdin)
+        self._owner_pid = os.getpid()
 
     def wait_until_ready(self, timeout_s: float) -> Any:
         """Returns the descriptor, which `up --json` prints as one line when the network is ready."""
@@ -79,6 +96,9 @@ class Supervisor:
         raise WildgateError(f"wildgate up exited with code {exit_code}: {output}")
 
     def stop(self) -> None:
+        """Does nothing in a forked child."""
+        if os.getpid() != self._owner_pid:
+            return
         with self._error_output, self._process:
             self._process.terminate()
             try:

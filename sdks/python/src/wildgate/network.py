@@ -9,6 +9,7 @@ from typing import Any, Literal, Self, TypedDict, Unpack, cast
 
 import urllib3
 
+from wildgate._gateway_address import check_gateway_address
 from wildgate._http import Endpoint
 from wildgate._json import encode_json
 from wildgate._process import Supervisor, run_command
@@ -56,6 +57,7 @@ class Network:
 
     def __init__(self, descriptor: NetworkDescriptor, data_dir: Path | None) -> None:
         self._data_dir = data_dir
+        self._gateway_url = descriptor["gateway_url"]
         instance_id = descriptor.get("instance_id")
         write_token = descriptor.get("write_token") or os.environ.get("WILDGATE_WRITE_TOKEN")
         self.client = Client(descriptor["gateway_url"], token=write_token, instance_id=instance_id)
@@ -92,18 +94,29 @@ class Network:
 
     @classmethod
     def connect(
-        cls, control_url: str | None = None, token: str | None = None, *, timeout_s: float = DEFAULT_TIMEOUT_S
+        cls,
+        control_url: str | None = None,
+        token: str | None = None,
+        gateway_url: str | None = None,
+        *,
+        timeout_s: float = DEFAULT_TIMEOUT_S,
     ) -> Self:
         """Connects to a network with no shared directory, waiting for it to start, and never stops it.
 
-        The defaults are `WILDGATE_CONTROL_URL` and `WILDGATE_CONTROL_TOKEN`.
+        `gateway_url` is the gateway's address if its port is published under another number.
+        The defaults are `WILDGATE_CONTROL_URL`, `WILDGATE_CONTROL_TOKEN` and `WILDGATE_URL`.
         """
         control_url = control_url or os.environ.get("WILDGATE_CONTROL_URL")
         token = token or os.environ.get("WILDGATE_CONTROL_TOKEN")
         if not control_url or not token:
             raise WildgateError("pass control_url and token, or set WILDGATE_CONTROL_URL and WILDGATE_CONTROL_TOKEN")
         with closing(Endpoint(control_url, token, None)) as control:
-            return cls(control.get_json("/v1/descriptor", Deadline(timeout_s)), None)
+            descriptor = control.get_json("/v1/descriptor", Deadline(timeout_s))
+        # Inside `wildgate run`, the variable names the gateway of that run.
+        if gateway_url := gateway_url or (None if is_inside_run() else os.environ.get("WILDGATE_URL")):
+            descriptor["gateway_url"] = gateway_url.rstrip("/")
+        check_gateway_address(descriptor)
+        return cls(descriptor, None)
 
     @classmethod
     def attach_or_start(cls, **options: Unpack[NetworkOptions]) -> Self:
@@ -131,7 +144,9 @@ class Network:
 
     def read_descriptor(self) -> NetworkDescriptor:
         if self._data_dir is None:
-            return cast(NetworkDescriptor, self._call_control("GET", "/v1/descriptor"))
+            return cast(
+                NetworkDescriptor, self._call_control("GET", "/v1/descriptor") | {"gateway_url": self._gateway_url}
+            )
         return read_descriptor(self._data_dir)
 
     def _call_control(self, method: str, path: str, body: object = None) -> Any:
