@@ -17,6 +17,7 @@ mod user_command;
 use std::process::ExitCode;
 
 use clap::Parser;
+use wildgate_node::process_limits::{describe_thread_failure, explain_process_limit};
 
 /// A BFT testnet with hostile validators and a faulty randomness beacon
 #[derive(Parser)]
@@ -45,15 +46,29 @@ fn reset_child_signal() {
     unsafe { libc::signal(libc::SIGCHLD, libc::SIG_DFL) };
 }
 
+fn print_error(message: String) {
+    output::print_diagnostic(format_args!("error: {}", explain_process_limit(message)));
+}
+
+fn report_thread_failures_as_errors() {
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        let Some(message) = describe_thread_failure(panic) else { return print_panic(panic) };
+        print_error(message);
+        std::process::exit(1);
+    }));
+}
+
 fn main() -> ExitCode {
     reset_child_signal();
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     restrict_name_lookups();
+    report_thread_failures_as_errors();
     commands::run_command(Cli::parse().command).unwrap_or_else(|error| {
         if output::is_broken_pipe(&error) {
             return ExitCode::SUCCESS;
         }
-        output::print_diagnostic(format_args!("error: {error:#}"));
+        print_error(format!("{error:#}"));
         ExitCode::FAILURE
     })
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
-use wildgate_node::data_dir::DataDir;
+use wildgate_node::data_dir::{DataDir, describe_exit};
 use wildgate_node::node_process::encode_line;
 
 use crate::Timeline;
@@ -87,7 +87,7 @@ pub struct LaunchedNetwork {
     data_dir: DataDir,
     descriptor: NetworkDescriptor,
     control: ControlClient,
-    _temporary_dir: Option<TemporaryDataDir>,
+    temporary_dir: Option<TemporaryDataDir>,
 }
 
 impl LaunchedNetwork {
@@ -128,22 +128,15 @@ impl LaunchedNetwork {
             .spawn()
             .with_context(|| format!("cannot start {}", executable.display()))?;
         let mut input = supervisor.stdin.take().context("the supervisor has no standard input")?;
-        input.write_all(&encode_line(&request)).await?;
+        // If the supervisor has exited, the next read reports that with its cause.
+        let _ = input.write_all(&encode_line(&request)).await;
         let output = supervisor.stdout.take().context("the supervisor has no standard output")?;
         let (mut output, final_output) = (BufReader::new(output), Vec::new());
-        let descriptor = read_launch_result(&mut supervisor, &mut output, &data_dir).await?;
+        let descriptor = read_launch_result(&mut supervisor, &mut output, &data_dir).await;
+        let descriptor = omit_temporary_log(descriptor, temporary_dir.as_ref())?;
         cleanup.await?;
         let control = ControlClient::new(&descriptor)?;
-        Ok(Self {
-            supervisor,
-            input,
-            output,
-            final_output,
-            data_dir,
-            descriptor,
-            control,
-            _temporary_dir: temporary_dir,
-        })
+        Ok(Self { supervisor, input, output, final_output, data_dir, descriptor, control, temporary_dir })
     }
 
     /// The descriptor at launch. `NetworkDescriptor::read_from` has the present pids.
@@ -172,7 +165,8 @@ impl LaunchedNetwork {
     /// Returns when something else stops the network. Cancel-safe.
     pub async fn wait_for_exit(&mut self) -> Result<()> {
         self.output.read_to_end(&mut self.final_output).await?;
-        wait_for_supervisor(&mut self.supervisor, &self.data_dir).await
+        let result = wait_for_supervisor(&mut self.supervisor, &self.data_dir).await;
+        omit_temporary_log(result, self.temporary_dir.as_ref())
     }
 
     /// The present state or, after `set_owned_process`, the last one of a network that was stopped.
@@ -189,14 +183,30 @@ impl LaunchedNetwork {
     /// Returns once every process has exited and a temporary directory is removed.
     pub async fn stop(mut self) -> Result<()> {
         drop((self.input, self.output));
-        wait_for_supervisor(&mut self.supervisor, &self.data_dir).await
+        let result = wait_for_supervisor(&mut self.supervisor, &self.data_dir).await;
+        omit_temporary_log(result, self.temporary_dir.as_ref())
     }
+}
+
+/// An error must not refer to a log in a directory that is removed before anyone can read it.
+fn omit_temporary_log<T>(result: Result<T>, directory: Option<&TemporaryDataDir>) -> Result<T> {
+    let Some(directory) = directory else { return result };
+    let reference = format!("; see {}", directory.get_path().display());
+    result.map_err(|error| match error.to_string().split_once(&reference) {
+        Some((cause, _)) => anyhow!("{cause}; --data-dir keeps the logs"),
+        None => error,
+    })
 }
 
 async fn wait_for_supervisor(supervisor: &mut Child, data_dir: &DataDir) -> Result<()> {
     let status = supervisor.wait().await?;
     let log_path = data_dir.get_supervisor_log_path();
-    ensure!(status.success(), "the supervisor exited with {status}; see {}", log_path.display());
+    ensure!(
+        status.success(),
+        "the supervisor {}; see {}",
+        describe_exit(status, &log_path),
+        log_path.display()
+    );
     Ok(())
 }
 
@@ -210,7 +220,11 @@ async fn read_launch_result(
         let (mut errors, mut text) =
             (supervisor.stderr.take().context("the supervisor has no standard error")?, String::new());
         errors.read_to_string(&mut text).await?;
-        ensure!(text.is_empty(), "the supervisor could not start: {}", text.trim());
+        ensure!(
+            text.is_empty(),
+            "the supervisor could not start: {}",
+            text.trim().trim_start_matches("error: ")
+        );
         wait_for_supervisor(supervisor, data_dir).await?;
         bail!("the network was stopped before it was ready");
     };

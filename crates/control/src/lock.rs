@@ -19,8 +19,10 @@ use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
-/// Covers the exit of the nodes of a supervisor that was just killed.
-const ACQUIRE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers the exit of a supervisor that was just killed.
+const SUPERVISOR_EXIT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers the exit of its nodes, on a busy machine.
+const NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(5);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -86,6 +88,23 @@ pub(crate) fn acquire_read_lock(data_dir: &DataDir) -> Result<Option<File>> {
     Ok(file)
 }
 
+/// Whether a lock that was first tried at `start_time` can still be held only by processes that were killed.
+fn is_release_expected(data_dir: &DataDir, start_time: Instant) -> Result<bool> {
+    let has_supervisor = !matches!(find_supervisor(data_dir)?, SupervisorProcess::Absent);
+    Ok(start_time.elapsed() < if has_supervisor { SUPERVISOR_EXIT_TIMEOUT } else { NODE_EXIT_TIMEOUT })
+}
+
+/// Blocks until no process of the network is left. Fails if it is running.
+pub(crate) fn wait_for_killed_processes(data_dir: &DataDir) -> Result<()> {
+    let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(()) };
+    let start_time = Instant::now();
+    while !try_lock(&file)? {
+        ensure!(is_release_expected(data_dir, start_time)?, "the network is running");
+        std::thread::sleep(POLL_INTERVAL);
+    }
+    Ok(())
+}
+
 /// The lock is held until this process and its nodes have exited.
 pub async fn acquire_lock(data_dir: &DataDir) -> Result<&'static File> {
     let directory = data_dir.get_path().display();
@@ -93,10 +112,10 @@ pub async fn acquire_lock(data_dir: &DataDir) -> Result<&'static File> {
         .create_directory()
         .and_then(|()| File::options().create(true).append(true).open(data_dir.get_lock_path()))
         .with_context(|| format!("cannot use {directory} as the data directory"))?;
-    let deadline = Instant::now() + ACQUIRE_TIMEOUT;
+    let start_time = Instant::now();
     while !try_lock(&file)? {
         ensure!(
-            Instant::now() < deadline,
+            is_release_expected(data_dir, start_time)?,
             "a network is already running in {directory}; stop it with `wildgate down`, or use another --data-dir"
         );
         tokio::time::sleep(POLL_INTERVAL).await;

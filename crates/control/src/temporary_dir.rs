@@ -11,6 +11,8 @@ use anyhow::{Context, Result};
 use tempfile::TempDir;
 use wildgate_node::data_dir::DataDir;
 
+use crate::lock::wait_for_killed_processes;
+
 const NAME_PREFIX: &str = "wildgate-ephemeral-";
 
 /// Removed on drop.
@@ -43,9 +45,7 @@ fn remove_if_orphaned(path: &Path) -> Result<()> {
     }
     let directory = File::open(path)?;
     directory.try_lock()?;
-    if let Ok(network_lock) = File::open(DataDir::new(path)?.get_lock_path()) {
-        network_lock.try_lock()?;
-    }
+    wait_for_killed_processes(&DataDir::new(path)?)?;
     Ok(fs::remove_dir_all(path)?)
 }
 

@@ -19,12 +19,15 @@ const MIN_CONCURRENCY: usize = 2;
 /// The runtime lasts as long as the process.
 pub(crate) fn start_read_runtime(core_count: usize) -> io::Result<ReadLimits> {
     let thread_count = core_count.min(MAX_THREAD_COUNT);
-    let runtime = Builder::new_multi_thread()
+    let mut builder = Builder::new_multi_thread();
+    builder
         .worker_threads(thread_count)
         .thread_name("gateway-reads")
         .on_thread_start(|| lower_thread_priority(ThreadPriority::Validator))
-        .enable_all()
-        .build()?;
+        .enable_all();
+    // A build that fails drops its runtime, which panics on a thread of another runtime.
+    let thread = std::thread::Builder::new().spawn(move || builder.build())?;
+    let runtime = thread.join().expect("a panic ends the process")?;
     Ok(ReadLimits {
         runtime: Box::leak(Box::new(runtime)).handle().clone(),
         concurrency: MIN_CONCURRENCY.max(thread_count / 2),

@@ -209,6 +209,17 @@ pub fn remove_directory(path: &Path) -> Result<()> {
     }
 }
 
+/// `exited with STATUS`, and the error with which the process has ended its log, because that may be removed.
+pub fn describe_exit(status: std::process::ExitStatus, log_path: &Path) -> String {
+    let log = fs::read(log_path).unwrap_or_default();
+    let last_line = log.trim_ascii_end().rsplit(|byte| *byte == b'\n').next().unwrap_or_default();
+    // After a signal, the line can be that of an earlier process.
+    match last_line.strip_prefix(b"error: ").filter(|_| status.code().is_some()) {
+        Some(error) => format!("exited with {status}: {}", String::from_utf8_lossy(error)),
+        None => format!("exited with {status}"),
+    }
+}
+
 /// Opens a log file for appending.
 pub fn open_log(path: &Path) -> Result<fs::File> {
     let open_file = || {

@@ -28,7 +28,7 @@ use wildgate_types::{Committee, Peer};
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
-use crate::process_limits::reserve_descriptor_table;
+use crate::process_limits::{describe_thread_failure, reserve_descriptor_table};
 use crate::{
     AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport, ThreadPriority,
     lower_thread_priority,
@@ -126,7 +126,7 @@ pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> 
     let socket = Arc::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     let (print_panic, hook_socket) = (std::panic::take_hook(), Arc::clone(&socket));
     std::panic::set_hook(Box::new(move |panic| {
-        report_failure(&hook_socket, panic.to_string());
+        report_failure(&hook_socket, describe_thread_failure(panic).unwrap_or_else(|| panic.to_string()));
         print_panic(panic);
         // Tokio would otherwise catch the panic and leave the node running without one of its tasks.
         std::process::exit(101);

@@ -1,4 +1,6 @@
-//! The cores and the file descriptors that a process, and the children that it starts, may use.
+//! The cores, threads and file descriptors that a process, and the children that it starts, may use.
+
+use std::panic::PanicHookInfo;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -49,4 +51,24 @@ pub fn check_descriptor_limit(required_count: usize, validator_count: u16) -> Re
 pub fn count_free_descriptors(required_count: usize) -> usize {
     const MIN_FREE_COUNT: usize = 16;
     get_descriptor_limit().saturating_sub(required_count).max(MIN_FREE_COUNT)
+}
+
+/// The text of `EAGAIN`, with which `fork` and `pthread_create` fail at the limit on processes and threads.
+const PROCESS_LIMIT_ERROR: &str = "Resource temporarily unavailable";
+
+/// Appends the remedy if `message` reports that limit.
+pub fn explain_process_limit(message: String) -> String {
+    const REMEDY: &str =
+        "; raise the limit on processes and threads (`ulimit -u`, or a container's pids.max)";
+    if message.contains(PROCESS_LIMIT_ERROR) && !message.contains(REMEDY) {
+        message + REMEDY
+    } else {
+        message
+    }
+}
+
+/// Tokio, Rayon and the standard library panic if they cannot start a thread. Returns that cause as an error message.
+pub fn describe_thread_failure(panic: &PanicHookInfo<'_>) -> Option<String> {
+    let is_thread_failure = panic.payload_as_str()?.contains(PROCESS_LIMIT_ERROR);
+    is_thread_failure.then(|| format!("cannot start a thread: {PROCESS_LIMIT_ERROR}"))
 }

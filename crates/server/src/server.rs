@@ -115,7 +115,7 @@ where
         } else if let Err(problem) = guard::check_instance(&self.access, request.headers()) {
             problem.into_response()
         } else if let Err(problem) = guard::check_token(&self.access, request.method(), request.headers()) {
-            ([(header::WWW_AUTHENTICATE, "Bearer")], problem).into_response()
+            problem.into_response()
         } else if let Err(problem) = guard::check_content_encoding(request.headers()) {
             // A client that is still sending would miss the answer.
             let _ = timeout(

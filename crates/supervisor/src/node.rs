@@ -15,7 +15,7 @@ use tokio::sync::{Notify, watch};
 use wildgate_control::fault::Disk;
 use wildgate_control::signals::signal_process_and_group;
 use wildgate_control::state::ProcessState;
-use wildgate_node::data_dir::{DataDir, open_log, remove_directory};
+use wildgate_node::data_dir::{DataDir, describe_exit, open_log, remove_directory};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER};
@@ -181,7 +181,7 @@ impl NodeTask {
                 process.child.start_kill()?;
                 let status = process.child.wait().await?;
                 let log_path = self.environment.data_dir.get_log_path(self.config.identity);
-                anyhow::bail!("the process exited with {status}; see {}", log_path.display());
+                anyhow::bail!("the process {}; see {}", describe_exit(status, &log_path), log_path.display());
             }
         }
         Ok(())

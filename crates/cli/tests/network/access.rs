@@ -118,3 +118,33 @@ fn commands_work_with_tokens_from_the_environment_and_no_directory() {
     let remote: NetworkDescriptor = request.send().unwrap().json().unwrap();
     assert_eq!(remote.gateway_url, descriptor.gateway_url.replace("127.0.0.1", "127.0.0.2"));
 }
+
+#[test]
+fn every_401_names_the_bearer_scheme() {
+    let network = TestNetwork::new();
+    let mut up = network.create_command(&["up", "--detach", "--validators", "4"]);
+    expect_success(up.env("WILDGATE_WRITE_TOKEN", "write-token-of-the-test").output().unwrap());
+    let NetworkDescriptor { gateway_url, control_url, write_token, .. } = network.read_descriptor();
+    for (url, token) in [
+        (format!("{gateway_url}/v1/records"), "wrong"),
+        (format!("{gateway_url}/v1/rounds"), write_token.as_deref().unwrap()),
+        (format!("{control_url}/v1/faults"), "wrong"),
+    ] {
+        let response = create_http_client().post(&url).bearer_auth(token).send().unwrap();
+        assert_eq!(response.status(), 401, "{url}");
+        assert_eq!(response.headers()["www-authenticate"], "Bearer", "{url}");
+    }
+}
+
+#[test]
+fn commands_take_the_published_gateway_from_the_environment() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let NetworkDescriptor { gateway_url, control_url, control_token, .. } = network.read_descriptor();
+    let run_draw = |url: &str| {
+        let mut command =
+            create_command(&["draw", "--min", "1", "--max", "6", "--control-url", &control_url]);
+        command.env("WILDGATE_CONTROL_TOKEN", &control_token).env("WILDGATE_URL", url).output().unwrap()
+    };
+    expect_failure(run_draw(&control_url), &format!("gateway is not at {control_url}"));
+    expect_success(run_draw(&gateway_url.replace("127.0.0.1", "localhost")));
+}

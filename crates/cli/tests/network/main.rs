@@ -18,6 +18,7 @@ mod harness;
 mod lifecycle;
 mod load;
 mod machines;
+mod process_limit;
 mod read_api;
 mod readers;
 mod recovery;

@@ -135,6 +135,14 @@ fn next_launch_removes_only_the_temporary_directories_of_killed_networks() {
     wait_for_exit(&descriptor.list_pids());
     assert_eq!(count_entries(), 3);
 
+    // Stands for a killed node that is slow to exit.
+    let role_dir = descriptor.validators[0].data_dir.as_ref().unwrap().parent().unwrap();
+    let lock = fs::File::open(role_dir.with_file_name("supervisor.lock")).unwrap();
+    lock.lock().unwrap();
+    std::thread::spawn(move || {
+        std::thread::sleep(std::time::Duration::from_secs(3));
+        drop(lock);
+    });
     let (mut next, _) = start_network();
     assert!(!descriptor.validators[0].data_dir.as_ref().unwrap().exists());
     assert_eq!(count_entries(), 3);

@@ -1,0 +1,38 @@
+//! Launches that reach the limit on processes and threads, for which `RLIMIT_NPROC` stands.
+
+use std::os::unix::fs::chown;
+use std::os::unix::process::CommandExt;
+use std::process::{Command, Stdio};
+
+use tempfile::TempDir;
+
+use crate::harness::{acquire_permit, report_skip};
+
+#[test]
+fn every_process_limit_gives_a_network_or_an_error_that_names_the_limit() {
+    if !rustix::process::geteuid().is_root() {
+        return report_skip("only root can run as a user that has no other process");
+    }
+    let (_permit, directory) = (acquire_permit(), TempDir::new().unwrap());
+    let (binary, user_id) = (directory.path().join("wildgate"), 60_000 + std::process::id() % 5_000);
+    // A child process writes the copy, or one that another test forks could keep it open for writing.
+    assert!(Command::new("cp").arg(env!("CARGO_BIN_EXE_wildgate")).arg(&binary).status().unwrap().success());
+    chown(directory.path(), Some(user_id), None).unwrap();
+    let mut failure_count = 0;
+    for limit in (1..24).chain((24..64).step_by(5)) {
+        let mut command = Command::new("prlimit");
+        command.arg(format!("--nproc={limit}")).arg(&binary).args(["run", "--validators=4", "--", "true"]);
+        command.env_clear().env("TMPDIR", directory.path()).env("PATH", "/usr/bin:/bin");
+        command.current_dir(directory.path()).uid(user_id).gid(user_id).stdin(Stdio::null());
+        let output = command.output().unwrap();
+        let error = String::from_utf8_lossy(&output.stderr);
+        if output.status.success() {
+            break;
+        }
+        failure_count += 1;
+        let is_explained = error.contains("Resource temporarily unavailable") && error.contains("ulimit -u");
+        assert!(is_explained && !error.contains("panicked"), "limit {limit}: {error}");
+        assert!(!error.contains("; see /"), "limit {limit}: {error}");
+    }
+    assert!(failure_count > 8, "{failure_count} launches failed");
+}
