@@ -1,5 +1,6 @@
 //! The task that connects a `Producer` to the transport, the clock and the sealing threads.
 
+use std::ops::DerefMut;
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
-use wildgate_producer::{Producer, ProducerOutput, SealedWrites, WriteQueue};
+use wildgate_producer::{Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Peer, Round};
 
@@ -31,6 +32,12 @@ type Reply = ReceiptSender;
 pub(crate) struct SharedQueue {
     pub writes: Mutex<WriteQueue<Reply>>,
     pub wakeup: Notify,
+}
+
+impl QueueAccess<Reply> for &SharedQueue {
+    fn lock_queue(&mut self) -> impl DerefMut<Target = WriteQueue<Reply>> {
+        self.writes.lock()
+    }
 }
 
 pub(crate) struct Clock {
@@ -70,7 +77,7 @@ impl ClientDriver {
         loop {
             let now = self.clock.read_time();
             self.producer.handle_timer(now);
-            let output = self.producer.poll_output(now, &mut queue.writes.lock());
+            let output = self.producer.poll_output(now, &mut &*queue);
             self.apply_output(output);
             if matches!(self.status.borrow().phase, ProducerPhase::Superseded { .. }) {
                 // A validator keeps one connection per writer, so each redial would displace the successor's.

@@ -25,6 +25,6 @@ mod stream;
 pub use forcing::MAX_PENDING_OUTCOME_BYTES;
 pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
 pub use producer::{Producer, ProducerConfig, ProducerOutput};
-pub use queue::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, WriteQueue};
+pub use queue::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, QueueAccess, WriteQueue};
 pub use sealing::{SealJob, SealedWrites};
 pub use stream::{HeaderSigner, ProducerPhase};

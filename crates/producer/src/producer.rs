@@ -18,6 +18,7 @@ use crate::forcing::assign_outcomes;
 use crate::network_pace::NetworkPace;
 use crate::pacer::SealPacer;
 use crate::poller::ProgressPoller;
+use crate::queue::QueueAccess;
 use crate::rounds::{BeaconDuties, ROUND_POLL_INTERVAL};
 use crate::sealing::BatchDraws;
 use crate::share::compute_writer_spacing;
@@ -166,21 +167,22 @@ impl<Reply> Producer<Reply> {
     }
 
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
-    pub fn poll_output(&mut self, now: Now, queue: &mut WriteQueue<Reply>) -> ProducerOutput<Reply> {
+    pub fn poll_output(&mut self, now: Now, queue: &mut impl QueueAccess<Reply>) -> ProducerOutput<Reply> {
         // Another writer may already have done what an empty batch would.
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
             self.verify_deferred_report(now);
         }
-        self.beacon.update_gate(now, self.follower.get_chain().get_ledger(), &mut queue.gate);
+        self.beacon.update_gate(now, self.follower.get_chain().get_ledger(), &mut queue.lock_queue().gate);
         if let ProducerPhase::Superseded { generation } = self.stream.get_phase() {
-            queue.close_queue(WriteError::Superseded { generation });
+            queue.lock_queue().close_queue(WriteError::Superseded { generation });
         }
         while self.stream.is_window_open()
             && let Some(writes) = self.sealed_batches.pop_front()
         {
-            queue.record_compression(writes.queued_bytes, writes.sealed.payload.len());
+            queue.lock_queue().record_compression(writes.queued_bytes, writes.sealed.payload.len());
             self.send_batch(now, writes.sealed, writes.replies, writes.draws);
         }
+        let queue = &mut *queue.lock_queue();
         self.seal_time = self.start_seal_jobs(now, queue);
         self.beacon.update_gate(now, self.follower.get_chain().get_ledger(), &mut queue.gate);
         self.output.covering_clocks = self.beacon.clock.take_covering_clocks();

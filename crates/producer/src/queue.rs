@@ -1,6 +1,7 @@
 //! The requests that wait for a batch, and the rules for admitting them.
 
 use std::collections::VecDeque;
+use std::ops::DerefMut;
 
 use wildgate_beacon::{DrawGate, RoundRefusal};
 use wildgate_consensus::ChainState;
@@ -48,6 +49,17 @@ pub struct WriteQueue<Reply> {
     batch_bytes: usize,
     pub(crate) gate: DrawGate,
     closing_error: Option<WriteError>,
+}
+
+/// Lets the producer lock a queue that writers share for short steps only, never while it signs or verifies.
+pub trait QueueAccess<Reply> {
+    fn lock_queue(&mut self) -> impl DerefMut<Target = WriteQueue<Reply>>;
+}
+
+impl<Reply> QueueAccess<Reply> for WriteQueue<Reply> {
+    fn lock_queue(&mut self) -> impl DerefMut<Target = Self> {
+        self
+    }
 }
 
 impl<Reply> WriteQueue<Reply> {
