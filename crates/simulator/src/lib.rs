@@ -16,6 +16,7 @@ mod operator;
 mod report;
 mod scenario;
 mod scheme;
+mod throttle;
 
 pub use checkers::{Failure, Invariant, RequestTimes, ServiceBounds, ServiceReport};
 pub use cluster::{Cluster, ClusterConfig, CrashPoint, LoadShape, LocalDelay};

@@ -10,6 +10,7 @@ use wildgate_consensus::Input;
 use wildgate_types::Message;
 
 use crate::Generator;
+use crate::throttle::Delivery;
 
 /// A process: first the validators by index, then the twins, the producers and the operators.
 pub type ProcessIndex = usize;
@@ -41,11 +42,9 @@ impl Partition {
 }
 
 pub(crate) enum ScheduledEvent {
-    Delivery {
-        sender: ProcessIndex,
-        send_time: Duration,
-        message: Rc<Message>,
-    },
+    Delivery(Delivery),
+    /// A process reads the messages that its rate limits have held.
+    ThrottleRetry,
     Input(Box<Input>),
     Timer,
     /// A validator without a machine ends its group commit.
@@ -116,7 +115,7 @@ impl SimulatedNetwork {
             self.schedule_event(
                 time,
                 recipient,
-                ScheduledEvent::Delivery { sender, send_time: self.now, message: message.clone() },
+                ScheduledEvent::Delivery(Delivery { sender, send_time: self.now, message: message.clone() }),
             );
         }
     }

@@ -42,7 +42,14 @@ impl AsyncPoller {
     }
 
     async fn wait_for_readiness(&mut self) -> io::Result<()> {
-        self.0.readable().await?.clear_ready();
+        match self.0.get_ref().get_retry_delay() {
+            None => self.0.readable().await?.clear_ready(),
+            Some(delay) => {
+                if let Ok(readiness) = tokio::time::timeout(delay, self.0.readable()).await {
+                    readiness?.clear_ready();
+                }
+            }
+        }
         self.0.get_mut().poll_sockets(Duration::ZERO)
     }
 

@@ -1,9 +1,12 @@
 //! The socket options of a connection, and the half that reads from it.
 
 use std::io::{self, Read};
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 use std::time::Duration;
 
+use mio::unix::SourceFd;
+use mio::{Interest, Registry, Token};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use wildgate_types::Message;
@@ -40,6 +43,12 @@ pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
     }
 }
 
+#[derive(Default)]
+pub(crate) struct ReadCounts {
+    pub byte_count: usize,
+    pub chunk_count: usize,
+}
+
 pub(crate) struct Reader {
     socket: Arc<mio::net::TcpStream>,
     decoder: Decoder,
@@ -47,11 +56,13 @@ pub(crate) struct Reader {
     is_readable: bool,
     /// The end of the stream is pending, so a short read does not drain the socket.
     is_closing: bool,
+    /// Whether new input wakes the poller.
+    is_watched: bool,
 }
 
 impl Reader {
     pub fn new(socket: Arc<mio::net::TcpStream>, decoder: Decoder) -> Self {
-        Self { socket, decoder, is_readable: false, is_closing: false }
+        Self { socket, decoder, is_readable: false, is_closing: false, is_watched: true }
     }
 
     pub fn mark_readable(&mut self, is_closing: bool) {
@@ -63,22 +74,31 @@ impl Reader {
         self.is_readable
     }
 
+    /// While a socket is not watched, its peer cannot wake this process, however small its segments are.
+    pub fn set_watched(&mut self, registry: &Registry, token: Token, is_watched: bool) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_watched, is_watched) == is_watched {
+            return Ok(());
+        }
+        let interest = if is_watched { Interest::READABLE | Interest::WRITABLE } else { Interest::WRITABLE };
+        registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, interest)
+    }
+
     /// Returns `None` if the next frame is incomplete.
     pub fn pop_message(&mut self) -> Result<Option<Message>, ConnectionError> {
         self.decoder.pop_message()
     }
 
     /// Reads once. `buffer` is scratch space that all connections share, so that an idle one owns none.
-    pub fn read_socket(&mut self, buffer: &mut [u8]) -> Result<(), ConnectionError> {
+    pub fn read_socket(&mut self, buffer: &mut [u8]) -> Result<ReadCounts, ConnectionError> {
         match self.socket.as_ref().read(buffer) {
             Ok(0) => Err(ConnectionError::Closed),
             Ok(byte_count) => {
                 self.is_readable = byte_count == buffer.len() || self.is_closing;
-                self.decoder.push_bytes(&buffer[..byte_count])
+                Ok(ReadCounts { byte_count, chunk_count: self.decoder.push_bytes(&buffer[..byte_count])? })
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
                 self.is_readable = false;
-                Ok(())
+                Ok(ReadCounts::default())
             }
             Err(error) => Err(error.into()),
         }

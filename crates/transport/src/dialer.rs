@@ -124,9 +124,10 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
         }
         _ => MAX_BACKOFF,
     };
-    // A connection that was just lost is not redialed at once, or a peer that accepts and then
-    // closes each one would keep this node busy with handshakes.
+    // The process of a connection that was just lost needs time to restart.
     let mut backoff = if link.is_down() { MIN_BACKOFF } else { Duration::ZERO };
+    // A link has one dial task at a time, so no other handshake is waiting.
+    let _ = endpoint.wait_for_handshake_budget(link, Direction::Dialed).await;
     while !link.release_dialer() {
         if !backoff.is_zero() {
             sleep(backoff.mul_f64(rand::random_range(0.5..=1.0))).await;

@@ -1,11 +1,15 @@
 //! The state that a transport's handle, its poller and its tasks share.
 
+use std::time::Instant;
+
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use wildgate_node::NodeFaults;
 
+use crate::error::ConnectionError;
 use crate::handshake::Credentials;
+use crate::link::{Direction, Link};
 use crate::link_table::LinkTable;
 use crate::poller::Notice;
 
@@ -14,6 +18,8 @@ pub(crate) struct Endpoint {
     pub links: LinkTable,
     /// Whether validators connect to each other ahead of need.
     pub has_mesh: bool,
+    /// The origin of the rate limits' clock.
+    pub start_time: Instant,
     pub faults: watch::Receiver<NodeFaults>,
     /// Signals that delayed frames may be due earlier.
     pub delay_change: Notify,
@@ -33,6 +39,20 @@ impl Endpoint {
         if self.notices.send(notice).await.is_ok() {
             self.wake_poller();
         }
+    }
+
+    /// Waits until the rate limit allows a key exchange on `link`.
+    pub async fn wait_for_handshake_budget(
+        &self,
+        link: &Link,
+        direction: Direction,
+    ) -> Result<(), ConnectionError> {
+        let wait = link.reserve_handshake(direction, self.start_time.elapsed());
+        let wait = wait.ok_or(ConnectionError::HandshakeRate(link.peer))?;
+        if !wait.is_zero() {
+            tokio::time::sleep(wait).await;
+        }
+        Ok(())
     }
 
     pub fn wake_poller(&self) {

@@ -23,6 +23,8 @@ pub(crate) enum ConnectionError {
     UnknownPeer(Peer),
     #[error("expected {expected} at this address, found {actual}")]
     Identity { expected: Peer, actual: Peer },
+    #[error("{0} exceeds the rate limit of handshakes")]
+    HandshakeRate(Peer),
     #[error("authentication failed: {0}")]
     Authentication(snow::Error),
     #[error("a frame of {byte_count} bytes exceeds the limit of {limit} bytes")]

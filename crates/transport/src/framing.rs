@@ -94,7 +94,9 @@ impl Decoder {
         Self { cipher, nonce: FIRST_DATA_NONCE, frame_limit, partial_chunk, plaintext, plaintext_offset: 0 }
     }
 
-    pub fn push_bytes(&mut self, bytes: &[u8]) -> Result<(), ConnectionError> {
+    /// Returns the count of decrypted chunks.
+    pub fn push_bytes(&mut self, bytes: &[u8]) -> Result<usize, ConnectionError> {
+        let first_nonce = self.nonce;
         let mut joined = std::mem::take(&mut self.partial_chunk);
         let mut remaining = if joined.is_empty() {
             bytes
@@ -113,7 +115,7 @@ impl Decoder {
             remaining = rest;
         }
         self.partial_chunk = remaining.to_vec();
-        Ok(())
+        Ok((self.nonce - first_nonce) as usize)
     }
 
     /// Returns `None` if the next frame is incomplete.

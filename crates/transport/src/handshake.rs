@@ -90,10 +90,11 @@ impl Credentials {
         Ok(noise.into_stateless_transport_mode()?)
     }
 
-    /// All of the listener's steps.
+    /// All of the listener's steps. `admit_peer` runs once the greeting proves its sender, before the key exchange.
     pub async fn accept_handshake(
         &self,
         stream: &mut TcpStream,
+        admit_peer: impl AsyncFnOnce(Peer) -> Result<(), ConnectionError>,
     ) -> Result<(Peer, StatelessTransportState), ConnectionError> {
         let greeting = read_array::<{ PREAMBLE_BYTES + NOISE_MESSAGE_BYTES }>(stream).await?;
         let (peer, mut noise) = match self.check_greeting(&greeting) {
@@ -104,6 +105,7 @@ impl Credentials {
                 return Err(error);
             }
         };
+        admit_peer(peer).await?;
         stream.write_all(&self.encode_greeting(&mut noise)?).await?;
         let cipher = noise.into_stateless_transport_mode()?;
         cipher.read_message(0, &read_array::<TAG_BYTES>(stream).await?, &mut [0; TAG_BYTES])?;

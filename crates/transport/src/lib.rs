@@ -24,6 +24,7 @@ mod listener;
 mod noise;
 mod outbox;
 mod poller;
+mod rate_limit;
 mod round_trip;
 mod traffic;
 
@@ -50,6 +51,7 @@ use crate::link_table::LinkTable;
 use crate::noise::ExchangeKey;
 use crate::poller::MAX_QUEUED_NOTICE_COUNT;
 pub use crate::poller::Poller;
+pub use crate::rate_limit::{PeerBudget, RateLimits};
 use crate::traffic::Traffic;
 pub use crate::traffic::TrafficCount;
 
@@ -94,6 +96,7 @@ impl Transport {
             links: LinkTable::new(&committee, identity, create_link),
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
             credentials: Credentials { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0) },
+            start_time: Instant::now(),
             faults,
             delay_change: Notify::new(),
             notices,

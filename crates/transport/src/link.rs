@@ -14,6 +14,7 @@ use wildgate_types::limits::{MAX_EXPANSION_FACTOR, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 use crate::error::ConnectionError;
 use crate::event::TransportEvent;
 use crate::outbox::{FlushOutcome, Outbox, Writer};
+use crate::rate_limit::HandshakeBudget;
 use crate::round_trip::read_round_trip;
 
 const MAX_QUEUED_BYTES: usize = 8 << 20;
@@ -60,6 +61,8 @@ struct LinkState {
     has_release_timer: bool,
     is_down: bool,
     dial_error: Option<String>,
+    /// By direction.
+    handshakes: [HandshakeBudget; 2],
 }
 
 impl LinkState {
@@ -99,6 +102,10 @@ impl Link {
 
     pub fn read_round_trip(&self) -> Option<Duration> {
         read_round_trip(self.state.lock().connections.last()?.writer.get_stream())
+    }
+
+    pub fn reserve_handshake(&self, direction: Direction, now: Duration) -> Option<Duration> {
+        self.state.lock().handshakes[direction as usize].reserve_handshake(now)
     }
 
     pub fn get_dial_error(&self) -> Option<String> {

@@ -9,6 +9,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
+use wildgate_types::Peer;
 
 use crate::connection::configure_socket;
 use crate::endpoint::Endpoint;
@@ -55,7 +56,10 @@ async fn authenticate_peer(
 ) {
     let handshake = timeout(HANDSHAKE_TIMEOUT, async {
         configure_socket(&endpoint, &stream);
-        let (peer, cipher) = endpoint.credentials.accept_handshake(&mut stream).await?;
+        let admit_peer = async |peer: Peer| {
+            endpoint.wait_for_handshake_budget(&endpoint.links[peer], Direction::Accepted).await
+        };
+        let (peer, cipher) = endpoint.credentials.accept_handshake(&mut stream, admit_peer).await?;
         Ok(Notice::from_handshake(peer, Direction::Accepted, stream, cipher)?)
     });
     match handshake.await.unwrap_or(Err(ConnectionError::Timeout(HANDSHAKE_TIMEOUT))) {

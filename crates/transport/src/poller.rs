@@ -1,7 +1,8 @@
 //! Reads all of a node's connections, and writes what a sender's own write left over.
 //!
 //! Each poll starts a pass in which every connection with input has one turn, so a flooding peer cannot starve
-//! the others. Unread input stays in the kernel, where TCP's flow control bounds it.
+//! the others. A peer above its rate limit has no turn. Unread input stays in the kernel, where TCP's flow control
+//! bounds it.
 
 use std::collections::VecDeque;
 use std::io;
@@ -14,7 +15,7 @@ use snow::StatelessTransportState;
 use tokio::sync::mpsc;
 use wildgate_types::{Message, Peer};
 
-use crate::connection::Reader;
+use crate::connection::{ReadCounts, Reader};
 use crate::dialer::ensure_dialer;
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
@@ -23,6 +24,7 @@ use crate::framing::{Decoder, Encryptor, compute_frame_limit};
 use crate::link::{Connection, Direction, Link, LinkNeed};
 use crate::link_faults::ensure_release_timer;
 use crate::outbox::Writer;
+use crate::rate_limit::{PeerBudget, RateLimits};
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Also the most that one pass handles.
@@ -62,7 +64,7 @@ impl Notice {
 #[derive(Default)]
 struct Slot {
     reader: Option<Box<Reader>>,
-    /// Whether the slot is in `Poller::ready`.
+    /// Whether the slot is in `Poller::ready` or `Poller::throttled`.
     is_queued: bool,
 }
 
@@ -70,6 +72,7 @@ struct Slot {
 struct Turn {
     message_count: usize,
     has_read: bool,
+    is_throttled: bool,
 }
 
 pub struct Poller {
@@ -87,6 +90,14 @@ pub struct Poller {
     turn_count: usize,
     turn: Turn,
     buffer: Box<[u8]>,
+    limits: RateLimits,
+    /// By link.
+    budgets: Vec<PeerBudget>,
+    /// The slots that wait until `retry_time` for their budget.
+    throttled: Vec<Token>,
+    retry_time: Duration,
+    /// The start of this pass, since `Endpoint::start_time`.
+    now: Duration,
 }
 
 fn encode_token(link_index: usize, direction: Direction) -> Token {
@@ -109,6 +120,11 @@ impl Poller {
     pub(crate) fn new(endpoint: Arc<Endpoint>, poll: mio::Poll, notices: mpsc::Receiver<Notice>) -> Self {
         let slot_count = endpoint.links.len() * DIRECTIONS.len();
         Self {
+            limits: RateLimits::new(&endpoint.credentials.committee, endpoint.credentials.identity),
+            budgets: vec![PeerBudget::default(); endpoint.links.len()],
+            throttled: Vec::new(),
+            retry_time: Duration::ZERO,
+            now: Duration::ZERO,
             endpoint,
             poll,
             // One poll must return every ready source, as `AsyncPoller` is not told of the rest again.
@@ -125,7 +141,11 @@ impl Poller {
 
     /// Starts a pass. Waits for at most `timeout`, and not at all if the last pass left input.
     pub fn poll_sockets(&mut self, timeout: Duration) -> io::Result<()> {
-        let timeout = if self.has_input() { Duration::ZERO } else { timeout };
+        let timeout = if self.has_input() {
+            Duration::ZERO
+        } else {
+            self.get_retry_delay().map_or(timeout, |delay| delay.min(timeout))
+        };
         match self.poll.poll(&mut self.readiness, Some(timeout)) {
             // The process was paused. What arrived meanwhile must come before the timers that expired.
             Err(error) if error.kind() == io::ErrorKind::Interrupted => {
@@ -152,8 +172,30 @@ impl Poller {
                 serve_link(&self.endpoint, link, link.flush_connections());
             }
         }
+        self.now = self.endpoint.start_time.elapsed();
+        if self.now >= self.retry_time {
+            self.ready.extend(self.throttled.drain(..));
+        }
         self.turn_count = self.ready.len();
         Ok(())
+    }
+
+    /// The time until a pass is due for the peers above their rate limit; `None` if there are none.
+    pub(crate) fn get_retry_delay(&self) -> Option<Duration> {
+        (!self.throttled.is_empty())
+            .then(|| self.retry_time.saturating_sub(self.endpoint.start_time.elapsed()))
+    }
+
+    /// See [`RateLimits::credit_blocks`].
+    pub fn credit_blocks(&mut self, block_count: usize) {
+        self.limits.credit_blocks(block_count);
+    }
+
+    /// Charges `peer` for the work of answering its request.
+    pub fn charge_response(&mut self, peer: Peer, operation_count: usize, byte_count: usize) {
+        if let Some(index) = self.endpoint.links.find_index(peer) {
+            self.limits.charge_work(&mut self.budgets[index], peer, self.now, operation_count, byte_count);
+        }
     }
 
     /// Whether another pass may have events without any new readiness.
@@ -194,26 +236,46 @@ impl Poller {
 
     fn continue_turn(&mut self, token: Token) -> Result<Option<Message>, ConnectionError> {
         let Some(reader) = &mut self.slots[token.0].reader else { return Ok(None) };
+        let link_index = decode_token(token).0;
+        let (peer, budget) = (self.endpoint.links[link_index].peer, &mut self.budgets[link_index]);
         while self.turn.message_count < MAX_TURN_MESSAGE_COUNT {
-            if let message @ Some(_) = reader.pop_message()? {
-                self.turn.message_count += 1;
-                return Ok(message);
-            }
-            if !reader.is_readable() || std::mem::replace(&mut self.turn.has_read, true) {
+            if self.limits.is_exceeded(budget, self.now) {
+                self.turn.is_throttled = true;
+                reader.set_watched(self.poll.registry(), token, false)?;
                 break;
             }
-            reader.read_socket(&mut self.buffer)?;
+            if let Some(message) = reader.pop_message()? {
+                self.turn.message_count += 1;
+                self.limits.charge_message(budget, peer, self.now, &message);
+                return Ok(Some(message));
+            }
+            if !reader.is_readable() {
+                // The kernel reports the input that arrived while the socket was not watched.
+                reader.set_watched(self.poll.registry(), token, true)?;
+                break;
+            }
+            if std::mem::replace(&mut self.turn.has_read, true) {
+                break;
+            }
+            let ReadCounts { byte_count, chunk_count } = reader.read_socket(&mut self.buffer)?;
+            self.limits.charge_work(budget, peer, self.now, 1 + chunk_count, byte_count);
         }
         Ok(None)
     }
 
     fn end_turn(&mut self, token: Token) {
         let (slot, turn) = (&mut self.slots[token.0], std::mem::take(&mut self.turn));
-        slot.is_queued = (slot.reader.as_ref())
-            .is_some_and(|reader| reader.is_readable() || turn.message_count == MAX_TURN_MESSAGE_COUNT);
+        let has_input =
+            |reader: &Reader| reader.is_readable() || turn.message_count == MAX_TURN_MESSAGE_COUNT;
+        slot.is_queued = turn.is_throttled || slot.reader.as_deref().is_some_and(has_input);
         self.turn_count -= 1;
         self.ready.pop_front();
-        if slot.is_queued {
+        if turn.is_throttled {
+            if self.now >= self.retry_time {
+                self.retry_time = self.now + RateLimits::RETRY_INTERVAL;
+            }
+            self.throttled.push(token);
+        } else if slot.is_queued {
             self.ready.push_back(token);
         }
     }

@@ -33,15 +33,16 @@ struct Node {
     faults: watch::Sender<NodeFaults>,
 }
 
-fn create_committee(nonce: u8) -> Arc<Committee> {
-    let genesis = generate_genesis(SEED, ByteArray([nonce; 32]), Parameters::new(4, 0), 4, 1);
+fn create_committee(nonce: u8, validator_count: u16) -> Arc<Committee> {
+    let parameters = Parameters::new(validator_count.into(), 0);
+    let genesis = generate_genesis(SEED, ByteArray([nonce; 32]), parameters, validator_count, 1);
     Arc::new(Committee::new(genesis).unwrap())
 }
 
 impl Network {
     fn new() -> Self {
         let listeners = (0..2).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
-        Self { committee: create_committee(0), listeners }
+        Self { committee: create_committee(0, 4), listeners }
     }
 
     fn list_addresses(&self) -> AddressBook {
@@ -167,7 +168,7 @@ async fn the_newest_connection_of_an_identity_receives_the_messages() {
 
 #[tokio::test]
 async fn a_peer_of_another_network_is_refused_with_both_network_ids() {
-    let (network, other_committee) = (Network::new(), create_committee(1));
+    let (network, other_committee) = (Network::new(), create_committee(1, 4));
     let validator = network.start_node(FIRST);
     let mut producer = network.start_custom_node(PRODUCER, other_committee.clone(), SEED);
     producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
@@ -193,7 +194,7 @@ async fn a_peer_with_wire_version_1_is_refused_with_both_versions() {
     stream.write_all(&preamble).await.unwrap();
     producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
     let error = producer.transport.get_dial_error(FIRST).unwrap();
-    assert!(error.contains("the peer uses wire version 1; this node uses version 2"), "{error}");
+    assert!(error.contains("the peer uses wire version 1; this node uses version 3"), "{error}");
 }
 
 #[tokio::test]
@@ -323,4 +324,48 @@ async fn a_backlog_of_one_peer_does_not_delay_another() {
         }
     }
     assert!(peers.len() < 10 && peers.contains(&Peer::Operator(OperatorIndex(0))), "{peers:?}");
+}
+
+#[tokio::test]
+async fn a_flood_is_slowed_without_loss_and_does_not_delay_another_peer() {
+    // Among 100 validators, each may send 128 messages at once and then 40 a second.
+    const MESSAGE_COUNT: u64 = 128 + 41;
+    let network = Network { committee: create_committee(0, 100), ..Network::new() };
+    let start_time = Instant::now();
+    let (first, mut second) = network.start_pair().await;
+    (1..=MESSAGE_COUNT).for_each(|nonce| first.transport.send(SECOND, &create_message(nonce)));
+    for nonce in 1..=MESSAGE_COUNT {
+        assert_eq!(second.receive_message().await, (FIRST, create_message(nonce)));
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
+
+    // The socket is watched again once its input has drained.
+    tokio::time::sleep(Duration::from_millis(200)).await;
+    first.transport.send(SECOND, &create_message(0));
+    assert_eq!(second.receive_message().await, (FIRST, create_message(0)));
+
+    // These take longer than `TIMEOUT`.
+    (0..5_000).for_each(|nonce| first.transport.send(SECOND, &create_message(nonce)));
+    let producer = network.start_node(PRODUCER);
+    (0..1_000).for_each(|nonce| producer.transport.send(SECOND, &create_message(nonce)));
+    let mut flood_count = 0;
+    for _ in 0..1_000 {
+        while second.receive_message().await.0 == FIRST {
+            flood_count += 1;
+        }
+    }
+    assert!(flood_count < 1_000, "{flood_count} messages of the flood came first");
+}
+
+#[tokio::test]
+async fn reconnections_of_one_peer_are_slowed() {
+    // 8 handshakes at once, and then 4 a second.
+    let (network, start_time) = (Network::new(), Instant::now());
+    let mut validator = network.start_node(FIRST);
+    for nonce in 0..8 + 4 {
+        let producer = network.start_node(PRODUCER);
+        producer.transport.send(FIRST, &create_message(nonce));
+        assert_eq!(validator.receive_message().await, (PRODUCER, create_message(nonce)));
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
 }

@@ -17,8 +17,8 @@ use wildgate_storage::LogReader;
 use wildgate_transport::{Poller, TransportEvent};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
-    BlockData, CommittedSegment, Committee, Message, Peer, SyncResponse, ValidatorIndex, VoteSigner,
-    WriterTagKey,
+    BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, SyncResponse, ValidatorIndex,
+    VoteSigner, WriterTagKey,
 };
 
 use crate::Validator;
@@ -238,6 +238,8 @@ impl Driver {
         let Output { records, committed, events, .. } = output;
         if !records.is_empty() {
             self.validator.log.lock().append(&records)?;
+            self.poller
+                .credit_blocks(records.iter().filter(|record| matches!(record, LogRecord::Block(_))).count());
         }
         if !committed.is_empty() {
             self.publish_commits(&committed);
@@ -292,6 +294,8 @@ impl Driver {
             BlockData::Shards(shards) => Some(shards),
             BlockData::Payloads(_) => None,
         });
+        let byte_count = blocks.iter().flat_map(|(_, shards)| shards).map(|shard| shard.data.len()).sum();
+        self.poller.charge_response(request.peer, blocks.len(), byte_count);
         if self.validator.reader.count_missing_heights() > 0 {
             self.validator.repair.request_repair();
         }

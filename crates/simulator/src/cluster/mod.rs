@@ -1,6 +1,7 @@
 //! The simulated processes and their event loop. `validators`, `producers` and `operators` run the
 //! processes, `threads` charges their CPU time, and `faults` changes their conditions.
 
+mod deliveries;
 mod faults;
 mod operators;
 mod producers;
@@ -34,6 +35,7 @@ use crate::costs::OperationCounter;
 use crate::machine::Machine;
 use crate::network::{ScheduledEvent, SimulatedNetwork};
 use crate::scheme::{create_committee, mix_bits};
+use crate::throttle::Throttle;
 use crate::{
     Failure, Generator, Invariant, MachineConfig, Operation, OperatorMode, ProcessIndex, RequestTimes,
     Statistics,
@@ -118,6 +120,8 @@ pub struct Cluster {
     pub(crate) generator: Generator,
     network: SimulatedNetwork,
     filter: Option<MessageFilter>,
+    /// By endpoint.
+    throttles: Vec<Throttle>,
     identities: Vec<Peer>,
     /// Each endpoint's earliest timer event in the queue.
     timer_times: Vec<Duration>,
@@ -148,6 +152,10 @@ impl Cluster {
         let mut cluster = Self {
             network: SimulatedNetwork::new(identities.iter().map(draw_latency).collect()),
             filter: None,
+            throttles: identities
+                .iter()
+                .map(|&peer| Throttle::new(&committee, peer, identities.len()))
+                .collect(),
             timer_times: vec![Duration::MAX; identities.len()],
             pairing_counts: vec![0; identities.len()],
             machine: config.machine.map(|machine| create_machine(machine, &identities)),
@@ -294,13 +302,8 @@ impl Cluster {
 
     fn handle_event(&mut self, endpoint: ProcessIndex, event: ScheduledEvent) {
         let input = match event {
-            ScheduledEvent::Delivery { sender, send_time, message } => {
-                if !self.is_deliverable(sender, endpoint, send_time, &message) {
-                    return;
-                }
-                self.record_delivery(sender, endpoint, &message);
-                Input::Message(self.identities[sender], Rc::unwrap_or_clone(message))
-            }
+            ScheduledEvent::Delivery(delivery) => return self.receive_delivery(endpoint, delivery),
+            ScheduledEvent::ThrottleRetry => return self.release_deliveries(endpoint),
             ScheduledEvent::Input(input) => *input,
             ScheduledEvent::Timer if self.timer_times[endpoint] == self.get_time() => {
                 self.timer_times[endpoint] = Duration::MAX;
@@ -313,29 +316,6 @@ impl Cluster {
         };
         self.last_endpoint = endpoint;
         self.queue_work(endpoint, Work::Input(input));
-    }
-
-    fn is_deliverable(
-        &mut self,
-        sender: ProcessIndex,
-        recipient: ProcessIndex,
-        send_time: Duration,
-        message: &Message,
-    ) -> bool {
-        let (from, to) = (self.identities[sender], self.identities[recipient]);
-        // A validator is told when a producer's connection ends, and reads nothing from it afterwards.
-        let is_closed = matches!(from, Peer::Producer(index) if !self.producers[index.to_usize()].is_running_since(send_time));
-        !is_closed
-            && self.network.partition.is_link_open(sender, recipient)
-            && self.filter.as_mut().is_none_or(|filter| filter(from, to, message))
-    }
-
-    fn record_delivery(&mut self, sender: ProcessIndex, recipient: ProcessIndex, message: &Message) {
-        let kind: &str = message.into();
-        self.statistics.messages += 1;
-        self.extend_digest(self.get_time().as_nanos() as u64 ^ (kind.len() << 56 | sender << 44) as u64);
-        self.extend_digest(recipient as u64);
-        self.record_trace(format_args!("{sender} -> {recipient} {}", crate::report::Description(message)));
     }
 
     fn extend_digest(&mut self, value: u64) {

@@ -1,0 +1,189 @@
+//! How fast a node takes each peer's input, on the caller's clock. See `docs/transport.md`.
+//!
+//! Each limit is a token bucket in units of time (the generic cell rate algorithm), and belongs to one peer. It
+//! outlives that peer's connections. A peer above a limit is not read, so it loses time and no message.
+
+use std::time::Duration;
+
+use wildgate_types::{Committee, Message, Peer};
+
+/// The nominal CPU time of a read, of a decryption and of a frame, besides their bytes.
+const OPERATION_COST: Duration = Duration::from_micros(3);
+const BYTE_COST: Duration = Duration::from_nanos(1);
+/// How far a peer's nominal CPU time, divided by its share of a core, may run ahead of the clock.
+const WORK_BURST: Duration = Duration::from_secs(1);
+/// The share of an operator does not shrink in larger networks, since there are only three.
+const MAX_OPERATOR_SHARE_DIVISOR: u32 = 100;
+
+/// Per second, among all pairs of validators, which may share one machine.
+const NETWORK_MESSAGE_RATE: u32 = 400_000;
+/// Per second and peer.
+const MIN_MESSAGE_RATE: u32 = 40;
+/// A block takes one message in each direction between the leader and a follower.
+const MESSAGES_PER_BLOCK: u32 = 3;
+const MESSAGE_BURST_COUNT: u32 = 128;
+
+const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(250);
+const HANDSHAKE_BURST_COUNT: u32 = 8;
+
+#[derive(Clone, Copy, Default)]
+struct TokenBucket {
+    /// The time at which the bucket is full again.
+    refill_time: Duration,
+}
+
+impl TokenBucket {
+    fn charge_cost(&mut self, now: Duration, cost: Duration) {
+        self.refill_time = self.refill_time.max(now) + cost;
+    }
+
+    fn compute_wait(&self, now: Duration, burst: Duration) -> Duration {
+        self.refill_time.saturating_sub(now + burst)
+    }
+}
+
+/// What one peer has used. The default is unused.
+#[derive(Clone, Copy, Default)]
+pub struct PeerBudget {
+    work: TokenBucket,
+    /// On a clock that blocks advance too.
+    messages: TokenBucket,
+}
+
+/// The limits that one node applies to its peers. Producers have none: the network serves them.
+pub struct RateLimits {
+    validator_count: u32,
+    /// A leader sends each follower one shard of each batch, so the limit on bytes follows the size of a shard.
+    byte_share_divisor: u32,
+    /// Zero if this node is not a validator.
+    message_interval: Duration,
+    block_credit: Duration,
+}
+
+impl RateLimits {
+    /// A peer above a limit is checked again after this long, so that its input is handled in batches.
+    pub const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+    pub fn new(committee: &Committee, identity: Peer) -> Self {
+        let validator_count = committee.get_validator_count() as u32;
+        let message_rate = (NETWORK_MESSAGE_RATE / validator_count.pow(2)).max(MIN_MESSAGE_RATE);
+        let message_interval = match identity {
+            Peer::Validator(_) => Duration::from_secs(1) / message_rate,
+            _ => Duration::ZERO,
+        };
+        let byte_share_divisor = validator_count.min(4 * u32::from(committee.get_parameters().data_shards));
+        Self { validator_count, byte_share_divisor, message_interval, block_credit: Duration::ZERO }
+    }
+
+    /// Allows each validator further messages, for `block_count` blocks that this node has stored.
+    pub fn credit_blocks(&mut self, block_count: usize) {
+        self.block_credit += self.message_interval * MESSAGES_PER_BLOCK * block_count as u32;
+    }
+
+    pub fn is_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
+        let message_burst = self.message_interval * MESSAGE_BURST_COUNT;
+        !budget.work.compute_wait(now, WORK_BURST).is_zero()
+            || !budget.messages.compute_wait(now + self.block_credit, message_burst).is_zero()
+    }
+
+    pub fn charge_work(
+        &self,
+        budget: &mut PeerBudget,
+        peer: Peer,
+        now: Duration,
+        operation_count: usize,
+        byte_count: usize,
+    ) {
+        let max_divisor = match peer {
+            Peer::Validator(_) => u32::MAX,
+            Peer::Operator(_) => MAX_OPERATOR_SHARE_DIVISOR,
+            Peer::Producer(_) => return,
+        };
+        let cost = OPERATION_COST * self.validator_count.min(max_divisor) * operation_count as u32
+            + BYTE_COST * self.byte_share_divisor.min(max_divisor) * byte_count as u32;
+        budget.work.charge_cost(now, cost);
+    }
+
+    /// Shard transfers count only as work: consensus does not see them, and their rate does not follow the blocks.
+    pub fn charge_message(&self, budget: &mut PeerBudget, peer: Peer, now: Duration, message: &Message) {
+        self.charge_work(budget, peer, now, 1, 0);
+        let is_shard_transfer =
+            matches!(message, Message::ShardRequest { .. } | Message::ShardResponse { .. });
+        if matches!(peer, Peer::Validator(_)) && !is_shard_transfer {
+            budget.messages.charge_cost(now + self.block_credit, self.message_interval);
+        }
+    }
+}
+
+/// The key exchanges with one peer, in one direction.
+#[derive(Default)]
+pub(crate) struct HandshakeBudget(TokenBucket);
+
+impl HandshakeBudget {
+    /// Returns how long the handshake must wait; `None` if another one is already waiting.
+    pub fn reserve_handshake(&mut self, now: Duration) -> Option<Duration> {
+        let wait = self.0.compute_wait(now, HANDSHAKE_INTERVAL * (HANDSHAKE_BURST_COUNT - 1));
+        (wait <= HANDSHAKE_INTERVAL).then(|| {
+            self.0.charge_cost(now, HANDSHAKE_INTERVAL);
+            wait
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::{
+        ByteArray, OperatorIndex, Parameters, ProducerId, ValidatorIndex, generate_genesis,
+    };
+
+    use super::*;
+
+    const VALIDATOR: Peer = Peer::Validator(ValidatorIndex(1));
+    const SECOND_COUNT: u32 = 10;
+
+    /// The messages per second that a validator of 100 takes from a `peer` that always has one more.
+    fn measure_rate(peer: Peer, message: &Message, byte_count: usize, blocks_per_second: u32) -> u32 {
+        let genesis = generate_genesis(1, ByteArray([0; 32]), Parameters::new(100, 0), 100, 1);
+        let mut limits =
+            RateLimits::new(&Committee::new(genesis).unwrap(), Peer::Validator(ValidatorIndex(0)));
+        let (mut budget, mut message_count) = (PeerBudget::default(), 0);
+        for time_ms in 0..1_000 * (SECOND_COUNT + 1) {
+            let now = Duration::from_millis(time_ms.into());
+            limits.credit_blocks((time_ms * blocks_per_second % 1_000 < blocks_per_second).into());
+            for _ in 0..100 {
+                if !limits.is_exceeded(&budget, now) {
+                    limits.charge_work(&mut budget, peer, now, 2, byte_count);
+                    limits.charge_message(&mut budget, peer, now, message);
+                    message_count += u32::from(time_ms >= 1_000);
+                }
+            }
+        }
+        (message_count + SECOND_COUNT / 2) / SECOND_COUNT
+    }
+
+    #[test]
+    fn messages_of_a_validator_follow_the_block_rate_up_to_its_share_of_a_core() {
+        let rates = [0, 20, 300, 1_000]
+            .map(|block_rate| measure_rate(VALIDATOR, &Message::StatusRequest { nonce: 0 }, 0, block_rate));
+        assert_eq!(rates[..3], [40, 100, 940]);
+        assert_eq!(rates[3], 1_111);
+    }
+
+    #[test]
+    fn shards_and_operators_are_limited_by_work_alone_and_producers_not_at_all() {
+        let response = Message::ShardResponse { request_id: 0, blocks: Vec::new() };
+        assert_eq!(measure_rate(VALIDATOR, &response, 1_000_000, 0), 10);
+        assert_eq!(measure_rate(VALIDATOR, &response, 16_000, 0), 400);
+        let request = Message::StatusRequest { nonce: 0 };
+        assert_eq!(measure_rate(Peer::Operator(OperatorIndex(0)), &request, 0, 0), 1_111);
+        assert_eq!(measure_rate(Peer::Producer(ProducerId(0)), &request, 1_000_000, 0), 100_000);
+    }
+
+    #[test]
+    fn handshakes_beyond_the_burst_wait_one_at_a_time() {
+        let mut budget = HandshakeBudget::default();
+        let waits: Vec<_> = (0..10).map(|_| budget.reserve_handshake(Duration::ZERO)).collect();
+        assert_eq!(waits, [&[Some(Duration::ZERO); 8][..], &[Some(HANDSHAKE_INTERVAL), None]].concat());
+        assert_eq!(budget.reserve_handshake(HANDSHAKE_INTERVAL), Some(HANDSHAKE_INTERVAL));
+    }
+}
