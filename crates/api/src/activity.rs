@@ -4,10 +4,13 @@
 
 use std::collections::BTreeMap;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wildgate_types::{ValidatorIndex, View};
 
 pub const ACTIVITY_PATH: &str = "/activity";
+/// The length of a fault's `selected_requests`.
+pub const MAX_SELECTED_REQUEST_COUNT: usize = 100;
 
 /// An index into the events of one gateway process. Another process answers from its first event.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +33,37 @@ pub struct ActivityPage {
 #[serde(rename_all = "snake_case")]
 pub enum ActivityEvent {
     WritesEnded(WriteGroup),
-    ViewEntered { time_ms: u64, view: View, leader: ValidatorIndex },
+    ViewEntered {
+        time_ms: u64,
+        view: View,
+        leader: ValidatorIndex,
+    },
+    /// A request that is saved later has a second event, with its position.
+    RequestSelected(Box<SelectionEvent>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SelectionEvent {
+    /// Unique among the selections of all gateway processes.
+    pub id: u64,
+    pub fault_id: u64,
+    pub request: SelectedRequest,
+}
+
+/// A request that a fault has selected.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct SelectedRequest {
+    pub time_unix_ms: u64,
+    /// The key of the write's first selected record, or of the read's filter.
+    pub key: Option<String>,
+    pub kind: Option<String>,
+    pub idempotency_key: Option<String>,
+    /// The position of that record, if this attempt saved it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub position: Option<u64>,
+    /// The name of the test that has reported `key` as its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub test: Option<String>,
 }
 
 /// The outcomes of write requests that were sent at nearly the same time.

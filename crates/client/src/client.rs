@@ -123,6 +123,18 @@ impl Client {
         Ok((round, receipt))
     }
 
+    /// Closes the on-demand rounds up to `round`: at once for new draws, and in the chain with the next batch.
+    pub fn close_round(&self, round: Round) -> Result<(), WriteError> {
+        self.queue.writes.lock().push_round_closure(round, SharedReceipt::create_channel().0)?;
+        self.queue.wakeup.notify_one();
+        Ok(())
+    }
+
+    /// Whether `enqueue_write` would now admit the rounds of the draws in `request`.
+    pub fn check_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
+        self.queue.writes.lock().check_draws(request, allow_late, get_unix_time_ms())
+    }
+
     /// Gives `outcome` to the next draw on `key` that is submitted after the receipt, which has no records.
     pub fn force_draw(&self, key: String, outcome: Vec<i64>) -> Result<SharedReceipt, WriteError> {
         let (reply, receipt) = SharedReceipt::create_channel();

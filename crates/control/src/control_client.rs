@@ -22,7 +22,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Connections are not reused: a new one detects a lost machine within `CONNECT_TIMEOUT`.
 pub fn create_http_client() -> Result<reqwest::Client> {
-    let builder = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0);
+    let builder = reqwest::Client::builder()
+        .user_agent(wildgate_node::INTERNAL_USER_AGENT)
+        .no_proxy()
+        .pool_max_idle_per_host(0);
     Ok(builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build()?)
 }
 

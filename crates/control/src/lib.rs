@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod addresses;
+pub mod attribution;
 pub mod control_client;
 pub mod descriptor;
 pub mod fault;
@@ -39,6 +40,7 @@ pub use input::{FieldError, TimeSpan, parse_duration, translate_type_names};
 pub use launcher::{LaunchOptions, LaunchedNetwork, NetworkSnapshot, SUPERVISOR_COMMAND};
 pub use lock::{StopScope, stop_network};
 pub use network_options::NetworkOptions;
+pub use scenario::presets::Preset;
 pub use scenario::{Scenario, TuningOverrides, generate_scenario_schema};
 pub use signals::{StopSignal, StopSignals, signal_process_and_group};
 pub use state::{NetworkState, NodeState, ProcessState};

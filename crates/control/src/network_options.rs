@@ -29,7 +29,7 @@ const COPY_KEYS: [&str; 8] = [
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args)]
 #[command(next_help_heading = "Network")]
 pub struct NetworkOptions {
-    /// A TOML file, or a preset: healthy, beacon-outage, chaos, hostile or app-hostile [default: healthy]
+    /// A TOML file, or a preset: healthy, beacon-outage, chaos, hostile, app-suite or app-hostile [default: healthy]
     #[arg(long, value_name = "FILE_OR_PRESET")]
     pub scenario: Option<String>,
     /// The validator count, 4 to 1000 [default: 100]
@@ -149,7 +149,9 @@ impl NetworkOptions {
         let name = self.scenario.as_deref().unwrap_or("healthy");
         match parse_name::<Preset>(name) {
             Ok(preset) => {
-                let scenario = complete_scenario(Scenario { preset: Some(preset), ..Scenario::default() });
+                let beacon_mode = preset.get_beacon_mode();
+                let scenario =
+                    complete_scenario(Scenario { preset: Some(preset), beacon_mode, ..Scenario::default() });
                 validate_scenario(&scenario)?;
                 Ok(scenario)
             }

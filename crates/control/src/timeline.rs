@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wildgate_types::View;
 
+use crate::attribution::TestRun;
 use crate::fault::{Fault, FaultRecord, UnfiredFault};
 use crate::role::Role;
 
@@ -29,6 +30,17 @@ pub struct Timeline {
     pub last_commit_ms: u64,
     /// The send time of the oldest write that waits for its answer in a running gateway.
     pub oldest_pending_write_ms: Option<u64>,
+    /// The latest tests that have reported their keys, in order of their end.
+    #[serde(default)]
+    pub tests: Vec<TestRun>,
+}
+
+impl Timeline {
+    /// The name of the test that sent a request on the record key `key` at `time_unix_ms`.
+    pub fn find_test(&self, key: &str, time_unix_ms: u64) -> Option<&str> {
+        let tests = self.tests.iter().filter(|test| test.has_request(key, time_unix_ms));
+        tests.max_by_key(|test| test.start_unix_ms).map(|test| test.name.as_str())
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

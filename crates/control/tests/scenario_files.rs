@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use strum::VariantArray;
 use wildgate_control::{
-    Fault, FaultType, InitOptions, NetworkDescriptor, NetworkOptions, Scenario, generate_scenario_schema,
-    init_network,
+    Fault, FaultType, InitOptions, NetworkDescriptor, NetworkOptions, Preset, Scenario,
+    generate_scenario_schema, init_network,
 };
+use wildgate_types::BeaconMode;
 
 const CLEAN_FILE: &str = r#"seed = 7
 validators = 10
@@ -89,7 +90,14 @@ fn errors_name_the_line_and_the_cause() {
 #[test]
 fn request_faults_refuse_contradictory_fields() {
     for (fields, expected) in [
-        ("type = 'break_stream', key = 'a'", "`faults.0.key` does not apply to a `break_stream` fault"),
+        (
+            "type = 'break_stream', has_draw = true",
+            "`faults.0.has_draw` does not apply to a `break_stream` fault",
+        ),
+        ("type = 'expire_round', mode = 'hang'", "expects one of: refuse, late"),
+        ("type = 'lose_response', mode = 'late'", "expects one of: reset, 504, hang"),
+        ("type = 'refuse_read', retry_after = '500ms'", "expected whole seconds"),
+        ("type = 'shorten_page', limit = 0", "is 0; expected at least 1"),
         ("type = 'refuse_write', status = 500", "is 500; expected 429 or 503"),
         ("type = 'lose_response', mode = 'rest'", "did you mean `reset`?"),
         ("type = 'lose_response', retry_window = '-1s'", "expected at least 0s"),
@@ -135,6 +143,44 @@ fn file_extends_a_preset() {
 }
 
 #[test]
+fn printed_preset_gives_the_same_scenario() {
+    for (preset, validators) in Preset::VARIANTS.iter().flat_map(|preset| [(preset, None), (preset, Some(7))])
+    {
+        let options = NetworkOptions {
+            scenario: Some(preset.to_string()),
+            seed: Some(5),
+            validators,
+            ..Default::default()
+        };
+        let text = preset.format_file(Some(5), validators).unwrap();
+        assert_eq!(load_bytes(&text).unwrap(), options.create_scenario().unwrap(), "{text}");
+    }
+    let text = Preset::AppSuite.format_file(None, None).unwrap();
+    assert_eq!(load_bytes(format!("validators = 10\n{text}")).unwrap().hostile, Some(3));
+    let error = load_bytes(text.replace("\"max\"", "\"most\"")).unwrap_err().to_string();
+    assert!(error.contains(r#"`hostile` is "most"; expected a count of validators or "max""#), "{error}");
+}
+
+#[test]
+fn file_or_option_overrides_the_beacon_mode_of_a_preset() {
+    let load_option = |beacon_mode| {
+        NetworkOptions { scenario: Some("app-suite".into()), beacon_mode, ..Default::default() }
+            .create_scenario()
+    };
+    let scenarios = [
+        load_option(None),
+        load_bytes("preset = 'app-suite'"),
+        load_option(Some(BeaconMode::Periodic)),
+        load_bytes("preset = 'app-suite'\nBeacon_Mode = 'periodic'"),
+    ];
+    let modes = scenarios.map(|scenario| scenario.unwrap().beacon_mode);
+    assert_eq!(
+        modes,
+        [BeaconMode::OnDemand, BeaconMode::OnDemand, BeaconMode::Periodic, BeaconMode::Periodic]
+    );
+}
+
+#[test]
 fn every_field_survives_parsing() {
     let faults = serde_json::json!([
         {"type": "hostile", "validators": [1], "behaviors": ["censor"], "censored_key": "a", "at": "1s"},
@@ -148,11 +194,15 @@ fn every_field_survives_parsing() {
         {"type": "beacon_drift", "operators": [2], "offset": "-2s", "drift_ms_per_s": 1.5},
         {"type": "beacon_equivocation", "operators": "all", "colluding": true},
         {"type": "lose_response", "gateways": "all", "mode": "504", "retry_window": "3s", "once_per_kind": true},
-        {"type": "refuse_write", "gateways": "all", "status": 503, "kind": "bet", "key": "table/*"},
-        {"type": "hold_write", "gateways": [1], "delay": "1s", "count": 3},
-        {"type": "break_stream", "gateways": "all", "after_events": 0, "probability": 0.5},
+        {"type": "refuse_write", "gateways": "all", "status": 503, "kind": "bet", "key": "table/*", "retry_after": "2s", "retry_window": "1s"},
+        {"type": "hold_write", "gateways": [1], "delay": "1s", "count": 3, "has_draw": false, "per_key": true},
+        {"type": "break_stream", "gateways": "all", "after_events": 0, "probability": 0.5, "wait_for_event": true},
         {"type": "withhold_round", "gateways": "all", "delay": "8s", "optional": true},
         {"type": "leak_round", "gateways": "all"},
+        {"type": "expire_round", "gateways": "all", "mode": "late"},
+        {"type": "refuse_read", "gateways": "all", "retry_after": "0s"},
+        {"type": "shorten_page", "gateways": "all", "limit": 3},
+        {"type": "split_event", "gateways": "all", "key": "a"},
     ]);
     let parsed: Vec<Fault> = serde_json::from_value(faults.clone()).unwrap();
     assert_eq!(serde_json::json!(parsed), faults);

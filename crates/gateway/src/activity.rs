@@ -10,14 +10,16 @@ use axum::routing::get;
 use axum::{Json, Router};
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use wildgate_api::activity::{ACTIVITY_PATH, ActivityCursor, ActivityEvent, ActivityPage, WriteGroup};
+use wildgate_api::activity::{
+    ACTIVITY_PATH, ActivityCursor, ActivityEvent, ActivityPage, SelectionEvent, WriteGroup,
+};
 use wildgate_types::{ValidatorIndex, View};
 
 /// Writes that are sent within one slot of this length form a group.
 const SLOT_MS: u64 = 50;
 const MAX_OPEN_GROUP_COUNT: usize = 1_024;
-/// Three minutes of continuous writes. The supervisor reads once a second.
-const MAX_EVENT_COUNT: usize = 4_096;
+/// Four seconds of selected requests at their highest rate. The supervisor reads once a second.
+const MAX_EVENT_COUNT: usize = 16_384;
 /// Latencies keep this many significant bits, which bounds the size of a group.
 const LATENCY_BIT_COUNT: u32 = 6;
 
@@ -65,6 +67,14 @@ impl ActivityLog {
     pub fn record_view(&self, view: View, leader: ValidatorIndex) {
         let event = ActivityEvent::ViewEntered { time_ms: self.get_time_ms(), view, leader };
         self.entries.lock().push_event(event);
+    }
+
+    pub fn get_process_id(&self) -> u64 {
+        self.process_id
+    }
+
+    pub fn record_selection(&self, event: SelectionEvent) {
+        self.entries.lock().push_event(ActivityEvent::RequestSelected(Box::new(event)));
     }
 
     /// Runs `answer`, the handler of one write. The server drops the future if the client disconnects.

@@ -16,12 +16,16 @@ use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
 pub(crate) struct ParsedWrite {
     pub request: Request,
     pub identity: Option<RequestIdentity>,
-    allow_late: bool,
+    pub allow_late: bool,
 }
 
 impl ParsedWrite {
     pub fn get_key_hash(&self) -> Option<ShortHash> {
         self.identity.map(|identity| identity.key_hash)
+    }
+
+    pub fn hash_records(&self) -> ShortHash {
+        ShortHash::hash_records(self.request.records.iter().map(Record::get_leaf_hash))
     }
 }
 

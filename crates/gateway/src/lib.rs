@@ -56,7 +56,7 @@ use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
-use crate::request_faults::{RequestFaults, break_streams};
+use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
 use crate::trusted::{TrustedValidator, intercept_read};
@@ -80,7 +80,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
     let thread_count = count_http_threads(core_count);
     let read_limits = start_read_runtime(core_count)?;
-    let request_faults = RequestFaults::new(&config, faults, recorder.clone())?;
+    let request_faults = RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new())?;
     let app_observer = AppObserver::new(recorder, config.is_first_start);
     let gateway = Arc::new(start_gateway(
         config,
@@ -142,7 +142,7 @@ fn start_gateway(
         Ok(Arc::new(TrustedValidator::new(index, &address.http)?))
     };
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
-    let activity = ActivityLog::new();
+    let activity = request_faults.activity.clone();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
     let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), app_observer.clone())?;
     let client = Client::start(ClientConfig { producer, keys, addresses, tuning }, follower, observer)?;
@@ -240,7 +240,7 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits) -> Router {
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
-    read_router = read_router.route_layer(from_fn_with_state(gateway.request_faults.clone(), break_streams));
+    read_router = add_read_faults(read_router, gateway.request_faults.clone());
     read_router = observe_app_reads(
         read_router,
         Peer::Producer(gateway.producer),

@@ -75,12 +75,16 @@ impl AppRecorder {
     }
 
     /// The supervisor learns of the first request at once, and of the others at once only if `is_urgent`.
-    pub fn count_request(&self, fault_id: FaultId, is_urgent: bool) {
+    /// Returns the fault's count.
+    pub fn count_request(&self, fault_id: FaultId, is_urgent: bool) -> u64 {
+        let mut request_count = 0;
         self.counters.send_if_modified(|counters| {
             let count = counters.entry(format_request_counter(fault_id)).or_default();
             *count += 1;
+            request_count = *count;
             is_urgent || *count == 1
         });
+        request_count
     }
 
     pub(crate) fn watch_counters(&self) -> watch::Receiver<BTreeMap<String, u64>> {

@@ -34,8 +34,9 @@ pub use crate::observation::{
     AppEvent, INTERNAL_USER_AGENT, LossCause, Observation, compute_fingerprint, read_observations,
 };
 pub use crate::request_fault::{
-    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, FaultId, LossMode, RECEIPT_TIMEOUT, ROUND_SELECTION_PATH,
-    RequestAction, RequestFault, RequestFilter, RequestLimit, RoundSelection, format_request_counter,
+    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, ExpiryMode, FaultId, LossMode, RECEIPT_TIMEOUT,
+    ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit, RoundSelection,
+    format_request_counter, matches_pattern,
 };
 
 /// The wall clock; 0 if it is set before 1970.

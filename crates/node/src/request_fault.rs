@@ -16,8 +16,10 @@ pub type FaultId = u64;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequestFault {
     pub id: FaultId,
-    /// Seeds the choices of `RequestLimit::Probability`.
+    /// Seeds the choices of `RequestLimit::Probability`, and the offsets of `RequestAction::SplitEvent`.
     pub seed: u64,
+    /// A scenario's fault selects only the requests that no injected fault has selected.
+    pub is_from_scenario: bool,
     pub filter: RequestFilter,
     pub action: RequestAction,
     /// All gateways together have reached the count. Requests that are already selected stay affected.
@@ -30,6 +32,10 @@ pub struct RequestFilter {
     pub kind: Option<String>,
     /// A record's `key`, or a prefix of it followed by `*`.
     pub key: Option<String>,
+    /// Whether that record has a draw.
+    pub has_draw: Option<bool>,
+    /// `once_per_kind` and `RequestLimit::Count` apply to each record key, and to each filter of a read.
+    pub per_key: bool,
     /// Selects a request only if it has a matching record of a kind that no selected request had.
     pub once_per_kind: bool,
     pub limit: Option<RequestLimit>,
@@ -49,6 +55,15 @@ pub enum RequestAction {
     },
     RefuseWrite {
         status: u16,
+        retry_after_s: u32,
+        /// The time for which the same body is refused again.
+        retry_window: Duration,
+    },
+    RefuseRead {
+        retry_after_s: u32,
+    },
+    ShortenPage {
+        limit: u64,
     },
     /// Without a `delay`, until the fault ends.
     HoldWrite {
@@ -56,6 +71,12 @@ pub enum RequestAction {
     },
     BreakStream {
         after_events: u64,
+        /// The stream stays open until a further event is ready, which it does not deliver.
+        wait_for_event: bool,
+    },
+    SplitEvent,
+    ExpireRound {
+        mode: ExpiryMode,
     },
     /// Without a `delay`, until the fault ends.
     WithholdRound {
@@ -65,36 +86,42 @@ pub enum RequestAction {
 }
 
 /// What a client gets instead of its receipt.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, strum::Display, strum::VariantArray,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LossMode {
     #[default]
-    #[serde(rename = "reset")]
-    #[strum(serialize = "reset")]
     Reset,
-    #[serde(rename = "504")]
-    #[strum(serialize = "504")]
     GatewayTimeout,
     /// No response for `RECEIPT_TIMEOUT`, and then 504.
-    #[serde(rename = "hang")]
-    #[strum(serialize = "hang")]
     Hang,
 }
 
+/// When the round of a draw falls due.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ExpiryMode {
+    /// Before the draw's admission.
+    #[default]
+    Refuse,
+    /// Before the draw's commit.
+    Late,
+}
+
+/// A trailing `*` in `pattern` matches a prefix.
+pub fn matches_pattern(pattern: &str, text: &str) -> bool {
+    pattern.strip_suffix('*').map_or(text == pattern, |prefix| text.starts_with(prefix))
+}
+
 impl RequestFilter {
-    pub fn matches_record(&self, kind: &str, key: Option<&str>) -> bool {
-        let matches_pattern = |pattern: &str, text: &str| match pattern.strip_suffix('*') {
-            Some(prefix) => text.starts_with(prefix),
-            None => text == pattern,
-        };
-        self.kind.as_ref().is_none_or(|pattern| matches_pattern(pattern, kind))
-            && self.key.as_ref().is_none_or(|pattern| key.is_some_and(|key| matches_pattern(pattern, key)))
+    /// `kind` and `key` are those of a record, or of a read's filter.
+    pub fn matches_labels(&self, kind: Option<&str>, key: Option<&str>) -> bool {
+        [(&self.kind, kind), (&self.key, key)].into_iter().all(|(pattern, text)| {
+            pattern.as_ref().is_none_or(|pattern| text.is_some_and(|text| matches_pattern(pattern, text)))
+        })
     }
 
+    /// The count of requests that ends the fault.
     pub fn get_max_count(&self) -> Option<u64> {
         match self.limit {
-            Some(RequestLimit::Count(count)) => Some(count),
+            Some(RequestLimit::Count(count)) if !self.per_key => Some(count),
             _ => None,
         }
     }
@@ -122,13 +149,27 @@ impl RequestAction {
         matches!(self, Self::WithholdRound { .. } | Self::LeakRound)
     }
 
+    pub fn is_about_reads(self) -> bool {
+        matches!(
+            self,
+            Self::RefuseRead { .. } | Self::ShortenPage { .. } | Self::BreakStream { .. } | Self::SplitEvent
+        )
+    }
+
     /// How long a selected request stays affected; `None` if that lasts until the fault ends.
     pub fn get_effect_duration(self) -> Option<Duration> {
         match self {
             Self::LoseResponse { mode: LossMode::Hang, retry_window } => Some(retry_window + RECEIPT_TIMEOUT),
-            Self::LoseResponse { retry_window, .. } => Some(retry_window),
+            Self::LoseResponse { retry_window, .. } | Self::RefuseWrite { retry_window, .. } => {
+                Some(retry_window)
+            }
+            Self::SplitEvent => None,
             Self::HoldWrite { delay } | Self::WithholdRound { delay } => delay,
-            Self::RefuseWrite { .. } | Self::BreakStream { .. } | Self::LeakRound => Some(Duration::ZERO),
+            Self::RefuseRead { .. }
+            | Self::ShortenPage { .. }
+            | Self::BreakStream { .. }
+            | Self::ExpireRound { .. }
+            | Self::LeakRound => Some(Duration::ZERO),
         }
     }
 }

@@ -161,6 +161,14 @@ impl<Reply> WriteQueue<Reply> {
         Ok(round)
     }
 
+    /// Closes the on-demand rounds up to `round`.
+    pub fn push_round_closure(&mut self, round: Round, reply: Reply) -> Result<(), WriteError> {
+        self.gate.find_round_to_advance().ok_or(WriteError::PeriodicBeacon)?;
+        self.push_control_write(None, reply)?;
+        self.gate.close_round(round);
+        Ok(())
+    }
+
     /// Forces the next draw on `key` that is sealed after `reply` has its receipt, which has no records.
     pub fn push_forced_outcome(
         &mut self,

@@ -56,6 +56,8 @@ pub(crate) fn create_fault(effect: Effect, targets: Range<u16>, start_unix_ms: u
         start_unix_ms,
         end_unix_ms: None,
         request_count: None,
+        selected_requests: Vec::new(),
+        is_from_scenario: true,
     }
 }
 

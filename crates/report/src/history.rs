@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use serde::Serialize;
+use wildgate_api::activity::SelectedRequest;
 use wildgate_control::timeline::{LeaderTurn, Outage, Sample};
 use wildgate_control::{FaultRecord, FaultType, Role, Timeline, UnfiredFault};
 use wildgate_types::{BeaconMode, Behavior};
@@ -25,6 +26,8 @@ pub struct FaultSummary {
     pub is_cancelled: bool,
     /// The requests that a request fault selected; `None` for other faults.
     pub request_count: Option<u64>,
+    /// The first 100 of them.
+    pub selected_requests: Vec<SelectedRequest>,
     /// Whether a request fault that had to select a request selected none.
     #[serde(skip)]
     pub is_unmatched: bool,
@@ -102,6 +105,7 @@ impl RunHistory {
             start_ms: Some(span_ms.start),
             end_ms: record.end_unix_ms.map(to_elapsed_ms),
             request_count: record.request_count,
+            selected_requests: record.selected_requests.clone(),
             is_unmatched: record.is_unmatched(),
             ..Default::default()
         });

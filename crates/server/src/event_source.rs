@@ -17,6 +17,8 @@ pub(crate) fn convert_unavailable(response: Response) -> Response {
     if response.status() != StatusCode::SERVICE_UNAVAILABLE {
         return response;
     }
-    (EVENT_STREAM_HEADERS, ": the node is unavailable; GET /readyz names the cause\nretry: 1000\n\n")
-        .into_response()
+    let is_immediate = response.headers().get(header::RETRY_AFTER).is_some_and(|value| value == "0");
+    let retry_ms = if is_immediate { 100 } else { 1_000 };
+    let body = format!(": the node is unavailable; GET /readyz names the cause\nretry: {retry_ms}\n\n");
+    (EVENT_STREAM_HEADERS, body).into_response()
 }

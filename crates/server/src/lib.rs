@@ -34,6 +34,7 @@ pub use index::ChainIndex;
 pub use listener::create_connection_reset;
 pub use metrics::LatencyHistogram;
 pub use openapi::build_openapi_document;
+pub use query::DEFAULT_PAGE_LIMIT;
 pub use readiness::{Readiness, Store};
 pub use routes::build_read_router;
 pub use scheduler::ReadLimits;

@@ -12,7 +12,7 @@ use wildgate_types::Position;
 
 use crate::scan::{Scan, ScanFormat};
 
-const DEFAULT_LIMIT: u64 = 1_000;
+pub const DEFAULT_PAGE_LIMIT: u64 = 1_000;
 /// Longer waits are shortened, so that a request does not outlive the proxies on its path.
 const MAX_WAIT: Duration = Duration::from_secs(60);
 
@@ -54,7 +54,7 @@ impl QueryParameters {
     /// Returns `from`, and `limit` reduced to `max_limit`.
     pub fn parse_page(&self, max_limit: usize) -> Result<(u64, usize), Problem> {
         let limit =
-            self.get_value("limit").map_or(Ok(DEFAULT_LIMIT), |value| parse_integer("limit", value))?;
+            self.get_value("limit").map_or(Ok(DEFAULT_PAGE_LIMIT), |value| parse_integer("limit", value))?;
         if limit == 0 {
             return Err(create_bad_request("limit is 0; expected at least 1"));
         }

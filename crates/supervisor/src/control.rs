@@ -17,6 +17,7 @@ use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultFields, FaultId};
 use wildgate_control::{ProcessState, Timeline, translate_type_names};
 
+use crate::attribution::{list_faults, report_test};
 use crate::dashboard::create_dashboard_routes;
 use crate::machines::SYNC_PATH;
 use crate::openapi::build_openapi_document;
@@ -38,6 +39,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
         .route("/v1/faults/{id}", delete(end_fault))
+        .route("/v1/tests", post(report_test))
         .merge(create_test_control_routes())
         .merge(create_dashboard_routes())
         .route_layer(from_fn_with_state(Arc::clone(&supervisor), forward_to_coordinator));
@@ -158,10 +160,6 @@ async fn get_descriptor(
         descriptor.translate_addresses(&format!("http://{host}").parse()?)
     };
     translate_addresses().map(Json).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))
-}
-
-async fn list_faults(State(supervisor): SupervisorExtractor) -> Json<Value> {
-    Json(json!({"faults": supervisor.state.lock().list_active_faults()}))
 }
 
 /// An error in a value names its field, and not a column of JSON that a form or an SDK has generated.

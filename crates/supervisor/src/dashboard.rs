@@ -39,14 +39,14 @@ async fn read_gateway(
 }
 
 impl Supervisor {
-    fn get_sampler(&self) -> Result<&Sampler, Problem> {
+    pub(crate) fn get_sampler(&self) -> Result<&Sampler, Problem> {
         self.sampler.get().ok_or(Problem::create_unavailable("the network is not ready"))
     }
 
     pub(crate) fn get_timeline(&self) -> Timeline {
         let state = self.state.lock();
         Timeline {
-            faults: state.fault_log.iter().cloned().collect(),
+            faults: self.add_selected_requests(state.fault_log.iter().cloned().collect()),
             unfired_faults: state.plan.list_unfired(),
             upcoming_faults: state.plan.list_upcoming(),
             ..self.sampler.get().map(Sampler::get_timeline).unwrap_or_default()

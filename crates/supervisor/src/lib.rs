@@ -5,6 +5,7 @@
 //! `control` serves the API. Everything runs on the main thread.
 
 mod app_activity;
+mod attribution;
 mod control;
 mod dashboard;
 mod launch;

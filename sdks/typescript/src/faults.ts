@@ -24,9 +24,15 @@ export type ValidatorSelector = number[] | { count: number } | "leader" | "all";
 
 export type Disk = "keep" | "wipe" | "rollback";
 
-/** Which requests a fault acts on. */
+/** Which requests a fault acts on: by a record of a write, or by the filter of a read. */
 interface RequestSelector {
-  /** The fault ends after this many requests. */
+  /** A trailing `*` matches a prefix, as in `key`. */
+  kind?: string;
+  key?: string;
+  /** `count` and `once_per_kind` apply to each record key, and to each filter of a read. */
+  per_key?: boolean;
+  once_per_kind?: boolean;
+  /** Without `per_key`, the fault ends after this many requests. */
   count?: number;
   probability?: number;
   /** A run is conclusive even if the fault selects no request. */
@@ -34,11 +40,8 @@ interface RequestSelector {
   gateways?: number[];
 }
 
-/** A write matches if one of its records does. A trailing `*` matches a prefix. */
 interface WriteSelector extends RequestSelector {
-  kind?: string;
-  key?: string;
-  once_per_kind?: boolean;
+  has_draw?: boolean;
 }
 
 /** Durations are strings such as `"250ms"`. */
@@ -54,11 +57,25 @@ export type Fault = { duration?: string } & (
   | { type: "beacon_drift"; operators: number[]; offset?: string; drift_ms_per_s?: number }
   | { type: "beacon_equivocation"; operators: number[]; colluding?: boolean }
   | ({ type: "lose_response"; mode?: "reset" | "504" | "hang"; retry_window?: string } & WriteSelector)
-  | ({ type: "refuse_write"; status?: 429 | 503 } & WriteSelector)
-  | ({ type: "hold_write" | "withhold_round"; delay?: string } & WriteSelector)
-  | ({ type: "leak_round" } & WriteSelector)
-  | ({ type: "break_stream"; after_events?: number } & RequestSelector)
+  | ({ type: "refuse_write"; status?: 429 | 503; retry_after?: string; retry_window?: string } & WriteSelector)
+  | ({ type: "hold_write"; delay?: string } & WriteSelector)
+  | ({ type: "withhold_round"; delay?: string } & RequestSelector)
+  | ({ type: "expire_round"; mode?: "refuse" | "late" } & RequestSelector)
+  | ({ type: "leak_round" | "split_event" } & RequestSelector)
+  | ({ type: "refuse_read"; retry_after?: string } & RequestSelector)
+  | ({ type: "shorten_page"; limit?: number } & RequestSelector)
+  | ({ type: "break_stream"; after_events?: number; wait_for_event?: boolean } & RequestSelector)
 );
+
+/** `key` and `kind` are those of a write's first selected record, or of a read's filter. */
+export interface SelectedRequest {
+  time_unix_ms: number;
+  key: string | null;
+  kind: string | null;
+  idempotency_key: string | null;
+  position?: number;
+  test?: string;
+}
 
 /** A fault that has started. */
 export interface FaultRecord {
@@ -69,4 +86,5 @@ export interface FaultRecord {
   start_unix_ms: number;
   end_unix_ms: number | null;
   request_count: number | null;
+  selected_requests: SelectedRequest[];
 }

@@ -12,6 +12,7 @@ mod heal;
 mod init;
 mod internal;
 mod run;
+mod scenario;
 mod simulate;
 mod status;
 mod submit;
@@ -63,6 +64,8 @@ pub enum Command {
     Init(init::Arguments),
     /// Start the gateway of a lost machine on this one, under the same identity
     AdoptGateway(adopt_gateway::Arguments),
+    /// Print a preset as a scenario file, to be edited
+    Scenario(scenario::Arguments),
     /// Print the JSON Schema of scenario files
     Schema,
     /// Print a shell completion script
@@ -104,6 +107,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 
         Command::Init(arguments) => init::run_init(arguments),
         Command::AdoptGateway(arguments) => block_on(adopt_gateway::run_adopt_gateway(arguments)),
+        Command::Scenario(arguments) => scenario::print_scenario(&arguments),
         Command::Schema => crate::output::print_text(&wildgate_control::generate_scenario_schema()),
         Command::Completions(arguments) => completions::print_completions(&arguments),
 

@@ -27,6 +27,7 @@ mod run_report;
 mod run_signals;
 mod rust_sdk;
 mod sandboxes;
+mod suite_faults;
 mod validator_api;
 mod verify;
 mod version_1;

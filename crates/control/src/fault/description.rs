@@ -1,8 +1,10 @@
 //! Phrases that name a fault in logs, statuses and reports.
 
+use std::time::Duration;
+
 use wildgate_node::{RequestAction, RequestFilter, RequestLimit};
 
-use super::{Disk, Effect, Fault, Selector};
+use super::{Disk, Effect, Fault, Mode, Selector};
 use crate::input::TimeSpan;
 
 impl Fault {
@@ -57,19 +59,24 @@ fn list_details(effect: &Effect) -> Vec<String> {
 }
 
 fn describe_action(action: RequestAction) -> Option<String> {
+    let add_window = |answer: String, retry_window: Duration| match retry_window.is_zero() {
+        true => answer,
+        false => format!("{answer} for {}", TimeSpan::from(retry_window)),
+    };
     match action {
-        RequestAction::LoseResponse { mode, retry_window } if retry_window.is_zero() => {
-            Some(mode.to_string())
-        }
         RequestAction::LoseResponse { mode, retry_window } => {
-            Some(format!("{mode} for {}", TimeSpan::from(retry_window)))
+            Some(add_window(Mode::from(mode).to_string(), retry_window))
         }
-        RequestAction::RefuseWrite { status } => Some(status.to_string()),
+        RequestAction::RefuseWrite { status, retry_window, .. } => {
+            Some(add_window(status.to_string(), retry_window))
+        }
         RequestAction::HoldWrite { delay } | RequestAction::WithholdRound { delay } => {
             delay.map(|delay| TimeSpan::from(delay).to_string())
         }
-        RequestAction::BreakStream { after_events } => Some(format!("after_events {after_events}")),
-        RequestAction::LeakRound => None,
+        RequestAction::BreakStream { after_events, .. } => Some(format!("after_events {after_events}")),
+        RequestAction::ExpireRound { mode } => Some(Mode::from(mode).to_string()),
+        RequestAction::ShortenPage { limit } => Some(format!("limit {limit}")),
+        RequestAction::LeakRound | RequestAction::RefuseRead { .. } | RequestAction::SplitEvent => None,
     }
 }
 
@@ -77,11 +84,13 @@ fn describe_filter(filter: &RequestFilter) -> impl Iterator<Item = String> {
     let details = [
         filter.kind.as_ref().map(|kind| format!("kind {kind:?}")),
         filter.key.as_ref().map(|key| format!("key {key:?}")),
+        filter.has_draw.map(|has_draw| format!("has_draw {has_draw}")),
         filter.once_per_kind.then(|| "once per kind".to_owned()),
         filter.limit.map(|limit| match limit {
             RequestLimit::Count(count) => format!("count {count}"),
             RequestLimit::Probability(probability) => format!("probability {probability}"),
         }),
+        filter.per_key.then(|| "per key".to_owned()),
     ];
     details.into_iter().flatten()
 }

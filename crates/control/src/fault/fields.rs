@@ -3,10 +3,9 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::Value;
-use wildgate_node::LossMode;
 use wildgate_types::Behavior;
 
-use super::{Disk, DurationOrigin, FaultType, Selector};
+use super::{Disk, DurationOrigin, FaultType, Mode, Selector};
 use crate::input::{Name, TimeSpan, parse_name};
 
 fn deserialize_behaviors<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Behavior>, D::Error> {
@@ -14,7 +13,7 @@ fn deserialize_behaviors<'de, D: Deserializer<'de>>(deserializer: D) -> Result<V
 }
 
 /// `mode = 504` is as natural as `mode = "504"`.
-fn deserialize_mode<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<LossMode>, D::Error> {
+fn deserialize_mode<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Mode>, D::Error> {
     let parse_value =
         |value: Value| parse_name(&value.as_str().map_or_else(|| value.to_string(), String::from));
     Option::<Value>::deserialize(deserializer)?.map(parse_value).transpose().map_err(de::Error::custom)
@@ -97,14 +96,22 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub colluding: Option<bool>,
-    /// Request faults: the `kind` of a record in the request; a trailing `*` matches a prefix [default: any]
+    /// Request faults: the `kind` of a record in a write, or of a read's filter; a trailing `*` matches a prefix [default: any]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub kind: Option<String>,
-    /// Request faults: the `key` of that record; a trailing `*` matches a prefix [default: any]
+    /// Request faults: the `key` of that record or filter; a trailing `*` matches a prefix [default: any]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub key: Option<String>,
+    /// lose_response, refuse_write, hold_write: whether that record has a draw [default: either]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub has_draw: Option<bool>,
+    /// Request faults: apply `count` and `once_per_kind` to each record key, and to each filter of a read
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub per_key: Option<bool>,
     /// Request faults: select only the first request of each record kind
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
@@ -121,12 +128,12 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, num_args = 0..=1, default_missing_value = "true")]
     pub optional: Option<bool>,
-    /// lose_response: what the client gets instead of the receipt: reset, 504 or hang [default: reset]
+    /// lose_response: what the client gets instead of the receipt: reset, 504 or hang; expire_round: refuse or late [default: reset, or refuse]
     #[serde(default, deserialize_with = "deserialize_mode", skip_serializing_if = "Option::is_none")]
-    #[schemars(with = "Option<String>", extend("enum" = ["reset", "504", "hang"]))]
-    #[arg(long, value_parser = parse_name::<LossMode>)]
-    pub mode: Option<LossMode>,
-    /// lose_response: the time for which retries get no receipt either [default: 0s]
+    #[schemars(with = "Option<String>", extend("enum" = ["reset", "504", "hang", "refuse", "late"]))]
+    #[arg(long, value_parser = parse_name::<Mode>)]
+    pub mode: Option<Mode>,
+    /// lose_response, refuse_write: the time for which retries are affected too [default: 0s]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub retry_window: Option<TimeSpan>,
@@ -134,10 +141,22 @@ pub struct FaultFields {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long)]
     pub status: Option<u16>,
+    /// refuse_write, refuse_read: the `Retry-After`, in whole seconds [default: 1s]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long)]
+    pub retry_after: Option<TimeSpan>,
+    /// shorten_page: the most entries that a page has [default: 1]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, value_name = "N")]
+    pub limit: Option<u64>,
     /// break_stream: the events that a stream delivers before it is closed [default: 1]
     #[serde(skip_serializing_if = "Option::is_none")]
     #[arg(long, value_name = "N")]
     pub after_events: Option<u64>,
+    /// break_stream: close only once a further event is ready, without delivering it
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[arg(long, num_args = 0..=1, default_missing_value = "true")]
+    pub wait_for_event: Option<bool>,
 }
 
 impl FaultFields {
@@ -168,6 +187,11 @@ impl FaultFields {
             ("retry_window", self.retry_window.is_some()),
             ("status", self.status.is_some()),
             ("after_events", self.after_events.is_some()),
+            ("wait_for_event", self.wait_for_event.is_some()),
+            ("has_draw", self.has_draw.is_some()),
+            ("per_key", self.per_key.is_some()),
+            ("retry_after", self.retry_after.is_some()),
+            ("limit", self.limit.is_some()),
         ];
         let allowed = self.fault_type.list_fields();
         fields.into_iter().find(|(name, is_set)| *is_set && !allowed.contains(name)).map(|(name, _)| name)

@@ -16,7 +16,7 @@ use wildgate_node::{Delay, RequestAction, RequestFilter};
 use wildgate_types::Behavior;
 
 pub use self::fields::FaultFields;
-pub use self::names::{Disk, DurationOrigin, FaultType};
+pub use self::names::{Disk, DurationOrigin, FaultType, Mode};
 pub use self::record::{FaultRecord, UnfiredFault};
 pub use self::selector::Selector;
 use crate::input::TimeSpan;
@@ -75,6 +75,10 @@ impl Fault {
                 RequestAction::BreakStream { .. } => FaultType::BreakStream,
                 RequestAction::WithholdRound { .. } => FaultType::WithholdRound,
                 RequestAction::LeakRound => FaultType::LeakRound,
+                RequestAction::ExpireRound { .. } => FaultType::ExpireRound,
+                RequestAction::RefuseRead { .. } => FaultType::RefuseRead,
+                RequestAction::ShortenPage { .. } => FaultType::ShortenPage,
+                RequestAction::SplitEvent => FaultType::SplitEvent,
             },
         }
     }

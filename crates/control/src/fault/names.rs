@@ -3,6 +3,8 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use wildgate_node::{ExpiryMode, LossMode};
+
 use crate::input::Name;
 use crate::role::Role;
 
@@ -67,6 +69,18 @@ pub enum FaultType {
     /// The operators publish the round that a draw names as soon as the draw is saved
     #[value(alias = "leak-round")]
     LeakRound,
+    /// A draw's round falls due before its admission or before its commit
+    #[value(alias = "expire-round")]
+    ExpireRound,
+    /// A read, or the opening of a stream, gets 503
+    #[value(alias = "refuse-read")]
+    RefuseRead,
+    /// A page has fewer entries than exist
+    #[value(alias = "shorten-page")]
+    ShortenPage,
+    /// A stream's events arrive in several pieces
+    #[value(alias = "split-event")]
+    SplitEvent,
 }
 
 impl FaultType {
@@ -79,7 +93,11 @@ impl FaultType {
             | Self::HoldWrite
             | Self::BreakStream
             | Self::WithholdRound
-            | Self::LeakRound => Role::Gateway,
+            | Self::LeakRound
+            | Self::ExpireRound
+            | Self::RefuseRead
+            | Self::ShortenPage
+            | Self::SplitEvent => Role::Gateway,
             Self::BeaconStall | Self::BeaconDelay | Self::BeaconDrift | Self::BeaconEquivocation => {
                 Role::Operator
             }
@@ -88,7 +106,7 @@ impl FaultType {
 
     /// The fields that apply, besides `type`, `at`, `every` and `duration`.
     pub fn list_fields(self) -> Vec<&'static str> {
-        const FILTER: &[&str] = &["kind", "key", "once_per_kind"];
+        const FILTER: &[&str] = &["kind", "key", "per_key", "once_per_kind"];
         const LIMIT: &[&str] = &["count", "probability", "optional", "gateways"];
         const BEACON: &[&str] = &["operators", "duration_from"];
         match self {
@@ -102,11 +120,50 @@ impl FaultType {
             Self::BeaconDelay => [BEACON, &["delay", "jitter"]].concat(),
             Self::BeaconDrift => [BEACON, &["offset", "drift_ms_per_s"]].concat(),
             Self::BeaconEquivocation => [BEACON, &["colluding"]].concat(),
-            Self::LoseResponse => [&["mode", "retry_window"], FILTER, LIMIT].concat(),
-            Self::RefuseWrite => [&["status"], FILTER, LIMIT].concat(),
-            Self::HoldWrite | Self::WithholdRound => [&["delay"], FILTER, LIMIT].concat(),
-            Self::BreakStream => [&["after_events"], LIMIT].concat(),
-            Self::LeakRound => [FILTER, LIMIT].concat(),
+            Self::LoseResponse => [&["mode", "retry_window", "has_draw"], FILTER, LIMIT].concat(),
+            Self::RefuseWrite => {
+                [&["status", "retry_after", "retry_window", "has_draw"], FILTER, LIMIT].concat()
+            }
+            Self::HoldWrite => [&["delay", "has_draw"], FILTER, LIMIT].concat(),
+            Self::WithholdRound => [&["delay"], FILTER, LIMIT].concat(),
+            Self::BreakStream => [&["after_events", "wait_for_event"], FILTER, LIMIT].concat(),
+            Self::LeakRound | Self::SplitEvent => [FILTER, LIMIT].concat(),
+            Self::ExpireRound => [&["mode"], FILTER, LIMIT].concat(),
+            Self::RefuseRead => [&["retry_after"], FILTER, LIMIT].concat(),
+            Self::ShortenPage => [&["limit"], FILTER, LIMIT].concat(),
+        }
+    }
+}
+
+/// The `mode` of `lose_response` or of `expire_round`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, strum::Display, strum::VariantArray)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Mode {
+    Reset,
+    #[serde(rename = "504")]
+    #[strum(serialize = "504")]
+    GatewayTimeout,
+    Hang,
+    Refuse,
+    Late,
+}
+
+impl From<LossMode> for Mode {
+    fn from(mode: LossMode) -> Self {
+        match mode {
+            LossMode::Reset => Self::Reset,
+            LossMode::GatewayTimeout => Self::GatewayTimeout,
+            LossMode::Hang => Self::Hang,
+        }
+    }
+}
+
+impl From<ExpiryMode> for Mode {
+    fn from(mode: ExpiryMode) -> Self {
+        match mode {
+            ExpiryMode::Refuse => Self::Refuse,
+            ExpiryMode::Late => Self::Late,
         }
     }
 }

@@ -1,14 +1,16 @@
 //! Turns `FaultFields` into a `Fault`, with every check that does not depend on the network.
 
-use wildgate_node::{Delay, RequestAction, RequestFilter, RequestLimit};
+use wildgate_node::{Delay, ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit};
 use wildgate_types::Behavior;
 
-use super::{DurationOrigin, Effect, Fault, FaultFields, FaultType, Selector};
+use super::{DurationOrigin, Effect, Fault, FaultFields, FaultType, Mode, Selector};
 use crate::input::{FieldError, TimeSpan, check_field};
 use crate::role::Role;
 
 pub(super) const DEFAULT_REFUSAL_STATUS: u16 = 429;
 pub(super) const DEFAULT_EVENT_COUNT: u64 = 1;
+pub(super) const DEFAULT_PAGE_LIMIT: u64 = 1;
+pub(super) const DEFAULT_RETRY_AFTER_S: u32 = 1;
 const MIN_REPEAT_PERIOD: TimeSpan = TimeSpan::from_milliseconds(100);
 const MAX_PATTERN_BYTES: usize = 1_024;
 const MAX_DRIFT_MS_PER_S: f64 = 1e6;
@@ -86,6 +88,8 @@ impl FaultFields {
     fn parse_effect(&self) -> Result<Effect, FieldError> {
         let disk = self.disk.unwrap_or_default();
         let delay = self.delay.map(TimeSpan::to_duration);
+        let retry_window = self.retry_window.unwrap_or_default().to_duration();
+        let retry_after_s = self.parse_retry_after_s()?;
         Ok(match self.fault_type {
             FaultType::Hostile => self.parse_hostility()?,
             FaultType::Crash => Effect::Crash { disk },
@@ -101,22 +105,53 @@ impl FaultFields {
             FaultType::BeaconEquivocation => {
                 Effect::BeaconEquivocation { colluding: self.colluding.unwrap_or(false) }
             }
-            FaultType::LoseResponse => self.parse_selection(RequestAction::LoseResponse {
-                mode: self.mode.unwrap_or_default(),
-                retry_window: self.retry_window.unwrap_or_default().to_duration(),
-            })?,
+            FaultType::LoseResponse => {
+                let mode = self.parse_mode(&[LossMode::Reset, LossMode::GatewayTimeout, LossMode::Hang])?;
+                self.parse_selection(RequestAction::LoseResponse { mode, retry_window })?
+            }
             FaultType::RefuseWrite => {
                 let status = self.status.unwrap_or(DEFAULT_REFUSAL_STATUS);
                 check_field!(matches!(status, 429 | 503), "status", "is {status}; expected 429 or 503");
-                self.parse_selection(RequestAction::RefuseWrite { status })?
+                self.parse_selection(RequestAction::RefuseWrite { status, retry_after_s, retry_window })?
             }
             FaultType::HoldWrite => self.parse_selection(RequestAction::HoldWrite { delay })?,
             FaultType::BreakStream => self.parse_selection(RequestAction::BreakStream {
                 after_events: self.after_events.unwrap_or(DEFAULT_EVENT_COUNT),
+                wait_for_event: self.wait_for_event.unwrap_or(false),
             })?,
             FaultType::WithholdRound => self.parse_selection(RequestAction::WithholdRound { delay })?,
             FaultType::LeakRound => self.parse_selection(RequestAction::LeakRound)?,
+            FaultType::ExpireRound => {
+                let mode = self.parse_mode(&[ExpiryMode::Refuse, ExpiryMode::Late])?;
+                self.parse_selection(RequestAction::ExpireRound { mode })?
+            }
+            FaultType::RefuseRead => self.parse_selection(RequestAction::RefuseRead { retry_after_s })?,
+            FaultType::ShortenPage => {
+                let limit = self.limit.unwrap_or(DEFAULT_PAGE_LIMIT);
+                check_field!(limit > 0, "limit", "is 0; expected at least 1");
+                self.parse_selection(RequestAction::ShortenPage { limit })?
+            }
+            FaultType::SplitEvent => self.parse_selection(RequestAction::SplitEvent)?,
         })
+    }
+
+    /// The first of `choices` is the default.
+    fn parse_mode<T: Copy + Into<Mode>>(&self, choices: &[T]) -> Result<T, FieldError> {
+        let Some(mode) = self.mode else { return Ok(choices[0]) };
+        choices.iter().copied().find(|choice| mode == (*choice).into()).ok_or_else(|| {
+            let names: Vec<_> = choices.iter().map(|choice| (*choice).into().to_string()).collect();
+            let problem =
+                format!("is `{mode}`; a `{}` fault expects one of: {}", self.fault_type, names.join(", "));
+            FieldError { field: "mode".into(), problem }
+        })
+    }
+
+    fn parse_retry_after_s(&self) -> Result<u32, FieldError> {
+        let Some(span) = self.retry_after else { return Ok(DEFAULT_RETRY_AFTER_S) };
+        let seconds =
+            u32::try_from(span.milliseconds / 1_000).ok().filter(|_| span.milliseconds % 1_000 == 0);
+        check_field!(seconds.is_some(), "retry_after", "is {span}; expected whole seconds, at least 0s");
+        Ok(seconds.unwrap_or_default())
     }
 
     fn parse_hostility(&self) -> Result<Effect, FieldError> {
@@ -151,6 +186,8 @@ impl FaultFields {
         let filter = RequestFilter {
             kind: self.kind.clone(),
             key: self.key.clone(),
+            has_draw: self.has_draw,
+            per_key: self.per_key.unwrap_or(false),
             once_per_kind: self.once_per_kind.unwrap_or(false),
             limit: self.count.map(RequestLimit::Count).or(self.probability.map(RequestLimit::Probability)),
         };

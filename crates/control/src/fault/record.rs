@@ -1,6 +1,7 @@
 //! What became of a fault: its targets and times, or the reason that it never started.
 
 use serde::{Deserialize, Serialize};
+use wildgate_api::activity::SelectedRequest;
 
 use super::{Effect, Fault, FaultId, Selector};
 use crate::role::Role;
@@ -18,6 +19,12 @@ pub struct FaultRecord {
     /// The requests that the fault has selected; `None` for a fault that selects none.
     #[serde(default)]
     pub request_count: Option<u64>,
+    /// The first of those requests. Only `GET /v1/faults` and the timeline fill this in.
+    #[serde(default)]
+    pub selected_requests: Vec<SelectedRequest>,
+    /// `false` for a fault from the control API.
+    #[serde(default)]
+    pub is_from_scenario: bool,
 }
 
 impl FaultRecord {

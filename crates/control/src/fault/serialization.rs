@@ -2,9 +2,11 @@
 
 use std::time::Duration;
 
-use wildgate_node::{LossMode, RequestAction, RequestFilter, RequestLimit};
+use wildgate_node::{ExpiryMode, LossMode, RequestAction, RequestFilter, RequestLimit};
 
-use super::parsing::{DEFAULT_EVENT_COUNT, DEFAULT_REFUSAL_STATUS};
+use super::parsing::{
+    DEFAULT_EVENT_COUNT, DEFAULT_PAGE_LIMIT, DEFAULT_REFUSAL_STATUS, DEFAULT_RETRY_AFTER_S,
+};
 use super::{Disk, DurationOrigin, Effect, Fault, FaultFields};
 use crate::role::Role;
 
@@ -67,25 +69,40 @@ impl FaultFields {
     fn set_action(&mut self, action: RequestAction) {
         match action {
             RequestAction::LoseResponse { mode, retry_window } => {
-                self.mode = omit_default(mode, LossMode::default());
+                self.mode = omit_default(mode, LossMode::default()).map(Into::into);
                 self.retry_window = omit_default(retry_window, Duration::ZERO).map(Into::into);
             }
-            RequestAction::RefuseWrite { status } => {
-                self.status = omit_default(status, DEFAULT_REFUSAL_STATUS)
+            RequestAction::RefuseWrite { status, retry_after_s, retry_window } => {
+                self.status = omit_default(status, DEFAULT_REFUSAL_STATUS);
+                self.set_retry_after(retry_after_s);
+                self.retry_window = omit_default(retry_window, Duration::ZERO).map(Into::into);
             }
             RequestAction::HoldWrite { delay } | RequestAction::WithholdRound { delay } => {
                 self.delay = delay.map(Into::into);
             }
-            RequestAction::BreakStream { after_events } => {
+            RequestAction::BreakStream { after_events, wait_for_event } => {
+                self.wait_for_event = omit_default(wait_for_event, false);
                 self.after_events = omit_default(after_events, DEFAULT_EVENT_COUNT);
             }
-            RequestAction::LeakRound => {}
+            RequestAction::ExpireRound { mode } => {
+                self.mode = omit_default(mode, ExpiryMode::default()).map(Into::into)
+            }
+            RequestAction::RefuseRead { retry_after_s } => self.set_retry_after(retry_after_s),
+            RequestAction::ShortenPage { limit } => self.limit = omit_default(limit, DEFAULT_PAGE_LIMIT),
+            RequestAction::LeakRound | RequestAction::SplitEvent => {}
         }
+    }
+
+    fn set_retry_after(&mut self, retry_after_s: u32) {
+        let seconds = omit_default(retry_after_s, DEFAULT_RETRY_AFTER_S);
+        self.retry_after = seconds.map(|seconds| Duration::from_secs(seconds.into()).into());
     }
 
     fn set_filter(&mut self, filter: RequestFilter) {
         self.kind = filter.kind;
         self.key = filter.key;
+        self.has_draw = filter.has_draw;
+        self.per_key = omit_default(filter.per_key, false);
         self.once_per_kind = omit_default(filter.once_per_kind, false);
         match filter.limit {
             Some(RequestLimit::Count(count)) => self.count = Some(count),

@@ -117,7 +117,9 @@ fn list_request_faults(records: &[FaultRecord], role: Role, index: u16, seed: u6
         (record.has_target(role, index) || (role == Role::Operator && action.is_about_rounds())).then(|| {
             RequestFault {
                 id: record.id,
-                seed: derive_number(seed, &format!("requests of gateway {index}"), record.id),
+                // Not from the id, which depends on the order in which parallel tests inject their faults.
+                seed: derive_number(seed, &record.to_string(), record.scheduled_ms.unwrap_or(0)),
+                is_from_scenario: record.is_from_scenario,
                 filter: filter.clone(),
                 action: *action,
                 is_exhausted: record.is_exhausted(),

@@ -40,7 +40,6 @@ pub struct Moment {
 pub struct ActiveFault {
     pub record: FaultRecord,
     end_clock_ms: Option<u64>,
-    is_from_scenario: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -234,7 +233,10 @@ impl FaultPlan {
     fn end_early(&mut self, is_selected: impl Fn(&FaultRecord) -> bool) {
         for ended in self.active.extract_if(.., |active| is_selected(&active.record)) {
             let is_known = self.healed_hostility.iter().any(|record| record.fault == ended.record.fault);
-            if ended.is_from_scenario && ended.record.fault.get_type() == FaultType::Hostile && !is_known {
+            if ended.record.is_from_scenario
+                && ended.record.fault.get_type() == FaultType::Hostile
+                && !is_known
+            {
                 self.healed_hostility.push(ended.record);
             }
         }
@@ -257,7 +259,7 @@ impl FaultPlan {
                     self.lasting.hostile_targets.insert(index, targets.clone());
                 }
                 let started = self.start_fault(fault, targets, now);
-                started.is_from_scenario = true;
+                started.record.is_from_scenario = true;
                 started.record.scheduled_ms = scheduled_ms;
             }
             Err(Refusal::Temporary(error)) => {
@@ -357,13 +359,15 @@ impl FaultPlan {
         let record = FaultRecord {
             id: self.last_id,
             request_count: matches!(fault.effect, Effect::Request { .. }).then_some(0),
+            selected_requests: Vec::new(),
+            is_from_scenario: false,
             fault,
             targets,
             scheduled_ms: None,
             start_unix_ms: now.unix_ms,
             end_unix_ms: None,
         };
-        self.active.push_mut(ActiveFault { record, end_clock_ms, is_from_scenario: false })
+        self.active.push_mut(ActiveFault { record, end_clock_ms })
     }
 }
 

@@ -51,7 +51,13 @@ impl ScenarioFile {
             Fault::try_from(fields)
                 .map_err(|error| self.render_field_error(&error.locate_in_faults(index)))?;
         }
-        self.deserialize_document()
+        let mut scenario: Scenario = self.deserialize_document()?;
+        if let Some(preset) = scenario.preset
+            && !self.parse_document()?.get_ref().contains_key("beacon_mode")
+        {
+            scenario.beacon_mode = preset.get_beacon_mode();
+        }
+        Ok(scenario)
     }
 
     fn deserialize_document<T: DeserializeOwned>(&self) -> Result<T> {

@@ -1,6 +1,5 @@
 //! A network's size, parameters and fault schedule.
 
-mod app_hostile;
 mod fault_validation;
 pub mod file;
 pub mod presets;
@@ -21,6 +20,9 @@ const DEFAULT_VALIDATOR_COUNT: u16 = 100;
 const SPARE_WRITER_COUNT: u16 = 4;
 pub const MAX_GATEWAY_COUNT: u16 = MAX_WRITER_COUNT as u16 - SPARE_WRITER_COUNT;
 
+/// Stands for `hostile = "max"` until the count of validators is known.
+const MAX_HOSTILE: u16 = u16::MAX;
+
 /// A Wildgate scenario.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
@@ -32,7 +34,9 @@ pub struct Scenario {
     pub seed: Option<u64>,
     /// The validator count, 4 to 1000 [default: 100]
     pub validators: Option<u16>,
-    /// The count of validators that are hostile from launch, with an even mix of all behaviors [default: 0]
+    /// The count of validators that are hostile from launch, with an even mix of all behaviors; "max" is (validators - 1) / 3 [default: 0]
+    #[serde(deserialize_with = "deserialize_hostile")]
+    #[schemars(extend("type" = ["integer", "string", "null"], "pattern" = "^max$"))]
     pub hostile: Option<u16>,
     /// The gateway count [default: 1]
     pub gateways: Option<u16>,
@@ -66,6 +70,21 @@ fn deserialize_beacon_mode<'de, D: serde::Deserializer<'de>>(
     deserializer: D,
 ) -> Result<BeaconMode, D::Error> {
     Ok(Name::deserialize(deserializer)?.0)
+}
+
+fn deserialize_hostile<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Option<u16>, D::Error> {
+    let parse_count = |value: serde_json::Value| {
+        if value.as_str().is_some_and(|text| text.eq_ignore_ascii_case("max")) {
+            return Ok(MAX_HOSTILE);
+        }
+        let count = u16::deserialize(&value).ok().filter(|count| *count != MAX_HOSTILE);
+        count.ok_or_else(|| {
+            serde::de::Error::custom(format!(
+                "`hostile` is {value}; expected a count of validators or \"max\""
+            ))
+        })
+    };
+    Option::deserialize(deserializer)?.map(parse_count).transpose()
 }
 
 /// Settings that affect speed only.

@@ -4,11 +4,12 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
 use strum::VariantArray;
 use wildgate_node::Delay;
-use wildgate_types::Behavior;
+use wildgate_types::{BeaconMode, Behavior};
 
-use super::{Scenario, app_hostile};
+use super::{MAX_HOSTILE, Scenario};
+use crate::NetworkOptions;
 use crate::fault::{Disk, Effect, Fault, Selector};
-use crate::input::{Name, TimeSpan};
+use crate::input::{Name, TimeSpan, parse_name};
 use crate::seeded::{derive_number, shuffle_items};
 
 const CHAOS_EPOCH_LENGTH: u32 = 8;
@@ -25,6 +26,7 @@ pub enum Preset {
     Chaos,
     Hostile,
     AppHostile,
+    AppSuite,
 }
 
 impl<'de> Deserialize<'de> for Preset {
@@ -34,53 +36,79 @@ impl<'de> Deserialize<'de> for Preset {
 }
 
 impl Scenario {
-    /// Replaces `preset` with what it stands for. The scenario's own faults keep their indexes.
+    /// Replaces `preset` and `hostile = "max"` with what they stand for. The scenario's own faults keep their indexes.
     pub(crate) fn expand_preset(mut self) -> Self {
-        let Some(preset) = self.preset.take() else { return self };
-        let own_faults = std::mem::take(&mut self.faults);
-        let mut scenario = preset.apply_to(self);
-        scenario.faults.splice(..0, own_faults);
-        scenario
+        let fault_limit = self.get_fault_limit();
+        if let Some(preset) = self.preset.take() {
+            let base = preset.create_scenario(&self);
+            self.hostile = self.hostile.or(base.hostile);
+            self.epoch_length = self.epoch_length.or(base.epoch_length);
+            self.faults.extend(base.faults);
+        }
+        self.hostile = self.hostile.map(|count| if count == MAX_HOSTILE { fault_limit } else { count });
+        self
     }
 }
 
 impl Preset {
-    /// Completes `base`, which has the seed and the counts, and no faults.
-    fn apply_to(self, base: Scenario) -> Scenario {
-        let fault_limit = base.get_fault_limit();
-        let outage = Fault {
-            at: Some(TimeSpan::from_seconds(15)),
-            duration: Some(TimeSpan::from_seconds(30)),
-            every: Some(TimeSpan::from_seconds(60)),
-            ..Fault::new(BEACON_STALL, Selector::All)
-        };
+    /// `None` for the preset that is generated from the seed and the counts.
+    fn get_file(self) -> Option<&'static str> {
         match self {
-            Self::Healthy => base,
-            Self::BeaconOutage => Scenario { faults: vec![outage], ..base },
-            Self::Hostile => Scenario {
-                hostile: base.hostile.or(Some(fault_limit)),
-                faults: vec![
-                    Fault::new(Effect::BeaconEquivocation { colluding: false }, Selector::Count(1)),
-                    outage,
-                ],
-                ..base
-            },
-            Self::AppHostile => Scenario {
-                hostile: base.hostile.or(Some(fault_limit)),
-                faults: app_hostile::list_faults(),
-                ..base
-            },
-            Self::Chaos => {
-                let hostile_count = base.hostile.unwrap_or(fault_limit.min(1_000) * 23 / 33);
-                let faults = generate_chaos(base.get_seed(), fault_limit.saturating_sub(hostile_count));
-                Scenario {
-                    hostile: Some(hostile_count),
-                    epoch_length: base.epoch_length.or(Some(CHAOS_EPOCH_LENGTH)),
-                    faults,
-                    ..base
-                }
-            }
+            Self::Healthy => Some(include_str!("presets/healthy.toml")),
+            Self::BeaconOutage => Some(include_str!("presets/beacon-outage.toml")),
+            Self::Hostile => Some(include_str!("presets/hostile.toml")),
+            Self::AppHostile => Some(include_str!("presets/app-hostile.toml")),
+            Self::AppSuite => Some(include_str!("presets/app-suite.toml")),
+            Self::Chaos => None,
         }
+    }
+
+    fn create_scenario(self, base: &Scenario) -> Scenario {
+        if let Some(text) = self.get_file() {
+            return toml::from_str(text).expect("a test parses every preset");
+        }
+        let fault_limit = base.get_fault_limit();
+        let hostile_count = base.hostile.unwrap_or(fault_limit.min(1_000) * 23 / 33).min(fault_limit);
+        Scenario {
+            hostile: Some(hostile_count),
+            epoch_length: Some(CHAOS_EPOCH_LENGTH),
+            faults: generate_chaos(base.get_seed(), fault_limit - hostile_count),
+            ..Scenario::default()
+        }
+    }
+
+    pub(crate) fn get_beacon_mode(self) -> BeaconMode {
+        self.create_scenario(&Scenario::default()).beacon_mode
+    }
+
+    /// A scenario file that has the effect of this preset with `seed` and `validator_count`.
+    pub fn format_file(self, seed: Option<u64>, validator_count: Option<u16>) -> anyhow::Result<String> {
+        let options = NetworkOptions {
+            scenario: Some(self.to_string()),
+            seed,
+            validators: validator_count,
+            ..NetworkOptions::default()
+        };
+        let scenario = options.create_scenario()?;
+        let Some((title, body)) = self.get_file().and_then(|text| text.split_once("\n\n")) else {
+            let mut keys = toml::Table::try_from(&scenario)?;
+            keys.retain(|key, _| ["seed", "validators", "hostile", "epoch_length", "faults"].contains(&key));
+            return Ok(format!(
+                "# {self}: its schedule for this seed and this count of validators.\n\n{keys}"
+            ));
+        };
+        let keys = [("seed", seed), ("validators", validator_count.map(u64::from))];
+        let lines: String =
+            keys.iter().filter_map(|(key, value)| Some(format!("{key} = {}\n", (*value)?))).collect();
+        Ok(format!("{title}\n\n{lines}{body}"))
+    }
+}
+
+impl std::str::FromStr for Preset {
+    type Err = String;
+
+    fn from_str(name: &str) -> Result<Self, String> {
+        parse_name(name)
     }
 }
 

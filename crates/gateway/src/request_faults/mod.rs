@@ -1,8 +1,12 @@
 //! Applies the faults that select requests. While none is in force, a request costs one check.
 
+mod counters;
+mod expiry;
 mod operators;
+mod reads;
 mod selection;
 mod streams;
+mod summary;
 mod writes;
 
 use std::collections::HashMap;
@@ -10,19 +14,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Semaphore, broadcast, watch};
 use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
 
+use self::expiry::DrawEvent;
 use self::operators::OperatorClient;
+pub(crate) use self::reads::add_read_faults;
 use self::selection::RequestSelector;
-pub(crate) use self::streams::break_streams;
-use self::writes::{Hold, LossWindow};
+use self::writes::{Hold, LossWindow, RefusalWindow};
+use crate::activity::ActivityLog;
 use crate::identity::ShortHash;
 
 /// The bodies of the writes that wait for a fault's release. Further ones get 429.
 const MAX_HELD_BYTES: usize = 128 << 20;
+const MAX_DRAW_EVENT_COUNT: usize = 1_024;
 
 pub(crate) struct RequestFaults {
+    /// Where the selected requests are reported.
+    pub activity: Arc<ActivityLog>,
     faults: watch::Receiver<NodeFaults>,
     selector: Arc<RequestSelector>,
     operators: OperatorClient,
@@ -31,6 +40,9 @@ pub(crate) struct RequestFaults {
     held_bytes: Arc<Semaphore>,
     /// By idempotency key.
     loss_windows: Mutex<HashMap<ShortHash, LossWindow>>,
+    /// By the hash of the records, because a client may retry a refused write under a new key.
+    refusal_windows: Mutex<HashMap<ShortHash, RefusalWindow>>,
+    draw_events: broadcast::Sender<DrawEvent>,
 }
 
 impl RequestFaults {
@@ -38,23 +50,23 @@ impl RequestFaults {
         config: &NodeConfig,
         faults: watch::Receiver<NodeFaults>,
         recorder: AppRecorder,
+        activity: Arc<ActivityLog>,
     ) -> reqwest::Result<Arc<Self>> {
         Ok(Arc::new(Self {
-            selector: Arc::new(RequestSelector::new(faults.clone(), recorder)),
+            selector: Arc::new(RequestSelector::new(faults.clone(), recorder, activity.clone())),
+            activity,
             faults,
             operators: OperatorClient::new(config)?,
             holds: Mutex::default(),
             held_bytes: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
             loss_windows: Mutex::default(),
+            refusal_windows: Mutex::default(),
+            draw_events: broadcast::Sender::new(MAX_DRAW_EVENT_COUNT),
         }))
     }
 
-    fn can_affect_writes(&self) -> bool {
-        self.faults
-            .borrow()
-            .requests
-            .iter()
-            .any(|fault| !matches!(fault.action, RequestAction::BreakStream { .. }))
+    fn has_action(&self, is_relevant: fn(RequestAction) -> bool) -> bool {
+        self.faults.borrow().requests.iter().any(|fault| is_relevant(fault.action))
     }
 
     fn is_in_force(&self, id: FaultId) -> bool {

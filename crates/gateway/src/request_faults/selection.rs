@@ -1,232 +1,226 @@
-//! Decides which requests a fault selects, and counts them.
+//! Decides which requests a fault selects, and reports them.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::Deserialize;
 use tokio::sync::watch;
-use wildgate_node::{AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit};
+use wildgate_api::Receipt;
+use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
+use wildgate_node::{
+    AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit, get_unix_time_ms,
+};
 use wildgate_types::{Round, hash_parts};
 
-/// `once_per_kind` selects nothing after this many kinds.
-const MAX_KIND_COUNT: usize = 10_000;
+use super::counters::CounterTable;
+use super::summary::{Labels, RequestSummary, hash_text};
+use crate::activity::ActivityLog;
 
-/// What a filter can see of a record.
-#[derive(Deserialize)]
-pub(super) struct RecordSummary<'a> {
-    #[serde(borrow)]
-    kind: Cow<'a, str>,
-    key: Option<String>,
-    draw: Option<DrawSummary>,
-}
-
-#[derive(Deserialize)]
-struct DrawSummary {
-    round: Round,
-}
-
-/// Empty for a malformed body, which admission then refuses with its cause.
-pub(super) fn summarize_records(body: &[u8]) -> Vec<RecordSummary<'_>> {
-    #[derive(Deserialize)]
-    struct WriteBodySummary<'a> {
-        #[serde(borrow)]
-        records: Vec<RecordSummary<'a>>,
-    }
-    let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
-    serde_json::from_slice::<WriteBodySummary>(text).map_or(Vec::new(), |body| body.records)
-}
+/// Limits the selections that are reported with their details, beyond each fault's first ones.
+const MAX_REPORTS_PER_SECOND: usize = 2_000;
 
 #[derive(Default)]
-struct SelectionProgress {
-    match_count: u64,
-    /// Includes the selections that are not confirmed yet.
-    selected_count: u64,
-    kinds: BTreeSet<String>,
+struct SelectorState {
+    counters: BTreeMap<FaultId, CounterTable>,
+    /// A Unix time in seconds, and the reports in it.
+    recent_reports: (u64, usize),
+    report_count: u64,
 }
 
 pub(super) struct RequestSelector {
     faults: watch::Receiver<NodeFaults>,
     recorder: AppRecorder,
-    progress: Mutex<BTreeMap<FaultId, SelectionProgress>>,
+    activity: Arc<ActivityLog>,
+    state: Mutex<SelectorState>,
+}
+
+/// The faults of one origin, which may select one request.
+#[derive(Clone, Copy)]
+pub(super) struct Candidates<'a> {
+    selector: &'a Arc<RequestSelector>,
+    request: &'a RequestSummary<'a>,
+    is_from_scenario: bool,
 }
 
 /// A request that a fault has selected. It counts once it is confirmed; otherwise a later request takes its turn.
 pub(super) struct Selection {
     pub fault_id: FaultId,
     pub action: RequestAction,
-    /// The rounds that the matching draws name.
+    /// The rounds that the selected draws name.
     pub rounds: BTreeSet<Round>,
+    /// The subjects of the selected records.
+    pub subjects: BTreeSet<u64>,
+    /// Depends only on the fault's seed and the first subject.
+    pub seed: u64,
     selector: Arc<RequestSelector>,
-    new_kinds: BTreeSet<String>,
-    has_count: bool,
+    /// The counters that this selection has raised.
+    counter_ids: BTreeSet<u64>,
+    ends_by_count: bool,
     is_confirmed: bool,
+    record_index: usize,
+    request: SelectedRequest,
+    report_id: Option<u64>,
 }
 
 impl RequestSelector {
-    pub fn new(faults: watch::Receiver<NodeFaults>, recorder: AppRecorder) -> Self {
-        Self { faults, recorder, progress: Mutex::default() }
+    pub fn new(
+        faults: watch::Receiver<NodeFaults>,
+        recorder: AppRecorder,
+        activity: Arc<ActivityLog>,
+    ) -> Self {
+        Self { faults, recorder, activity, state: Mutex::default() }
     }
 
-    /// The earliest fault with a relevant action that selects a write of `records`.
-    pub fn select_write(
-        self: &Arc<Self>,
-        records: &[RecordSummary],
-        is_relevant: fn(&RequestAction) -> bool,
-    ) -> Option<Selection> {
-        let faults = self.faults.borrow();
-        let mut relevant =
-            faults.requests.iter().filter(|fault| !fault.is_exhausted && is_relevant(&fault.action));
-        relevant.find_map(|fault| {
-            let is_match = |record: &&RecordSummary| {
-                (record.draw.is_some() || !fault.action.is_about_rounds())
-                    && fault.filter.matches_record(&record.kind, record.key.as_deref())
-            };
-            let matches: Vec<_> = records.iter().filter(is_match).collect();
-            if matches.is_empty() { None } else { self.select_match(&faults, fault, &matches) }
-        })
+    /// The injected faults, and then the scenario's, which apply only if none of the former selects `request`.
+    pub fn list_candidates<'a>(self: &'a Arc<Self>, request: &'a RequestSummary) -> [Candidates<'a>; 2] {
+        [false, true].map(|is_from_scenario| Candidates { selector: self, request, is_from_scenario })
     }
 
-    /// Whether `fault`, which is one of `faults`, selects the next matching request, whose `records` match.
-    pub fn select_match(
+    /// Whether `fault`, which is one of `faults`, selects `request`.
+    pub fn select_by_fault(
         self: &Arc<Self>,
         faults: &NodeFaults,
         fault: &RequestFault,
-        records: &[&RecordSummary],
+        request: &RequestSummary,
     ) -> Option<Selection> {
-        let mut all_progress = self.progress.lock();
-        if !all_progress.contains_key(&fault.id) {
-            all_progress.retain(|id, _| faults.find_request_fault(*id).is_some());
+        let mut matches =
+            request.labels.iter().enumerate().filter(|(_, labels)| is_match(fault, labels)).peekable();
+        matches.peek().filter(|_| !fault.is_exhausted)?;
+        let mut state = self.state.lock();
+        if !state.counters.contains_key(&fault.id) {
+            state.counters.retain(|id, _| faults.find_request_fault(*id).is_some());
         }
-        let progress = all_progress.entry(fault.id).or_default();
-        let mut new_kinds = BTreeSet::new();
-        if fault.filter.once_per_kind {
-            let kinds = records.iter().map(|record| record.kind.as_ref());
-            new_kinds.extend(kinds.filter(|kind| !progress.kinds.contains(*kind)).map(str::to_owned));
-            if new_kinds.is_empty() || progress.kinds.len() >= MAX_KIND_COUNT {
+        let counters = state.counters.entry(fault.id).or_default();
+        let mut counter_ids = BTreeSet::new();
+        let has_turn = |(_, labels): &(usize, &Labels)| {
+            let limits = list_limits(fault, request, labels);
+            let has_turn = limits.clone().all(|(id, limit)| *counters.get_counter(id) < limit);
+            counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
+            has_turn
+        };
+        let matches: Vec<_> = matches.filter(has_turn).collect();
+        let &(record_index, first) = matches.first()?;
+        let subject = request.hash_subject(first);
+        let seed = fault.seed ^ subject;
+        if let Some(RequestLimit::Probability(probability)) = fault.filter.limit {
+            let request_index = counters.get_counter(hash_text(subject, Some("index")));
+            *request_index += 1;
+            if derive_fraction(seed, *request_index) >= probability {
                 return None;
             }
         }
-        progress.match_count += 1;
-        let is_within_limit = fault.filter.limit.is_none_or(|limit| match limit {
-            RequestLimit::Count(count) => progress.selected_count < count && !fault.is_exhausted,
-            RequestLimit::Probability(probability) => {
-                derive_fraction(fault.seed, progress.match_count) < probability
-            }
-        });
-        if !is_within_limit {
-            return None;
-        }
-        progress.selected_count += 1;
-        progress.kinds.extend(new_kinds.iter().cloned());
+        counter_ids.iter().for_each(|id| *counters.get_counter(*id) += 1);
         Some(Selection {
             fault_id: fault.id,
             action: fault.action,
-            rounds: records.iter().filter_map(|record| Some(record.draw.as_ref()?.round)).collect(),
+            rounds: matches.iter().filter_map(|(_, labels)| Some(labels.draw.as_ref()?.round)).collect(),
+            subjects: matches.iter().map(|(_, labels)| request.hash_subject(labels)).collect(),
+            seed,
             selector: self.clone(),
-            new_kinds,
-            has_count: fault.filter.get_max_count().is_some(),
+            counter_ids,
+            ends_by_count: fault.filter.get_max_count().is_some(),
             is_confirmed: false,
+            record_index,
+            request: SelectedRequest {
+                time_unix_ms: get_unix_time_ms(),
+                key: first.key.clone(),
+                kind: first.kind.clone(),
+                idempotency_key: request.idempotency_key.map(str::to_owned),
+                ..SelectedRequest::default()
+            },
+            report_id: None,
         })
+    }
+
+    /// The id for the report of a fault's `request_count`-th request, unless there are too many reports.
+    fn allocate_report_id(&self, request_count: u64) -> Option<u64> {
+        let (time_s, mut state) = (get_unix_time_ms() / 1_000, self.state.lock());
+        let recent_count = if state.recent_reports.0 == time_s { state.recent_reports.1 } else { 0 };
+        if recent_count >= MAX_REPORTS_PER_SECOND && request_count > MAX_SELECTED_REQUEST_COUNT as u64 {
+            return None;
+        }
+        state.recent_reports = (time_s, recent_count + 1);
+        state.report_count += 1;
+        Some(hash_text(self.activity.get_process_id(), None).wrapping_add(state.report_count))
     }
 }
 
+impl Candidates<'_> {
+    /// The earliest fault with a relevant action that selects the request.
+    pub fn select_request(self, is_relevant: fn(RequestAction) -> bool) -> Option<Selection> {
+        let faults = self.selector.faults.borrow();
+        let candidates =
+            faults.requests.iter().filter(|fault| fault.is_from_scenario == self.is_from_scenario);
+        candidates
+            .filter(|fault| is_relevant(fault.action))
+            .find_map(|fault| self.selector.select_by_fault(&faults, fault, self.request))
+    }
+}
+
+pub(super) fn is_match(fault: &RequestFault, labels: &Labels) -> bool {
+    let selects_draws =
+        fault.action.is_about_rounds() || matches!(fault.action, RequestAction::ExpireRound { .. });
+    let has_draw = fault.filter.has_draw.or(selects_draws.then_some(true));
+    has_draw.is_none_or(|has_draw| has_draw == labels.draw.is_some())
+        && fault.filter.matches_labels(labels.kind.as_deref(), labels.key.as_deref())
+}
+
+/// The id and the limit of each counter that the selection of `labels` raises.
+fn list_limits(
+    fault: &RequestFault,
+    request: &RequestSummary,
+    labels: &Labels,
+) -> impl Iterator<Item = (u64, u64)> + Clone {
+    let scope = if fault.filter.per_key { request.hash_subject(labels) } else { 0 };
+    let count_limit = match fault.filter.limit {
+        Some(RequestLimit::Count(count)) => Some((scope, count)),
+        _ => None,
+    };
+    let kind_limit = fault.filter.once_per_kind.then(|| (hash_text(!scope, labels.kind.as_deref()), 1));
+    count_limit.into_iter().chain(kind_limit)
+}
+
 /// The `index`-th number of the stream `seed`, uniform from 0 to just below 1.
-fn derive_fraction(seed: u64, index: u64) -> f64 {
+pub(super) fn derive_fraction(seed: u64, index: u64) -> f64 {
     let digest = hash_parts(&[&seed.to_le_bytes(), &index.to_le_bytes()]);
     f64::from(u32::from_le_bytes(std::array::from_fn(|byte_index| digest.0[byte_index]))) / 2f64.powi(32)
 }
 
 impl Selection {
-    pub fn confirm_request(mut self) -> FaultId {
+    pub fn confirm_request(&mut self) -> FaultId {
         self.is_confirmed = true;
-        self.selector.recorder.count_request(self.fault_id, self.has_count);
+        let request_count = self.selector.recorder.count_request(self.fault_id, self.ends_by_count);
+        self.report_id = self.selector.allocate_report_id(request_count);
+        self.report_request();
         self.fault_id
+    }
+
+    /// Adds the position to the report of a confirmed selection.
+    pub fn record_receipt(mut self, receipt: &Receipt) {
+        self.request.position = Some(receipt.first_position.0 + self.record_index as u64);
+        self.report_request();
+    }
+
+    fn report_request(&self) {
+        if let Some(id) = self.report_id {
+            let event = SelectionEvent { id, fault_id: self.fault_id, request: self.request.clone() };
+            self.selector.activity.record_selection(event);
+        }
     }
 }
 
 impl Drop for Selection {
     fn drop(&mut self) {
         if !self.is_confirmed
-            && let Some(progress) = self.selector.progress.lock().get_mut(&self.fault_id)
+            && let Some(counters) = self.selector.state.lock().counters.get_mut(&self.fault_id)
         {
-            progress.selected_count -= 1;
-            progress.kinds.retain(|kind| !self.new_kinds.contains(kind));
+            for id in &self.counter_ids {
+                let counter = counters.get_counter(*id);
+                *counter = counter.saturating_sub(1);
+            }
         }
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use wildgate_node::RequestFilter;
-
-    use super::*;
-
-    fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> Arc<RequestSelector> {
-        let requests = vec![RequestFault { id: 1, seed, filter, action, is_exhausted: false }];
-        Arc::new(RequestSelector::new(
-            watch::channel(NodeFaults { requests, ..Default::default() }).1,
-            AppRecorder::default(),
-        ))
-    }
-
-    fn select_records(selector: &Arc<RequestSelector>, records: &str) -> Option<Selection> {
-        selector
-            .select_write(&summarize_records(format!(r#"{{"records":[{records}]}}"#).as_bytes()), |_| true)
-    }
-
-    const HOLD: RequestAction = RequestAction::HoldWrite { delay: None };
-
-    #[test]
-    fn kind_and_key_must_match_in_one_record() {
-        let filter =
-            RequestFilter { kind: Some("bet".into()), key: Some("table/*".into()), ..Default::default() };
-        let selector = create_selector(0, HOLD, filter);
-        for (records, is_selected) in [
-            (r#"{"kind":"open"},{"kind":"b\u0065t","key":"table\/7"}"#, true),
-            (r#"{"kind":"bet","key":"lobby"},{"kind":"open","key":"table/7"}"#, false),
-            (r#"{"kind":"bets","key":"table/7"}"#, false),
-            (r#"{"kind":"bet","key":null}"#, false),
-            ("malformed", false),
-        ] {
-            assert_eq!(select_records(&selector, records).is_some(), is_selected, "{records}");
-        }
-    }
-
-    #[test]
-    fn round_faults_take_only_the_rounds_of_matching_draws() {
-        let filter = RequestFilter { key: Some("a".into()), ..Default::default() };
-        let selector = create_selector(0, RequestAction::LeakRound, filter);
-        assert!(select_records(&selector, r#"{"kind":"bet","key":"a"}"#).is_none());
-        let records =
-            r#"{"kind":"d","key":"a","draw":{"round":4}},{"kind":"d","key":"b","draw":{"round":5}}"#;
-        assert_eq!(select_records(&selector, records).unwrap().rounds, [Round(4)].into());
-    }
-
-    #[test]
-    fn unconfirmed_selection_uses_neither_the_count_nor_its_kind() {
-        let filter =
-            RequestFilter { once_per_kind: true, limit: Some(RequestLimit::Count(2)), ..Default::default() };
-        let selector = create_selector(0, HOLD, filter);
-        assert!(select_records(&selector, r#"{"kind":"a"}"#).is_some());
-        let confirm_kind = |kind| {
-            select_records(&selector, &format!(r#"{{"kind":"{kind}"}}"#))
-                .map(Selection::confirm_request)
-                .is_some()
-        };
-        assert_eq!(["a", "a", "b", "c"].map(confirm_kind), [true, false, true, false]);
-    }
-
-    #[test]
-    fn seed_fixes_the_choices_of_a_probability() {
-        let list_choices = |seed| {
-            let filter = RequestFilter { limit: Some(RequestLimit::Probability(0.2)), ..Default::default() };
-            let selector = create_selector(seed, HOLD, filter);
-            (0..2_000).filter(|_| select_records(&selector, r#"{"kind":"a"}"#).is_some()).collect::<Vec<_>>()
-        };
-        assert!((340..460).contains(&list_choices(1).len()));
-        assert_eq!(list_choices(1), list_choices(1));
-        assert_ne!(list_choices(1), list_choices(2));
-    }
-}
+mod tests;

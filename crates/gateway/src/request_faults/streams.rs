@@ -1,111 +1,202 @@
-//! `break_stream`: ends event streams between two events.
+//! `break_stream` ends an event stream between two events, and `split_event` delivers its events in pieces.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, Bytes};
-use axum::extract::{Request, State};
-use axum::middleware::Next;
-use axum::response::Response;
 use futures::StreamExt;
 use tokio::sync::watch;
-use wildgate_node::{FaultId, NodeFaults, RequestAction};
+use wildgate_node::{FaultId, NodeFaults, RequestAction, RequestFault};
 
 use super::RequestFaults;
-use super::selection::RequestSelector;
+use super::selection::{RequestSelector, derive_fraction, is_match};
+use super::summary::RequestSummary;
 
-const STREAM_PATH: &str = "/v1/records/stream";
+/// Lets the client read one piece before the next arrives.
+const PIECE_INTERVAL: Duration = Duration::from_millis(10);
+/// Only this many pieces of a chunk wait, so that a stream with a backlog keeps its throughput.
+const MAX_PAUSE_COUNT: usize = 6;
 
-pub(crate) async fn break_streams(
-    State(faults): State<Arc<RequestFaults>>,
-    request: Request,
-    next: Next,
-) -> Response {
-    let is_stream = request.uri().path() == STREAM_PATH;
-    let response = next.run(request).await;
-    if !is_stream || !response.status().is_success() {
-        return response;
-    }
-    response.map(|body| {
-        let stream = BreakableStream {
-            chunks: body.into_data_stream(),
-            faults: faults.faults.clone(),
-            selector: faults.selector.clone(),
-            event_counts: BTreeMap::new(),
-            is_broken: false,
-        };
-        Body::from_stream(futures::stream::unfold(stream, async |mut stream| {
-            Some((stream.read_chunk().await?, stream))
-        }))
-    })
+pub(super) fn wrap_stream(body: Body, faults: &RequestFaults, request: RequestSummary<'static>) -> Body {
+    let mut stream = FaultyStream {
+        chunks: body.into_data_stream(),
+        faults: faults.faults.clone(),
+        selector: faults.selector.clone(),
+        request,
+        states: BTreeMap::new(),
+        is_broken: false,
+        event_count: 0,
+        unsent: Bytes::new(),
+        piece_lengths: Vec::new(),
+        piece_index: 0,
+    };
+    stream.follow_faults();
+    Body::from_stream(futures::stream::unfold(stream, async |mut stream| {
+        Some((stream.read_piece().await?, stream))
+    }))
 }
 
-struct BreakableStream {
+/// The progress of one stream under one fault that matches it.
+#[derive(Default)]
+struct FaultState {
+    /// The events that have reached the fault.
+    event_count: u64,
+    /// Present if a `split_event` has selected the stream.
+    split_seed: Option<u64>,
+}
+
+struct FaultyStream {
     /// Each has whole events.
     chunks: BodyDataStream,
     faults: watch::Receiver<NodeFaults>,
     selector: Arc<RequestSelector>,
-    /// The events that this stream has delivered under each fault.
-    event_counts: BTreeMap<FaultId, u64>,
+    request: RequestSummary<'static>,
+    states: BTreeMap<FaultId, FaultState>,
     is_broken: bool,
+    event_count: u64,
+    /// The rest of the chunk that is being delivered, and the lengths of that chunk's pieces except the last.
+    unsent: Bytes,
+    piece_lengths: Vec<usize>,
+    piece_index: usize,
 }
 
-impl BreakableStream {
-    async fn read_chunk(&mut self) -> Option<Result<Bytes, axum::Error>> {
-        loop {
-            self.follow_faults();
+/// Injected faults come first.
+fn list_faults(faults: &NodeFaults) -> impl Iterator<Item = &RequestFault> {
+    let list_origin = |is_from_scenario| {
+        faults.requests.iter().filter(move |fault| fault.is_from_scenario == is_from_scenario)
+    };
+    list_origin(false).chain(list_origin(true))
+}
+
+impl FaultyStream {
+    async fn read_piece(&mut self) -> Option<Result<Bytes, axum::Error>> {
+        while self.unsent.is_empty() {
             if self.is_broken {
                 return None;
             }
             tokio::select! {
                 biased;
-                Ok(()) = self.faults.changed() => {}
-                chunk = self.chunks.next() => return Some(chunk?.map(|chunk| self.cut_chunk(chunk))),
+                Ok(()) = self.faults.changed() => self.follow_faults(),
+                chunk = self.chunks.next() => match chunk? {
+                    Ok(chunk) => self.cut_chunk(chunk),
+                    Err(error) => return Some(Err(error)),
+                },
             }
         }
+        if (1..=MAX_PAUSE_COUNT).contains(&self.piece_index) {
+            tokio::time::sleep(PIECE_INTERVAL).await;
+        }
+        let length = self.piece_lengths.get(self.piece_index).copied().unwrap_or(self.unsent.len());
+        self.piece_index += 1;
+        Some(Ok(self.unsent.split_to(length)))
     }
 
     /// Starts to count under the new faults, and forgets the ended ones.
     fn follow_faults(&mut self) {
-        let faults = self.faults.borrow_and_update();
-        self.event_counts.retain(|id, _| faults.find_request_fault(*id).is_some());
-        for fault in &faults.requests {
-            if let RequestAction::BreakStream { after_events } = fault.action
-                && !self.event_counts.contains_key(&fault.id)
+        let faults = self.faults.borrow_and_update().clone();
+        self.states.retain(|id, _| faults.find_request_fault(*id).is_some());
+        for fault in list_faults(&faults) {
+            let is_relevant =
+                matches!(fault.action, RequestAction::BreakStream { .. } | RequestAction::SplitEvent);
+            if is_relevant && !self.states.contains_key(&fault.id) && is_match(fault, &self.request.labels[0])
             {
-                self.event_counts.insert(fault.id, 0);
-                if after_events == 0 && !self.is_broken {
-                    self.is_broken = self
-                        .selector
-                        .select_match(&faults, fault, &[])
-                        .map(|selection| selection.confirm_request())
-                        .is_some();
+                self.states.insert(fault.id, FaultState::default());
+                if fault.action == (RequestAction::BreakStream { after_events: 0, wait_for_event: false }) {
+                    self.is_broken = self.is_broken || self.select_stream(&faults, fault).is_some();
                 }
             }
         }
     }
 
-    fn cut_chunk(&mut self, chunk: Bytes) -> Bytes {
-        if self.event_counts.is_empty() || !chunk.starts_with(b"id:") {
-            return chunk;
+    /// Returns the selection's seed.
+    fn select_stream(&self, faults: &NodeFaults, fault: &RequestFault) -> Option<u64> {
+        let mut selection = self.selector.select_by_fault(faults, fault, &self.request)?;
+        selection.confirm_request();
+        Some(selection.seed)
+    }
+
+    fn cut_chunk(&mut self, chunk: Bytes) {
+        (self.piece_lengths, self.piece_index) = (Vec::new(), 0);
+        if self.states.is_empty() || !chunk.starts_with(b"id:") {
+            self.unsent = chunk;
+            return;
         }
-        let faults = self.faults.borrow();
+        let faults = self.faults.borrow().clone();
+        let (mut event_start, mut piece_start) = (0, 0);
         for event_end in memchr::memmem::find_iter(&chunk, b"\n\n").map(|index| index + 2) {
-            for fault in &faults.requests {
-                if let RequestAction::BreakStream { after_events } = fault.action
-                    && let Some(count) = self.event_counts.get_mut(&fault.id)
-                {
-                    *count += 1;
-                    if count.is_multiple_of(after_events)
-                        && let Some(selection) = self.selector.select_match(&faults, fault, &[])
-                    {
-                        selection.confirm_request();
-                        self.is_broken = true;
-                        return chunk.slice(..event_end);
-                    }
+            if self.select_break(&faults, true) {
+                break;
+            }
+            if let Some(seed) = self.select_split(&faults) {
+                for offset in choose_offsets(&chunk[event_start..event_end], seed, self.event_count) {
+                    self.piece_lengths.push(event_start + offset - piece_start);
+                    piece_start = event_start + offset;
                 }
             }
+            self.states.values_mut().for_each(|state| state.event_count += 1);
+            (event_start, self.event_count) = (event_end, self.event_count + 1);
+            if self.select_break(&faults, false) {
+                break;
+            }
         }
-        chunk
+        self.unsent = chunk.slice(..event_start);
+    }
+
+    /// Whether a fault ends the stream here, before an event or after one.
+    fn select_break(&mut self, faults: &NodeFaults, is_before_event: bool) -> bool {
+        self.is_broken = list_faults(faults).any(|fault| {
+            let RequestAction::BreakStream { after_events, wait_for_event } = fault.action else {
+                return false;
+            };
+            let is_due = |state: &FaultState| {
+                state.event_count >= after_events && state.event_count.is_multiple_of(after_events)
+            };
+            wait_for_event == is_before_event
+                && self.states.get(&fault.id).is_some_and(is_due)
+                && self.select_stream(faults, fault).is_some()
+        });
+        self.is_broken
+    }
+
+    /// A `split_event` decides at the stream's first event under it.
+    fn select_split(&mut self, faults: &NodeFaults) -> Option<u64> {
+        list_faults(faults).filter(|fault| fault.action == RequestAction::SplitEvent).find_map(|fault| {
+            if self.states.get(&fault.id)?.event_count == 0 {
+                self.states.get_mut(&fault.id)?.split_seed = self.select_stream(faults, fault);
+            }
+            self.states[&fault.id].split_seed
+        })
+    }
+}
+
+/// One offset is in the event's data, and inside a character if it has one of several bytes. The other is anywhere.
+fn choose_offsets(event: &[u8], seed: u64, event_index: u64) -> Vec<usize> {
+    let choose_offset = |choice_index: u64, range: Range<usize>| {
+        range.start + (derive_fraction(seed, 2 * event_index + choice_index) * range.len() as f64) as usize
+    };
+    let data_start = memchr::memchr(b'{', event).map_or(1, |index| index + 1);
+    let data_offset = choose_offset(0, data_start..event.len() - 2);
+    let is_inside_character = |offset: &usize| event[*offset] & 0xc0 == 0x80;
+    let character_offset =
+        (data_offset..event.len()).chain(data_start..data_offset).find(is_inside_character);
+    let mut offsets = vec![character_offset.unwrap_or(data_offset), choose_offset(1, 1..event.len())];
+    offsets.sort_unstable();
+    offsets.dedup();
+    offsets
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn offsets_are_inside_the_event_and_one_splits_a_character() {
+        let event = "id: 7\ndata: {\"position\":7,\"data\":\"Zoë\"}\n\n";
+        let choices: Vec<_> = (0..500).map(|seed| choose_offsets(event.as_bytes(), seed, 0)).collect();
+        assert!(choices.iter().all(|offsets| offsets.iter().any(|offset| !event.is_char_boundary(*offset))));
+        let offsets: std::collections::BTreeSet<_> = choices.into_iter().flatten().collect();
+        assert!(offsets.into_iter().eq(1..event.len()));
     }
 }

@@ -3,17 +3,20 @@
 //! Faults select only the attempts whose idempotency key is new, so a correct retry always ends with a receipt.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, select};
+use tokio::sync::{SemaphorePermit, oneshot};
 use wildgate_api::Problem;
 use wildgate_node::{AppEvent, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction};
 use wildgate_server::create_connection_reset;
 
-use super::selection::{RecordSummary, Selection, summarize_records};
+use super::expiry::{DrawEvent, wait_for_draws};
+use super::selection::Selection;
+use super::summary::RequestSummary;
 use super::{MAX_HELD_BYTES, RequestFaults};
 use crate::admission::{ParsedWrite, WriteAdmitter};
 use crate::app_observer::list_positions;
@@ -22,6 +25,10 @@ use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_
 
 /// What a held write costs besides its records.
 const HOLD_OVERHEAD_BYTES: usize = 2 << 10;
+/// The time beyond its `delay` for which a held write waits for an expired draw on its key.
+const MAX_HOLD_EXTENSION: Duration = Duration::from_secs(2);
+/// Beyond this, the open windows end early.
+const MAX_REFUSAL_WINDOW_COUNT: usize = 50_000;
 
 /// Completes when the write is released.
 pub(super) type Hold = Shared<BoxFuture<'static, ()>>;
@@ -33,11 +40,22 @@ pub(crate) struct LossWindow {
     end_time: Instant,
 }
 
+#[derive(Clone, Copy)]
+pub(super) struct RefusalWindow {
+    fault_id: FaultId,
+    status: u16,
+    retry_after_s: u32,
+    end_time: Instant,
+}
+
 /// The faults that have selected one attempt.
 #[derive(Default)]
 struct Selections {
-    hold: Option<Hold>,
-    hold_fault_id: Option<FaultId>,
+    /// Of this attempt, or of an earlier one with its key.
+    release: Option<Hold>,
+    retry_hold: Option<oneshot::Sender<()>>,
+    hold: Option<Selection>,
+    expiry: Option<Selection>,
     withholding: Option<Selection>,
     leak: Option<Selection>,
     loss: Option<Selection>,
@@ -45,7 +63,10 @@ struct Selections {
 
 impl Selections {
     fn is_empty(&self) -> bool {
-        self.hold.is_none() && self.withholding.is_none() && self.leak.is_none() && self.loss.is_none()
+        self.release.is_none()
+            && [&self.expiry, &self.withholding, &self.leak, &self.loss]
+                .iter()
+                .all(|selection| selection.is_none())
     }
 }
 
@@ -65,22 +86,30 @@ impl RequestFaults {
         write: ParsedWrite,
         body: &[u8],
     ) -> Result<(Admission, Option<AttemptFaults>), Problem> {
-        if !self.can_affect_writes() {
+        if !self.has_action(|action| !action.is_about_reads()) {
             return Ok((admitter.admit_write(write)?, None));
         }
         let key_hash = write.get_key_hash();
-        let earlier_hold = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
-        let selections = match earlier_hold.is_some() || admitter.is_retry(key_hash)? {
-            true => Selections { hold: earlier_hold, ..Selections::default() },
-            false => self.select_faults(admitter, &write, &summarize_records(body))?,
+        let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
+        let (selections, draw_subjects) = if release.is_some() || admitter.is_retry(key_hash)? {
+            (Selections { release, ..Selections::default() }, Vec::new())
+        } else {
+            let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body);
+            let selections = self.select_faults(&write, &request);
+            if selections.as_ref().map_or(true, |selections| selections.hold.is_some()) {
+                admitter.app_observer.observe_deferral(&write.request.records);
+            }
+            (selections?, request.list_draw_subjects())
         };
         let loss = selections.loss.as_ref().and_then(create_loss_window);
-        let fault_id = loss.map(|loss| loss.fault_id).or(selections.hold_fault_id);
+        let fault_id =
+            selections.loss.as_ref().or(selections.hold.as_ref()).map(|selection| selection.fault_id);
         let admission = if selections.is_empty() {
-            admitter.admit_write(write)?
+            self.admit_draws(admitter, write, &draw_subjects)?
         } else {
             // A task of its own, because the write goes on after its client has left.
-            let task = tokio::spawn(self.clone().save_write(admitter.clone(), write, selections));
+            let task =
+                tokio::spawn(self.clone().save_write(admitter.clone(), write, selections, draw_subjects));
             let result = task.map(|result| result.expect("the runtime outlives its requests"));
             Admission::Deferred(result.boxed().shared())
         };
@@ -88,93 +117,158 @@ impl RequestFaults {
     }
 
     /// Fails if a fault refuses the attempt.
-    fn select_faults(
-        &self,
-        admitter: &WriteAdmitter,
-        write: &ParsedWrite,
-        records: &[RecordSummary],
-    ) -> Result<Selections, Problem> {
-        let select_write = |is_relevant| self.selector.select_write(records, is_relevant);
-        if let Some(selection) = select_write(|action| matches!(action, RequestAction::RefuseWrite { .. })) {
-            admitter.app_observer.observe_deferral(&write.request.records);
-            return Err(create_refusal(selection));
+    fn select_faults(&self, write: &ParsedWrite, request: &RequestSummary) -> Result<Selections, Problem> {
+        use RequestAction::{ExpireRound, HoldWrite, LeakRound, LoseResponse, RefuseWrite, WithholdRound};
+        self.check_refusal_window(write)?;
+        for candidates in self.selector.list_candidates(request) {
+            if let Some(selection) = candidates.select_request(|action| matches!(action, RefuseWrite { .. }))
+            {
+                return Err(self.refuse_write(write, selection));
+            }
+            let mut hold = candidates.select_request(|action| matches!(action, HoldWrite { .. }));
+            let expiry = candidates.select_request(|action| matches!(action, ExpireRound { .. }));
+            let waiting_key = write.get_key_hash().filter(|_| hold.is_some() || expiry.is_some());
+            let selections = Selections {
+                retry_hold: waiting_key.map(|key_hash| self.hold_retries(key_hash)),
+                release: hold.as_mut().and_then(|selection| self.start_hold(selection)),
+                hold,
+                expiry,
+                withholding: candidates.select_request(|action| matches!(action, WithholdRound { .. })),
+                leak: candidates.select_request(|action| action == LeakRound),
+                loss: candidates.select_request(|action| matches!(action, LoseResponse { .. })),
+            };
+            if !selections.is_empty() {
+                return Ok(selections);
+            }
         }
-        let (hold_fault_id, hold) = self.start_hold(admitter, write, records).unzip();
-        Ok(Selections {
-            hold,
-            hold_fault_id,
-            withholding: select_write(|action| matches!(action, RequestAction::WithholdRound { .. })),
-            leak: select_write(|action| *action == RequestAction::LeakRound),
-            loss: select_write(|action| matches!(action, RequestAction::LoseResponse { .. })),
-        })
+        Ok(Selections::default())
     }
 
-    fn start_hold(
+    fn refuse_write(&self, write: &ParsedWrite, mut selection: Selection) -> Problem {
+        let RequestAction::RefuseWrite { status, retry_after_s, retry_window } = selection.action else {
+            unreachable!("a refusal is selected")
+        };
+        let (fault_id, now) = (selection.confirm_request(), Instant::now());
+        let window = RefusalWindow { fault_id, status, retry_after_s, end_time: now + retry_window };
+        if !retry_window.is_zero() {
+            let mut windows = self.refusal_windows.lock();
+            if windows.len() == windows.capacity() {
+                windows.retain(|_, window| window.end_time > now);
+            }
+            if windows.len() >= MAX_REFUSAL_WINDOW_COUNT {
+                windows.clear();
+            }
+            windows.insert(write.hash_records(), window);
+        }
+        window.create_problem()
+    }
+
+    fn check_refusal_window(&self, write: &ParsedWrite) -> Result<(), Problem> {
+        if self.refusal_windows.lock().is_empty() {
+            return Ok(());
+        }
+        let records_hash = write.hash_records();
+        let window = self.refusal_windows.lock().get(&records_hash).copied();
+        let window =
+            window.filter(|window| Instant::now() < window.end_time && self.is_in_force(window.fault_id));
+        window.map_or(Ok(()), |window| Err(window.create_problem()))
+    }
+
+    fn start_hold(&self, selection: &mut Selection) -> Option<Hold> {
+        let RequestAction::HoldWrite { delay } = selection.action else { return None };
+        let fault_id = selection.confirm_request();
+        let draws = wait_for_draws(self.draw_events.subscribe(), selection.subjects.clone());
+        let (end, extended_end) = (
+            self.wait_for_end(fault_id, delay),
+            self.wait_for_end(fault_id, delay.map(|delay| delay + MAX_HOLD_EXTENSION)),
+        );
+        Some(select(end.then(|()| draws).boxed(), extended_end.boxed()).map(drop).boxed().shared())
+    }
+
+    /// Makes the retries of a write wait until the result is dropped.
+    fn hold_retries(&self, key_hash: ShortHash) -> oneshot::Sender<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.holds.lock().insert(key_hash, receiver.map(drop).boxed().shared());
+        sender
+    }
+
+    fn admit_draws(
         &self,
         admitter: &WriteAdmitter,
-        write: &ParsedWrite,
-        records: &[RecordSummary],
-    ) -> Option<(FaultId, Hold)> {
-        let selection = self
-            .selector
-            .select_write(records, |action| matches!(action, RequestAction::HoldWrite { .. }))?;
-        let RequestAction::HoldWrite { delay } = selection.action else { return None };
-        admitter.app_observer.observe_deferral(&write.request.records);
-        let fault_id = selection.confirm_request();
-        let hold = self.wait_for_end(fault_id, delay).boxed().shared();
-        self.holds.lock().extend(write.get_key_hash().map(|key_hash| (key_hash, hold.clone())));
-        Some((fault_id, hold))
+        write: ParsedWrite,
+        draw_subjects: &[u64],
+    ) -> Result<Admission, Problem> {
+        let admission = admitter.admit_write(write)?;
+        draw_subjects.iter().for_each(|subject| _ = self.draw_events.send(DrawEvent::Admitted(*subject)));
+        Ok(admission)
     }
 
     async fn save_write(
         self: Arc<Self>,
         admitter: Arc<WriteAdmitter>,
-        write: ParsedWrite,
+        mut write: ParsedWrite,
         selections: Selections,
+        draw_subjects: Vec<u64>,
     ) -> Result<SavedWrite, Problem> {
-        let Selections { hold, hold_fault_id, withholding, leak, loss } = selections;
+        let Selections { release, retry_hold, hold, mut expiry, mut withholding, mut leak, mut loss } =
+            selections;
         let key_hash = write.get_key_hash();
         let admission = async {
-            if let Some(hold) = hold {
-                self.wait_for_release(hold, write.request.count_bytes()).await?;
+            let byte_count = write.request.count_bytes();
+            let permit = (release.is_some() || expiry.is_some())
+                .then(|| self.reserve_held_bytes(byte_count))
+                .transpose()?;
+            if let Some(release) = release {
+                release.await;
             }
+            if let Some(selection) = &mut expiry {
+                selection
+                    .subjects
+                    .iter()
+                    .for_each(|subject| _ = self.draw_events.send(DrawEvent::Expired(*subject)));
+                self.expire_round(&admitter, &mut write, selection).await;
+            }
+            drop(permit);
             // Before the admission: on demand, the draw's commit releases its round.
             if let Some(selection) = &withholding {
                 self.operators.send_selection(selection).await;
             }
-            let admission = admitter.admit_write(write)?;
-            if let Some(selection) = loss {
+            let admission = self.admit_draws(&admitter, write, &draw_subjects)?;
+            if let Some(selection) = &mut loss {
                 self.open_loss_window(key_hash, selection);
             }
             Ok(admission)
         };
         let admission: Result<_, Problem> = admission.await;
-        if let Some(key_hash) = key_hash.filter(|_| hold_fault_id.is_some()) {
+        if let Some((key_hash, _retry_hold)) = key_hash.zip(retry_hold) {
             self.holds.lock().remove(&key_hash);
         }
         let admission = admission?;
-        let mut fault_id = withholding.map(Selection::confirm_request);
+        let mut fault_id = withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
-        if let Some(selection) = leak {
-            self.operators.send_selection(&selection).await;
+        if let Some(selection) = &mut leak {
+            self.operators.send_selection(selection).await;
             fault_id.get_or_insert(selection.confirm_request());
         }
         if let Some(fault_id) = fault_id {
             let event = AppEvent::RoundSelected { positions: list_positions(&saved.receipt), fault_id };
             admitter.app_observer.recorder.record_event(event);
         }
+        for selection in [hold, expiry, withholding, leak, loss].into_iter().flatten() {
+            selection.record_receipt(&saved.receipt);
+        }
         Ok(saved)
     }
 }
 
-fn create_refusal(selection: Selection) -> Problem {
-    let is_overload =
-        selection.action == RequestAction::RefuseWrite { status: StatusCode::TOO_MANY_REQUESTS.as_u16() };
-    let detail = format!(
-        "fault {} (refuse_write) refused this attempt, which is not saved",
-        selection.confirm_request()
-    );
-    if is_overload { create_overload(detail) } else { Problem::create_unavailable(detail) }
+impl RefusalWindow {
+    fn create_problem(self) -> Problem {
+        let detail =
+            format!("fault {} (refuse_write) refused this attempt, which is not saved", self.fault_id);
+        let is_overload = self.status == StatusCode::TOO_MANY_REQUESTS.as_u16();
+        let problem = if is_overload { create_overload(detail) } else { Problem::create_unavailable(detail) };
+        problem.with_retry_after(self.retry_after_s)
+    }
 }
 
 fn create_loss_window(selection: &Selection) -> Option<LossWindow> {
@@ -183,22 +277,19 @@ fn create_loss_window(selection: &Selection) -> Option<LossWindow> {
 }
 
 impl RequestFaults {
-    async fn wait_for_release(&self, hold: Hold, record_bytes: usize) -> Result<(), Problem> {
+    fn reserve_held_bytes(&self, record_bytes: usize) -> Result<SemaphorePermit<'_>, Problem> {
         let permit = self.held_bytes.try_acquire_many((record_bytes + HOLD_OVERHEAD_BYTES) as u32);
-        let _permit =
-            permit.map_err(|_| create_overload(format!("the held writes exceed {MAX_HELD_BYTES} bytes")))?;
-        hold.await;
-        Ok(())
+        permit.map_err(|_| create_overload(format!("the held writes exceed {MAX_HELD_BYTES} bytes")))
     }
 
-    fn open_loss_window(&self, key_hash: Option<ShortHash>, selection: Selection) {
+    fn open_loss_window(&self, key_hash: Option<ShortHash>, selection: &mut Selection) {
         let (mut windows, now) = (self.loss_windows.lock(), Instant::now());
         if windows.len() == windows.capacity() {
             windows.retain(|_, window| {
                 window.end_time + RECEIPT_TIMEOUT > now && self.is_in_force(window.fault_id)
             });
         }
-        windows.extend(key_hash.zip(create_loss_window(&selection)));
+        windows.extend(key_hash.zip(create_loss_window(selection)));
         selection.confirm_request();
     }
 

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use wildgate_api::activity::{ActivityCursor, ActivityEvent, ActivityPage, WriteGroup};
+use wildgate_control::attribution::AttributionLog;
 use wildgate_control::timeline::{LeaderTurn, SlowWrite};
 use wildgate_types::View;
 
@@ -33,6 +34,7 @@ impl ActivityReader {
         now_ms: u64,
         series: &mut SampleSeries,
         turns: &mut VecDeque<LeaderTurn>,
+        attribution: &mut AttributionLog,
     ) {
         // The pending writes of a process that has ended stay unanswered.
         if page.next.process_id != self.cursor.process_id {
@@ -50,6 +52,7 @@ impl ActivityReader {
                 ActivityEvent::ViewEntered { time_ms, view, leader } => {
                     self.start_turn(turns, convert_time(time_ms), view, leader.0);
                 }
+                ActivityEvent::RequestSelected(event) => attribution.add_selection(*event),
             }
         }
         if let Some(turn) = self.find_current_turn(turns) {
@@ -136,7 +139,7 @@ mod tests {
             (9_000, create_page(2, 500, &[(300, 2, 4)], &[])),
         ] {
             series.extend_to(now_ms);
-            reader.apply_page(page, now_ms, &mut series, &mut turns);
+            reader.apply_page(page, now_ms, &mut series, &mut turns, &mut AttributionLog::default());
         }
         let spans: Vec<_> =
             turns.iter().map(|turn| (turn.start_ms, turn.end_ms, turn.is_timed_out)).collect();

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, MissedTickBehavior};
 use wildgate_api::HeightPage;
 use wildgate_api::activity::ACTIVITY_PATH;
+use wildgate_control::attribution::AttributionLog;
 use wildgate_control::timeline::{LeaderTurn, Outage};
 use wildgate_control::{NetworkState, ProcessState, Timeline};
 use wildgate_node::{INTERNAL_USER_AGENT, get_unix_time_ms};
@@ -33,6 +34,7 @@ struct Observations {
     activities: BTreeMap<u16, ActivityReader>,
     turns: VecDeque<LeaderTurn>,
     outages: Vec<Outage>,
+    attribution: AttributionLog,
     /// The index and the URL of each running gateway, with the ready ones first.
     gateways: Vec<(u16, String)>,
     committed_height: Height,
@@ -64,6 +66,7 @@ impl Sampler {
             activities: BTreeMap::new(),
             turns: VecDeque::new(),
             outages: Vec::new(),
+            attribution: AttributionLog::default(),
             gateways: Vec::new(),
             committed_height: state.committed_height,
             last_commit_ms: 0,
@@ -116,8 +119,13 @@ impl Sampler {
             earlier_record_count: observations.heights.earlier_record_count,
             last_commit_ms: observations.last_commit_ms,
             oldest_pending_write_ms: readers.filter_map(ActivityReader::get_oldest_pending_ms).min(),
+            tests: observations.attribution.list_tests(),
             ..Timeline::default()
         }
+    }
+
+    pub fn access_attribution<T>(&self, access: impl FnOnce(&mut AttributionLog) -> T) -> T {
+        access(&mut self.0.observations.lock().attribution)
     }
 
     /// Brings the timeline up to the present. The poll continues if the handle is dropped.
@@ -148,8 +156,8 @@ impl Sampler {
     async fn read_activity(&self, index: u16, url: &str) -> Option<()> {
         let cursor = self.0.observations.lock().activities.entry(index).or_default().cursor;
         let page = read_json(self.0.client.get(format!("{url}{ACTIVITY_PATH}")), &cursor).await?;
-        let Observations { activities, series, turns, .. } = &mut *self.0.observations.lock();
-        activities.get_mut(&index)?.apply_page(page, self.get_elapsed_ms(), series, turns);
+        let Observations { activities, series, turns, attribution, .. } = &mut *self.0.observations.lock();
+        activities.get_mut(&index)?.apply_page(page, self.get_elapsed_ms(), series, turns, attribution);
         Some(())
     }
 

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 
 use schemars::JsonSchema;
+use wildgate_api::activity::SelectedRequest;
 use wildgate_control::fault::FaultFields;
 
 #[derive(JsonSchema)]
@@ -42,6 +43,10 @@ struct FaultRecordBody {
     start_unix_ms: i64,
     /// Null while the fault is in force.
     end_unix_ms: Option<i64>,
+    /// The count of requests that the fault has selected; null for a fault on nodes.
+    request_count: Option<i64>,
+    /// The first 100 of them.
+    selected_requests: Vec<SelectedRequest>,
 }
 
 #[derive(JsonSchema)]

@@ -9,6 +9,7 @@ use serde_json::{Map, Value, json};
 use wildgate_api::{
     FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, PROBLEM_CONTENT_TYPE, ROUNDS_PATH, RoundReceipt,
 };
+use wildgate_control::attribution::TestResult;
 use wildgate_control::fault::FaultFields;
 
 /// Turns a union of constants into an `enum`, and any other union into a value of any type.
@@ -120,6 +121,8 @@ impl DocumentBuilder {
         self.add_operation::<RoundReceipt>("post", ROUNDS_PATH, "advance_round", summary);
         let summary = "Chooses the outcome of the next draw on a key; it requires allow_forced_draws";
         self.add_post::<ForcedDrawRequest, ForcedDrawReceipt>(FORCED_DRAWS_PATH, "force_draw", summary);
+        let summary = "Names the test that has used some record keys, and lists the faults that it has met";
+        self.add_post::<TestResult, bodies::FaultListBody>("/v1/tests", "report_test", summary);
     }
 }
 

@@ -1,7 +1,7 @@
 """The fault vocabulary that scenario files, the command line and the control API share."""
 
 from collections.abc import Sequence
-from typing import Any, Literal, TypedDict
+from typing import Any, Literal, NotRequired, TypedDict
 
 FaultType = Literal[
     "hostile",
@@ -20,6 +20,10 @@ FaultType = Literal[
     "break_stream",
     "withhold_round",
     "leak_round",
+    "expire_round",
+    "refuse_read",
+    "shorten_page",
+    "split_event",
 ]
 
 Behavior = Literal[
@@ -70,12 +74,28 @@ class FaultOptions(TypedDict, total=False):
     key: str
     count: int
     probability: float
+    has_draw: bool
+    per_key: bool
     once_per_kind: bool
     optional: bool
-    mode: Literal["reset", "504", "hang"]
+    mode: Literal["reset", "504", "hang", "refuse", "late"]
     retry_window: str
     status: Literal[429, 503]
+    retry_after: str
+    limit: int
     after_events: int
+    wait_for_event: bool
+
+
+class SelectedRequest(TypedDict):
+    """`key` and `kind` are those of a write's first selected record, or of a read's filter."""
+
+    time_unix_ms: int
+    key: str | None
+    kind: str | None
+    idempotency_key: str | None
+    position: NotRequired[int]
+    test: NotRequired[str]
 
 
 class FaultRecord(TypedDict):
@@ -87,3 +107,4 @@ class FaultRecord(TypedDict):
     start_unix_ms: int
     end_unix_ms: int | None
     request_count: int | None
+    selected_requests: list[SelectedRequest]

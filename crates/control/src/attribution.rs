@@ -1,0 +1,161 @@
+//! Which requests each fault has selected, and which test sent them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
+use wildgate_node::matches_pattern;
+
+use crate::fault::{FaultId, FaultRecord};
+
+/// The latest selections, among which a test finds its own.
+const MAX_RECENT_SELECTION_COUNT: usize = 20_000;
+/// The latest faults that keep their first requests.
+const MAX_FAULT_COUNT: usize = 1_000;
+/// The names and keys of the latest tests.
+const MAX_TEST_BYTES: usize = 2 << 20;
+const TEST_OVERHEAD_BYTES: usize = 128;
+
+/// A test that has ended: the body of `POST /v1/tests`.
+#[derive(Clone, Debug, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct TestResult {
+    pub name: String,
+    /// The record keys that the test has used. A trailing `*` matches a prefix.
+    pub keys: Vec<String>,
+    /// The time since the test started. Unlike a start time, it does not depend on the caller's clock.
+    pub duration_ms: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TestRun {
+    pub name: String,
+    pub keys: Vec<String>,
+    pub start_unix_ms: u64,
+}
+
+impl TestRun {
+    /// Whether a request on `key` at `time_unix_ms` is this test's, unless a later test has that key too.
+    pub(crate) fn has_request(&self, key: &str, time_unix_ms: u64) -> bool {
+        self.start_unix_ms <= time_unix_ms && self.keys.iter().any(|pattern| matches_pattern(pattern, key))
+    }
+
+    fn count_bytes(&self) -> usize {
+        TEST_OVERHEAD_BYTES + self.keys.iter().chain([&self.name]).map(String::len).sum::<usize>()
+    }
+}
+
+#[derive(Default)]
+pub struct AttributionLog {
+    first_selections: BTreeMap<FaultId, Vec<SelectionEvent>>,
+    recent_selections: VecDeque<SelectionEvent>,
+    tests: VecDeque<TestRun>,
+    test_bytes: usize,
+}
+
+impl AttributionLog {
+    pub fn add_selection(&mut self, event: SelectionEvent) {
+        let first_selections = self.first_selections.entry(event.fault_id).or_default();
+        if let Some(position) = event.request.position {
+            let first = first_selections.iter_mut().find(|known| known.id == event.id);
+            let recent = self.recent_selections.iter_mut().rfind(|known| known.id == event.id);
+            first.into_iter().chain(recent).for_each(|known| known.request.position = Some(position));
+            return;
+        }
+        if first_selections.len() < MAX_SELECTED_REQUEST_COUNT {
+            first_selections.push(event.clone());
+        }
+        self.recent_selections.push_back(event);
+        if self.recent_selections.len() > MAX_RECENT_SELECTION_COUNT {
+            self.recent_selections.pop_front();
+        }
+        if self.first_selections.len() > MAX_FAULT_COUNT {
+            self.first_selections.pop_first();
+        }
+    }
+
+    /// Names `test` in its requests, and returns the first of them for each fault.
+    pub fn add_test(&mut self, test: TestRun) -> BTreeMap<FaultId, Vec<SelectedRequest>> {
+        let is_own = |SelectionEvent { request, .. }: &SelectionEvent| {
+            request.key.as_ref().is_some_and(|key| test.has_request(key, request.time_unix_ms))
+        };
+        for event in self.first_selections.values_mut().flatten().filter(|event| is_own(event)) {
+            event.request.test.get_or_insert_with(|| test.name.clone());
+        }
+        let mut own_requests = BTreeMap::<_, Vec<_>>::new();
+        for event in self.recent_selections.iter().filter(|event| is_own(event)) {
+            let requests = own_requests.entry(event.fault_id).or_default();
+            if requests.len() < MAX_SELECTED_REQUEST_COUNT {
+                requests.push(SelectedRequest { test: Some(test.name.clone()), ..event.request.clone() });
+            }
+        }
+        self.test_bytes += test.count_bytes();
+        self.tests.push_back(test);
+        while let Some(oldest) = self.tests.pop_front_if(|_| self.test_bytes > MAX_TEST_BYTES) {
+            self.test_bytes -= oldest.count_bytes();
+        }
+        own_requests
+    }
+
+    pub fn list_tests(&self) -> Vec<TestRun> {
+        self.tests.iter().cloned().collect()
+    }
+
+    /// Sets the `selected_requests` of each record.
+    pub fn complete_records(&self, records: &mut [FaultRecord]) {
+        for record in records {
+            let Some(events) = self.first_selections.get(&record.id) else { continue };
+            record.selected_requests = events.iter().map(|event| event.request.clone()).collect();
+            record.selected_requests.sort_by_key(|request| request.time_unix_ms);
+            // A gateway reports its count once a second.
+            record.request_count = record.request_count.max(Some(events.len() as u64));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_event(id: u64, position: Option<u64>) -> SelectionEvent {
+        let key = Some(format!("table/{}", id % 1_000));
+        SelectionEvent {
+            id,
+            fault_id: 1,
+            request: SelectedRequest { time_unix_ms: id, key, position, ..Default::default() },
+        }
+    }
+
+    fn create_test(name: &str, key: &str, start_unix_ms: u64) -> TestRun {
+        TestRun { name: name.into(), keys: vec![key.into()], start_unix_ms }
+    }
+
+    #[test]
+    fn test_gets_its_own_requests_beyond_the_first_hundred() {
+        let mut log = AttributionLog::default();
+        (0..2_000).for_each(|id| log.add_selection(create_event(id, None)));
+        log.add_selection(create_event(1_500, Some(7)));
+        let requests = log.add_test(create_test("late", "table/500", 1_000)).remove(&1).unwrap();
+        assert_eq!(
+            requests,
+            [SelectedRequest { test: Some("late".into()), ..create_event(1_500, Some(7)).request }]
+        );
+
+        log.add_test(create_test("early", "table/9*", 0));
+        let named_count =
+            log.first_selections[&1].iter().filter(|event| event.request.test.is_some()).count();
+        assert_eq!((log.first_selections[&1].len(), named_count), (100, 11));
+    }
+
+    #[test]
+    fn memory_is_bounded() {
+        let mut log = AttributionLog::default();
+        (0..100).for_each(|_| _ = log.add_test(create_test("long", &"k".repeat(60_000), 0)));
+        (0..30_000)
+            .for_each(|id| log.add_selection(SelectionEvent { fault_id: id, ..create_event(id, None) }));
+        assert_eq!(log.tests.len(), MAX_TEST_BYTES / 60_132);
+        assert_eq!(log.recent_selections.len(), MAX_RECENT_SELECTION_COUNT);
+        assert_eq!(log.first_selections.len(), MAX_FAULT_COUNT);
+    }
+}

@@ -1,0 +1,94 @@
+//! `expire_round`: makes a draw's round fall due before the draw is saved.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::sync::broadcast;
+use wildgate_client::WriteError;
+use wildgate_node::{ExpiryMode, RequestAction, get_unix_time_ms};
+use wildgate_types::Round;
+
+use super::RequestFaults;
+use super::selection::Selection;
+use crate::admission::{ParsedWrite, WriteAdmitter};
+
+/// Lets the draws of parallel tests share a round on demand. Closing it at once would refuse all but one of them.
+const CLOSURE_DELAY: Duration = Duration::from_millis(50);
+/// A draw on a periodic round that is further ahead is not selected, because its client would get 504.
+const MAX_WAIT: Duration = Duration::from_secs(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+
+/// What happens to a draw, by the subject of its record.
+#[derive(Clone, Copy)]
+pub(super) enum DrawEvent {
+    Expired(u64),
+    Admitted(u64),
+}
+
+impl RequestFaults {
+    /// Confirms `selection` and returns once its first round is due, unless the draw is refused anyway or the fault ends.
+    pub(super) async fn expire_round(
+        &self,
+        admitter: &WriteAdmitter,
+        write: &mut ParsedWrite,
+        selection: &mut Selection,
+    ) {
+        let (RequestAction::ExpireRound { mode }, Some(&round)) =
+            (selection.action, selection.rounds.first())
+        else {
+            return;
+        };
+        let check_draws = || admitter.client.check_draws(&write.request, write.allow_late);
+        match check_draws() {
+            // Another draw has closed the round, so the app gets the answer of this fault.
+            Err(WriteError::PublicRound { .. }) if mode == ExpiryMode::Refuse => {
+                selection.confirm_request();
+                return;
+            }
+            Err(_) => return,
+            Ok(()) => {}
+        }
+        let is_expired = || {
+            is_due(admitter, round, Duration::ZERO) || (mode == ExpiryMode::Refuse && check_draws().is_err())
+        };
+        let make_due = async {
+            tokio::time::sleep(CLOSURE_DELAY).await;
+            let is_near = admitter.client.close_round(round).is_ok() || is_due(admitter, round, MAX_WAIT);
+            while is_near && !admitter.chain_index.wait_until(is_expired, POLL_INTERVAL).await {}
+        };
+        tokio::select! {
+            () = make_due => {}
+            () = self.wait_for_end(selection.fault_id, Some(MAX_WAIT)) => {}
+        }
+        if is_expired() {
+            selection.confirm_request();
+        }
+        // The draw had an open round when it arrived.
+        write.allow_late |= mode == ExpiryMode::Late;
+    }
+}
+
+/// Whether the committed chain or the clock makes `round` due within `wait`.
+fn is_due(admitter: &WriteAdmitter, round: Round, wait: Duration) -> bool {
+    admitter
+        .chain_index
+        .read_ledger(|ledger| ledger.get_due_round(get_unix_time_ms() + wait.as_millis() as u64))
+        >= round
+}
+
+/// Completes once no draw on `subjects` that has expired since `events` was subscribed lacks its admission.
+///
+/// Without this wait, `expire_round` would keep a premature draw from overtaking the write that `hold_write` holds.
+pub(super) async fn wait_for_draws(mut events: broadcast::Receiver<DrawEvent>, subjects: BTreeSet<u64>) {
+    let mut expired_subjects = BTreeSet::new();
+    while !(expired_subjects.is_empty() && events.is_empty()) {
+        match events.recv().await {
+            Ok(DrawEvent::Expired(subject)) if subjects.contains(&subject) => {
+                _ = expired_subjects.insert(subject)
+            }
+            Ok(DrawEvent::Admitted(subject)) => _ = expired_subjects.remove(&subject),
+            Ok(DrawEvent::Expired(_)) => {}
+            Err(_) => return,
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! The layer in front of the read routes, where faults refuse a read, shorten its page or wrap its stream.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Query, Request, State};
+use axum::http::{Method, Uri, header};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tower_service::Service;
+use wildgate_api::Problem;
+use wildgate_node::{INTERNAL_USER_AGENT, RequestAction};
+
+use super::RequestFaults;
+use super::selection::Selection;
+use super::streams::wrap_stream;
+use super::summary::{Labels, RequestSummary};
+
+const STREAM_ROUTE: &str = "/v1/records/stream";
+const DRAW_ROUTE: &str = "/v1/draws/";
+const PAGE_ROUTES: [&str; 3] = ["/v1/records", "/v1/draws", "/v1/heights"];
+
+struct ReadFaults {
+    faults: Arc<RequestFaults>,
+    /// The read routes without this layer.
+    router: Router,
+}
+
+#[derive(Deserialize)]
+struct PageQuery {
+    kind: Option<String>,
+    key: Option<String>,
+    limit: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Page<Entry> {
+    #[serde(alias = "draws", alias = "heights")]
+    records: Vec<Entry>,
+}
+
+pub(crate) fn add_read_faults(router: Router, faults: Arc<RequestFaults>) -> Router {
+    let state = Arc::new(ReadFaults { faults, router: router.clone() });
+    router.route_layer(from_fn_with_state(state, answer_read))
+}
+
+fn find_route(path: &str) -> Option<&'static str> {
+    let mut routes = PAGE_ROUTES.into_iter().chain([STREAM_ROUTE, "/v1/status"]);
+    routes.find(|route| *route == path).or(path.starts_with(DRAW_ROUTE).then_some(DRAW_ROUTE))
+}
+
+async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request, next: Next) -> Response {
+    let user_agent = request.headers().get(header::USER_AGENT).map_or(&[][..], |value| value.as_bytes());
+    let is_app_read =
+        request.method() == Method::GET && !user_agent.starts_with(INTERNAL_USER_AGENT.as_bytes());
+    let has_faults = reads.faults.has_action(RequestAction::is_about_reads);
+    // A stream may meet a fault that starts later.
+    let route = find_route(request.uri().path())
+        .filter(|route| is_app_read && (has_faults || *route == STREAM_ROUTE));
+    let Some(route) = route else { return next.run(request).await };
+    let Ok(Query(PageQuery { kind, key, limit })) = Query::try_from_uri(request.uri()) else {
+        return next.run(request).await;
+    };
+    let filter = match request.uri().path().strip_prefix(DRAW_ROUTE).map(str::to_owned) {
+        Some(position) => reads.read_labels(&position).await.unwrap_or_default(),
+        None => Labels { kind, key, draw: None },
+    };
+    let summary = RequestSummary::from_read(route, filter);
+    for candidates in reads.faults.selector.list_candidates(&summary) {
+        if let Some(selection) =
+            candidates.select_request(|action| matches!(action, RequestAction::RefuseRead { .. }))
+        {
+            return refuse_read(selection);
+        }
+        if PAGE_ROUTES.contains(&route)
+            && let Some(selection) =
+                candidates.select_request(|action| matches!(action, RequestAction::ShortenPage { .. }))
+            && let Some(uri) = reads.shorten_page(selection, request.uri().clone(), limit).await
+        {
+            *request.uri_mut() = uri;
+            break;
+        }
+    }
+    let response = next.run(request).await;
+    if route != STREAM_ROUTE || !response.status().is_success() {
+        return response;
+    }
+    response.map(|body| wrap_stream(body, &reads.faults, summary))
+}
+
+fn refuse_read(mut selection: Selection) -> Response {
+    let RequestAction::RefuseRead { retry_after_s } = selection.action else {
+        unreachable!("a refusal is selected")
+    };
+    let detail = format!("fault {} (refuse_read) refused this read", selection.confirm_request());
+    Problem::create_unavailable(detail).with_retry_after(retry_after_s).into_response()
+}
+
+fn replace_limit(uri: &Uri, limit: u64) -> Option<Uri> {
+    let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    let query = form_urlencoded::Serializer::new(String::new())
+        .extend_pairs(parameters.filter(|(name, _)| name != "limit"))
+        .append_pair("limit", &limit.to_string())
+        .finish();
+    format!("{}?{query}", uri.path()).parse().ok()
+}
+
+impl ReadFaults {
+    /// The URI of the shorter page, or `None` if it would have every entry that `uri` asks for.
+    async fn shorten_page(
+        &self,
+        mut selection: Selection,
+        uri: Uri,
+        requested_limit: Option<u64>,
+    ) -> Option<Uri> {
+        let RequestAction::ShortenPage { limit } = selection.action else { return None };
+        if requested_limit.unwrap_or(wildgate_server::DEFAULT_PAGE_LIMIT) <= limit {
+            return None;
+        }
+        let entries = self.read_page::<serde::de::IgnoredAny>(replace_limit(&uri, limit + 1)?).await?;
+        (entries.len() as u64 > limit).then(|| selection.confirm_request())?;
+        replace_limit(&uri, limit)
+    }
+
+    /// The read of one draw counts as a read with the kind and the key of its record.
+    async fn read_labels(&self, position: &str) -> Option<Labels> {
+        self.read_page(format!("/v1/records?from={position}&limit=1").parse().ok()?).await?.pop()
+    }
+
+    async fn read_page<Entry: DeserializeOwned>(&self, uri: Uri) -> Option<Vec<Entry>> {
+        let request =
+            Request::get(uri).header(header::USER_AGENT, INTERNAL_USER_AGENT).body(Body::empty()).ok()?;
+        let Ok(response) = self.router.clone().call(request).await;
+        let body = axum::body::to_bytes(response.into_body(), usize::MAX).await.ok()?;
+        serde_json::from_slice(&body).ok().map(|page: Page<Entry>| page.records)
+    }
+}
