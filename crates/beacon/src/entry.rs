@@ -1,7 +1,7 @@
 //! Checks beacon entries and operator signatures against genesis alone.
 
 use wildgate_types::{
-    BeaconAttestation, BeaconEntry, BlsSignature, Committee, Digest, Ed25519Signer, OperatorIndex,
+    BeaconAttestation, BeaconEntry, BlsSignature, Committee, Digest, Ed25519Signature, OperatorIndex,
     OperatorSignature, Round, compute_beacon_value, hash_beacon_statement,
 };
 
@@ -27,11 +27,11 @@ fn hash_statement(committee: &Committee, round: Round, group_signature: &BlsSign
 pub fn sign_attestation(
     committee: &Committee,
     operator: OperatorIndex,
-    signer: &Ed25519Signer,
+    sign_statement: impl FnOnce(&Digest) -> Ed25519Signature,
     round: Round,
     group_signature: BlsSignature,
 ) -> BeaconAttestation {
-    let signature = signer.sign_digest(&hash_statement(committee, round, &group_signature));
+    let signature = sign_statement(&hash_statement(committee, round, &group_signature));
     BeaconAttestation { round, group_signature, signer: OperatorSignature { operator, signature } }
 }
 

@@ -87,7 +87,13 @@ mod tests {
         let committee = Arc::new(Committee::new(genesis).unwrap());
         let (round, operator, group_signature) = (Round(1), OperatorIndex(0), ByteArray([1; 48]));
         let signer = Ed25519Signer::new(&NodeKeys::derive_from_seed(1, Peer::Operator(operator)).ed25519);
-        let attestation = sign_attestation(&committee, operator, &signer, round, group_signature);
+        let attestation = sign_attestation(
+            &committee,
+            operator,
+            |statement| signer.sign_digest(statement),
+            round,
+            group_signature,
+        );
         let mut chain = ChainState::new(committee.clone());
         let attestations = AttestationPool::new(committee.clone());
         let mut pools = Pools {

@@ -1,11 +1,9 @@
 //! The `beacon_equivocation` fault: who receives which value.
 
 use wildgate_node::BeaconEquivocation;
-use wildgate_types::{
-    BEACON_DST, BlsSignature, BlsSigner, ByteArray, OperatorIndex, Peer, Round, hash_round,
-};
+use wildgate_types::{BlsSignature, OperatorIndex, Peer, Round};
 
-use crate::Recipient;
+use crate::{OperatorSigner, Recipient};
 
 const FALSE_VALUE_COUNT: u64 = 2;
 
@@ -35,12 +33,7 @@ impl FalseValueId {
         (variant < FALSE_VALUE_COUNT).then_some(Self { group, variant: variant as u8 })
     }
 
-    /// A well-formed signature on `round` under another key, so that only a pairing check exposes it.
-    pub fn forge_signature(self, round: Round) -> BlsSignature {
-        let mut secret_key = ByteArray([1; 32]);
-        secret_key.0[30..].copy_from_slice(&[self.group.0, self.variant]);
-        let signer =
-            BlsSigner::new(&secret_key).expect("the scalar is not zero and is below the group order");
-        signer.sign_message(&hash_round(round).0, BEACON_DST)
+    pub fn forge_signature(self, signer: &dyn OperatorSigner, round: Round) -> BlsSignature {
+        signer.forge_signature([self.group.0, self.variant], round)
     }
 }

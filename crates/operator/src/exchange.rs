@@ -7,17 +7,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{
-    BEACON_DST, BlsSignature, BlsSigner, Committee, Message, OperatorIndex, Peer, Round, hash_round,
-};
+use wildgate_types::{BlsSignature, Committee, Message, OperatorIndex, Peer, Round};
 
-use crate::threshold::combine_partials;
-use crate::{MAX_BACKLOG_ROUND_COUNT, Recipient};
+use crate::pacing::Pace;
+use crate::{MAX_BACKLOG_ROUND_COUNT, OperatorSigner, Recipient};
 
 /// Beyond this, the round that was computed first is dropped; it can be computed again.
 const MAX_CACHED_ROUND_COUNT: usize = 4_096;
 /// Beyond this, the round that has waited longest is dropped; its requesters ask again.
 const MAX_PENDING_ROUND_COUNT: usize = 4 * MAX_BACKLOG_ROUND_COUNT as usize;
+
+/// Each retry asks for the newest pending round and this many others, in turn. After an outage of two operators, the
+/// third would otherwise complete all its pending rounds at once.
+const RETRIED_OLD_ROUND_COUNT: usize = 2;
+/// The partials that another operator can make this one sign. An honest one's queues are slower.
+const PARTIAL_PACE: Pace = Pace::new(4, 64);
+/// The invalid partials that another operator can make this one check.
+const INVALID_PARTIAL_PACE: Pace = Pace::new(250, 4);
 
 /// A map by round that drops its earliest insertion when it is full.
 struct BoundedMap<Value, const CAPACITY: usize> {
@@ -48,12 +54,6 @@ impl<Value, const CAPACITY: usize> BoundedMap<Value, CAPACITY> {
     }
 }
 
-/// A round for which this operator has only its own partial.
-struct PendingRound {
-    partial: BlsSignature,
-    recipients: BTreeSet<Recipient>,
-}
-
 pub enum PartialOutcome {
     Unneeded,
     Invalid,
@@ -64,13 +64,16 @@ pub enum PartialOutcome {
 pub struct Exchange {
     committee: Arc<Committee>,
     index: OperatorIndex,
-    share: BlsSigner,
+    signer: Box<dyn OperatorSigner>,
+    partials: BoundedMap<BlsSignature, MAX_PENDING_ROUND_COUNT>,
     signatures: BoundedMap<BlsSignature, MAX_CACHED_ROUND_COUNT>,
-    pending: BoundedMap<PendingRound, MAX_PENDING_ROUND_COUNT>,
-}
-
-fn sign_partial(share: &BlsSigner, round: Round) -> BlsSignature {
-    share.sign_message(&hash_round(round).0, BEACON_DST)
+    /// The rounds for which this operator has only its own partial, with their recipients.
+    pending: BoundedMap<BTreeSet<Recipient>, MAX_PENDING_ROUND_COUNT>,
+    /// The next retry continues below this round.
+    retried_round: Round,
+    /// By operator.
+    partial_paces: [Pace; OPERATOR_COUNT],
+    invalid_partial_paces: [Pace; OPERATOR_COUNT],
 }
 
 fn list_other_operators(index: OperatorIndex) -> impl Iterator<Item = Peer> {
@@ -78,8 +81,22 @@ fn list_other_operators(index: OperatorIndex) -> impl Iterator<Item = Peer> {
 }
 
 impl Exchange {
-    pub fn new(committee: Arc<Committee>, index: OperatorIndex, share: BlsSigner) -> Self {
-        Self { committee, index, share, signatures: BoundedMap::new(), pending: BoundedMap::new() }
+    pub fn new(committee: Arc<Committee>, index: OperatorIndex, signer: Box<dyn OperatorSigner>) -> Self {
+        Self {
+            committee,
+            index,
+            signer,
+            partials: BoundedMap::new(),
+            signatures: BoundedMap::new(),
+            pending: BoundedMap::new(),
+            retried_round: Round(0),
+            partial_paces: [PARTIAL_PACE; _],
+            invalid_partial_paces: [INVALID_PARTIAL_PACE; _],
+        }
+    }
+
+    pub fn get_signer(&self) -> &dyn OperatorSigner {
+        &*self.signer
     }
 
     pub fn get_signature(&self, round: Round) -> Option<BlsSignature> {
@@ -91,30 +108,52 @@ impl Exchange {
         self.signatures.values.range(..=last_round).rev().map(|(round, _)| *round)
     }
 
-    pub fn build_partial(&self, round: Round) -> Message {
-        Message::PartialSignature { round, signature: sign_partial(&self.share, round) }
+    fn load_partial(&mut self, round: Round) -> BlsSignature {
+        *self.partials.get_or_insert(round, || self.signer.sign_partial(round))
     }
 
-    /// Makes `recipients` wait for `round`, and asks the other operators unless it is already pending.
+    /// `None` if `requester` is over its budget.
+    pub fn answer_request(
+        &mut self,
+        unix_ms: u64,
+        requester: OperatorIndex,
+        round: Round,
+    ) -> Option<Message> {
+        let is_allowed = self.partials.values.contains_key(&round)
+            || self.partial_paces[requester.to_usize()].take_token(unix_ms);
+        is_allowed.then(|| Message::PartialSignature { round, signature: self.load_partial(round) })
+    }
+
+    /// Makes `recipients` wait for `round`, and asks the other operators.
     pub fn start_round(
         &mut self,
         round: Round,
         recipients: impl IntoIterator<Item = Recipient>,
         messages: &mut Vec<(Peer, Message)>,
     ) {
-        let pending = self.pending.get_or_insert(round, || {
-            let partial = sign_partial(&self.share, round);
-            for peer in list_other_operators(self.index) {
-                messages.push((peer, Message::PartialSignature { round, signature: partial }));
-                messages.push((peer, Message::AttestationRequest { round }));
-            }
-            PendingRound { partial, recipients: BTreeSet::new() }
-        });
-        pending.recipients.extend(recipients);
+        let signature = self.load_partial(round);
+        for peer in list_other_operators(self.index) {
+            messages.push((peer, Message::PartialSignature { round, signature }));
+            messages.push((peer, Message::AttestationRequest { round }));
+        }
+        self.pending.get_or_insert(round, BTreeSet::new).extend(recipients);
     }
 
-    pub fn repeat_requests(&self, messages: &mut Vec<(Peer, Message)>) {
-        for &round in self.pending.values.keys() {
+    /// Makes `recipient` wait for `round` if that is pending.
+    pub fn join_round(&mut self, round: Round, recipient: Recipient) {
+        if let Some(recipients) = self.pending.values.get_mut(&round) {
+            recipients.insert(recipient);
+        }
+    }
+
+    pub fn repeat_requests(&mut self, messages: &mut Vec<(Peer, Message)>) {
+        let Some(&newest_round) = self.pending.values.keys().next_back() else { return };
+        let older = self.pending.values.range(..newest_round).rev().map(|(round, _)| *round);
+        let (mut rounds, retried): (Vec<_>, Vec<_>) = older.partition(|round| *round < self.retried_round);
+        rounds.extend(retried);
+        rounds.truncate(RETRIED_OLD_ROUND_COUNT);
+        self.retried_round = rounds.last().copied().unwrap_or_default();
+        for round in [newest_round].into_iter().chain(rounds) {
             let peers = list_other_operators(self.index);
             messages.extend(peers.map(|peer| (peer, Message::AttestationRequest { round })));
         }
@@ -127,17 +166,24 @@ impl Exchange {
     /// Verifies the combined signature rather than the partial: one pairing check covers both.
     pub fn add_partial(
         &mut self,
+        unix_ms: u64,
         sender: OperatorIndex,
         round: Round,
         partial: BlsSignature,
     ) -> PartialOutcome {
-        let Some(pending) = self.pending.values.get(&round) else { return PartialOutcome::Unneeded };
-        let signature = combine_partials([(self.index, pending.partial), (sender, partial)])
-            .filter(|signature| self.committee.get_scheme().verify_beacon_round(round, signature));
-        let Some(signature) = signature else { return PartialOutcome::Invalid };
+        if !self.pending.values.contains_key(&round)
+            || self.invalid_partial_paces[sender.to_usize()].get_delay_ms(unix_ms) > 0
+        {
+            return PartialOutcome::Unneeded;
+        }
+        let partials = [(self.index, self.load_partial(round)), (sender, partial)];
+        let is_valid =
+            |signature: &BlsSignature| self.committee.get_scheme().verify_beacon_round(round, signature);
+        let Some(signature) = self.signer.combine_partials(partials).filter(is_valid) else {
+            self.invalid_partial_paces[sender.to_usize()].take_token(unix_ms);
+            return PartialOutcome::Invalid;
+        };
         self.signatures.get_or_insert(round, || signature);
-        PartialOutcome::Combined(
-            self.pending.remove_round(round).map(|pending| pending.recipients).unwrap_or_default(),
-        )
+        PartialOutcome::Combined(self.pending.remove_round(round).unwrap_or_default())
     }
 }

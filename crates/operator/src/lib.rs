@@ -10,13 +10,16 @@
 mod clock;
 mod equivocation;
 mod exchange;
+mod keys;
 mod operator;
 mod outbox;
+mod pacing;
 mod process;
 mod selected_rounds;
 mod selection_route;
 mod threshold;
 
+pub use keys::{OperatorKeys, OperatorSigner};
 pub use operator::{MAX_BACKLOG_ROUND_COUNT, Operator};
 pub use outbox::Recipient;
 pub use process::run_operator;

@@ -1,32 +1,37 @@
 //! The operator's state machine. It has no IO, and every input carries the Unix time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wildgate_beacon::{RoundPolicy, sign_attestation};
 use wildgate_node::{BeaconFaults, RequestFault};
-use wildgate_types::{
-    BlsSignature, BlsSigner, CommittedSegment, Committee, Ed25519Signer, Message, NodeKeys, OperatorIndex,
-    Peer, Round,
-};
+use wildgate_types::{BlsSignature, CommittedSegment, Committee, Message, OperatorIndex, Peer, Round};
 
+use crate::OperatorSigner;
 use crate::clock::{convert_to_real_ms, read_clock};
 use crate::equivocation::FalseValueId;
 use crate::exchange::{Exchange, PartialOutcome};
 use crate::outbox::{Recipient, RoundOutbox};
+use crate::pacing::{Pace, RoundQueue};
 
-/// The newest rounds that are published after a stall or a clock jump. Older ones are served on request.
+/// The newest rounds that are published after a stall or a clock jump, newest first. Older ones are served on request.
 pub const MAX_BACKLOG_ROUND_COUNT: u64 = 128;
 /// The time between requests for a missing partial, and the longest time between timer inputs.
 const RETRY_INTERVAL_MS: u64 = 1_000;
+/// An old round costs the three operators about 6 ms. A producer's draws or a drand client wait for these.
+const REQUEST_PACE: Pace = Pace::new(20, 4);
+/// Nothing waits for a backlog, and each of its rounds wakes every validator. Only a hostile one asks for old rounds.
+const BACKLOG_PACE: Pace = Pace::new(500, 1);
 
 pub struct Operator {
     committee: Arc<Committee>,
     index: OperatorIndex,
-    signer: Ed25519Signer,
     faults: BeaconFaults,
     exchange: Exchange,
     outbox: RoundOutbox,
+    producer_requests: RoundQueue,
+    http_requests: RoundQueue,
+    backlog: RoundQueue,
     /// The last round that was started or skipped.
     last_round: Round,
     last_retry_unix_ms: u64,
@@ -35,26 +40,28 @@ pub struct Operator {
 }
 
 impl Operator {
-    /// Starts with the round that is current at `unix_ms`. Returns `None` if `keys.bls` is no scalar.
+    /// Starts with the round that is current at `unix_ms`.
     pub fn new(
         committee: Arc<Committee>,
         index: OperatorIndex,
-        keys: &NodeKeys,
+        signer: Box<dyn OperatorSigner>,
         unix_ms: u64,
-    ) -> Option<Self> {
+    ) -> Self {
         let outbox = RoundOutbox::new(RoundPolicy::new(&committee), index);
-        Some(Self {
-            exchange: Exchange::new(committee.clone(), index, BlsSigner::new(&keys.bls)?),
+        Self {
+            exchange: Exchange::new(committee.clone(), index, signer),
             last_round: Round(outbox.timetable.get_due_round(unix_ms).0.saturating_sub(1)),
             outbox,
             last_retry_unix_ms: unix_ms,
             committee,
             index,
-            signer: Ed25519Signer::new(&keys.ed25519),
+            producer_requests: RoundQueue::new(REQUEST_PACE),
+            http_requests: RoundQueue::new(REQUEST_PACE),
+            backlog: RoundQueue::new(BACKLOG_PACE),
             faults: BeaconFaults::default(),
             messages: Vec::new(),
             counters: BTreeMap::new(),
-        })
+        }
     }
 
     pub fn set_faults(&mut self, unix_ms: u64, faults: BeaconFaults) {
@@ -94,10 +101,15 @@ impl Operator {
             if round > self.get_due_round(unix_ms) {
                 self.increment_counter("early_rounds");
             }
-            self.publish_round(round);
+            if round == current_round {
+                self.publish_round(round);
+            } else {
+                self.backlog.push_round(round, self.list_subscribers());
+            }
         }
         // If the clock was set back, the rounds above `current_round` are published when due again.
         self.last_round = current_round;
+        self.start_queued_rounds(unix_ms);
         self.release_deliveries(unix_ms);
     }
 
@@ -109,7 +121,7 @@ impl Operator {
             (Peer::Operator(sender), &Message::PartialSignature { round, signature })
                 if self.faults.stall.is_none() =>
             {
-                match self.exchange.add_partial(sender, round, signature) {
+                match self.exchange.add_partial(unix_ms, sender, round, signature) {
                     PartialOutcome::Unneeded => {}
                     PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
                     PartialOutcome::Combined(recipients) => {
@@ -149,11 +161,23 @@ impl Operator {
         if round == Round(0) || !is_due {
             return;
         }
-        if let Recipient::Peer(peer @ Peer::Operator(_)) = requester {
-            return self.messages.push((peer, self.exchange.build_partial(round)));
+        let queue = match requester {
+            Recipient::Peer(peer @ Peer::Operator(operator)) => {
+                let partial = self.exchange.answer_request(unix_ms, operator, round);
+                return self.messages.extend(partial.map(|message| (peer, message)));
+            }
+            Recipient::Peer(Peer::Producer(_)) => &mut self.producer_requests,
+            Recipient::Peer(Peer::Validator(_)) => &mut self.backlog,
+            Recipient::Http => &mut self.http_requests,
+        };
+        if self.exchange.get_signature(round).is_some() {
+            self.outbox.add_deliveries(round, [requester]);
+        } else {
+            self.exchange.join_round(round, requester);
+            queue.push_round(round, [requester]);
         }
         self.increment_counter("requested_rounds");
-        self.deliver_round(round, [requester]);
+        self.start_queued_rounds(unix_ms);
         self.release_deliveries(unix_ms);
     }
 
@@ -185,7 +209,9 @@ impl Operator {
         let next_time_ms = due_time_ms.min(self.outbox.get_next_release_time_ms().unwrap_or(u64::MAX));
         let clock_delay_ms = next_time_ms.saturating_sub(read_clock(&self.faults.drifts, unix_ms));
         let retry_delay_ms = (self.last_retry_unix_ms + RETRY_INTERVAL_MS).saturating_sub(unix_ms);
-        convert_to_real_ms(&self.faults.drifts, clock_delay_ms)
+        let queues = [&self.producer_requests, &self.http_requests, &self.backlog];
+        (queues.into_iter().filter_map(|queue| queue.get_delay_ms(unix_ms)))
+            .fold(convert_to_real_ms(&self.faults.drifts, clock_delay_ms), u64::min)
             .min(retry_delay_ms)
             .clamp(1, RETRY_INTERVAL_MS)
     }
@@ -230,13 +256,29 @@ impl Operator {
         if self.faults.stall.is_some_and(|stall| !stall.release_backlog) {
             self.last_round = self.get_clock_round(unix_ms);
             self.exchange.clear_pending();
+            self.backlog.clear_rounds();
             self.outbox.clear_deliveries();
         }
     }
 
-    fn publish_round(&mut self, round: Round) {
+    fn list_subscribers(&self) -> Vec<Recipient> {
         let validators = self.committee.list_validators().map(Peer::Validator).map(Recipient::Peer);
-        self.deliver_round(round, validators.chain([Recipient::Http]));
+        validators.chain([Recipient::Http]).collect()
+    }
+
+    fn publish_round(&mut self, round: Round) {
+        self.deliver_round(round, self.list_subscribers());
+    }
+
+    fn pop_queued_round(&mut self, unix_ms: u64) -> Option<(Round, BTreeSet<Recipient>)> {
+        let queues = [&mut self.producer_requests, &mut self.http_requests, &mut self.backlog];
+        queues.into_iter().find_map(|queue| queue.pop_round(unix_ms))
+    }
+
+    fn start_queued_rounds(&mut self, unix_ms: u64) {
+        while let Some((round, recipients)) = self.pop_queued_round(unix_ms) {
+            self.deliver_round(round, recipients);
+        }
     }
 
     fn deliver_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
@@ -253,7 +295,7 @@ impl Operator {
 
     fn build_signature(&self, round: Round, forgery: Option<FalseValueId>) -> Option<BlsSignature> {
         let signature = self.exchange.get_signature(round)?;
-        Some(forgery.map_or(signature, |forgery| forgery.forge_signature(round)))
+        Some(forgery.map_or(signature, |forgery| forgery.forge_signature(self.exchange.get_signer(), round)))
     }
 
     fn release_deliveries(&mut self, unix_ms: u64) {
@@ -265,7 +307,8 @@ impl Operator {
             let forgery = self.select_forgery(round, recipient);
             let attestation = attestations.entry((round, forgery)).or_insert_with(|| {
                 let signature = self.build_signature(round, forgery)?;
-                Some(sign_attestation(&self.committee, self.index, &self.signer, round, signature))
+                let sign_statement = |statement: &_| self.exchange.get_signer().sign_statement(statement);
+                Some(sign_attestation(&self.committee, self.index, sign_statement, round, signature))
             });
             let Some(attestation) = *attestation else { continue };
             self.messages.push((peer, Message::Attestation(attestation)));

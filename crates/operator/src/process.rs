@@ -13,7 +13,7 @@ use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Peer, Round};
 
 use crate::selection_route::build_selection_router;
-use crate::{Operator, Recipient};
+use crate::{Operator, OperatorKeys, Recipient};
 
 /// Further HTTP requests for uncached rounds wait for a free slot.
 const MAX_QUEUED_REQUEST_COUNT: usize = 64;
@@ -118,8 +118,9 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let Peer::Operator(index) = config.identity else {
         bail!("identity is {}; expected an operator", config.identity);
     };
-    let operator = Operator::new(committee.clone(), index, &config.keys, get_unix_time_ms())
+    let keys = OperatorKeys::new(&config.keys)
         .with_context(|| format!("the bls key of operator {index} is not a valid threshold share"))?;
+    let operator = Operator::new(committee.clone(), index, Box::new(keys), get_unix_time_ms());
     let (transport, events) = Transport::start(
         committee.clone(),
         config.identity,

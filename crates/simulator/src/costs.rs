@@ -18,6 +18,8 @@ pub enum Operation {
     BeaconPairing,
     /// Each round after the first in one such verification.
     FurtherRound,
+    /// An operator's partial signature.
+    BeaconSignature,
     /// The decoding of one share and its addition to an aggregate.
     Aggregation,
     /// The verification of a writer's or an operator's signature.
@@ -48,6 +50,7 @@ impl Operation {
             Self::FurtherClaim => 100,
             Self::BeaconPairing => 1_250,
             Self::FurtherRound => 300,
+            Self::BeaconSignature => 250,
             Self::Aggregation => 3,
             Self::Ed25519Check => 60,
             Self::Sync => 100,

@@ -153,7 +153,7 @@ fn send_delay_of_the_producer_breaks_the_latency_bound() {
 fn pairing_checks_of_the_processes_add_up_to_the_total() {
     let mut cluster = Cluster::new(ClusterConfig::new(1, 4));
     cluster.run_for(2 * SECOND);
-    let counts: Vec<_> = (0..=cluster.get_producer_endpoint(0))
+    let counts: Vec<_> = (0..=cluster.get_producer_endpoint(0) + 3)
         .map(|endpoint| cluster.count_process_pairings(endpoint))
         .collect();
     assert!(counts.iter().all(|&count| count > 0), "{counts:?}");

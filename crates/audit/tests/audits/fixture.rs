@@ -111,7 +111,14 @@ impl TestChain {
             combine_partials(operators.map(|operator| (operator, sign_partial(operator)))).unwrap();
         let signers = operators.map(|operator| {
             let signer = create_ed25519_signer(Peer::Operator(operator));
-            sign_attestation(&self.committee, operator, &signer, round, group_signature).signer
+            sign_attestation(
+                &self.committee,
+                operator,
+                |statement| signer.sign_digest(statement),
+                round,
+                group_signature,
+            )
+            .signer
         });
         BeaconEntry { round, group_signature, signers }
     }

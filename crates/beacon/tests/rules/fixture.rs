@@ -43,7 +43,13 @@ pub fn build_attestation(
 ) -> BeaconAttestation {
     let operator = OperatorIndex(operator);
     let signer = Ed25519Signer::new(&NodeKeys::derive_from_seed(SEED, Peer::Operator(operator)).ed25519);
-    sign_attestation(committee, operator, &signer, Round(round), group_signature)
+    sign_attestation(
+        committee,
+        operator,
+        |statement| signer.sign_digest(statement),
+        Round(round),
+        group_signature,
+    )
 }
 
 pub fn build_entry(

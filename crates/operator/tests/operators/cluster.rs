@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use wildgate_beacon::{AttestationPool, FAILED_CHECK_PAUSE, get_due_time_ms, verify_entries};
 use wildgate_node::BeaconFaults;
-use wildgate_operator::Operator;
+use wildgate_operator::{Operator, OperatorKeys};
 use wildgate_types::{
     BeaconAttestation, BeaconMode, Committee, Digest, Message, NodeKeys, OperatorIndex, Parameters, Peer,
     ProducerId, Round, ValidatorIndex, generate_genesis,
@@ -44,7 +44,7 @@ pub struct Cluster {
 fn create_operator(committee: &Arc<Committee>, index: usize, unix_ms: u64) -> Operator {
     let index = OperatorIndex(index as u8);
     let keys = NodeKeys::derive_from_seed(SEED, Peer::Operator(index));
-    Operator::new(committee.clone(), index, &keys, unix_ms).unwrap()
+    Operator::new(committee.clone(), index, Box::new(OperatorKeys::new(&keys).unwrap()), unix_ms)
 }
 
 impl Cluster {
@@ -95,7 +95,11 @@ impl Cluster {
 
     /// Runs until 1 ms before the round after `round` is due, waking only when an operator asks to.
     pub fn run_through_round(&mut self, round: u64) {
-        let end_ms = self.get_due_time_ms(round + 1) - 1;
+        self.run_for(self.get_due_time_ms(round + 1).saturating_sub(self.unix_ms + 1));
+    }
+
+    pub fn run_for(&mut self, duration_ms: u64) {
+        let end_ms = self.unix_ms + duration_ms;
         while self.unix_ms < end_ms {
             let delays = self.operators.iter().map(|operator| operator.get_timer_delay_ms(self.unix_ms));
             self.unix_ms = end_ms.min(self.unix_ms + delays.min().unwrap());

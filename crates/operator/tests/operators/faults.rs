@@ -7,7 +7,7 @@ use proptest::prelude::*;
 use wildgate_beacon::verify_attestation_signature;
 use wildgate_node::{BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift, Delay};
 use wildgate_operator::MAX_BACKLOG_ROUND_COUNT;
-use wildgate_types::{BlsSignature, OperatorIndex, Round};
+use wildgate_types::{BlsSignature, ByteArray, Message, OperatorIndex, Peer, Round};
 
 use crate::cluster::{Cluster, PRODUCER, VALIDATOR_COUNT, get_validator};
 
@@ -81,7 +81,8 @@ fn invalid_partials_of_one_operator_do_not_stop_the_others() {
     cluster.set_faults(&[0, 1, 2], &build_stall(true));
     cluster.run_through_round(3);
     cluster.heal_all();
-    assert_eq!(cluster.list_entry_rounds(get_validator(0)), [1, 2, 3]);
+    cluster.run_through_round(4);
+    assert_eq!(cluster.list_entry_rounds(get_validator(0)), [1, 2, 3, 4]);
     assert!(cluster.operators[1].list_counters()["operator.invalid_partials"] > 0);
 }
 
@@ -91,7 +92,48 @@ fn two_stalled_operators_stop_the_beacon_and_then_release_the_backlog() {
     cluster.request_round(5);
     assert!(cluster.deliveries.is_empty());
     cluster.heal_all();
-    assert_eq!(cluster.list_entry_rounds(get_validator(1)), Vec::from_iter(1..=10));
+    assert_eq!(cluster.list_entry_rounds(get_validator(1)), [9, 10]);
+    cluster.run_for(4_000);
+    assert_eq!(cluster.list_entry_rounds(get_validator(1)), Vec::from_iter(1..=12));
+}
+
+fn count_combined_rounds(cluster: &Cluster, operator: usize) -> u64 {
+    cluster.operators[operator].list_counters().get("operator.combined_rounds").copied().unwrap_or(0)
+}
+
+#[test]
+fn a_backlog_is_paced_and_a_producer_is_served_before_it() {
+    for stalled in [&[0, 1][..], &[0, 1, 2]] {
+        let mut cluster = run_with_faults(stalled, &build_stall(true), 100);
+        cluster.heal_all();
+        (1..=10).for_each(|round| cluster.request_round(round));
+        cluster.run_for(200);
+        assert!(cluster.list_entry_rounds(PRODUCER).starts_with(&Vec::from_iter(1..=10)));
+        cluster.run_for(2_000);
+        assert!((0..3).all(|operator| count_combined_rounds(&cluster, operator) <= 24));
+    }
+}
+
+#[test]
+fn floods_of_requests_and_of_invalid_partials_cause_bounded_work() {
+    let mut cluster = run_with_faults(&[0, 1, 2], &build_stall(false), 2_000);
+    cluster.set_faults(&[0], &BeaconFaults::default());
+    cluster.run_for(1);
+    let (unix_ms, operator) = (cluster.unix_ms, &mut cluster.operators[0]);
+    let (hostile, signature) = (Peer::Operator(OperatorIndex(1)), ByteArray([0; 48]));
+    for round in (1..=2_000).map(Round) {
+        operator.handle_message(
+            unix_ms,
+            hostile,
+            &Message::PartialSignature { round: Round(2_001), signature },
+        );
+        for peer in [hostile, get_validator(0)] {
+            operator.handle_message(unix_ms, peer, &Message::AttestationRequest { round });
+        }
+    }
+    let is_partial = |(_, message): &(Peer, Message)| matches!(message, Message::PartialSignature { .. });
+    assert!(operator.take_messages().into_iter().filter(is_partial).count() <= 70);
+    assert_eq!(operator.list_counters()["operator.invalid_partials"], 4);
 }
 
 #[test]
@@ -109,7 +151,8 @@ fn the_backlog_of_a_long_stall_is_bounded_and_older_rounds_are_served_on_request
     let mut cluster = run_with_faults(&[0, 1, 2], &build_stall(true), 5_000);
     cluster.heal_all();
     cluster.request_round(2);
-    let expected = Vec::from_iter(5_001 - MAX_BACKLOG_ROUND_COUNT..=5_000);
+    cluster.run_through_round(5_025);
+    let expected = Vec::from_iter(5_001 - MAX_BACKLOG_ROUND_COUNT..=5_025);
     assert_eq!(cluster.list_entry_rounds(get_validator(0)), expected);
     assert_eq!(cluster.list_entry_rounds(PRODUCER), [2]);
 }

@@ -7,7 +7,7 @@ use wildgate_types::{Behavior, Message, Peer, ProducerId, ValidatorIndex};
 
 use super::Cluster;
 use crate::network::ScheduledEvent;
-use crate::{CrashPoint, DiskFault, Noise, OperatorMode, Partition, ProcessIndex};
+use crate::{CrashPoint, DiskFault, Noise, Partition, ProcessIndex};
 
 impl Cluster {
     /// Exempts `validator` from the checks that apply only to honest validators.
@@ -100,11 +100,6 @@ impl Cluster {
         self.record_trace(format_args!("batch interval {interval:?}"));
         self.request_interval = interval;
         (0..self.producers.len()).for_each(|index| self.schedule_request(index, self.get_time()));
-    }
-
-    pub fn set_operator_mode(&mut self, index: usize, mode: OperatorMode) {
-        self.record_trace(format_args!("operator {index} is {mode:?}"));
-        self.operators[index] = mode;
     }
 
     pub fn set_clock_offset(&mut self, endpoint: ProcessIndex, offset_ms: i64) {

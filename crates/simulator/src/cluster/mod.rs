@@ -19,6 +19,7 @@ use std::time::Duration;
 use rand::{Rng, SeedableRng};
 use wildgate_adversary::Participant;
 use wildgate_consensus::{Input, Now};
+use wildgate_operator::Operator;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
     Block, Committee, FormatVersion, Height, Message, OperatorIndex, Parameters, Peer, ProducerId, Tuning,
@@ -37,8 +38,7 @@ use crate::network::{ScheduledEvent, SimulatedNetwork};
 use crate::scheme::{create_committee, mix_bits};
 use crate::throttle::Throttle;
 use crate::{
-    Failure, Generator, Invariant, MachineConfig, Operation, OperatorMode, ProcessIndex, RequestTimes,
-    Statistics,
+    Failure, Generator, Invariant, MachineConfig, Operation, ProcessIndex, RequestTimes, Statistics,
 };
 
 /// The Unix time at which a run starts and round 1 is due.
@@ -127,7 +127,7 @@ pub struct Cluster {
     timer_times: Vec<Duration>,
     validators: Vec<ValidatorProcess>,
     producers: Vec<ProducerProcess>,
-    operators: [OperatorMode; OPERATOR_COUNT],
+    operators: Vec<Operator>,
     /// The mean time between a producer's requests; `None` leaves the network idle.
     request_interval: Option<Duration>,
     /// The endpoint that received the last input.
@@ -169,7 +169,7 @@ impl Cluster {
                 .map(|index| ValidatorProcess::new(index, &committee))
                 .collect(),
             producers: (0..config.producer_count).map(|_| ProducerProcess::default()).collect(),
-            operators: Default::default(),
+            operators: Vec::new(),
             request_interval: Some(config.tuning.block_interval),
             last_endpoint: 0,
             checkers: Checkers::default(),
@@ -183,9 +183,7 @@ impl Cluster {
         };
         (0..cluster.validators.len()).for_each(|endpoint| cluster.start_validator(endpoint, true));
         (0..cluster.producers.len()).for_each(|index| cluster.start_producer(index));
-        for index in 0..OPERATOR_COUNT as u8 {
-            cluster.set_timer(cluster.find_endpoint(Peer::Operator(OperatorIndex(index))), Duration::ZERO);
-        }
+        cluster.start_operators();
         for index in cluster.config.twins.clone() {
             cluster.mark_byzantine(index);
         }

@@ -1,13 +1,16 @@
-//! Drives the beacon operators.
+//! Drives each production `Operator`.
 
 use std::time::Duration;
 
-use wildgate_beacon::{get_current_round, get_due_time_ms};
+use wildgate_beacon::{get_current_round, get_period_ms};
 use wildgate_consensus::{Envelope, Input};
-use wildgate_types::{BeaconEntry, Message, OperatorIndex, Peer, Round};
+use wildgate_operator::Operator;
+use wildgate_types::limits::OPERATOR_COUNT;
+use wildgate_types::{BeaconEntry, OperatorIndex, Peer, Round};
 
 use super::{Cluster, START_UNIX_TIME};
-use crate::operator::build_entry;
+use crate::OperatorMode;
+use crate::operator::{CheapOperatorSigner, build_entry};
 
 impl Cluster {
     /// The latest round that is due by the true clock.
@@ -20,32 +23,51 @@ impl Cluster {
         build_entry(&self.committee, self.config.seed, round)
     }
 
-    pub(super) fn run_operator(&mut self, operator: OperatorIndex, input: Input) {
-        let due_round = self.get_due_round();
-        let latest_round = self.operators[operator.to_usize()].get_latest_round(due_round);
-        match input {
-            Input::Message(peer, Message::AttestationRequest { round }) if Some(round) <= latest_round => {
-                self.send_attestation(operator, round, peer);
-            }
-            Input::Timer => {
-                if let Some(round) = latest_round {
-                    for recipient in self.committee.list_validators() {
-                        self.send_attestation(operator, round, Peer::Validator(recipient));
-                    }
-                }
-                let due_time =
-                    Duration::from_millis(get_due_time_ms(&self.config.parameters, due_round.get_next()));
-                self.set_timer(self.find_endpoint(Peer::Operator(operator)), due_time - START_UNIX_TIME);
-            }
-            _ => {}
+    /// Makes the producer at `index` get `round` committed, as a saved draw does.
+    pub fn request_round(&mut self, index: usize, round: Round) {
+        if let Some(running) = &mut self.producers[index].running {
+            running.producer.request_round(round);
         }
     }
 
-    fn send_attestation(&mut self, operator: OperatorIndex, round: Round, recipient: Peer) {
-        let mode = self.operators[operator.to_usize()];
-        let attestation =
-            mode.build_attestation(&self.committee, self.config.seed, operator, round, recipient);
-        let envelope = Envelope { recipients: vec![recipient], message: Message::Attestation(attestation) };
-        self.queue_envelope(self.find_endpoint(Peer::Operator(operator)), envelope);
+    pub fn set_operator_mode(&mut self, index: usize, mode: OperatorMode) {
+        self.record_trace(format_args!("operator {index} is {mode:?}"));
+        let faults = mode.build_faults(get_period_ms(&self.config.parameters));
+        self.drive_operator(OperatorIndex(index as u8), |operator, unix_ms| {
+            operator.set_faults(unix_ms, faults)
+        });
+    }
+
+    pub(super) fn start_operators(&mut self) {
+        for index in (0..OPERATOR_COUNT as u8).map(OperatorIndex) {
+            let signer =
+                CheapOperatorSigner { seed: self.config.seed, index, operations: self.operations.clone() };
+            let unix_ms = self.read_clock().unix_ms;
+            self.operators.push(Operator::new(self.committee.clone(), index, Box::new(signer), unix_ms));
+            self.set_timer(self.find_endpoint(Peer::Operator(index)), Duration::ZERO);
+        }
+    }
+
+    pub(super) fn run_operator(&mut self, index: OperatorIndex, input: Input) {
+        self.drive_operator(index, |operator, unix_ms| match input {
+            Input::Message(peer, message) => operator.handle_message(unix_ms, peer, &message),
+            Input::Connected(peer) => operator.handle_connection(unix_ms, peer),
+            _ => {}
+        });
+    }
+
+    /// One turn of the real event loop, around `handle_input`.
+    fn drive_operator(&mut self, index: OperatorIndex, handle_input: impl FnOnce(&mut Operator, u64)) {
+        let (endpoint, unix_ms) = (self.find_endpoint(Peer::Operator(index)), self.read_clock().unix_ms);
+        let (messages, delay_ms) = self.charge_handler(endpoint, |cluster| {
+            let operator = &mut cluster.operators[index.to_usize()];
+            handle_input(operator, unix_ms);
+            operator.handle_timer(unix_ms);
+            (operator.take_messages(), operator.get_timer_delay_ms(unix_ms))
+        });
+        self.set_timer(endpoint, Duration::from_millis(unix_ms + delay_ms) - START_UNIX_TIME);
+        for (recipient, message) in messages {
+            self.queue_envelope(endpoint, Envelope { recipients: vec![recipient], message });
+        }
     }
 }

@@ -31,7 +31,7 @@ static RECORD: LazyLock<Record> = LazyLock::new(|| {
 });
 
 pub(super) struct RunningProducer {
-    producer: Producer<Duration>,
+    pub producer: Producer<Duration>,
     queue: WriteQueue<Duration>,
     /// The hashes that the writer's key has signed.
     signed_hashes: mpsc::Receiver<Digest>,

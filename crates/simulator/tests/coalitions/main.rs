@@ -1,6 +1,7 @@
 //! Bounds on stalls, latency and work while colluding validators are active, and a fuzzer of arbitrary messages.
 
 mod arbitrary_messages;
+mod beacon_load;
 mod bounded_work;
 mod delays;
 mod forged_chain;

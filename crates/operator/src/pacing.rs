@@ -1,0 +1,77 @@
+//! Bounds the rate of the work that a backlog or a peer causes. The current round is never paced.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use wildgate_types::Round;
+
+use crate::Recipient;
+
+/// A token bucket on Unix time.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    interval_ms: u64,
+    burst_count: u64,
+    /// When the bucket is full again.
+    refill_unix_ms: u64,
+}
+
+impl Pace {
+    pub const fn new(interval_ms: u64, burst_count: u64) -> Self {
+        Self { interval_ms, burst_count, refill_unix_ms: 0 }
+    }
+
+    /// A refill time beyond one burst shows that the clock has stepped back, which fills the bucket.
+    fn get_debt_ms(&self, unix_ms: u64) -> u64 {
+        let debt_ms = self.refill_unix_ms.saturating_sub(unix_ms);
+        if debt_ms > self.interval_ms * self.burst_count { 0 } else { debt_ms }
+    }
+
+    /// The time until the bucket has a token.
+    pub fn get_delay_ms(&self, unix_ms: u64) -> u64 {
+        self.get_debt_ms(unix_ms).saturating_sub(self.interval_ms * (self.burst_count - 1))
+    }
+
+    /// Returns whether there was a token.
+    pub fn take_token(&mut self, unix_ms: u64) -> bool {
+        let has_token = self.get_delay_ms(unix_ms) == 0;
+        if has_token {
+            self.refill_unix_ms = unix_ms + self.get_debt_ms(unix_ms) + self.interval_ms;
+        }
+        has_token
+    }
+}
+
+/// Beyond this, the lowest round is dropped; its requesters ask again.
+const MAX_QUEUED_ROUND_COUNT: usize = 512;
+
+/// The rounds that wait for their turn, with their recipients. The highest goes first.
+pub struct RoundQueue {
+    pace: Pace,
+    rounds: BTreeMap<Round, BTreeSet<Recipient>>,
+}
+
+impl RoundQueue {
+    pub fn new(pace: Pace) -> Self {
+        Self { pace, rounds: BTreeMap::new() }
+    }
+
+    pub fn push_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
+        self.rounds.entry(round).or_default().extend(recipients);
+        if self.rounds.len() > MAX_QUEUED_ROUND_COUNT {
+            self.rounds.pop_first();
+        }
+    }
+
+    pub fn pop_round(&mut self, unix_ms: u64) -> Option<(Round, BTreeSet<Recipient>)> {
+        (!self.rounds.is_empty() && self.pace.take_token(unix_ms)).then(|| self.rounds.pop_last())?
+    }
+
+    /// The time until `pop_round` returns a round.
+    pub fn get_delay_ms(&self, unix_ms: u64) -> Option<u64> {
+        (!self.rounds.is_empty()).then(|| self.pace.get_delay_ms(unix_ms))
+    }
+
+    pub fn clear_rounds(&mut self) {
+        self.rounds.clear();
+    }
+}
