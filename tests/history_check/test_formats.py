@@ -1,11 +1,13 @@
 """The verifier accepts the published export, and refuses it once any signed or derived value is altered."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import pytest
 
+from bn254 import hash_to_curve
 from encoding import hash_bytes
 from final_log import FinalLog, read_json_lines
 from violation import ViolationError
@@ -40,6 +42,14 @@ def test_export_of_version_2_with_another_signature_is_refused(signature: str) -
     get_proof_aggregate(lines).update(signature=signature)
     with pytest.raises(ViolationError, match="commit proof"):
         FinalLog(lines)
+
+
+def test_document_has_the_points_of_the_bn254_hash() -> None:
+    document = (VECTORS_PATH.parents[1] / "formats.md").read_text()
+    rows = re.findall(r"^\| 32 bytes `(\w\w)` \| \d+ \| `(\w+)` \| `(\w+)` \|$", document, re.MULTILINE)
+    assert len(rows) == 2
+    for byte, x, y in rows:
+        assert hash_to_curve(bytes.fromhex(byte) * 32, b"wildgate/v2/bn254-vote") == (int(x, 16), int(y, 16))
 
 
 def get_block(lines: list[Any], height: int) -> Any:

@@ -136,6 +136,22 @@ fn an_invented_or_removed_field_in_any_object_is_refused_and_named() {
 }
 
 #[test]
+fn a_repeated_key_in_any_object_is_refused() {
+    let export = include_str!("../../../../docs/vectors/export-v2.jsonl");
+    // The quotes of a record's text are escaped, so these are the export's own objects.
+    for (start, _) in export.match_indices("{\"") {
+        let value_start = start + export[start..].find(':').unwrap() + 1;
+        let value_text = &export[value_start..];
+        let value =
+            <Value as serde::Deserialize>::deserialize(&mut serde_json::Deserializer::from_str(value_text))
+                .unwrap();
+        let edited = format!("{}{value},{}", &export[..value_start], &export[start + 1..]);
+        let verdict = audit_export(edited.as_bytes(), None).map(|report| report.verdict);
+        assert!(!matches!(verdict, Ok(Verdict::Passed)), "{}", &export[start..value_start]);
+    }
+}
+
+#[test]
 fn a_genesis_with_an_invalid_beacon_key_is_refused() {
     let identity = json!(format!("c0{}", "00".repeat(95)));
     let other_key = parse_lines()[0]["genesis"]["validators"][0]["voting_key"].clone();

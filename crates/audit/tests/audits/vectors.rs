@@ -14,10 +14,11 @@ use crate::fixture::TestChain;
 
 const DOCUMENT: &str = include_str!("../../../../docs/formats.md");
 const EXPORT: &str = include_str!("../../../../docs/vectors/export.jsonl");
+const EXPORT_V2: &str = include_str!("../../../../docs/vectors/export-v2.jsonl");
 
 /// The value at `pointer` in each line of the export that has one.
-fn list_values<T: DeserializeOwned>(pointer: &str) -> Vec<T> {
-    let lines = EXPORT.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+fn list_values<T: DeserializeOwned>(export: &str, pointer: &str) -> Vec<T> {
+    let lines = export.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     lines.filter_map(|line| Some(T::deserialize(line.pointer(pointer)?).unwrap())).collect()
 }
 
@@ -45,11 +46,15 @@ fn the_published_export_of_version_2_is_the_sample_chain() {
     assert!(std::fs::read_to_string(path).unwrap() == expected, "{path} differs from the sample's export");
 }
 
-#[test]
-fn the_document_has_the_values_that_the_code_computes() {
-    let committee = Arc::new(Committee::new(list_values("/genesis").remove(0)).unwrap());
-    let (blocks, records) = (list_values::<Block>("/block"), list_values::<String>("/record"));
-    let outcomes = list_values::<Option<Vec<i64>>>("/draw/outcome").into_iter().flatten();
+fn format_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
+
+fn format_value_table(export: &str) -> String {
+    let committee = Arc::new(Committee::new(list_values(export, "/genesis").remove(0)).unwrap());
+    let (blocks, records) =
+        (list_values::<Block>(export, "/block"), list_values::<String>(export, "/record"));
+    let outcomes = list_values::<Option<Vec<i64>>>(export, "/draw/outcome").into_iter().flatten();
     let outcomes: Vec<_> = outcomes.map(join_values).collect();
     let leaves: Vec<_> = records[..3].iter().map(|record| hash_leaf(record.as_bytes())).collect();
     let vote = blocks[0].build_vote_data();
@@ -63,15 +68,13 @@ fn the_document_has_the_values_that_the_code_computes() {
         ("Network id", committee.get_network_id().to_string()),
         ("drand chain hash", ChainInfo::new(&committee).hash.to_string()),
         ("Block hash at height 1", blocks[0].compute_hash().to_string()),
-        (
-            "Borsh `VoteData` of height 1",
-            ByteArray::<100>(encode_value(&vote).try_into().unwrap()).to_string(),
-        ),
+        ("Borsh `VoteData` of height 1", format_hex(&encode_value(&vote))),
         ("Vote message of height 1", vote.hash_message(&committee).to_string()),
         (
             "Timeout message of view (1, 0)",
             TimeoutCertificate::hash_message(&committee, View::new(Epoch(1), 0)).to_string(),
         ),
+        ("Borsh `BatchHeader` at height 1", format_hex(&encode_value(&blocks[0].batches[0].header))),
         ("Batch hash at height 1", blocks[0].batches[0].header.compute_hash(&committee).to_string()),
         ("Leaf hash at position 0", leaves[0].to_string()),
         ("Merkle path of position 0", join_values(MerkleTree::new(leaves).build_path(0))),
@@ -87,6 +90,13 @@ fn the_document_has_the_values_that_the_code_computes() {
         ("Outcome at position 2", outcomes[1].clone()),
         ("Outcome at position 6", outcomes[2].clone()),
     ];
-    let table: String = rows.iter().map(|(name, value)| format!("| {name} | `{value}` |\n")).collect();
-    assert!(DOCUMENT.ends_with(&format!("|---|---|\n{table}")), "the table should be:\n{table}");
+    rows.iter().map(|(name, value)| format!("| {name} | `{value}` |\n")).collect()
+}
+
+#[test]
+fn the_document_has_the_values_that_the_code_computes() {
+    for (version, export) in [(2, EXPORT_V2), (1, EXPORT)] {
+        let table = format!("| Version {version} | Value |\n|---|---|\n{}", format_value_table(export));
+        assert!(DOCUMENT.contains(&table), "the table should be:\n{table}");
+    }
 }
