@@ -65,6 +65,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [second-game](second-game.md): Two more games, written from the docs alone, against `app-hostile`
 - [run-exit-code](run-exit-code.md): The exit code of an inconclusive run
 - [report-chart](report-chart.md): One server-side chart for the dashboard and the report
+- [platform-fit](platform-fit.md): CommonJS, mapped ports, forks, process limits, licenses, and the dashboard's moving rows
 - [sdk-design](sdk-design.md): Bulk writes, 64-bit integers, retries and process lifetime in the SDKs
 - [build-time](build-time.md): The time of a build from source, and the packages
 
