@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use wildgate_types::BeaconMode;
 
-use crate::input::parse_name;
+use crate::input::{FieldError, parse_name};
 use crate::plan::validate_scenario;
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -56,18 +56,22 @@ impl NetworkOptions {
     /// The scenario of a new network. Options take precedence over the keys of a file.
     pub fn create_scenario(&self) -> Result<Scenario> {
         // 32 bits are exact in JavaScript and short enough to retype.
-        self.build_scenario(&Scenario { seed: Some(rand::random::<u32>().into()), ..Scenario::default() })
+        self.build_scenario(
+            &Scenario { seed: Some(rand::random::<u32>().into()), ..Scenario::default() },
+            validate_scenario,
+        )
     }
 
     /// Whether the option or the scenario file sets the seed.
     pub(crate) fn has_seed(&self) -> Result<bool> {
-        Ok(self.build_scenario(&Scenario::default())?.seed.is_some())
+        Ok(self.build_scenario(&Scenario::default(), validate_scenario)?.seed.is_some())
     }
 
     /// Fails if an option contradicts the `stored` scenario of the network in `data_dir`.
     pub(crate) fn check_resume(&self, stored: &Scenario, data_dir: &Path) -> Result<()> {
         let requested = match self.scenario {
-            Some(_) => self.build_scenario(stored)?,
+            // The release that stored the scenario may have accepted more than this one.
+            Some(_) => self.build_scenario(stored, |_| Ok(()))?,
             None => self.override_keys(stored.clone()),
         };
         let list_keys = |scenario: &Scenario| {
@@ -91,7 +95,7 @@ impl NetworkOptions {
     /// The scenario of a copy of the network in `source`. It keeps the keys that genesis has fixed.
     pub(crate) fn derive_scenario(&self, stored: &Scenario, source: &Path) -> Result<Scenario> {
         let mut requested = match &self.scenario {
-            Some(_) => self.build_scenario(stored)?,
+            Some(_) => self.build_scenario(stored, validate_scenario)?,
             None => self.override_keys(stored.clone()),
         };
         if self.scenario.as_deref().is_some_and(|name| parse_name::<Preset>(name).is_ok()) {
@@ -123,7 +127,9 @@ impl NetworkOptions {
             );
         }
         let scenario = Scenario::deserialize(&keys)?;
-        validate_scenario(&scenario)?;
+        if scenario != *stored {
+            validate_scenario(&scenario)?;
+        }
         Ok(scenario)
     }
 
@@ -139,7 +145,11 @@ impl NetworkOptions {
     }
 
     /// `defaults` supplies the seed and the validator count if neither an option nor the file does.
-    fn build_scenario(&self, defaults: &Scenario) -> Result<Scenario> {
+    fn build_scenario(
+        &self,
+        defaults: &Scenario,
+        check_scenario: fn(&Scenario) -> Result<(), FieldError>,
+    ) -> Result<Scenario> {
         let complete_scenario = |scenario: Scenario| {
             let mut scenario = self.override_keys(scenario);
             scenario.seed = scenario.seed.or(defaults.seed);
@@ -152,7 +162,7 @@ impl NetworkOptions {
                 let beacon_mode = preset.get_beacon_mode();
                 let scenario =
                     complete_scenario(Scenario { preset: Some(preset), beacon_mode, ..Scenario::default() });
-                validate_scenario(&scenario)?;
+                check_scenario(&scenario)?;
                 Ok(scenario)
             }
             Err(error) if !Path::new(name).exists() => {
@@ -161,7 +171,7 @@ impl NetworkOptions {
             Err(_) => {
                 let file = ScenarioFile::read_from(Path::new(name))?;
                 let scenario = complete_scenario(file.parse_scenario()?);
-                validate_scenario(&scenario).map_err(|error| file.render_field_error(&error))?;
+                check_scenario(&scenario).map_err(|error| file.render_field_error(&error))?;
                 Ok(scenario)
             }
         }

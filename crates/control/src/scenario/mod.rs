@@ -96,16 +96,26 @@ pub struct TuningOverrides {
     // Scenarios and data directories of release 0.1.0 may have these keys, which have no effect.
     #[serde(skip_serializing)]
     #[schemars(skip)]
-    relay_timeouts: Option<bool>,
+    relay_timeouts: RetiredSwitch,
     #[serde(skip_serializing)]
     #[schemars(skip)]
-    fast_skip: Option<bool>,
+    fast_skip: RetiredSwitch,
     #[serde(skip_serializing)]
     #[schemars(skip)]
-    work_deadline: Option<bool>,
+    work_deadline: RetiredSwitch,
     #[serde(skip_serializing)]
     #[schemars(skip)]
-    defer_verification: Option<bool>,
+    defer_verification: RetiredSwitch,
+}
+
+/// Reads a boolean and keeps nothing, so that it cannot make two scenarios differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct RetiredSwitch;
+
+impl<'de> Deserialize<'de> for RetiredSwitch {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Option::<bool>::deserialize(deserializer).map(|_| Self)
+    }
 }
 
 impl TuningOverrides {
