@@ -17,6 +17,9 @@ pub type Incarnation = u64;
 pub struct MachineHistory {
     pub format_version: u32,
     pub was_ready: bool,
+    /// Whether a node of this machine has reported a commit.
+    #[serde(default)]
+    pub has_committed: bool,
     pub incarnation: Incarnation,
     /// Whether an earlier incarnation of this machine may have run; `None` until that is known.
     pub is_replacement: Option<bool>,
@@ -33,6 +36,14 @@ pub struct MachineHistory {
 impl MachineHistory {
     pub fn new() -> Self {
         Self { format_version: FORMAT_VERSION, incarnation: rand::random(), ..Self::default() }
+    }
+
+    /// A launch that ended before any commit may have started nodes that stored nothing. They start as new
+    /// ones; a validator that finds a voting state keeps it.
+    pub fn forget_interrupted_launch(&mut self) {
+        if !self.was_ready && !self.has_committed {
+            self.started_nodes.clear();
+        }
     }
 
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {

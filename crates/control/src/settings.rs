@@ -179,8 +179,6 @@ impl Settings {
     }
 
     /// The stored settings, unless there are none or their network was interrupted before it could commit.
-    ///
-    /// Such a network could never resume: its validators count as started, but have no voting state.
     pub fn read_resumable(data_dir: &DataDir) -> Result<Option<Self>> {
         if !data_dir.get_settings_path().exists() {
             return Ok(None);

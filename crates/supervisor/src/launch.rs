@@ -139,6 +139,7 @@ fn load_settings(request: &LaunchRequest) -> Result<(Settings, MachineHistory)> 
     if settings.placement.hosts.len() == 1 {
         history.is_replacement = Some(false);
     }
+    history.forget_interrupted_launch();
     Ok((settings, history))
 }
 

@@ -7,6 +7,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -25,7 +26,7 @@ use wildgate_types::{Digest, Peer};
 
 use crate::node::NodeStatus;
 use crate::sockets::Listeners;
-use crate::{NetworkClock, Supervisor};
+use crate::{NetworkClock, State, Supervisor};
 
 pub(crate) const SYNC_PATH: &str = "/v1/machine/sync";
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,6 +69,8 @@ pub(crate) struct MachineLinks {
     ranks: Vec<usize>,
     own_rank: usize,
     pub knows_adoptions: bool,
+    /// When this machine last sent a plan that machines with more than half of the validators answered.
+    pub majority_clock_ms: u64,
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
     remotes: BTreeMap<usize, RemoteMachine>,
@@ -87,6 +90,7 @@ impl MachineLinks {
             ranks,
             own_rank,
             knows_adoptions: ranked_machines.len() == 1,
+            majority_clock_ms: 0,
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
         }
@@ -208,30 +212,40 @@ impl Supervisor {
 
     /// Returns once the plan is in force on every machine that responds.
     pub(crate) async fn sync_machines(&self) {
-        self.exchange_plan(|_| {}).await;
+        self.exchange_plan(|| {}).await;
     }
 
     /// Returns `true` as soon as machines with more than half of the validators have stored the plan.
     pub(crate) async fn sync_majority(&self) -> bool {
-        let Settings { scenario, placement, machine, .. } = self.get_settings();
-        let validator_count = scenario.get_node_count(Role::Validator);
-        let count_validators = |machine| placement.count_validators(machine, validator_count);
-        let (counter, mut reached_count) = watch::channel(count_validators(*machine));
-        let is_majority = |count: &usize| 2 * count > validator_count.into();
-        let exchange =
-            self.exchange_plan(|machine| counter.send_modify(|count| *count += count_validators(machine)));
+        let (sender, mut has_majority) = watch::channel(false);
+        let exchange = self.exchange_plan(|| _ = sender.send_replace(true));
         tokio::select! {
+            biased;
             _ = tokio::time::timeout(MAJORITY_TIMEOUT, exchange) => {}
-            _ = reached_count.wait_for(is_majority) => {}
+            _ = has_majority.wait_for(|has_majority| *has_majority) => {}
         }
-        is_majority(&counter.borrow())
+        *sender.borrow()
     }
 
-    /// Calls `on_response` with the index of each machine that has answered.
-    async fn exchange_plan(&self, on_response: impl Fn(usize)) {
-        if self.get_settings().placement.hosts.len() == 1 {
-            return;
+    /// Calls `on_majority` once the machines that have answered, and this one, have more than half of the validators.
+    async fn exchange_plan(&self, on_majority: impl Fn()) {
+        let Settings { scenario, placement, machine, .. } = self.get_settings();
+        if placement.hosts.len() == 1 {
+            return on_majority();
         }
+        let (validator_count, start_time) = (scenario.get_node_count(Role::Validator), Instant::now());
+        let reached_count = AtomicUsize::new(0);
+        let count_machine = |state: &mut State, machine| {
+            let count = placement.count_validators(machine, validator_count);
+            if 2 * (reached_count.fetch_add(count, Ordering::Relaxed) + count) > validator_count.into() {
+                // A response may have set the clock since the plan was sent.
+                let elapsed_ms = start_time.elapsed().as_millis() as u64;
+                let send_ms = state.clock.get_time_ms().saturating_sub(elapsed_ms);
+                state.links.majority_clock_ms = state.links.majority_clock_ms.max(send_ms);
+                on_majority();
+            }
+        };
+        count_machine(&mut self.state.lock(), *machine);
         let update = {
             let state = self.state.lock();
             PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() }
@@ -247,7 +261,7 @@ impl Supervisor {
             {
                 state.clock = NetworkClock::new(clock_ms);
             }
-            on_response(machine);
+            count_machine(state, machine);
         };
         self.call_machines(SYNC_PATH, update, handle_response).await;
         self.environment.status_changed.notify_one();

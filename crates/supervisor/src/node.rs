@@ -34,7 +34,7 @@ pub(crate) struct Directive {
     pub disk: Disk,
     /// When this changes, a failed process is restarted.
     pub heal_count: u64,
-    /// Whether this node has certainly never run. It applies to one start only.
+    /// Whether this node has lost no vote, even if it has no stored state. It applies to one start only.
     pub is_first_start: bool,
     /// At the time of that start.
     pub was_network_ready: bool,
@@ -77,6 +77,10 @@ struct Process {
     channel: Channel,
     sent_faults: NodeFaults,
     is_acknowledged: bool,
+    /// Of the directive that `sent_faults` is from.
+    sent_heal_count: u64,
+    /// The last heal that the process has answered. An exit before the latest one is part of what it heals.
+    survived_heal_count: u64,
     is_paused: bool,
     reported_failure: Option<String>,
 }
@@ -167,7 +171,9 @@ impl NodeTask {
     async fn handle_event(&mut self, event: Result<NodeEvent>) -> Result<()> {
         let Some(process) = &mut self.process else { return event.map(drop) };
         match event {
-            Ok(NodeEvent::Acknowledgement) => process.is_acknowledged = true,
+            Ok(NodeEvent::Acknowledgement) => {
+                (process.is_acknowledged, process.survived_heal_count) = (true, process.sent_heal_count)
+            }
             Ok(NodeEvent::Report(report)) => self.record_report(report),
             Ok(NodeEvent::Confirmation(block)) => {
                 self.status.send_modify(|status| status.confirmed = Some(block))
@@ -196,8 +202,12 @@ impl NodeTask {
             return Ok(());
         };
         let stays_paused = process.is_paused && self.directive.is_paused;
-        if process.sent_faults != self.directive.faults && !stays_paused {
+        let is_new_heal = process.sent_heal_count != self.directive.heal_count;
+        if (process.sent_faults != self.directive.faults || is_new_heal) && !stays_paused {
             process.sent_faults = self.directive.faults.clone();
+            process.sent_heal_count = self.directive.heal_count;
+            // A process that another program has stopped must answer too.
+            process.is_paused |= is_new_heal;
             process.is_acknowledged = false;
             // If the process has exited, the next read reports that with its cause.
             let _ = process.channel.send_message(&process.sent_faults).await;
@@ -214,7 +224,7 @@ impl NodeTask {
         let NodeEnvironment { data_dir, address_book, lock, .. } = &*self.environment;
         let identity = self.config.identity;
         let has_data = data_dir.has_node_data(identity);
-        let is_first_start = self.directive.is_first_start && !self.has_started && !has_data;
+        let is_first_start = self.directive.is_first_start && !self.has_started;
         self.status.send_modify(|status| status.is_state_lost |= !has_data && !is_first_start);
         self.has_started = true;
         std::fs::create_dir_all(&self.config.data_dir)
@@ -252,6 +262,8 @@ impl NodeTask {
             channel,
             sent_faults: launch.faults,
             is_acknowledged: false,
+            sent_heal_count: self.directive.heal_count,
+            survived_heal_count: self.directive.heal_count,
             is_paused: false,
             reported_failure: None,
         })
@@ -271,8 +283,10 @@ impl NodeTask {
 
     async fn record_failure(&mut self, error: &anyhow::Error) {
         tracing::error!(node = %self.config.identity, "{error:#}");
+        let heal_count = self.directive.heal_count;
+        self.has_failed =
+            self.process.as_ref().is_none_or(|process| process.survived_heal_count == heal_count);
         self.kill_process().await;
-        self.has_failed = true;
         self.status.send_modify(|status| status.failure = Some(format!("{error:#}")));
     }
 

@@ -60,8 +60,9 @@ impl State {
     /// The history, with the last blocks of the gateway processes that have ended.
     fn collect_history(&self) -> MachineHistory {
         let mut history = MachineHistory { lasting: self.plan.lasting.clone(), ..self.history.clone() };
-        for block in self.nodes.values().filter_map(|node| node.handle.status.borrow().past_confirmed) {
-            history.record_confirmation(block);
+        for status in self.nodes.values().map(|node| node.handle.status.borrow()) {
+            history.has_committed |= status.report.committed_height.0 > 0;
+            status.past_confirmed.into_iter().for_each(|block| history.record_confirmation(block));
         }
         history
     }
@@ -184,7 +185,8 @@ impl Supervisor {
         let mut state = self.state.lock();
         let now = state.get_moment(leader);
         state.plan.remove_expired(now.clock_ms);
-        state.plan.version = (state.plan.version.0 + 1, self.get_settings().machine);
+        let majority_clock_ms = state.links.majority_clock_ms;
+        state.plan.version.record_change(self.get_settings().machine, majority_clock_ms);
         self.environment.status_changed.notify_one();
         change(&mut state.plan, now)
     }

@@ -233,6 +233,41 @@ fn unexpected_exit_is_reported_and_heal_restarts_the_process() {
     network.wait_until_settled();
 }
 
+#[test]
+fn heal_restarts_processes_that_are_still_exiting_and_continues_stopped_ones() {
+    let network = TestNetwork::start(&["--validators", "16"]);
+    for _ in 0..5 {
+        let (descriptor, client) = (network.read_descriptor(), create_http_client());
+        let pids: Vec<_> = descriptor.validators.iter().map(|node| node.pid.unwrap()).collect();
+        pids[8..].iter().for_each(|pid| send_signal(*pid, Signal::STOP));
+        let heal = client.delete(descriptor.control_url + "/v1/faults").bearer_auth(descriptor.control_token);
+        pids[..8].iter().for_each(|pid| send_signal(*pid, Signal::KILL));
+        let response = heal.send().unwrap();
+        assert_eq!(response.status(), 200, "{}", response.text().unwrap());
+        network.wait_until_settled();
+    }
+}
+
+#[test]
+fn first_launch_that_ended_before_most_validators_stored_their_state_starts_again() {
+    // Without a quorum nothing commits, so the launch lasts as long as the partition.
+    let (network, file) = (TestNetwork::new(), tempfile::NamedTempFile::new().unwrap());
+    let scenario = "validators = 7\nfaults = [{type = 'partition', validators = [0, 1, 2], duration = '3s'}]";
+    std::fs::write(&file, scenario).unwrap();
+    let up = ["up", "--scenario", file.path().to_str().unwrap()];
+    let mut launch = network.create_command(&up).stdin(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    let get_log_path = |index| network.get_data_dir().join(format!("validators/{index}/chain.log"));
+    wait_until("every validator has a log", || (0..7).all(|index| get_log_path(index).exists()));
+    send_signal(launch.id(), Signal::INT);
+    launch.wait().unwrap();
+    // The stages of a first start: no directory, and no complete log.
+    std::fs::remove_dir_all(get_log_path(0).parent().unwrap()).unwrap();
+    (1..4).for_each(|index| std::fs::write(get_log_path(index), "").unwrap());
+    network.run_successfully(&[&up[..], &["--detach"]].concat());
+    assert_eq!(network.submit_bet("first")["first_position"], 0);
+    assert!(network.get_state().lost_validators.is_empty());
+}
+
 /// The CPU time and the disk growth of `network` in the next `duration`.
 fn measure_usage(network: &TestNetwork, duration: Duration) -> (Duration, u64) {
     const TICK: Duration = Duration::from_millis(10);

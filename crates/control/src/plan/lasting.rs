@@ -17,11 +17,14 @@ pub struct Adoption {
     pub machine: usize,
 }
 
-/// Two counts instead of a flag, so that each only grows.
+/// Counts instead of flags, so that each only grows.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct StateLosses {
     loss_count: u64,
     recovered_count: u64,
+    /// `loss_count` at the last rollback.
+    #[serde(default)]
+    rollback_number: u64,
 }
 
 /// The part of a plan that outlasts a launch. It only grows, so any two versions can be merged.
@@ -62,6 +65,14 @@ impl LastingState {
             .collect()
     }
 
+    /// The validators that have been rolled back, and have not caught up yet.
+    pub(super) fn list_rolled_back(&self) -> BTreeSet<u16> {
+        let is_rolled_back = |index: &u16| {
+            self.state_losses.get(index).is_some_and(|losses| losses.rollback_number > losses.recovered_count)
+        };
+        self.list_lost().into_iter().filter(is_rolled_back).collect()
+    }
+
     /// Only the validator's own machine can tell.
     pub fn set_state_lost(&mut self, index: u16, is_lost: bool) {
         if is_lost {
@@ -91,6 +102,27 @@ impl LastingState {
         Ok(())
     }
 
+    /// A validator cannot always detect its rollback, and may then vote twice. A wiped one abstains.
+    pub(super) fn check_byzantine_limit(
+        &self,
+        scenario: &Scenario,
+        targets: &[u16],
+        rolled_back: BTreeSet<u16>,
+    ) -> Result<(), FieldError> {
+        let hostile = self.list_hostile();
+        let total = BTreeSet::from_iter(hostile.iter().chain(&rolled_back).chain(targets)).len();
+        check_field!(
+            total <= scenario.get_fault_limit().into(),
+            "validators",
+            "would make {total} validators hostile or rolled back at once, which could fork the chain; {}. \
+             Hostile so far: {:?}. Rolled back and not yet recovered: {:?}",
+            describe_limit(scenario),
+            Vec::from_iter(&hostile),
+            Vec::from_iter(&rolled_back)
+        );
+        Ok(())
+    }
+
     pub(super) fn check_loss_limit(&self, scenario: &Scenario, targets: &[u16]) -> Result<(), FieldError> {
         let lost = self.list_lost();
         let total = lost.len() + targets.iter().filter(|index| !lost.contains(index)).count();
@@ -110,7 +142,11 @@ impl LastingState {
             if fault.get_type() == FaultType::Hostile {
                 self.past_behaviors.entry(index).or_default().extend(fault.list_behaviors());
             } else if fault.destroys_validator_state() {
-                self.state_losses.entry(index).or_default().loss_count += 1;
+                let losses = self.state_losses.entry(index).or_default();
+                losses.loss_count += 1;
+                if fault.is_rollback() {
+                    losses.rollback_number = losses.loss_count;
+                }
             }
         }
     }
@@ -138,6 +174,7 @@ impl LastingState {
             let losses = self.state_losses.entry(*index).or_default();
             losses.loss_count = losses.loss_count.max(other.loss_count);
             losses.recovered_count = losses.recovered_count.max(other.recovered_count);
+            losses.rollback_number = losses.rollback_number.max(other.rollback_number);
         }
         for (index, adoption) in &other.gateway_adoptions {
             let entry = self.gateway_adoptions.entry(*index).or_insert(*adoption);

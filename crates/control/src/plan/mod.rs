@@ -53,10 +53,27 @@ struct ScheduledFault {
     unfired_reason: Option<String>,
 }
 
+/// Compared field by field. The higher version replaces the lower.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct PlanVersion {
+    /// The last time before a change at which its machine had reached a majority. It stands still in a minority,
+    /// so no number of changes there outranks one change of the majority.
+    majority_clock_ms: u64,
+    change_count: u64,
+    /// The machine that made the last change.
+    machine: usize,
+}
+
+impl PlanVersion {
+    pub fn record_change(&mut self, machine: usize, majority_clock_ms: u64) {
+        let majority_clock_ms = majority_clock_ms.max(self.majority_clock_ms);
+        *self = Self { majority_clock_ms, change_count: self.change_count + 1, machine };
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FaultPlan {
-    /// The count of changes, and the machine that made the last. The higher version replaces the lower.
-    pub version: (u64, usize),
+    pub version: PlanVersion,
     pub ready_clock_ms: Option<u64>,
     pub active: Vec<ActiveFault>,
     pub heal_count: u64,
@@ -94,7 +111,7 @@ fn to_milliseconds(span: TimeSpan) -> u64 {
 
 impl FaultPlan {
     /// Starts the faults that have no `at`. Every machine computes the same plan.
-    pub fn new(scenario: &Scenario, lasting: LastingState) -> Self {
+    pub fn new(scenario: &Scenario, mut lasting: LastingState) -> Self {
         let create_entry = |fault: Fault| ScheduledFault {
             next_start_ms: fault.at.or(fault.every).map(to_milliseconds),
             retry_ms: 0,
@@ -102,6 +119,15 @@ impl FaultPlan {
             fault,
         };
         let schedule: Vec<_> = scenario.list_faults().into_iter().map(create_entry).collect();
+        // Another release may have divided the same hostile count among other entries.
+        let has_other_count = |(&index, targets): (&usize, &Vec<u16>)| {
+            schedule.get(index).is_none_or(|entry| {
+                matches!(entry.fault.selector, Selector::Count(count) if usize::from(count) != targets.len())
+            })
+        };
+        if lasting.hostile_targets.iter().any(has_other_count) {
+            lasting.forget_schedule();
+        }
         let mut launch_indexes: Vec<_> =
             (0..schedule.len()).filter(|index| schedule[*index].fault.at.is_none()).collect();
         // A count chooses among honest validators, so listed hostile ones come first, then chosen ones.
@@ -337,6 +363,12 @@ impl FaultPlan {
             self.lasting.check_loss_limit(scenario, targets).map_err(Refusal::Temporary)?;
         } else {
             self.lasting.check_hostile_limit(scenario, targets).map_err(Refusal::Final)?;
+        }
+        if fault.get_type() == FaultType::Hostile || fault.is_rollback() {
+            let check_limit =
+                |rolled_back| self.lasting.check_byzantine_limit(scenario, targets, rolled_back);
+            check_limit(BTreeSet::new()).map_err(Refusal::Final)?;
+            check_limit(self.lasting.list_rolled_back()).map_err(Refusal::Temporary)?;
         }
         if now.is_in_minority {
             let problem = "cannot be checked against the fault limit: the machines that answer hold at most \

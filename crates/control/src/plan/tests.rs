@@ -151,7 +151,8 @@ fn heal_cancels_scheduled_faults_and_reports_them_unfired() {
 fn merge_takes_the_newer_plan_and_keeps_both_hostile_sets() {
     let scenario = parse_scenario(json!({"validators": 7}));
     let [older, newer] = [1, 2].map(|index| {
-        let mut plan = FaultPlan { version: (index, 0), ..create_ready_plan(&scenario) };
+        let mut plan = create_ready_plan(&scenario);
+        (0..index).for_each(|_| plan.version.record_change(0, 0));
         request_fault(
             &mut plan,
             &scenario,
@@ -164,6 +165,68 @@ fn merge_takes_the_newer_plan_and_keeps_both_hostile_sets() {
     assert!(left.merge_from(newer.clone()) && !right.merge_from(older));
     assert_eq!(left, right);
     assert_eq!((left.active, left.lasting.past_behaviors.len()), (newer.active, 2));
+}
+
+#[test]
+fn one_change_of_the_majority_outranks_the_retries_of_a_minority() {
+    let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s"});
+    let scenario = parse_scenario(json!({"validators": 7, "faults": [wipe]}));
+    let mut minority = create_ready_plan(&scenario);
+    minority.version.record_change(2, 500);
+    let mut majority = minority.clone();
+    for clock_ms in (1_000..60_000).step_by(POSTPONEMENT_MS as usize) {
+        minority.fire_due(&scenario, Moment { clock_ms, is_in_minority: true, ..Moment::default() });
+        minority.version.record_change(2, 900);
+    }
+    request_fault(&mut majority, &scenario, json!({"type": "pause", "validators": [0]})).unwrap();
+    majority.version.record_change(0, 6_000);
+    assert!(!majority.merge_from(minority.clone()) && minority.merge_from(majority));
+    assert_eq!(minority.list_records().next().unwrap().fault.get_type(), FaultType::Pause);
+}
+
+#[test]
+fn rollbacks_and_hostile_validators_share_the_fault_limit() {
+    let scenario = parse_scenario(json!({"validators": 7}));
+    let mut plan = create_ready_plan(&scenario);
+    let create_hostility =
+        |index| json!({"type": "hostile", "validators": [index], "behaviors": ["equivocate"]});
+    let create_crash = |index, disk| json!({"type": "crash", "validators": [index], "disk": disk});
+    let expect_refusal = |plan: &mut FaultPlan, fault| {
+        let error = request_fault(plan, &scenario, fault).unwrap_err();
+        assert!(error.to_string().contains("3 validators hostile or rolled back"), "{error}");
+    };
+    request_fault(&mut plan, &scenario, create_hostility(0)).unwrap();
+    request_fault(&mut plan, &scenario, create_crash(1, "rollback")).unwrap();
+    plan.heal_all();
+    let mut plan = FaultPlan::new(&scenario, plan.lasting);
+    expect_refusal(&mut plan, create_crash(2, "rollback"));
+    expect_refusal(&mut plan, create_hostility(2));
+    recover_validators(&mut plan);
+    request_fault(&mut plan, &scenario, create_crash(1, "wipe")).unwrap();
+    request_fault(&mut plan, &scenario, create_hostility(2)).unwrap();
+    expect_refusal(&mut plan, create_crash(3, "rollback"));
+    request_fault(&mut plan, &scenario, create_crash(0, "rollback")).unwrap();
+}
+
+#[test]
+fn scenario_with_a_rollback_that_could_never_start_is_refused() {
+    let rollback = json!({"type": "crash", "disk": "rollback", "validators": {"count": 1}, "at": "1s"});
+    let check_scenario = |count| {
+        validate_scenario(&parse_scenario(json!({"validators": 7, "hostile": count, "faults": [rollback]})))
+    };
+    check_scenario(1).unwrap();
+    assert_eq!(check_scenario(2).unwrap_err().field, "faults.0.validators");
+}
+
+#[test]
+fn another_division_of_the_hostile_count_reuses_the_stored_validators() {
+    let create_fault =
+        |count| json!({"type": "hostile", "validators": {"count": count}, "behaviors": ["censor"]});
+    let stored =
+        create_ready_plan(&parse_scenario(json!({"faults": [create_fault(30), create_fault(3)]}))).lasting;
+    let plan = FaultPlan::new(&parse_scenario(json!({"hostile": 33})), stored.clone());
+    assert_eq!((plan.list_unfired(), plan.lasting.list_hostile()), (Vec::new(), stored.list_hostile()));
+    assert_eq!(plan.list_records().flat_map(|record| &record.targets).collect::<BTreeSet<_>>().len(), 33);
 }
 
 #[test]

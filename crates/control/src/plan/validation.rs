@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_types::Behavior;
 
-use super::{FaultPlan, LastingState};
+use super::{FaultPlan, LastingState, Moment};
 use crate::fault::{Fault, FaultType};
 use crate::input::{FieldError, check_field};
 use crate::role::Role;
@@ -12,12 +12,25 @@ use crate::scenario::Scenario;
 
 pub(crate) fn validate_scenario(scenario: &Scenario) -> Result<(), FieldError> {
     scenario.validate_fields()?;
-    validate_launch_faults(scenario)
+    let plan = FaultPlan::new(scenario, LastingState::default());
+    validate_rollbacks(scenario, &plan)?;
+    validate_launch_faults(scenario, &plan)
+}
+
+/// Refuses a rollback that the validators that are hostile from launch would keep from ever starting.
+fn validate_rollbacks(scenario: &Scenario, plan: &FaultPlan) -> Result<(), FieldError> {
+    for (index, fault) in scenario.faults.iter().enumerate().filter(|(_, fault)| fault.is_rollback()) {
+        // This leaves out "leader", which may be a hostile validator.
+        if let Ok(targets) = plan.select_targets(scenario, fault, "", Moment::default()) {
+            let result = plan.lasting.check_byzantine_limit(scenario, &targets, BTreeSet::new());
+            result.map_err(|error| error.locate_in_faults(index))?;
+        }
+    }
+    Ok(())
 }
 
 /// Refuses faults that last from launch on and would keep the network from ever becoming ready.
-fn validate_launch_faults(scenario: &Scenario) -> Result<(), FieldError> {
-    let plan = FaultPlan::new(scenario, LastingState::default());
+fn validate_launch_faults(scenario: &Scenario, plan: &FaultPlan) -> Result<(), FieldError> {
     let list_lasting = |is_selected: fn(&Fault) -> bool| {
         plan.list_records()
             .filter(move |record| record.fault.duration.is_none() && is_selected(&record.fault))

@@ -12,6 +12,10 @@ impl Fault {
         matches!(self.effect, Effect::Crash { disk: Disk::Wipe | Disk::Rollback })
     }
 
+    pub(crate) fn is_rollback(&self) -> bool {
+        matches!(self.effect, Effect::Crash { disk: Disk::Rollback })
+    }
+
     pub(crate) fn validate_for(&self, scenario: &Scenario) -> Result<(), FieldError> {
         let role = self.get_target_role();
         let (field, node_count) = (format!("{role}s"), scenario.get_node_count(role));
