@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use wildgate_consensus::Follower;
 use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
@@ -100,14 +101,26 @@ impl Client {
 
     /// Queues `request`; dropping the result does not withdraw it. Receipts are issued in queue order.
     pub fn enqueue_request(&self, request: Request) -> Result<SharedReceipt, WriteError> {
-        self.enqueue_write(request, false)
+        self.push_request(request, false, None)
     }
 
     /// Like `enqueue_request`. With `allow_late`, a draw whose round is already public is saved, as late. That
     /// is for the retry of a write that an earlier process may have sent.
+    ///
+    /// The waiters are woken on the calling runtime, together with the others of their commit.
     pub fn enqueue_write(&self, request: Request, allow_late: bool) -> Result<SharedReceipt, WriteError> {
+        self.push_request(request, allow_late, Handle::try_current().ok())
+    }
+
+    fn push_request(
+        &self,
+        request: Request,
+        allow_late: bool,
+        runtime: Option<Handle>,
+    ) -> Result<SharedReceipt, WriteError> {
         let unix_ms = get_unix_time_ms();
-        let (reply, receipt) = SharedReceipt::create_channel();
+        let (mut reply, receipt) = SharedReceipt::create_channel();
+        reply.runtime = runtime;
         let is_wakeup_due = self.queue.writes.lock().push_write(request, allow_late, reply, unix_ms)?;
         if is_wakeup_due {
             self.queue.wakeup.notify_one();

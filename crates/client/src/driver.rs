@@ -16,6 +16,7 @@ use wildgate_producer::{Producer, ProducerOutput, QueueAccess, SealedWrites, Wri
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Peer, Round};
 
+use crate::pending_receipt::send_receipts;
 use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
 use crate::{ChainEvent, ClientStatus, ProducerPhase, ReceiptSender, WriteError};
 
@@ -147,9 +148,7 @@ impl ClientDriver {
             .into_iter()
             .for_each(|index| self.transport.discard_large_messages(Peer::Validator(index)));
         events.into_iter().for_each(&mut self.observer);
-        for (reply, receipt) in receipts {
-            reply.send_receipt(receipt);
-        }
+        send_receipts(receipts);
         for Envelope { recipients, message } in messages {
             self.transport.multicast(recipients, &message);
         }

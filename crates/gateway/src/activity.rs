@@ -8,6 +8,7 @@ use axum::http::StatusCode;
 use axum::response::Response;
 use axum::routing::get;
 use axum::{Json, Router};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 use wildgate_api::activity::{
@@ -77,13 +78,16 @@ impl ActivityLog {
         self.entries.lock().push_event(ActivityEvent::RequestSelected(Box::new(event)));
     }
 
-    /// Runs `answer`, the handler of one write. The server drops the future if the client disconnects.
-    pub async fn record_write(self: Arc<Self>, answer: impl Future<Output = Response>) -> Response {
-        let mut write = PendingWrite { log: &self, send_ms: self.get_time_ms(), status: None };
-        *self.entries.lock().pending_counts.entry(write.get_slot_ms()).or_default() += 1;
-        let response = answer.await;
-        write.status = Some(response.status());
-        response
+    /// Wraps `answer`, the handler of one write. The server drops the future if the client disconnects.
+    ///
+    /// An `async fn` would hold `answer` twice, in each connection's task.
+    pub fn record_write(
+        self: Arc<Self>,
+        answer: impl Future<Output = Response>,
+    ) -> impl Future<Output = Response> {
+        let write = PendingWrite { send_ms: self.get_time_ms(), log: self, status: None };
+        *write.log.entries.lock().pending_counts.entry(write.get_slot_ms()).or_default() += 1;
+        answer.inspect(|response| write.finish_write(response.status()))
     }
 
     fn read_page(&self, cursor: ActivityCursor) -> ActivityPage {
@@ -106,13 +110,17 @@ impl ActivityLog {
     }
 }
 
-struct PendingWrite<'a> {
-    log: &'a ActivityLog,
+struct PendingWrite {
+    log: Arc<ActivityLog>,
     send_ms: u64,
     status: Option<StatusCode>,
 }
 
-impl PendingWrite<'_> {
+impl PendingWrite {
+    fn finish_write(mut self, status: StatusCode) {
+        self.status = Some(status);
+    }
+
     fn get_slot_ms(&self) -> u64 {
         self.send_ms - self.send_ms % SLOT_MS
     }
@@ -123,7 +131,7 @@ fn round_latency(latency_ms: u64) -> u64 {
     latency_ms >> dropped_bit_count << dropped_bit_count
 }
 
-impl Drop for PendingWrite<'_> {
+impl Drop for PendingWrite {
     fn drop(&mut self) {
         let (slot_ms, latency_ms) = (self.get_slot_ms(), self.log.get_time_ms() - self.send_ms);
         let mut entries = self.log.entries.lock();

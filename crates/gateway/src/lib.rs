@@ -1,11 +1,13 @@
 //! The gateway process: an app's own verifying client, reachable over HTTP.
 //!
-//! The client runs on the caller's runtime, where nothing else can delay a commit proof. HTTP and the
-//! background tasks have a second runtime, and reads of the log a third. The path of a receipt touches no disk.
+//! The client runs on the caller's runtime, where nothing else can delay a commit proof. The acceptor and the
+//! background tasks share a second runtime, each HTTP thread has its own, and reads of the log have a further one.
+//! The path of a receipt waits for no disk write.
 
 mod activity;
 mod admission;
 mod app_observer;
+mod http_threads;
 mod identity;
 mod indexer;
 mod key_buckets;
@@ -32,9 +34,7 @@ use std::sync::Arc;
 
 use anyhow::Context as _;
 use axum::Router;
-use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::http::Method;
+use axum::extract::State;
 use axum::middleware::from_fn_with_state;
 use axum::response::IntoResponse;
 use axum::routing::post;
@@ -45,12 +45,15 @@ use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, Follower};
 use wildgate_node::{HttpAccess, INTERNAL_USER_AGENT, NodeConfig, NodeContext, NodeReport};
 use wildgate_payload::seal_batch;
-use wildgate_server::{ChainIndex, ReadLimits, build_read_router, observe_app_reads, serve_with_fast_path};
+use wildgate_server::{
+    ChainIndex, ReadLimits, WriteRoute, build_read_router, observe_app_reads, serve_with_writes,
+};
 use wildgate_types::{Committee, Peer};
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
 use crate::app_observer::AppObserver;
+use crate::http_threads::start_http_threads;
 use crate::indexer::Indexer;
 use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
@@ -63,22 +66,15 @@ use crate::trusted::{TrustedValidator, intercept_read};
 
 const RECORDS_PATH: &str = "/v1/records";
 const INDEX_FILE_NAME: &str = "idempotency.index";
-const MAX_HTTP_THREAD_COUNT: usize = 6;
 /// The threads that verify fetched payloads or index the log.
 const MAX_DECODING_THREAD_COUNT: usize = 8;
-
-/// A thread gets little CPU while all validators handle a block, so 20,000 requests/s need three. On two cores,
-/// a second one would only add wake-ups. See `journal/gateway-throughput.md`.
-fn count_http_threads(core_count: usize) -> usize {
-    (core_count / 2).max((core_count - 1).min(3)).clamp(1, MAX_HTTP_THREAD_COUNT)
-}
 
 /// Returns only on a fatal error.
 pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
-    let thread_count = count_http_threads(core_count);
+    let http_runtimes = start_http_threads(core_count)?;
     let read_limits = start_read_runtime(core_count)?;
     let request_faults = RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new())?;
     let app_observer = AppObserver::new(recorder, config.is_first_start);
@@ -100,12 +96,18 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let (result_sender, result) = oneshot::channel();
     std::thread::Builder::new().name("gateway-main".to_owned()).spawn(move || {
         let run_runtime = || {
-            let runtime = tokio::runtime::Builder::new_multi_thread()
-                .worker_threads(thread_count)
-                .thread_name("gateway-http")
+            let runtime = tokio::runtime::Builder::new_current_thread()
+                .thread_name("gateway-disk")
                 .enable_all()
                 .build()?;
-            let result = runtime.block_on(run_tasks(gateway, router, http_listener, access, index_path));
+            let result = runtime.block_on(run_tasks(
+                gateway,
+                router,
+                http_listener,
+                http_runtimes,
+                access,
+                index_path,
+            ));
             // Dropping a runtime would wait for its blocking tasks.
             runtime.shutdown_background();
             result
@@ -207,28 +209,28 @@ async fn run_tasks(
     gateway: Arc<Gateway>,
     router: Router,
     listener: TcpListener,
+    http_runtimes: Vec<Handle>,
     access: HttpAccess,
     index_path: PathBuf,
 ) -> anyhow::Result<()> {
     let mut tasks = JoinSet::new();
 
     let write_gateway = gateway.clone();
-    let route_write = move |request: Request<_>| {
-        if request.method() != Method::POST || request.uri().path() != RECORDS_PATH {
-            return Err(Box::new(request));
-        }
-        let answer = write_route::post_records(State(write_gateway.clone()), request.map(Body::new));
-        Ok(write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response)))
+    let answer_write = move |request| {
+        let answer = write_route::post_records(State(write_gateway.clone()), request);
+        write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response))
     };
+    let write_route = WriteRoute { path: RECORDS_PATH, handler: answer_write };
     tasks.spawn(async move {
-        serve_with_fast_path(listener, router, &access, route_write).await.context("cannot serve HTTP")
+        serve_with_writes(listener, router, &access, write_route, &http_runtimes)
+            .await
+            .context("cannot serve HTTP")
     });
     let indexer = Indexer::new(gateway.clone(), index_path);
     tasks.spawn(shard_server::serve_shards(gateway.clone()));
     tasks.spawn(maintenance::write_log(gateway.clone()));
     tasks.spawn(maintenance::stop_reads_when_superseded(gateway.clone()));
     tasks.spawn(maintenance::publish_reports(gateway));
-    // As a spawned task, each step of the indexer would queue behind all the writers that wait for it.
     tokio::select! {
         result = indexer.maintain_index() => result,
         result = tasks.join_next() => result.context("the gateway has no task")??,
@@ -247,7 +249,7 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits) -> Router {
         gateway.app_observer.recorder.clone(),
     );
     read_router = read_router.merge(gateway.activity.clone().build_router());
-    // Writes take the fast path; the route puts POST in the `Allow` header of a 405.
+    // Writes bypass the router; the route puts POST in the `Allow` header of a 405.
     read_router.route(RECORDS_PATH, post(write_route::post_records).with_state(gateway))
 }
 

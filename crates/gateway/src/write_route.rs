@@ -41,15 +41,14 @@ pub(crate) async fn post_records(
     {
         return Ok(Json(receipt).into_response());
     }
-    let admit_body = || {
-        let write = gateway.writes.parse_write(key, allow_late, &body)?;
-        gateway.request_faults.admit_write(&gateway.writes, write, &body)
-    };
-    let (admission, faults) = if body.len() <= MAX_INLINE_PARSE_BYTES {
-        admit_body()?
+    let write = if body.len() <= MAX_INLINE_PARSE_BYTES {
+        gateway.writes.parse_write(key, allow_late, &body)?
     } else {
-        tokio::task::block_in_place(admit_body)?
+        let (writes, key, body) = (gateway.writes.clone(), key.map(str::to_owned), body.clone());
+        let parse_write = move || writes.parse_write(key.as_deref(), allow_late, &body);
+        tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")?
     };
+    let (admission, faults) = gateway.request_faults.admit_write(&gateway.writes, write, &body)?;
     let fault_id = faults.as_ref().and_then(|faults| faults.fault_id);
     let mut watch = gateway.app_observer.watch_admission(key, &admission, fault_id);
     // These share the connection's read buffer, and the wait can be long.

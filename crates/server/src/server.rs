@@ -10,16 +10,17 @@ use axum::Router;
 use axum::body::Body;
 use axum::http::{Method, Request, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use futures::future::{BoxFuture, Either};
 use futures::{FutureExt, TryStreamExt};
-use hyper::body::Incoming;
-use hyper::service::service_fn;
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tower::{Layer, ServiceExt};
 use tower_http::cors::{AllowHeaders, AllowOrigin, CorsLayer};
 use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
 use wildgate_node::HttpAccess;
 
-use crate::listener::{ConnectionAdmission, accept_connections, check_reset, serve_connection};
+use crate::connection::{ConnectionAdmission, serve_connection};
+use crate::listener::accept_connections;
 use crate::{event_source, guard};
 
 const MAX_REJECTION_BYTES: usize = 16 << 10;
@@ -34,33 +35,50 @@ pub async fn serve_http(
     router: Router,
     access: &HttpAccess,
 ) -> io::Result<()> {
-    serve_with_fast_path(listener, router, access, |request| Err::<Ready<_>, _>(Box::new(request))).await
+    let route = None::<WriteRoute<fn(_) -> Ready<Response>>>;
+    serve_routes(listener, router, access, route, &[Handle::current()]).await
 }
 
-/// Like [`serve_http`], but `fast_path` may answer a request that passed the guard, or return it for
-/// `router`. That saves the router's allocations, and `fast_path` must make its own errors problems.
-pub async fn serve_with_fast_path<Answer: Future<Output = Response> + Send + 'static>(
+/// Answers `POST` on `path` without the router, which saves its allocations.
+pub struct WriteRoute<Handler> {
+    pub path: &'static str,
+    /// It must make its own errors problems, and must not stream its response.
+    pub handler: Handler,
+}
+
+/// Like [`serve_http`], with `write_route` before `router`, and with the connections distributed over `runtimes`.
+pub async fn serve_with_writes<Answer: Future<Output = Response> + Send + 'static>(
     listener: std::net::TcpListener,
     router: Router,
     access: &HttpAccess,
-    fast_path: impl Fn(Request<Incoming>) -> Result<Answer, Box<Request<Incoming>>> + Send + Sync + 'static,
+    write_route: WriteRoute<impl Fn(Request<Body>) -> Answer + Send + Sync + 'static>,
+    runtimes: &[Handle],
 ) -> io::Result<()> {
+    serve_routes(listener, router, access, Some(write_route), runtimes).await
+}
+
+async fn serve_routes<Answer: Future<Output = Response> + Send + 'static>(
+    listener: std::net::TcpListener,
+    router: Router,
+    access: &HttpAccess,
+    write_route: Option<WriteRoute<impl Fn(Request<Body>) -> Answer + Send + Sync + 'static>>,
+    runtimes: &[Handle],
+) -> io::Result<()> {
+    let plain_path = write_route.as_ref().map(|route| route.path);
     let server = Arc::new(Server {
         router: router.with_state(()),
         access: access.clone(),
         cors: build_cors_layer(),
-        fast_path,
+        write_route,
     });
     let serve_stream = |stream, admission| {
         let server = server.clone();
         async move {
-            let service = service_fn(|request| {
-                server.guard_request(request, admission).map(|result| check_reset(result.into_response()))
-            });
-            serve_connection(stream, admission, service).await;
+            let answer = |request| server.dispatch_request(request, admission);
+            serve_connection(stream, admission, plain_path, answer).await;
         }
     };
-    accept_connections(listener, access.max_connection_count, serve_stream).await
+    accept_connections(listener, access.max_connection_count, runtimes, serve_stream).await
 }
 
 /// For requests whose `Origin` has passed the guard.
@@ -75,66 +93,79 @@ fn build_cors_layer() -> CorsLayer {
         .max_age(PREFLIGHT_MAX_AGE)
 }
 
-struct Server<FastPath> {
-    fast_path: FastPath,
+struct Server<Handler> {
+    write_route: Option<WriteRoute<Handler>>,
     router: Router,
     access: HttpAccess,
     cors: CorsLayer,
 }
 
-impl<FastPath, Answer> Server<FastPath>
+impl<Handler, Answer> Server<Handler>
 where
-    FastPath: Fn(Request<Incoming>) -> Result<Answer, Box<Request<Incoming>>> + Sync,
-    Answer: Future<Output = Response> + Send,
+    Handler: Fn(Request<Body>) -> Answer + Sync,
+    Answer: Future<Output = Response> + Send + 'static,
 {
-    async fn guard_request(
+    /// Only a write's future is inline, because every connection reserves space for the result.
+    fn dispatch_request(
         &self,
-        request: Request<Incoming>,
+        request: Request<Body>,
         admission: ConnectionAdmission,
-    ) -> Result<Response, Problem> {
-        guard::check_host(&self.access, request.headers())?;
-        guard::check_origin(&self.access, request.headers())?;
-        if !request.headers().contains_key(header::ORIGIN) {
-            return Ok(self.answer_request(request, admission).await);
+    ) -> Either<Answer, BoxFuture<'_, Response>> {
+        let headers = request.headers();
+        let guarded = guard::check_host(&self.access, headers)
+            .and_then(|()| guard::check_origin(&self.access, headers));
+        if let Err(problem) = guarded {
+            return Either::Right(ready(problem.into_response()).boxed());
         }
-        let service =
-            tower::service_fn(|request| self.answer_request(request, admission).map(Ok::<_, Infallible>));
-        // Boxed, because every connection reserves space for this function's future.
-        let Ok(response) = self.cors.layer(service).oneshot(request).boxed().await;
-        Ok(response)
+        if !headers.contains_key(header::ORIGIN) {
+            return self.answer_request(request, admission);
+        }
+        let service = tower::service_fn(move |request| {
+            self.answer_request(request, admission).map(Ok::<_, Infallible>)
+        });
+        let response = self.cors.layer(service).oneshot(request);
+        Either::Right(response.map(|Ok(response)| response).boxed())
     }
 
-    async fn answer_request(&self, request: Request<Incoming>, admission: ConnectionAdmission) -> Response {
+    fn answer_request(
+        &self,
+        request: Request<Body>,
+        admission: ConnectionAdmission,
+    ) -> Either<Answer, BoxFuture<'_, Response>> {
         let is_event_source = event_source::is_event_source(request.headers());
-        let response = if admission == ConnectionAdmission::Refused {
-            let limit = self.access.max_connection_count;
-            Problem::create_unavailable(format!(
-                "this node already has its limit of {limit} HTTP connections"
-            ))
-            .into_response()
-        } else if let Err(problem) = guard::check_instance(&self.access, request.headers()) {
-            problem.into_response()
-        } else if let Err(problem) = guard::check_token(&self.access, request.method(), request.headers()) {
-            problem.into_response()
+        let is_write =
+            |route: &&WriteRoute<_>| request.method() == Method::POST && request.uri().path() == route.path;
+        let response = if let Err(problem) = self.check_access(&request, admission) {
+            ready(problem.into_response()).boxed()
         } else if let Err(problem) = guard::check_content_encoding(request.headers()) {
             // A client that is still sending would miss the answer.
-            let _ = timeout(
-                DISCARD_TIMEOUT,
-                Body::new(request.into_body()).into_data_stream().try_for_each(|_| ready(Ok(()))),
-            )
-            .await;
-            problem.into_response()
+            let discard_body = request.into_body().into_data_stream().try_for_each(|_| ready(Ok(())));
+            timeout(DISCARD_TIMEOUT, discard_body).map(|_| problem.into_response()).boxed()
+        } else if let Some(route) = self.write_route.as_ref().filter(is_write) {
+            return Either::Left((route.handler)(request));
         } else {
-            match (self.fast_path)(request) {
-                Ok(answer) => return answer.await,
-                Err(request) => Box::pin(route_request(&self.router, *request)).await,
-            }
+            route_request(&self.router, request).boxed()
         };
-        if is_event_source { event_source::convert_unavailable(response) } else { response }
+        Either::Right(if is_event_source {
+            response.map(event_source::convert_unavailable).boxed()
+        } else {
+            response
+        })
+    }
+
+    fn check_access(&self, request: &Request<Body>, admission: ConnectionAdmission) -> Result<(), Problem> {
+        if admission == ConnectionAdmission::Refused {
+            let limit = self.access.max_connection_count;
+            return Err(Problem::create_unavailable(format!(
+                "this node already has its limit of {limit} HTTP connections"
+            )));
+        }
+        guard::check_instance(&self.access, request.headers())?;
+        guard::check_token(&self.access, request.method(), request.headers())
     }
 }
 
-async fn route_request(router: &Router, request: Request<Incoming>) -> Response {
+async fn route_request(router: &Router, request: Request<Body>) -> Response {
     // A clone of the URI would pin the connection's read buffer while the handler waits.
     let (method, path) = (request.method().clone(), request.uri().path().to_owned());
     let Ok(response) = router.clone().oneshot(request).await;

@@ -1,0 +1,200 @@
+//! Serves one HTTP connection, which holds no buffer between its requests.
+//!
+//! hyper keeps 16 to 64 KiB per connection for as long as it owns it, so it gets a connection for one exchange at
+//! a time (`hyper_exchange`). A small write in the usual form does not need it at all (`plain_request`).
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::Read as _;
+use std::pin::{Pin, pin};
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use axum::Extension;
+use axum::body::{Body, Bytes};
+use axum::http::{Request, StatusCode};
+use axum::response::{IntoResponse, Response};
+use rustix::net::{SendFlags, send};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::hyper_exchange::serve_exchange;
+use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
+
+/// Bounds a request's headers, a plain request, and the read buffer of an exchange.
+pub(crate) const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
+/// For the next request's headers, and for a client that reads nothing. It exceeds the 90 s for which
+/// common clients pool a connection, so that a close does not race with a write.
+pub(crate) const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Many clients send the headers and the body separately. A slower upload goes to hyper.
+const PLAIN_BODY_TIMEOUT: Duration = Duration::from_secs(1);
+/// Bounds the kernel's memory for a client that reads nothing. It would otherwise take 4 MiB.
+const MAX_UNSENT_SOCKET_BYTES: u32 = 128 << 10;
+
+thread_local! {
+    static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; MAX_CONNECTION_BUFFER_BYTES].into());
+}
+
+/// Whether a connection is within the limit on their count.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ConnectionAdmission {
+    Accepted,
+    /// Its first request is to be answered with an error.
+    Refused,
+}
+
+/// Why a connection serves no further request.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+pub(crate) enum ConnectionEnd {
+    #[error("the connection is closed")]
+    Closed,
+    /// Also marks a response that is not sent.
+    #[error("the connection is to be reset")]
+    Reset,
+}
+
+/// A response that [`crate::serve_http`] replaces with a TCP reset. Its status is that of an unknown outcome.
+pub fn create_connection_reset() -> Response {
+    (StatusCode::GATEWAY_TIMEOUT, Extension(ConnectionEnd::Reset)).into_response()
+}
+
+pub(crate) fn check_reset(response: Response) -> Result<Response, ConnectionEnd> {
+    response.extensions().get().copied().map_or(Ok(response), Err)
+}
+
+/// Returns when the connection ends, for whatever reason. A `POST` to `plain_path` may bypass hyper, so `answer`
+/// must not stream its response.
+pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
+    stream: std::net::TcpStream,
+    admission: ConnectionAdmission,
+    plain_path: Option<&str>,
+    answer: impl Fn(Request<Body>) -> Answer,
+) {
+    // The first request has usually arrived. Waiting for the poller to say so would queue it a second time.
+    let input =
+        READ_BUFFER.with_borrow_mut(|buffer| (&stream).read(buffer).map(|count| buffer[..count].to_vec()));
+    let Ok(stream) = TcpStream::from_std(stream) else { return };
+    let timer = pin!(sleep(IDLE_TIMEOUT));
+    let mut connection = Connection { stream, input: input.unwrap_or_default(), timer, is_configured: false };
+    let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
+    loop {
+        match connection.serve_request(admission, plain_path, &answer).await {
+            Ok(()) => {}
+            Err(ConnectionEnd::Closed) => return,
+            Err(ConnectionEnd::Reset) => {
+                let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
+                return;
+            }
+        }
+    }
+}
+
+/// A connection works without the options that a sandbox refuses.
+pub(crate) fn configure_socket(socket: SockRef<'_>) {
+    let _ = socket.set_tcp_user_timeout(Some(IDLE_TIMEOUT));
+    let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES);
+    let _ = socket.set_tcp_nodelay(true);
+}
+
+struct Connection<'a> {
+    stream: TcpStream,
+    /// The received bytes that no request has consumed.
+    input: Vec<u8>,
+    /// Reused, because moving a deadline forward costs less than registering one.
+    timer: Pin<&'a mut Sleep>,
+    is_configured: bool,
+}
+
+impl Connection<'_> {
+    async fn serve_request<Answer: Future<Output = Response>>(
+        &mut self,
+        admission: ConnectionAdmission,
+        plain_path: Option<&str>,
+        answer: &impl Fn(Request<Body>) -> Answer,
+    ) -> Result<(), ConnectionEnd> {
+        if self.input.is_empty() && !self.read_until(1, IDLE_TIMEOUT).await? {
+            return Err(ConnectionEnd::Closed);
+        }
+        while let Some(path) = plain_path {
+            let response = match parse_plain_request(&mut self.input, path) {
+                PlainRequest::Complete(request) => answer(*request),
+                PlainRequest::Partial { byte_count } => {
+                    match self.read_until(byte_count, PLAIN_BODY_TIMEOUT).await? {
+                        true => continue,
+                        false => break,
+                    }
+                }
+                PlainRequest::Other => break,
+            };
+            let response = check_reset(self.wait_for_response(pin!(response)).await?)?;
+            let bytes = encode_response(response).ok_or(ConnectionEnd::Closed)?;
+            // `write_all` alone would wait for the poller to report a new stream as writable.
+            let sent_count = send(&self.stream, &bytes, SendFlags::NOSIGNAL).unwrap_or(0);
+            return self.stream.write_all(&bytes[sent_count..]).await.map_err(|_| ConnectionEnd::Closed);
+        }
+        // A connection that was made before the listener had its options has not inherited them.
+        if !std::mem::replace(&mut self.is_configured, true) {
+            configure_socket(SockRef::from(&self.stream));
+        }
+        let input = Bytes::from(std::mem::take(&mut self.input));
+        // Boxed, because every connection reserves space for this function's future.
+        self.input = Box::pin(serve_exchange(&mut self.stream, input, admission, answer)).await?;
+        Ok(())
+    }
+
+    /// Reads until `input` has `byte_count` bytes. Returns false if `timeout` passes first.
+    async fn read_until(&mut self, byte_count: usize, timeout: Duration) -> Result<bool, ConnectionEnd> {
+        self.timer.as_mut().reset(Instant::now() + timeout);
+        poll_fn(|context| {
+            while self.input.len() < byte_count {
+                if self.poll_input(context)?.is_pending() {
+                    return self.timer.as_mut().poll(context).map(|()| Ok(false));
+                }
+            }
+            Poll::Ready(Ok(true))
+        })
+        .await
+    }
+
+    /// Fails if the client disconnects first, unless it has sent a further request.
+    async fn wait_for_response(
+        &mut self,
+        mut response: Pin<&mut impl Future<Output = Response>>,
+    ) -> Result<Response, ConnectionEnd> {
+        let mut is_started = false;
+        poll_fn(|context| {
+            // A write goes on after its client has left, but its receipt must not count as delivered.
+            if std::mem::replace(&mut is_started, true) {
+                self.poll_disconnect(context)?;
+                return response.as_mut().poll(context).map(Ok);
+            }
+            let result = response.as_mut().poll(context);
+            if result.is_pending() {
+                self.poll_disconnect(context)?;
+            }
+            result.map(Ok)
+        })
+        .await
+    }
+
+    fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionEnd> {
+        if self.input.is_empty() {
+            let _ = self.poll_input(context)?;
+        }
+        Ok(())
+    }
+
+    fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionEnd>> {
+        READ_BUFFER.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            let result = ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer));
+            if result.is_err() || buffer.filled().is_empty() {
+                return Poll::Ready(Err(ConnectionEnd::Closed));
+            }
+            self.input.extend_from_slice(buffer.filled());
+            Poll::Ready(Ok(()))
+        })
+    }
+}

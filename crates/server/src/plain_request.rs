@@ -1,0 +1,136 @@
+//! Decodes a small `POST` with a `Content-Length`, and encodes its response, without a connection's state.
+//!
+//! It accepts only a form whose framing is unambiguous. hyper gets every other request, and so reports all errors.
+
+use std::cell::RefCell;
+use std::mem::MaybeUninit;
+use std::pin::Pin;
+use std::task::{Context, Poll, Waker};
+use std::time::SystemTime;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, Uri, header};
+use axum::response::Response;
+
+use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
+
+const MAX_HEADER_COUNT: usize = 32;
+/// Holds a receipt with its headers.
+const RESPONSE_CAPACITY_BYTES: usize = 256;
+
+thread_local! {
+    /// The second since the Unix epoch, and its `date` header.
+    static DATE: RefCell<(u64, String)> = const { RefCell::new((0, String::new())) };
+}
+
+pub(crate) enum PlainRequest {
+    Complete(Box<Request<Body>>),
+    /// The headers are complete, and the whole request has `byte_count` bytes.
+    Partial {
+        byte_count: usize,
+    },
+    Other,
+}
+
+/// Whether a `Connection` header with this value leaves an HTTP/1.1 connection as it is.
+pub(crate) fn is_keep_alive(value: &[u8]) -> bool {
+    value.eq_ignore_ascii_case(b"keep-alive")
+}
+
+/// Removes the first request from `input`, if it is a complete and plain `POST` to `path`.
+pub(crate) fn parse_plain_request(input: &mut Vec<u8>, path: &str) -> PlainRequest {
+    let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
+    let mut head = httparse::Request::new(&mut []);
+    let Ok(httparse::Status::Complete(head_bytes)) = head.parse_with_uninit_headers(input, &mut headers)
+    else {
+        return PlainRequest::Other;
+    };
+    let byte_count = measure_body(&head, path).and_then(|body_bytes| body_bytes.checked_add(head_bytes));
+    let Some(byte_count) = byte_count.filter(|&count| count <= MAX_CONNECTION_BUFFER_BYTES) else {
+        return PlainRequest::Other;
+    };
+    if input.len() < byte_count {
+        return PlainRequest::Partial { byte_count };
+    }
+    // One copy that the URI, the header values and the body share.
+    let bytes = Bytes::copy_from_slice(&input[..byte_count]);
+    let share_bytes = |part: &[u8]| {
+        let start = part.as_ptr().addr() - input.as_ptr().addr();
+        bytes.slice(start..start + part.len())
+    };
+    let Some(request) = build_request(&head, bytes.slice(head_bytes..), share_bytes) else {
+        return PlainRequest::Other;
+    };
+    *input = input[byte_count..].to_vec();
+    PlainRequest::Complete(Box::new(request))
+}
+
+/// The size of the body, if the request is plain.
+fn measure_body(head: &httparse::Request<'_, '_>, path: &str) -> Option<usize> {
+    let query = head.path?.strip_prefix(path)?;
+    if head.method? != "POST" || head.version? != 1 || !(query.is_empty() || query.starts_with('?')) {
+        return None;
+    }
+    let mut body_bytes = None;
+    for httparse::Header { name, value } in head.headers.iter() {
+        let is_named = |expected: HeaderName| name.eq_ignore_ascii_case(expected.as_str());
+        if is_named(header::CONTENT_LENGTH) {
+            if body_bytes.is_some() || !value.iter().all(u8::is_ascii_digit) {
+                return None;
+            }
+            body_bytes = Some(str::from_utf8(value).ok()?.parse().ok()?);
+        } else if is_named(header::TRANSFER_ENCODING)
+            || is_named(header::EXPECT)
+            || is_named(header::UPGRADE)
+            || (is_named(header::CONNECTION) && !is_keep_alive(value))
+        {
+            return None;
+        }
+    }
+    body_bytes
+}
+
+fn build_request(
+    head: &httparse::Request<'_, '_>,
+    body: Bytes,
+    share_bytes: impl Fn(&[u8]) -> Bytes,
+) -> Option<Request<Body>> {
+    let mut headers = HeaderMap::with_capacity(head.headers.len());
+    for httparse::Header { name, value } in head.headers.iter() {
+        let value = HeaderValue::from_maybe_shared(share_bytes(value)).ok()?;
+        headers.append(HeaderName::from_bytes(name.as_bytes()).ok()?, value);
+    }
+    let mut request = Request::new(Body::from(body));
+    *request.method_mut() = Method::POST;
+    *request.uri_mut() = Uri::from_maybe_shared(share_bytes(head.path?.as_bytes())).ok()?;
+    *request.headers_mut() = headers;
+    Some(request)
+}
+
+/// `None` if the body is a stream.
+pub(crate) fn encode_response(mut response: Response) -> Option<Vec<u8>> {
+    let body = match Pin::new(response.body_mut()).poll_frame(&mut Context::from_waker(Waker::noop())) {
+        Poll::Ready(Some(frame)) => frame.ok()?.into_data().ok()?,
+        _ => Bytes::new(),
+    };
+    if !response.body().is_end_stream() {
+        return None;
+    }
+    let (status, mut bytes) = (response.status(), Vec::with_capacity(RESPONSE_CAPACITY_BYTES));
+    let mut append_parts = |parts: &[&[u8]]| parts.iter().for_each(|part| bytes.extend_from_slice(part));
+    let reason = status.canonical_reason().unwrap_or_default();
+    append_parts(&[b"HTTP/1.1 ", status.as_str().as_bytes(), b" ", reason.as_bytes(), b"\r\n"]);
+    for (name, value) in response.headers().iter().filter(|(name, _)| *name != header::CONTENT_LENGTH) {
+        append_parts(&[name.as_str().as_bytes(), b": ", value.as_bytes(), b"\r\n"]);
+    }
+    append_parts(&[b"content-length: ", itoa::Buffer::new().format(body.len()).as_bytes(), b"\r\n"]);
+    DATE.with_borrow_mut(|(second, date)| {
+        let now = SystemTime::now();
+        let current_second = now.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        if std::mem::replace(second, current_second) != current_second {
+            *date = format!("date: {}\r\n", httpdate::fmt_http_date(now));
+        }
+        append_parts(&[date.as_bytes(), b"\r\n", &body]);
+    });
+    Some(bytes)
+}

@@ -1,0 +1,225 @@
+//! Requests on one connection get the same answers in order, whether hyper or the plain decoder reads them.
+
+use std::io::{ErrorKind, Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::mpsc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use proptest::prelude::*;
+use tokio::runtime::Runtime;
+use wildgate_node::HttpAccess;
+use wildgate_server::{WriteRoute, create_connection_reset, serve_with_writes};
+
+const LARGE_RESPONSE_BYTES: usize = 1 << 20;
+const TIMEOUT: Duration = Duration::from_secs(60);
+
+struct TestServer {
+    address: SocketAddr,
+    /// For each write with the body `wait`, a channel that closes when its handler is dropped.
+    waiting_writes: mpsc::Receiver<mpsc::Receiver<()>>,
+    _runtime: Runtime,
+}
+
+/// A write is answered with its query and its body.
+fn start_server() -> TestServer {
+    let (listener, runtime) = (TcpListener::bind("127.0.0.1:0").unwrap(), Runtime::new().unwrap());
+    let (address, (waiting_sender, waiting_writes)) = (listener.local_addr().unwrap(), mpsc::channel());
+    let handler = move |request: Request<Body>| {
+        let waiting_sender = waiting_sender.clone();
+        async move {
+            let query = request.uri().query().unwrap_or_default().to_owned();
+            let body = to_bytes(request.into_body(), usize::MAX).await.unwrap_or_default();
+            if body == "wait" {
+                let (_guard, receiver) = mpsc::channel();
+                waiting_sender.send(receiver).unwrap();
+                std::future::pending::<()>().await;
+            }
+            tokio::task::yield_now().await;
+            if body == "reset" {
+                create_connection_reset()
+            } else {
+                [query.as_bytes(), &body].concat().into_response()
+            }
+        }
+    };
+    let router = Router::new()
+        .route("/small", get(async || "read"))
+        .route("/large", get(async || "r".repeat(LARGE_RESPONSE_BYTES)))
+        .route("/ignore", post(async || "ignored"));
+    let runtimes = [runtime.handle().clone()];
+    runtime.spawn(async move {
+        let route = WriteRoute { path: "/write", handler };
+        serve_with_writes(listener, router, &HttpAccess::default(), route, &runtimes).await
+    });
+    TestServer { address, waiting_writes, _runtime: runtime }
+}
+
+fn open_stream(server: &TestServer) -> TcpStream {
+    let stream = TcpStream::connect(server.address).unwrap();
+    stream.set_nodelay(true).unwrap();
+    stream.set_read_timeout(Some(TIMEOUT)).unwrap();
+    stream
+}
+
+fn format_post(target: &str, headers: &str, body: &str) -> String {
+    format!(
+        "POST {target} HTTP/1.1\r\nHost: localhost\r\n{headers}Content-Length: {}\r\n\r\n{body}",
+        body.len()
+    )
+}
+
+fn format_get(path: &str) -> String {
+    format!("GET {path} HTTP/1.1\r\nHost: localhost\r\n\r\n")
+}
+
+/// The head in lower case, and the body.
+fn read_response(stream: &mut TcpStream) -> (String, String) {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        let mut byte = [0];
+        stream.read_exact(&mut byte).unwrap();
+        head.extend(byte.to_ascii_lowercase());
+    }
+    let head = String::from_utf8(head).unwrap();
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: "));
+    let mut body = vec![0; length.map_or(0, |length| length.parse().unwrap())];
+    stream.read_exact(&mut body).unwrap();
+    (head, String::from_utf8(body).unwrap())
+}
+
+/// A request, and the body of its response.
+fn generate_exchange() -> impl Strategy<Value = (String, String)> {
+    let body_bytes = prop_oneof![4 => 0..200usize, 1 => 32_600..32_800usize, 1 => Just(100_000)];
+    (0..8, body_bytes).prop_map(|(form_index, body_bytes)| {
+        // A decoder that loses the framing would answer the request inside the body.
+        let body: String = format_get("/small").chars().cycle().take(body_bytes).collect();
+        match form_index {
+            0 => (format_get("/small"), "read".to_owned()),
+            1 => (format_get("/large"), "r".repeat(LARGE_RESPONSE_BYTES)),
+            2 => {
+                let head = "POST /write HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n";
+                (format!("{head}{:x}\r\nc{body}\r\n0\r\n\r\n", body.len() + 1), format!("c{body}"))
+            }
+            3 => (format_post("/write?a=1", "Connection: Keep-Alive\r\n", &body), format!("a=1{body}")),
+            4 => (format_post("/write", &"X-Padding: 1\r\n".repeat(40), &body), body),
+            _ => (format_post("/write", "", &body), body),
+        }
+    })
+}
+
+#[test]
+fn pipelined_requests_are_answered_in_order_however_they_are_split() {
+    let server = start_server();
+    let inputs =
+        (prop::collection::vec(generate_exchange(), 1..24), prop::collection::vec(1..40_000usize, 1..6));
+    proptest!(ProptestConfig::with_cases(64), |((exchanges, write_sizes) in inputs)| {
+        let mut stream = open_stream(&server);
+        let mut writer = stream.try_clone().unwrap();
+        let text: String = exchanges.iter().map(|(request, _)| request.as_str()).collect();
+        let sender = std::thread::spawn(move || {
+            let mut rest = text.as_bytes();
+            for size in write_sizes.iter().flat_map(|size| [size % 61 + 1, *size]).cycle() {
+                let (part, remainder) = rest.split_at(size.min(rest.len()));
+                writer.write_all(part).unwrap();
+                std::thread::sleep(Duration::from_micros(100));
+                rest = remainder;
+                if rest.is_empty() {
+                    break;
+                }
+            }
+        });
+        for (index, (_, expected)) in exchanges.iter().enumerate() {
+            let (head, body) = read_response(&mut stream);
+            prop_assert!(head.starts_with("http/1.1 200 ok\r\n") && body == *expected, "response {index}: {head}");
+        }
+        sender.join().unwrap();
+    });
+}
+
+#[test]
+fn plain_and_other_writes_get_the_same_headers() {
+    let server = start_server();
+    let mut stream = open_stream(&server);
+    let [plain, other] = [0, 40].map(|padding_count| {
+        let headers = "Origin: http://localhost\r\n".to_owned() + &"X-Padding: 1\r\n".repeat(padding_count);
+        stream.write_all(format_post("/write", &headers, "x").as_bytes()).unwrap();
+        let head = read_response(&mut stream).0;
+        let mask_date =
+            |line: &str| if line.starts_with("date: ") { line.len().to_string() } else { line.to_owned() };
+        head.lines().map(mask_date).collect::<std::collections::BTreeSet<_>>()
+    });
+    assert!(plain.contains("access-control-allow-origin: http://localhost"), "{plain:?}");
+    assert_eq!(plain, other);
+}
+
+#[test]
+fn invalid_length_and_connection_close_end_the_connection() {
+    let server = start_server();
+    for (request, status) in [
+        (format_post("/write", "Content-Length: 2\r\n", "x"), 400),
+        (format_post("/write", "", "x").replace("Length: 1", "Length: +1"), 400),
+        (format_post("/write", "", "x").replace("Length: 1", "Length: 99999999999999999999"), 400),
+        (format_post("/write", "Connection: close\r\n", "x"), 200),
+        (format_post("/write", "", "x").replace("HTTP/1.1", "HTTP/1.0"), 200),
+    ] {
+        let (mut stream, mut response) = (open_stream(&server), String::new());
+        stream.write_all((request.clone() + &format_get("/small")).as_bytes()).unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        assert_eq!(
+            (&response[9..12], response.matches("HTTP/1.").count()),
+            (&*status.to_string(), 1),
+            "{request}"
+        );
+    }
+}
+
+#[test]
+fn unread_body_is_never_taken_for_a_request() {
+    let server = start_server();
+    let (mut stream, request) = (open_stream(&server), format_post("/ignore", "", &format_get("/small")));
+    let (head, body) = request.split_at(request.find("GET").unwrap());
+    stream.write_all(head.as_bytes()).unwrap();
+    assert_eq!(read_response(&mut stream).1, "ignored");
+    let (mut rest, last_request) = (String::new(), format_post("/write", "Connection: close\r\n", "x"));
+    // The server may have closed the connection.
+    let _ = stream.write_all((body.to_owned() + &last_request).as_bytes());
+    let _ = stream.read_to_string(&mut rest);
+    assert!(!rest.contains("read"), "{rest}");
+}
+
+#[test]
+fn late_body_and_expect_continue_are_served() {
+    let server = start_server();
+    let mut stream = open_stream(&server);
+    for headers in ["", "Expect: 100-continue\r\n"] {
+        stream.write_all(format_post("/write", headers, "x").trim_end_matches('x').as_bytes()).unwrap();
+        if headers.is_empty() {
+            std::thread::sleep(Duration::from_millis(1_200));
+        } else {
+            assert!(read_response(&mut stream).0.starts_with("http/1.1 100"));
+        }
+        stream.write_all(b"x").unwrap();
+        assert_eq!(read_response(&mut stream).1, "x");
+    }
+}
+
+#[test]
+fn disconnect_drops_the_handler_and_a_reset_reaches_the_client() {
+    let server = start_server();
+    for headers in ["", "Connection: close\r\n"] {
+        let mut stream = open_stream(&server);
+        stream.write_all(format_post("/write", headers, "wait").as_bytes()).unwrap();
+        let handler = server.waiting_writes.recv_timeout(TIMEOUT).unwrap();
+        drop(stream);
+        assert_eq!(handler.recv_timeout(TIMEOUT), Err(mpsc::RecvTimeoutError::Disconnected));
+
+        let mut stream = open_stream(&server);
+        stream.write_all(format_post("/write", headers, "reset").as_bytes()).unwrap();
+        assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
+    }
+}
