@@ -15,6 +15,8 @@ use crate::latency::{Latencies, LatencySummary};
 use crate::workload::GeneratedDraw;
 
 const PAGE_DRAW_COUNT: usize = 5_000;
+/// For the draws of other rounds and writers that lie between those of a round.
+const PAGE_MARGIN_COUNT: usize = 16;
 
 struct PendingDraw {
     scheduled_time: Instant,
@@ -68,7 +70,15 @@ impl DrawTracker {
             "round {round} has an invalid signature"
         );
         let value = compute_beacon_value(&signature);
-        let draws = client.read_draws(position, PAGE_DRAW_COUNT).await?;
+        // A longer page would make the gateway decompress the batches of later rounds once per round.
+        let pending_count = self
+            .pending
+            .lock()
+            .range((round, position)..=(round, Position(u64::MAX)))
+            .take(PAGE_DRAW_COUNT)
+            .count();
+        let limit = PAGE_DRAW_COUNT.min(pending_count + pending_count / 8 + PAGE_MARGIN_COUNT);
+        let draws = client.read_draws(position, limit).await?;
         let now = Instant::now();
         let first =
             draws.first().with_context(|| format!("the page of draws from position {position} is empty"))?;

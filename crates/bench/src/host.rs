@@ -1,14 +1,19 @@
 //! Prepares this process to generate load.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
 use rustix::process::{Pid, Resource, getrlimit};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
-/// About the number of a host's ephemeral ports.
-const MAX_CONNECTION_COUNT: u64 = 28_000;
-/// Linux gives `connect` the even ephemeral ports first. Once those are taken, each call scans them all.
-const MAX_REQUEST_LIMIT: u64 = 12_000;
-const MIN_REQUEST_LIMIT: u64 = 500;
+use crate::LoadOptions;
+
+const PORT_RANGE_PATH: &str = "/proc/sys/net/ipv4/ip_local_port_range";
+/// Linux's default, for a sandbox that hides the range.
+const DEFAULT_PORT_COUNT: usize = 28_232;
+/// There are connections for every request to take this long.
+const MIN_COVERED_LATENCY: Duration = Duration::from_millis(350);
+const MIN_CONNECTION_LIMIT: usize = 500;
 
 /// CPU indexes, written as for `taskset -c`: `0-3,8`.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,17 +70,47 @@ pub(crate) fn check_network_cores(pids: &[u32], cores: &[usize]) -> Result<()> {
     Ok(())
 }
 
-/// The requests that may be in flight, besides one connection for each of `client_count` clients.
-/// Without descriptors, the generator's own connection failures would be measured as latency.
-pub(crate) fn compute_request_limit(client_count: u32) -> Result<usize> {
-    let limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
-    // A quarter stays free for files, and for connections that a pool opens and then does not need.
-    let request_limit = (limit.min(MAX_CONNECTION_COUNT) / 4 * 3).saturating_sub(client_count.into());
-    ensure!(
-        request_limit >= u64::from(client_count).max(MIN_REQUEST_LIMIT),
-        "the hard limit on open files (ulimit -Hn) is {limit}, which is too low for {client_count} clients"
-    );
-    Ok(request_limit.min(MAX_REQUEST_LIMIT) as usize)
+/// Also the limit on requests in flight.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct ConnectionLimit {
+    pub connection_count: usize,
+    /// The local addresses that the connections need.
+    pub source_count: u8,
+}
+
+impl ConnectionLimit {
+    /// Only the connections to IPv4's loopback can have several local addresses.
+    pub fn for_load(options: &LoadOptions, is_ipv4_loopback: bool) -> Result<Self> {
+        let latency = MIN_COVERED_LATENCY.max(2 * options.request_timeout.unwrap_or_default());
+        let request_rate: f64 = options.list_series().iter().map(|series| series.get_request_rate()).sum();
+        let client_count = options.get_client_count() as usize;
+        let expected_count = client_count.max((request_rate * latency.as_secs_f64()) as usize);
+        let max_source_count = if is_ipv4_loopback { 64 } else { 1 };
+        let port_count = read_port_count().unwrap_or(DEFAULT_PORT_COUNT);
+        let mut limit = Self::for_ports(expected_count, port_count, max_source_count);
+        // Without descriptors, the generator's own connection failures would be measured as latency.
+        let file_limit = getrlimit(Resource::Nofile).maximum.unwrap_or(u64::MAX);
+        let descriptor_count = (file_limit / 4 * 3) as usize;
+        ensure!(
+            descriptor_count >= client_count + client_count.max(MIN_CONNECTION_LIMIT),
+            "the hard limit on open files (ulimit -Hn) is {file_limit}, which is too low for {client_count} clients"
+        );
+        limit.connection_count = limit.connection_count.min(descriptor_count);
+        Ok(limit)
+    }
+
+    /// Linux gives `connect` the even ephemeral ports first. Once those are taken, each call scans them all.
+    fn for_ports(expected_count: usize, port_count: usize, max_source_count: usize) -> Self {
+        let count_per_source = (port_count / 2 * 9 / 10).max(1);
+        let source_count = expected_count.div_ceil(count_per_source).min(max_source_count);
+        Self { connection_count: source_count * count_per_source, source_count: source_count as u8 }
+    }
+}
+
+fn read_port_count() -> Option<usize> {
+    let text = std::fs::read_to_string(PORT_RANGE_PATH).ok()?;
+    let (first, last) = text.trim().split_once(char::is_whitespace)?;
+    (last.parse::<usize>().ok()? + 1).checked_sub(first.parse().ok()?)
 }
 
 #[cfg(test)]
@@ -97,6 +132,18 @@ mod tests {
         check_network_cores(&pids, &[]).unwrap();
         check_network_cores(&pids, &all_cores).unwrap();
         assert!(check_network_cores(&pids, &[CpuSet::MAX_CPU - 1]).is_err());
+    }
+
+    #[test]
+    fn connections_stay_within_the_even_ports_of_each_source() {
+        assert!(read_port_count().is_some());
+        for (expected_count, max_source_count, source_count) in
+            [(1, 64, 1), (7_000, 64, 1), (17_500, 64, 3), (17_500, 1, 1)]
+        {
+            let expected =
+                ConnectionLimit { connection_count: 7_372 * usize::from(source_count), source_count };
+            assert_eq!(ConnectionLimit::for_ports(expected_count, 16_384, max_source_count), expected);
+        }
     }
 
     #[test]

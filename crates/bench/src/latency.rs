@@ -68,6 +68,8 @@ pub(crate) struct LatencyWindow {
     pub latencies: Latencies,
     /// The longest time without a receipt that one of the window's requests ended.
     pub max_gap: Duration,
+    /// The records whose receipt arrived in the window, whenever they were scheduled.
+    pub receipt_count: u64,
 }
 
 /// The writes of a run. Times are offsets from the start of the load.
@@ -90,6 +92,11 @@ pub(crate) struct WriteStatistics {
 }
 
 impl WriteStatistics {
+    pub fn get_window(&mut self, index: usize) -> &mut LatencyWindow {
+        self.windows.resize_with(self.windows.len().max(index + 1), LatencyWindow::default);
+        &mut self.windows[index]
+    }
+
     pub fn start_request(&mut self, scheduled_time: Duration) {
         if self.in_flight_count == 0 {
             self.gap_start_time = self.gap_start_time.max(scheduled_time);
@@ -111,10 +118,7 @@ impl WriteStatistics {
         if latency.is_some() {
             (self.gap_start_time, self.last_receipt_time) = (now, now);
         }
-        if self.windows.len() <= window_index {
-            self.windows.resize_with(window_index + 1, LatencyWindow::default);
-        }
-        let window = &mut self.windows[window_index];
+        let window = self.get_window(window_index);
         window.max_gap = window.max_gap.max(gap);
         window.latencies.add_samples(latency, count);
         self.total.add_samples(latency, count);

@@ -16,6 +16,7 @@ mod report;
 mod resources;
 mod run;
 mod schedule;
+mod text;
 mod workload;
 
 pub use chain::ChainSummary;

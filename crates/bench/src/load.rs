@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use wildgate_beacon::get_next_draw_round;
 use wildgate_node::get_unix_time_ms;
 use wildgate_sdk::{Client, Problem, Receipt, generate_idempotency_key};
@@ -16,7 +16,7 @@ use crate::connection::{ConnectionPool, Target, WriteResponse};
 use crate::draws::DrawTracker;
 use crate::latency::WriteStatistics;
 use crate::ledger::Ledger;
-use crate::workload::{GeneratedRequest, RecordGenerator};
+use crate::workload::RecordGenerator;
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Without a backoff, the requests that pile up in an outage would keep a starting gateway busy refusing them.
@@ -45,6 +45,13 @@ impl DrawClock {
                 .saturating_add_signed(self.round_offset),
         )
     }
+}
+
+fn parse_receipt(WriteResponse { status, body }: &WriteResponse) -> Result<Receipt> {
+    if *status == 200 {
+        return Ok(serde_json::from_slice(body)?);
+    }
+    Err(serde_json::from_slice::<Problem>(body).with_context(|| format!("status {status}"))?.into())
 }
 
 pub(crate) struct Load {
@@ -89,7 +96,7 @@ impl Load {
     /// Saves one record outside of the statistics.
     pub async fn save_first_record(&self, client: &Client) -> Result<()> {
         let request = self.generator.generate_request(1, self.clock.get_draw_round());
-        let receipt = client.submit_body(&generate_idempotency_key(), request.body).await?;
+        let receipt = client.submit_body(&generate_idempotency_key(), request.body.into()).await?;
         self.ledger.add_receipt(&receipt, &request.record_hashes);
         Ok(())
     }
@@ -100,16 +107,15 @@ impl Load {
         if Instant::now() >= scheduled.deadline {
             return self.finish_request(scheduled, None);
         }
-        let client = (pool, scheduled.client_index);
         let earlier_end = self.get_saved_end();
         let (key, request, receipt) = loop {
             let request =
                 self.generator.generate_request(scheduled.record_count, self.clock.get_draw_round());
             let key = generate_idempotency_key();
-            match timeout_at(scheduled.deadline, self.submit_with_retries(client, &key, &request)).await {
-                Ok(Ok(receipt)) => break (key, request, receipt),
+            match self.submit_with_retries(pool, &scheduled, &key, &request.body).await {
+                Some(Ok(receipt)) => break (key, request, receipt),
                 // The draws' round fell due during the retries. An app would name a later one.
-                Ok(Err(error))
+                Some(Err(error))
                     if error.downcast_ref().is_some_and(|problem: &Problem| problem.status == 422)
                         && !request.draws.is_empty() =>
                 {
@@ -117,8 +123,10 @@ impl Load {
                     sleep(RETRY_DELAY).await;
                     continue;
                 }
-                Ok(Err(error)) => self.ledger.report_violation(format!("a valid request failed: {error:#}")),
-                Err(_) => self.ledger.add_unconfirmed(&request.record_hashes),
+                Some(Err(error)) => {
+                    self.ledger.report_violation(format!("a valid request failed: {error:#}"))
+                }
+                None => self.ledger.add_unconfirmed(&request.record_hashes),
             }
             return self.finish_request(scheduled, None);
         };
@@ -133,36 +141,44 @@ impl Load {
         self.ledger.add_receipt(&receipt, &request.record_hashes);
         self.draws.add_draws(&receipt, scheduled.start_time + scheduled.offset, &request.draws);
         if rand::random_bool(REPEAT_PROBABILITY)
-            && let Ok(repeated) =
-                timeout_at(scheduled.deadline, self.submit_with_retries(client, &key, &request)).await
+            && let Some(repeated) = self.submit_with_retries(pool, &scheduled, &key, &request.body).await
             && repeated.as_ref().ok() != Some(&receipt)
         {
             self.ledger.report_violation(format!("key {key} got {receipt:?}, and then {repeated:?}"));
         }
     }
 
+    /// `None` if the `scheduled` deadline passes first.
     async fn submit_with_retries(
         &self,
-        (pool, client_index): (&ConnectionPool, usize),
+        pool: &ConnectionPool,
+        scheduled: &ScheduledRequest,
         key: &str,
-        request: &GeneratedRequest,
-    ) -> Result<Receipt> {
-        let (mut delay, mut path) = (RETRY_DELAY, "/v1/records");
+        body: &[u8],
+    ) -> Option<Result<Receipt>> {
+        let (mut delay, mut path, deadline) = (RETRY_DELAY, "/v1/records", scheduled.deadline);
         loop {
-            match pool.post_body(client_index, path, key, &request.body).await {
-                Ok(WriteResponse { status: 200, body }) => return Ok(serde_json::from_slice(&body)?),
+            let attempt_deadline = self
+                .options
+                .request_timeout
+                .map_or(deadline, |timeout| deadline.min(Instant::now() + timeout));
+            let attempt =
+                timeout_at(attempt_deadline, pool.post_body(scheduled.client_index, path, key, body)).await;
+            let is_timed_out = attempt.is_err();
+            match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                 Ok(WriteResponse { status: 408 | 429 | 503, .. }) => {}
                 // The outcome is unknown, so the draws must keep their round.
                 Ok(WriteResponse { status: 504, .. }) | Err(_) => path = "/v1/records?allow_late=true",
-                Ok(WriteResponse { status, body }) => {
-                    let problem: Problem =
-                        serde_json::from_slice(&body).with_context(|| format!("status {status}"))?;
-                    return Err(problem.into());
-                }
+                Ok(response) => return Some(parse_receipt(&response)),
+            }
+            if !is_timed_out {
+                sleep_until(deadline.min(Instant::now() + delay.mul_f64(rand::random_range(1.0..3.0)))).await;
+                delay = MAX_RETRY_DELAY.min(delay * 2);
+            }
+            if Instant::now() >= deadline {
+                return None;
             }
             self.statistics.lock().retry_count += 1;
-            sleep(delay.mul_f64(rand::random_range(1.0..3.0))).await;
-            delay = MAX_RETRY_DELAY.min(delay * 2);
         }
     }
 
@@ -173,6 +189,10 @@ impl Load {
         let now = request.start_time.elapsed();
         let latency = saved_bytes.map(|_| now.saturating_sub(request.offset));
         statistics.saved_bytes += saved_bytes.unwrap_or(0) as u64;
+        if latency.is_some() && now < self.options.duration {
+            let receipt_window_index = now.div_duration_f64(self.options.get_window()) as usize;
+            statistics.get_window(receipt_window_index).receipt_count += request.record_count as u64;
+        }
         statistics.finish_request(now, window_index, latency, request.record_count as u64);
     }
 }

@@ -58,6 +58,9 @@ pub struct LoadOptions {
     /// The length of the time windows that get their own p99 [default: duration / 12]
     #[arg(long, value_parser = parse_duration, value_name = "D")]
     pub window: Option<Duration>,
+    /// Close a request's connection after this time without an answer, and retry at once [default: never]
+    #[arg(long, value_parser = parse_duration, value_name = "D")]
+    pub request_timeout: Option<Duration>,
     /// How long after the end of the load a receipt may arrive
     #[arg(long, default_value = "20s", value_parser = parse_duration, value_name = "D")]
     pub drain_timeout: Duration,
@@ -68,6 +71,12 @@ pub struct LoadOptions {
 pub(crate) struct RequestSeries {
     pub record_rate: f64,
     pub batch_size: usize,
+}
+
+impl RequestSeries {
+    pub fn get_request_rate(self) -> f64 {
+        self.record_rate / self.batch_size as f64
+    }
 }
 
 impl LoadOptions {
@@ -82,6 +91,12 @@ impl LoadOptions {
             drain_timeout <= MAX_DURATION,
             "--drain-timeout is {drain_timeout:?}; expected at most 7 days"
         );
+        if let Some(timeout) = self.request_timeout {
+            ensure!(
+                !timeout.is_zero() && timeout <= MAX_DURATION,
+                "--request-timeout is {timeout:?}; expected more than 0 and at most 7 days"
+            );
+        }
         let window = self.get_window();
         ensure!(
             duration.div_duration_f64(window) <= MAX_WINDOW_COUNT,

@@ -31,6 +31,8 @@ pub struct BenchReport {
     pub window_s: f64,
     pub window_p99_ms: Vec<f64>,
     pub window_max_gap_ms: Vec<f64>,
+    /// By the time of the receipt.
+    pub window_records_per_s: Vec<f64>,
     pub max_gap_ms: f64,
     pub records_per_s: f64,
     pub mean_record_bytes: f64,
@@ -198,7 +200,7 @@ impl BenchReport {
     }
 
     /// Scripts parse this line: add keys at its end, and never rename one.
-    fn list_summary_pairs(&self) -> [(&str, String); 22] {
+    fn list_summary_pairs(&self) -> [(&str, String); 24] {
         [
             ("result", if self.violations.is_empty() { "pass" } else { "fail" }.to_owned()),
             ("records", self.latency.count.to_string()),
@@ -221,6 +223,8 @@ impl BenchReport {
             ("faults_started", self.started_fault_count.to_string()),
             ("faults_unfired", self.unfired_faults.len().to_string()),
             ("schedule_lag_p99_ms", format!("{:.1}", self.schedule_lag.p99_ms)),
+            ("gateway_cores", format!("{:.3}", self.gateway_cores)),
+            ("generator_cores", format!("{:.3}", self.generator_cores)),
             ("honest_timeout_certificates", self.honest_timeout_certificates.to_string()),
         ]
     }

@@ -12,6 +12,9 @@ use serde::Serialize;
 use wildgate_control::NetworkDescriptor;
 
 const BYTES_PER_MIB: f64 = (1 << 20) as f64;
+/// Reading a PSS walks the process's page tables under its memory lock. The samples in between take the private
+/// memory from the kernel's counters, and the shared memory from the last such reading.
+const SAMPLES_PER_PSS_READING: usize = 15;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct CpuUsage {
@@ -69,18 +72,40 @@ struct ProcessSample {
     cpu_s: f64,
     /// The whole CPU time of the children that have exited.
     reaped_cpu_s: f64,
-    pss_bytes: u64,
+    private_bytes: u64,
 }
 
-fn sample_process(pid: u32) -> ProcResult<ProcessSample> {
-    let process = Process::new(pid.cast_signed())?;
-    let (stat, memory) = (process.stat()?, process.smaps_rollup()?.memory_map_rollup);
+fn sample_process(process: &Process) -> ProcResult<ProcessSample> {
+    let (stat, memory) = (process.stat()?, process.statm()?);
     let ticks_per_s = procfs::ticks_per_second() as f64;
     Ok(ProcessSample {
         cpu_s: (stat.utime + stat.stime) as f64 / ticks_per_s,
         reaped_cpu_s: (stat.cutime + stat.cstime) as f64 / ticks_per_s,
-        pss_bytes: memory.iter().filter_map(|map| map.extension.map.get("Pss")).sum(),
+        private_bytes: memory.resident.saturating_sub(memory.shared) * procfs::page_size(),
     })
+}
+
+#[derive(Default)]
+struct MonitoredProcess {
+    cpu_s: f64,
+    /// The PSS of its mapped files, which are mostly the executable.
+    shared_bytes: Option<u64>,
+}
+
+impl MonitoredProcess {
+    /// Returns the sample, the CPU time since the previous one, and the PSS in bytes.
+    fn update_sample(&mut self, pid: u32, measures_pss: bool) -> ProcResult<(ProcessSample, f64, u64)> {
+        let process = Process::new(pid.cast_signed())?;
+        let sample = sample_process(&process)?;
+        if measures_pss || self.shared_bytes.is_none() {
+            let maps = process.smaps_rollup()?.memory_map_rollup;
+            let sum_field = |name| maps.iter().filter_map(|map| map.extension.map.get(name)).sum::<u64>();
+            self.shared_bytes = Some(sum_field("Pss").saturating_sub(sum_field("Anonymous")));
+        }
+        let increase_s = sample.cpu_s - std::mem::replace(&mut self.cpu_s, sample.cpu_s);
+        let pss_bytes = sample.private_bytes + self.shared_bytes.unwrap_or(0);
+        Ok((sample, increase_s, pss_bytes))
+    }
 }
 
 /// Allocated blocks, as `du` counts them.
@@ -95,7 +120,7 @@ pub(crate) struct ResourceMonitor {
     data_dir: PathBuf,
     start_time: Instant,
     /// A process that a fault has killed keeps its last sample.
-    cpu_s_by_pid: BTreeMap<u32, f64>,
+    processes: BTreeMap<u32, MonitoredProcess>,
     usage: CpuUsage,
     /// With the time since `start_time`.
     memory_samples: Vec<(Duration, MemoryUsage)>,
@@ -106,7 +131,7 @@ impl ResourceMonitor {
         Self {
             data_dir: data_dir.to_owned(),
             start_time: Instant::now(),
-            cpu_s_by_pid: BTreeMap::new(),
+            processes: BTreeMap::new(),
             usage: CpuUsage::default(),
             memory_samples: Vec::new(),
         }
@@ -124,13 +149,15 @@ impl ResourceMonitor {
     pub fn sample_processes(&mut self) -> Result<CpuUsage> {
         let descriptor = NetworkDescriptor::read_from(&self.data_dir)?;
         let (mut memory, mut present_total_s) = (MemoryUsage::default(), 0.0);
+        // The second sample is the first under load.
+        let measures_pss = self.memory_samples.len() % SAMPLES_PER_PSS_READING == 1;
         for pid in descriptor.list_pids() {
-            let sample = match sample_process(pid) {
-                // A fault may have killed a node. Any other gap would be reported as zero usage.
-                Err(_) if descriptor.supervisor_pid != Some(pid) => continue,
-                result => result.with_context(|| format!("cannot measure the supervisor, pid {pid}"))?,
-            };
-            let increase_s = sample.cpu_s - self.cpu_s_by_pid.insert(pid, sample.cpu_s).unwrap_or(0.0);
+            let (sample, increase_s, pss_bytes) =
+                match self.processes.entry(pid).or_default().update_sample(pid, measures_pss) {
+                    // A fault may have killed a node. Any other gap would be reported as zero usage.
+                    Err(_) if descriptor.supervisor_pid != Some(pid) => continue,
+                    result => result.with_context(|| format!("cannot measure the supervisor, pid {pid}"))?,
+                };
             // 1 for a process of that role, and otherwise 0.
             let [validator_share, gateway_share] = [&descriptor.validators, &descriptor.gateways]
                 .map(|nodes| f64::from(nodes.iter().any(|node| node.pid == Some(pid))));
@@ -138,14 +165,14 @@ impl ResourceMonitor {
             self.usage.validators_s += validator_share * increase_s;
             self.usage.gateways_s += gateway_share * increase_s;
             present_total_s += sample.cpu_s + sample.reaped_cpu_s;
-            let pss_mib = sample.pss_bytes as f64 / BYTES_PER_MIB;
+            let pss_mib = pss_bytes as f64 / BYTES_PER_MIB;
             memory.total_mib += pss_mib;
             memory.gateways_mib += gateway_share * pss_mib;
         }
         // Both are lower bounds: the first lacks what killed nodes used after their last sample, and
         // the second a node that is exiting.
         self.usage.total_s = self.usage.total_s.max(present_total_s);
-        self.usage.generator_s = sample_process(std::process::id())?.cpu_s;
+        self.usage.generator_s = sample_process(&Process::myself()?)?.cpu_s;
         self.usage.elapsed_s = self.start_time.elapsed().as_secs_f64();
         self.memory_samples.push((self.start_time.elapsed(), memory));
         Ok(self.usage)

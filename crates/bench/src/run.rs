@@ -31,7 +31,7 @@ pub fn run_bench(launch: LaunchOptions, options: &LoadOptions) -> Result<BenchRe
     wildgate_node::raise_descriptor_limit()?;
     wildgate_node::reserve_descriptor_table()?;
     // Refuses a load that cannot be offered before a network is started for it.
-    host::compute_request_limit(options.get_client_count())?;
+    host::ConnectionLimit::for_load(options, true)?;
     host::leave_cores(&launch.cores)?;
     let worker_count = std::thread::available_parallelism()?.get().min(MAX_WORKER_COUNT);
     let runtime =
@@ -194,6 +194,11 @@ async fn build_report(
             .windows
             .iter()
             .map(|window| window.max_gap.as_secs_f64() * 1e3)
+            .collect(),
+        window_records_per_s: statistics
+            .windows
+            .iter()
+            .map(|window| window.receipt_count as f64 / options.get_window().as_secs_f64())
             .collect(),
         max_gap_ms: statistics.max_gap.as_secs_f64() * 1e3,
         records_per_s: saved_count / statistics.last_receipt_time.max(options.duration).as_secs_f64(),

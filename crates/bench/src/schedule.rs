@@ -8,11 +8,10 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tokio::sync::{Semaphore, oneshot};
-use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::connection::ConnectionPool;
-use crate::host::compute_request_limit;
+use crate::host::ConnectionLimit;
 use crate::load::{Load, ScheduledRequest};
 use crate::options::RequestSeries;
 
@@ -21,32 +20,35 @@ const MAX_IN_FLIGHT_BYTES: usize = 1 << 30;
 const TYPICAL_RECORD_BYTES: u32 = 300;
 /// Each of these keeps a thread about a third busy.
 const RECORDS_PER_THREAD_PER_S: f64 = 150_000.0;
-const REQUESTS_PER_THREAD_PER_S: f64 = 7_000.0;
+const REQUESTS_PER_THREAD_PER_S: f64 = 10_000.0;
 
 #[derive(Clone)]
 struct RequestSchedule {
     load: Arc<Load>,
     start_time: Instant,
     thread_count: usize,
-    request_limit: usize,
-    /// One permit per byte in flight.
-    capacity: Arc<Semaphore>,
+    /// Of each thread.
+    limit: ConnectionLimit,
+}
+
+/// What the requests of one thread share.
+struct ThreadState {
+    load: Arc<Load>,
+    pool: ConnectionPool,
+    /// One permit per byte in flight. A request takes at least the share of one connection.
+    capacity: Semaphore,
 }
 
 /// Returns once every request has a receipt or has timed out.
 pub(crate) async fn offer_load(load: &Arc<Load>) -> Result<()> {
     let estimate_threads = |series: RequestSeries| {
-        series.record_rate / RECORDS_PER_THREAD_PER_S
-            + series.record_rate / series.batch_size as f64 / REQUESTS_PER_THREAD_PER_S
+        series.record_rate / RECORDS_PER_THREAD_PER_S + series.get_request_rate() / REQUESTS_PER_THREAD_PER_S
     };
     let thread_demand: f64 = load.options.list_series().into_iter().map(estimate_threads).sum();
-    let schedule = RequestSchedule {
-        load: load.clone(),
-        start_time: Instant::now(),
-        thread_count: (thread_demand.ceil() as usize).min(std::thread::available_parallelism()?.get()),
-        request_limit: compute_request_limit(load.options.get_client_count())?,
-        capacity: Arc::new(Semaphore::new(MAX_IN_FLIGHT_BYTES)),
-    };
+    let thread_count = (thread_demand.ceil() as usize).min(std::thread::available_parallelism()?.get());
+    let mut limit = ConnectionLimit::for_load(&load.options, load.target.is_ipv4_loopback())?;
+    limit.connection_count = limit.connection_count.div_ceil(thread_count);
+    let schedule = RequestSchedule { load: load.clone(), start_time: Instant::now(), thread_count, limit };
     let mut results = Vec::new();
     for thread_index in 0..schedule.thread_count {
         let (schedule, (sender, result)) = (schedule.clone(), oneshot::channel());
@@ -60,24 +62,32 @@ pub(crate) async fn offer_load(load: &Arc<Load>) -> Result<()> {
 impl RequestSchedule {
     fn run_thread(&self, thread_index: usize) -> Result<()> {
         let client_count = (self.load.options.get_client_count() as usize).div_ceil(self.thread_count);
-        let pool = Arc::new(ConnectionPool::new(self.load.target.clone(), client_count));
+        let pool = ConnectionPool::new(self.load.target.clone(), client_count, self.limit);
+        let capacity = Semaphore::new(self.get_thread_bytes());
+        let thread = Arc::new(ThreadState { load: self.load.clone(), pool, capacity });
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
             let series = self.load.options.list_series().into_iter();
-            futures::future::join_all(series.map(|series| self.send_series(series, thread_index, &pool)))
+            futures::future::join_all(series.map(|series| self.send_series(series, thread_index, &thread)))
                 .await;
-        });
+            // Each request returns its permits when it ends.
+            thread.capacity.acquire_many(self.get_thread_bytes() as u32).await.map(drop)
+        })?;
         Ok(())
     }
 
-    async fn send_series(&self, series: RequestSeries, thread_index: usize, pool: &Arc<ConnectionPool>) {
+    fn get_thread_bytes(&self) -> usize {
+        MAX_IN_FLIGHT_BYTES / self.thread_count
+    }
+
+    async fn send_series(&self, series: RequestSeries, thread_index: usize, thread: &Arc<ThreadState>) {
         let (Self { load, start_time, .. }, RequestSeries { record_rate, batch_size }) = (self, series);
         let deadline = *start_time + load.options.duration + load.options.drain_timeout;
         let duration_s = load.options.duration.as_secs_f64();
         let total_count = (record_rate * duration_s).round().max(1.0) as usize;
         let request_bytes = batch_size * load.options.record_size.unwrap_or(TYPICAL_RECORD_BYTES) as usize;
-        let permit_count = request_bytes.max(MAX_IN_FLIGHT_BYTES / self.request_limit) as u32;
+        let permit_count = request_bytes
+            .clamp(self.get_thread_bytes().div_ceil(self.limit.connection_count), self.get_thread_bytes());
         let sent_counts = (thread_index * batch_size..total_count).step_by(batch_size * self.thread_count);
-        let mut requests = JoinSet::new();
         for (client_index, sent_count) in sent_counts.enumerate() {
             let record_count = batch_size.min(total_count - sent_count);
             // A random time in the request's interval, so that the load is not in phase with any timer.
@@ -88,20 +98,23 @@ impl RequestSchedule {
             if *start_time + offset > Instant::now() {
                 sleep_until(*start_time + offset).await;
             }
-            let is_limited = self.capacity.available_permits() < permit_count as usize;
+            let is_limited = thread.capacity.available_permits() < permit_count;
             {
                 let mut statistics = load.statistics.lock();
                 statistics.start_request(offset);
                 statistics.limited_count += u64::from(is_limited);
             }
-            let permit = self.capacity.clone().acquire_many_owned(permit_count).await;
-            let (load, pool) = (load.clone(), pool.clone());
-            while requests.try_join_next().is_some() {}
-            requests.spawn(async move {
-                load.save_request(&pool, request).await;
-                drop(permit);
+            thread
+                .capacity
+                .acquire_many(permit_count as u32)
+                .await
+                .expect("the semaphore stays open")
+                .forget();
+            let thread = thread.clone();
+            tokio::spawn(async move {
+                thread.load.save_request(&thread.pool, request).await;
+                thread.capacity.add_permits(permit_count);
             });
         }
-        requests.join_all().await;
     }
 }

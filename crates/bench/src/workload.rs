@@ -1,22 +1,21 @@
 //! Generates fresh records, in the canonical text in which the log returns them.
 
-use std::io::{self, Write};
+use std::ops::Range;
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD_NO_PAD;
-use bytes::Bytes;
 use rand::rngs::SmallRng;
-use rand::seq::IndexedRandom;
 use rand::{Rng, RngCore, SeedableRng};
-use rand_distr::Zipf;
+use rand_distr::weighted::WeightedAliasIndex;
 use wildgate_beacon::{DrawKind, DrawRequest};
 use wildgate_types::Round;
 
 use crate::Workload;
 use crate::ledger::hash_record;
+use crate::text::{Hex, append_text};
 
-const TABLE_COUNT: f64 = 5_000.0;
-const PLAYER_COUNT: u32 = 100_000;
+const TABLE_COUNT: u16 = 5_000;
+const PLAYER_COUNT: u64 = 100_000;
 const RANDOM_RECORD_BYTES: usize = 200;
 /// The shares of the mixed workload, per 10,000 records. The rest are bets.
 const DRAW_SHARE: u32 = 100;
@@ -26,7 +25,7 @@ const ACTIONS: [&str; 5] = ["call", "raise", "fold", "check", "all_in"];
 const REGIONS: [&str; 4] = ["eu-west", "eu-north", "us-east", "ap-south"];
 
 pub(crate) struct GeneratedRequest {
-    pub body: Bytes,
+    pub body: Vec<u8>,
     pub record_hashes: Vec<u64>,
     pub draws: Vec<GeneratedDraw>,
 }
@@ -42,7 +41,8 @@ pub(crate) struct RecordGenerator {
     record_size: usize,
     /// In every record, to tell this run's records from those of other writers.
     tag: String,
-    tables: Zipf<f64>,
+    /// Zipf's distribution with exponent 1.
+    tables: WeightedAliasIndex<f32>,
 }
 
 impl RecordGenerator {
@@ -52,7 +52,8 @@ impl RecordGenerator {
             workload,
             record_size: record_size.map_or(default_size, |size| size as usize),
             tag: format!("{:08x}-", rand::random::<u32>()),
-            tables: Zipf::new(TABLE_COUNT, 1.0).expect("the table count and the exponent are positive"),
+            tables: WeightedAliasIndex::new((1..=TABLE_COUNT).map(|rank| 1.0 / f32::from(rank)).collect())
+                .expect("the weights are positive"),
         }
     }
 
@@ -67,15 +68,19 @@ impl RecordGenerator {
         let (mut record_hashes, mut draws) = (Vec::with_capacity(record_count), Vec::new());
         for index in 0..record_count {
             let start = writer.body.len();
-            let draw = writer.write_record(draw_round).expect("a Vec accepts every write");
+            let draw = writer.write_record(draw_round);
             let record = &writer.body[start..];
             record_hashes.push(hash_record(&record[1..]));
             draws.extend(draw.map(|request| GeneratedDraw { index, record: record.to_vec(), request }));
             writer.body.push(if index + 1 < record_count { b',' } else { b']' });
         }
         writer.body.push(b'}');
-        GeneratedRequest { body: writer.body.into(), record_hashes, draws }
+        GeneratedRequest { body: writer.body, record_hashes, draws }
     }
+}
+
+fn choose_text(rng: &mut SmallRng, texts: &[&'static str]) -> &'static str {
+    texts[rng.random_range(0..texts.len())]
 }
 
 struct RecordWriter<'a> {
@@ -85,72 +90,74 @@ struct RecordWriter<'a> {
 }
 
 impl RecordWriter<'_> {
-    fn write_record(&mut self, draw_round: Round) -> io::Result<Option<DrawRequest>> {
+    fn write_record(&mut self, draw_round: Round) -> Option<DrawRequest> {
         let start = self.body.len();
         let (workload, share) = (self.generator.workload, self.rng.random_range(0..10_000));
         let mut draw = None;
         if workload == Workload::Random {
-            write!(self.body, r#"{{"kind":"bet","data":"{}"#, self.generator.tag)?;
+            append_text!(&mut self.body, r#"{"kind":"bet","data":""#, self.generator.get_tag());
             self.write_random_text(self.generator.record_size.saturating_sub(self.body.len() - start + 2));
-            return self.body.write_all(b"\"}").map(|()| None);
+            append_text!(&mut self.body, "\"}");
+            return None;
         } else if workload == Workload::Draws || share < DRAW_SHARE {
-            self.write_opening("card_draw")?;
+            self.write_opening("card_draw");
             draw = Some(self.generate_draw(draw_round));
         } else if share < DRAW_SHARE + LARGE_RESULT_SHARE {
-            let player_count = self.rng.random_range(100..1_000);
-            self.write_result(player_count)?;
+            self.write_result(100..1_000);
         } else if share < DRAW_SHARE + LARGE_RESULT_SHARE + RESULT_SHARE {
-            let player_count = self.rng.random_range(2..10);
-            self.write_result(player_count)?;
+            self.write_result(2..10);
         } else {
-            self.write_bet()?;
+            self.write_bet();
         }
-        let mut closing = b"}".to_vec();
-        if let Some(draw) = &draw {
-            write!(closing, r#","draw":{}"#, serde_json::to_string(draw)?)?;
-        }
-        closing.push(b'}');
-        self.write_padding(self.body.len() - start + closing.len());
-        self.body.write_all(&closing).map(|()| draw)
+        let encode_draw = |draw| serde_json::to_string(draw).expect("a draw has string keys");
+        let draw_field =
+            draw.as_ref().map(|draw| format!(r#","draw":{}"#, encode_draw(draw))).unwrap_or_default();
+        self.write_padding(self.body.len() - start + draw_field.len() + 2);
+        append_text!(&mut self.body, "}", &*draw_field, "}");
+        draw
     }
 
     /// Writes the fields that all game records share, and leaves `data` open.
-    fn write_opening(&mut self, kind: &str) -> io::Result<()> {
-        let (table, tag) = (self.rng.sample(self.generator.tables) as u32, &self.generator.tag);
-        let (id, hand) = (self.rng.random::<u128>(), self.rng.random_range(0..1_000_000));
+    fn write_opening(&mut self, kind: &str) {
+        let Self { generator, rng, body } = self;
+        let (table, [id_high, id_low]) = (rng.sample(&generator.tables) as u64 + 1, rng.random());
+        append_text!(body, r#"{"kind":""#, kind, r#"","key":"table/"#, table);
         // A draw on the table's key would make that table's bets and later draws findings of `wildgate run`.
-        let suffix = if kind == "card_draw" { format!("/{:016x}", id as u64) } else { String::new() };
-        write!(
-            self.body,
-            r#"{{"kind":"{kind}","key":"table/{table}{suffix}","data":{{"id":"{tag}{id:032x}","hand":{hand}"#
-        )
-    }
-
-    fn write_bet(&mut self) -> io::Result<()> {
-        self.write_opening("bet")?;
-        let rng = &mut self.rng;
-        write!(
-            self.body,
-            r#","player":"spieler-{}-é","wallet":{},"action":"{}","amount_cents":{},"currency":"EUR","seat":{},"region":"{}","balance_cents":{}"#,
-            rng.random_range(0..PLAYER_COUNT),
-            rng.next_u64() >> 1,
-            ACTIONS.choose(rng).unwrap_or(&""),
-            25 * rng.random_range(0..2_000),
-            rng.random_range(1..10),
-            REGIONS.choose(rng).unwrap_or(&""),
-            rng.random_range(0..10_000_000),
-        )
-    }
-
-    fn write_result(&mut self, player_count: u32) -> io::Result<()> {
-        self.write_opening("tournament_result")?;
-        self.body.extend_from_slice(br#","standings":["#);
-        for rank in 1..=player_count {
-            let (player, prize) = (self.rng.random_range(0..PLAYER_COUNT), self.rng.random_range(0..500_000));
-            write!(self.body, r#"{{"rank":{rank},"player":"spieler-{player}-é","prize_cents":{prize}}}"#)?;
-            self.body.push(if rank < player_count { b',' } else { b']' });
+        if kind == "card_draw" {
+            append_text!(body, "/", Hex(id_low));
         }
-        Ok(())
+        append_text!(body, r#"","data":{"id":""#, generator.get_tag(), Hex(id_high), Hex(id_low));
+        append_text!(body, r#"","hand":"#, rng.random_range(0..1_000_000_u64));
+    }
+
+    fn write_bet(&mut self) {
+        self.write_opening("bet");
+        let Self { rng, body, .. } = self;
+        append_text!(body, r#","player":"spieler-"#, rng.random_range(0..PLAYER_COUNT));
+        append_text!(body, r#"-é","wallet":"#, rng.next_u64() >> 1);
+        append_text!(body, r#","action":""#, choose_text(rng, &ACTIONS));
+        append_text!(body, r#"","amount_cents":"#, 25 * rng.random_range(0..2_000_u64));
+        append_text!(body, r#","currency":"EUR","seat":"#, rng.random_range(1..10_u64));
+        append_text!(body, r#","region":""#, choose_text(rng, &REGIONS));
+        append_text!(body, r#"","balance_cents":"#, rng.random_range(0..10_000_000_u64));
+    }
+
+    fn write_result(&mut self, player_counts: Range<u64>) {
+        self.write_opening("tournament_result");
+        let Self { rng, body, .. } = self;
+        let player_count = rng.random_range(player_counts);
+        append_text!(body, r#","standings":["#);
+        for rank in 1..=player_count {
+            append_text!(
+                body,
+                r#"{"rank":"#,
+                rank,
+                r#","player":"spieler-"#,
+                rng.random_range(0..PLAYER_COUNT)
+            );
+            append_text!(body, r#"-é","prize_cents":"#, rng.random_range(0..500_000_u64));
+            append_text!(body, if rank < player_count { "}," } else { "}]" });
+        }
     }
 
     fn generate_draw(&mut self, round: Round) -> DrawRequest {
@@ -171,9 +178,17 @@ impl RecordWriter<'_> {
         self.body.extend_from_slice(OPENING);
         let end = self.body.len() + length;
         while self.body.len() < end {
-            let action = ACTIONS.choose(&mut self.rng).unwrap_or(&"");
-            let (seat, amount) = (self.rng.random_range(1..10), 25 * self.rng.random_range(0..2_000));
-            write!(self.body, "seat {seat} {action} {amount} EUR; ").expect("a Vec accepts every write");
+            let (seat, amount) = (self.rng.random_range(1..10_u64), 25 * self.rng.random_range(0..2_000_u64));
+            append_text!(
+                &mut self.body,
+                "seat ",
+                seat,
+                " ",
+                choose_text(&mut self.rng, &ACTIONS),
+                " ",
+                amount,
+                " EUR; "
+            );
         }
         self.body.truncate(end);
         self.body.push(b'"');
@@ -206,6 +221,13 @@ mod tests {
     fn mixed_records_average_200_to_400_bytes() {
         let sizes = generate_sizes(Workload::Mixed, None);
         assert!((200..400).contains(&(sizes.iter().sum::<usize>() / sizes.len())));
+    }
+
+    #[test]
+    fn first_table_has_its_zipf_share() {
+        let body = RecordGenerator::new(Workload::Mixed, None).generate_request(20_000, Round(9)).body;
+        // 1 / H(5,000) is 11% of the records.
+        assert!((1_900..2_500).contains(&memchr::memmem::find_iter(&body, br#""table/1""#).count()));
     }
 
     #[test]
