@@ -47,7 +47,7 @@ impl LabelIndex {
         Ok(Self { pages: LabelPages::new(tempfile::tempfile_in(directory)?), sealed: Mutex::default() })
     }
 
-    /// The first position from `position` on that is in a batch with a possible match, or beyond the index.
+    /// See [`LogSource::find_candidate`](wildgate_server::LogSource::find_candidate).
     pub fn find_candidate(&self, position: Position, filter: &LabelFilter) -> Position {
         if filter.is_empty() {
             return position;
@@ -98,6 +98,7 @@ impl LabelIndex {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::label_pages::skip_all_misses;
 
     const BATCH_COUNT: u64 = 200;
     const RECORDS_PER_BATCH: u64 = 50;
@@ -119,13 +120,16 @@ mod tests {
         for position in (0..end_position).step_by(37) {
             let filter = LabelFilter::new(Some("bet"), Some(&position.to_string()));
             assert_eq!(index.find_candidate(Position(position), &filter), Position(position));
-            let candidate = index.find_candidate(Position(0), &filter).0;
+            let candidate = skip_all_misses(Position(0), |from| index.find_candidate(from, &filter)).0;
             assert!(candidate <= position);
             false_count += u64::from(position - candidate >= RECORDS_PER_BATCH);
         }
         assert!(false_count < 40, "false_count is {false_count}");
         let absent = LabelFilter::new(Some("other"), Some("absent"));
-        assert_eq!(index.find_candidate(Position(3), &absent), Position(end_position));
+        assert_eq!(
+            skip_all_misses(Position(3), |from| index.find_candidate(from, &absent)),
+            Position(end_position)
+        );
         assert_eq!(index.find_candidate(Position(end_position + 9), &absent), Position(end_position + 9));
     }
 }

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::os::unix::fs::FileExt as _;
+use std::sync::Arc;
 
 use fastbloom::BloomFilter;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use wildgate_types::{Position, encode_value};
 
 /// With these, a reader decompresses about 1 in 1,700 of the batches that have no match.
@@ -15,6 +16,8 @@ const HASH_COUNT: u32 = 8;
 const PAGE_BYTES: usize = if cfg!(test) { 1 << 10 } else { 64 << 10 };
 /// About 25 s of 20,000 records/s with distinct keys, so that a stream that resumes reads no page.
 const MAX_RECENT_BYTES: usize = 16 * PAGE_BYTES;
+/// The readers of a shared scan ask for one page in a row.
+const MAX_CACHED_PAGE_COUNT: usize = 16;
 
 struct BatchLabels {
     end_position: Position,
@@ -62,36 +65,47 @@ pub(crate) struct LabelPages {
     file: File,
     /// Never held during IO.
     filters: RwLock<Filters>,
+    /// The pages that were read last, with their offsets.
+    cached_pages: Mutex<VecDeque<(u64, Arc<[BatchLabels]>)>>,
 }
 
 impl LabelPages {
     /// `file` must be empty.
     pub fn new(file: File) -> Self {
-        Self { file, filters: RwLock::default() }
+        Self { file, filters: RwLock::default(), cached_pages: Mutex::default() }
     }
 
-    /// The first position from `position` on whose batch may have all label `hashes`, or has no filter.
-    pub fn find_candidate(&self, mut position: Position, hashes: &[u64]) -> Position {
-        let skip_batches = |batches: &mut dyn Iterator<Item = &BatchLabels>, position| {
+    /// Skips the batches from `position` on that lack one of the label `hashes`, up to the end of one page.
+    pub fn find_candidate(&self, position: Position, hashes: &[u64]) -> Position {
+        let skip_batches = |batches: &mut dyn Iterator<Item = &BatchLabels>| {
             let misses = batches.take_while(|batch| !batch.contains_all(hashes));
             misses.last().map_or(position, |batch| batch.end_position)
         };
-        loop {
-            let filters = self.filters.read();
-            let page_index = filters.pages.partition_point(|page| page.end_position <= position);
-            let Some(&page) = filters.pages.get(page_index) else {
-                let first_index = filters.recent.partition_point(|batch| batch.end_position <= position);
-                return skip_batches(&mut filters.recent.range(first_index..), position);
-            };
-            drop(filters);
-            // The batches of an unreadable page are scanned.
-            let batches = self.read_page(page).unwrap_or_default();
-            position =
-                skip_batches(&mut batches.iter().filter(|batch| batch.end_position > position), position);
-            if position < page.end_position {
-                return position;
-            }
+        let is_earlier = |batch: &BatchLabels| batch.end_position <= position;
+        let filters = self.filters.read();
+        let page_index = filters.pages.partition_point(|page| page.end_position <= position);
+        let Some(&page) = filters.pages.get(page_index) else {
+            return skip_batches(&mut filters.recent.range(filters.recent.partition_point(is_earlier)..));
+        };
+        drop(filters);
+        let batches = self.load_page(page);
+        skip_batches(&mut batches[batches.partition_point(is_earlier)..].iter())
+    }
+
+    fn load_page(&self, page: Page) -> Arc<[BatchLabels]> {
+        if let Some((_, batches)) =
+            self.cached_pages.lock().iter().rfind(|(offset, _)| *offset == page.offset)
+        {
+            return batches.clone();
         }
+        // The batches of an unreadable page are scanned.
+        let batches: Arc<[_]> = self.read_page(page).unwrap_or_default().into();
+        let mut cached_pages = self.cached_pages.lock();
+        if cached_pages.len() == MAX_CACHED_PAGE_COUNT {
+            cached_pages.pop_front();
+        }
+        cached_pages.push_back((page.offset, batches.clone()));
+        batches
     }
 
     fn read_page(&self, page: Page) -> Option<Vec<BatchLabels>> {
@@ -152,6 +166,13 @@ impl LabelPages {
     }
 }
 
+/// Repeats `find_candidate` until the position stays.
+#[cfg(test)]
+pub(crate) fn skip_all_misses(start: Position, find_candidate: impl Fn(Position) -> Position) -> Position {
+    let find_next = |&position: &Position| Some(find_candidate(position)).filter(|&next| next != position);
+    std::iter::successors(Some(start), find_next).last().unwrap_or(start)
+}
+
 #[cfg(test)]
 mod tests {
     use xxhash_rust::xxh3::xxh3_64;
@@ -178,7 +199,9 @@ mod tests {
     fn check_that_no_match_is_skipped(pages: &LabelPages) {
         for position in (0..END_POSITION.0).step_by(37) {
             for start in [0, position / 2, position] {
-                let candidate = pages.find_candidate(Position(start), &[hash_label(position)]);
+                let candidate = skip_all_misses(Position(start), |from| {
+                    pages.find_candidate(from, &[hash_label(position)])
+                });
                 assert!((start..=position).contains(&candidate.0), "{start}, {position}: {candidate}");
             }
         }
@@ -191,7 +214,8 @@ mod tests {
         assert!(pages.filters.read().pages.len() > 20);
         check_that_no_match_is_skipped(&pages);
         assert_eq!(
-            pages.find_candidate(Position(3), &[1, 2, 3].map(hash_label).map(|hash| !hash)),
+            skip_all_misses(Position(3), |from| pages
+                .find_candidate(from, &[1, 2, 3].map(hash_label).map(|hash| !hash))),
             END_POSITION
         );
     }

@@ -23,7 +23,8 @@ pub trait LogSource: History + Send + Sync + 'static {
         header: &'a BatchHeader,
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>>;
 
-    /// A position from `position` on, such that no record in between passes `filter`.
+    /// A position from `position` on, such that no record in between passes `filter`. A call does bounded work, so
+    /// only a result equal to `position` means that its batch must be examined.
     fn find_candidate(&self, position: Position, _filter: &LabelFilter) -> Position {
         position
     }

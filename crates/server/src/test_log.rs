@@ -8,7 +8,7 @@ use std::thread::{self, ThreadId};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use wildgate_api::Problem;
-use wildgate_payload::{DecodedBatch, Record, Request, seal_batch};
+use wildgate_payload::{DecodedBatch, LabelFilter, Record, Request, seal_batch};
 use wildgate_types::*;
 
 use crate::reader::ReadState;
@@ -20,6 +20,8 @@ pub(crate) struct TestLog {
     blocks: Mutex<Vec<(Block, Blob)>>,
     runtime_thread: ThreadId,
     pub load_count: AtomicUsize,
+    /// If set, the log has an exact index of labels, with pages of this size.
+    pub index_page_batch_count: Mutex<Option<usize>>,
     /// A load at this height fails.
     pub damaged_height: Mutex<Option<Height>>,
 }
@@ -30,9 +32,16 @@ impl TestLog {
         let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
         let index = Arc::new(ChainIndex::new(Arc::new(Committee::new(genesis).unwrap())));
         index.set_pending(None);
-        let ((blocks, load_count, damaged_height), runtime_thread) =
+        let ((blocks, load_count, index_page_batch_count, damaged_height), runtime_thread) =
             (Default::default(), thread::current().id());
-        let log = Arc::new(Self { index: index.clone(), blocks, runtime_thread, load_count, damaged_height });
+        let log = Arc::new(Self {
+            index: index.clone(),
+            blocks,
+            runtime_thread,
+            load_count,
+            index_page_batch_count,
+            damaged_height,
+        });
         let runtime = tokio::runtime::Handle::current();
         let limits =
             ReadLimits { runtime, concurrency: 1, max_response_bytes: 32 << 20, max_cached_bytes: 0 };
@@ -89,6 +98,20 @@ impl LogSource for TestLog {
             let payload = &self.blocks.lock()[height.0 as usize - 1].1;
             Ok(Arc::new(DecodedBatch::from_verified_payload(header, payload)))
         })
+    }
+
+    fn find_candidate(&self, position: Position, filter: &LabelFilter) -> Position {
+        let Some(page_batch_count) = *self.index_page_batch_count.lock() else { return position };
+        let blocks = self.blocks.lock();
+        let first_index = blocks.partition_point(|(block, _)| block.get_end_position() <= position);
+        let page_end = (first_index + 1).next_multiple_of(page_batch_count).min(blocks.len());
+        let misses = blocks[first_index..page_end].iter().take_while(|(block, payload)| {
+            DecodedBatch::from_verified_payload(&block.batches[0].header, payload)
+                .list_matches(0, filter)
+                .next()
+                .is_none()
+        });
+        misses.last().map_or(position, |(block, _)| block.get_end_position())
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

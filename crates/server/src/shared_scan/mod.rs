@@ -33,6 +33,8 @@ const MAX_UNREAD_CHUNK_COUNT: usize = 2;
 /// A stream that is behind sends its events once it has this much.
 const MIN_CHUNK_BYTES: usize = 8 << 10;
 const MAX_PARALLEL_LOAD_COUNT: usize = 6;
+/// Keeps the search for the next batches shorter than one load.
+const MAX_READ_AHEAD_LOOKUP_COUNT: usize = 12;
 
 /// Closes when the scan leaves the shared one. It then continues from its last chunk's `next_position`.
 pub(crate) type Subscription = mpsc::Receiver<Result<Chunk, Problem>>;
@@ -158,6 +160,16 @@ impl Scanner {
 
     /// Serves every scan that waits at the batch with `position`.
     async fn scan_batch(&mut self, position: Position, is_lowest: bool) {
+        let is_candidate =
+            |scan: &Scan| self.reader.source.find_candidate(position, &scan.filter) == position;
+        if !self.queue.list_scans(position).any(is_candidate) {
+            // They stopped at a page of the index, which they now read together.
+            for subscriber in self.queue.take_subscribers(position..position.get_next()) {
+                tokio::task::coop::consume_budget().await;
+                self.queue_subscriber(subscriber, false).await;
+            }
+            return;
+        }
         let slot = self.reader.locate_batch_at(position).await;
         let positions =
             slot.as_ref().map_or(position..position.get_next(), |slot| slot.location.positions.clone());
@@ -207,17 +219,23 @@ impl Scanner {
         let has_moved_back = position < std::mem::replace(&mut self.read_ahead_position, position);
         // The load of the current batch, which ends at `position`, goes on.
         self.read_ahead.retain(|(slot, _)| !has_moved_back && slot.location.positions.end >= position);
-        while subscriber.scan.limit > 1 && self.read_ahead.len() < MAX_PARALLEL_LOAD_COUNT {
-            let next = self.read_ahead.back().map_or(position, |(slot, _)| slot.location.positions.end);
-            let end_position = subscriber.end_position.min(self.reader.get_end_position());
-            if next >= end_position {
+        let mut candidate = self.read_ahead.back().map_or(position, |(slot, _)| slot.location.positions.end);
+        let end_position = subscriber.end_position.min(self.reader.get_end_position());
+        for _ in 0..MAX_READ_AHEAD_LOOKUP_COUNT {
+            if candidate >= end_position
+                || self.read_ahead.len() >= MAX_PARALLEL_LOAD_COUNT.min(subscriber.scan.limit - 1)
+            {
                 break;
             }
-            let candidate = find_candidate(&self.reader, &subscriber.scan, next).await.ok()?;
+            let next = find_candidate(&self.reader, &subscriber.scan, candidate).await.ok()?;
+            if std::mem::replace(&mut candidate, next) != next {
+                continue;
+            }
             let slot = self.reader.locate_batch(candidate, EntryKind::Record).await.ok()??;
             let (cache, task_slot) = (self.reader.cache.clone(), slot.clone());
             let (task, handle) = async move { _ = cache.load_batch(&task_slot).await }.remote_handle();
             tokio::spawn(task);
+            candidate = slot.location.positions.end;
             self.read_ahead.push_back((slot, handle));
         }
         Some(())

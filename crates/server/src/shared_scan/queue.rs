@@ -6,6 +6,7 @@ use std::ops::Range;
 use wildgate_types::Position;
 
 use super::Subscriber;
+use crate::scan::Scan;
 
 const MIN_PURGE_INTERVAL: usize = 256;
 
@@ -57,6 +58,14 @@ impl ScanQueue {
             .range(..end_position)
             .min_by_key(|(_, group)| group.sequence)
             .map(|(&position, _)| position)
+    }
+
+    pub fn list_scans(&self, position: Position) -> impl Iterator<Item = &Scan> {
+        self.groups
+            .get(&position)
+            .into_iter()
+            .flat_map(|group| &group.subscribers)
+            .map(|subscriber| &subscriber.scan)
     }
 
     /// Removes the subscribers at `positions`, and returns those whose client has not left.

@@ -104,6 +104,20 @@ async fn page_is_served_before_a_long_scan_from_a_lower_position_ends() {
 }
 
 #[tokio::test]
+async fn scans_load_only_the_batches_that_a_paged_index_selects() {
+    let (log, reader) = TestLog::create_reader();
+    *log.index_page_batch_count.lock() = Some(4);
+    for index in 0..60 {
+        log.append_batch([format!(r#"{{"kind":"bet","key":"{}","data":0}}"#, index % 25)]);
+    }
+    let pages = join_all([3, 12, 99].map(|key| read_page(&reader, create_scan(&PAGE, Some(key), 0)))).await;
+    for (page, expected) in pages.into_iter().zip([&[3, 28, 53][..], &[12, 37], &[]]) {
+        assert_eq!(page.unwrap(), serde_json::json!({"positions": expected, "next_position": 60}));
+    }
+    assert_eq!(log.load_count.load(Ordering::Relaxed), 5);
+}
+
+#[tokio::test]
 async fn unreadable_batch_fails_only_the_scans_that_reach_it() {
     let (log, reader) = TestLog::create_reader();
     append_batches(&log, 0..4);
