@@ -4,6 +4,7 @@
 //! closed a *grace period* later. That period is zero until a draw arrives for a taken round, and then twice
 //! that draw's lateness, so a distant client is refused about once however often others draw.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use wildgate_types::Round;
@@ -33,8 +34,8 @@ pub struct DrawGate {
     /// The committed rounds above `closed_round`, as of a ledger with `round_count` rounds.
     early_rounds: BTreeSet<Round>,
     round_count: usize,
-    /// On demand: the number of queued draws on each round.
-    queued_counts: BTreeMap<Round, usize>,
+    /// On demand: the number of holds on each round.
+    hold_counts: BTreeMap<Round, usize>,
     /// On demand: the rounds that were taken in the last `MAX_GRACE_MS`, ascending, with the Unix times.
     taken_rounds: VecDeque<(Round, u64)>,
     grace_ms: u64,
@@ -50,7 +51,7 @@ impl DrawGate {
             closed_round: Round(0),
             early_rounds: BTreeSet::new(),
             round_count: 0,
-            queued_counts: BTreeMap::new(),
+            hold_counts: BTreeMap::new(),
             taken_rounds: VecDeque::new(),
             grace_ms: 0,
             grace_unix_ms: unix_ms,
@@ -129,35 +130,44 @@ impl DrawGate {
         self.policy.get_time_parameters().is_none().then(|| self.get_taken_round().get_next())
     }
 
-    pub fn add_queued_draws(&mut self, rounds: impl Iterator<Item = Round>) {
+    /// On demand, no header closes these rounds until each is released or taken. Each queued draw holds its round.
+    pub fn hold_rounds(&mut self, rounds: impl Iterator<Item = Round>) {
         if self.policy.get_time_parameters().is_none() {
-            rounds.for_each(|round| *self.queued_counts.entry(round).or_default() += 1);
+            rounds.for_each(|round| *self.hold_counts.entry(round).or_default() += 1);
         }
     }
 
-    pub fn remove_queued_draws(&mut self, rounds: impl Iterator<Item = Round>) {
-        if self.queued_counts.is_empty() {
+    pub fn release_rounds(&mut self, rounds: impl Iterator<Item = Round>) {
+        for round in rounds {
+            if let Entry::Occupied(mut entry) = self.hold_counts.entry(round) {
+                *entry.get_mut() -= 1;
+                if *entry.get() == 0 {
+                    entry.remove();
+                }
+            }
+        }
+    }
+
+    /// Releases the rounds of the draws that leave the queue, and starts their grace periods.
+    pub fn take_rounds(&mut self, rounds: impl Iterator<Item = Round>) {
+        if self.hold_counts.is_empty() {
             return;
         }
         for round in rounds {
             if round > self.get_taken_round() {
                 self.taken_rounds.push_back((round, self.unix_ms));
             }
-            let count = self.queued_counts.entry(round).or_insert(1);
-            *count -= 1;
-            if *count == 0 {
-                self.queued_counts.remove(&round);
-            }
+            self.release_rounds([round].into_iter());
         }
         self.close_taken_rounds();
     }
 
-    /// The round that a header may close without making a queued draw late; 0 if only the clock closes rounds.
+    /// The round that a header may close without closing a held one; 0 if only the clock closes rounds.
     pub fn get_releasable_round(&self) -> Round {
         if self.policy.get_time_parameters().is_some() {
             return Round(0);
         }
-        let lowest_queued = self.queued_counts.keys().next();
-        lowest_queued.map_or(self.closed_round, |round| self.closed_round.min(Round(round.0 - 1)))
+        let lowest_held = self.hold_counts.keys().next();
+        lowest_held.map_or(self.closed_round, |round| self.closed_round.min(Round(round.0.saturating_sub(1))))
     }
 }

@@ -1,6 +1,7 @@
 //! The handle through which an application writes and reads.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use futures::stream::FuturesOrdered;
@@ -16,7 +17,7 @@ use wildgate_types::{ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
 
 use crate::driver::{ClientDriver, Clock, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
-use crate::{ChainObserver, ClientStatus, ProducerPhase, Receipt, SharedReceipt, WriteError};
+use crate::{ChainObserver, ClientStatus, ClockFile, ProducerPhase, Receipt, SharedReceipt, WriteError};
 
 const MAX_QUEUED_ROUND_COUNT: usize = 64;
 
@@ -35,10 +36,25 @@ pub struct Client {
     queue: Arc<SharedQueue>,
     status: watch::Receiver<ClientStatus>,
     rounds: mpsc::Sender<Round>,
+    /// The last one that `try_request_round` has queued, since a page of draws repeats it.
+    last_round: Arc<AtomicU64>,
     transport: Transport,
     fetcher: ShardFetcher,
     shard_server: Arc<OnceLock<ShardServer>>,
     seal_observer: Arc<OnceLock<SealObserver>>,
+}
+
+/// Keeps the client from closing on-demand rounds until it is dropped.
+pub struct RoundHold {
+    queue: Arc<SharedQueue>,
+    rounds: Vec<Round>,
+}
+
+impl Drop for RoundHold {
+    fn drop(&mut self) {
+        self.queue.writes.lock().gate.release_rounds(self.rounds.iter().copied());
+        self.queue.wakeup.notify_one();
+    }
 }
 
 impl Client {
@@ -46,6 +62,16 @@ impl Client {
     ///
     /// Must be called inside a Tokio runtime, which then runs the client.
     pub fn start(config: ClientConfig, follower: Follower, observer: ChainObserver) -> io::Result<Self> {
+        Self::start_with_clock_file(config, follower, observer, None)
+    }
+
+    /// Like `start`. With the same `clock_file` in each process, a crash does not let a leader decide whether a draw is late.
+    pub fn start_with_clock_file(
+        config: ClientConfig,
+        follower: Follower,
+        observer: ChainObserver,
+        clock_file: Option<ClockFile>,
+    ) -> io::Result<Self> {
         let ClientConfig { producer, keys, addresses, tuning } = config;
         let committee = follower.get_chain().get_committee().clone();
         let (identity, faults) = (Peer::Producer(producer), watch::channel(NodeFaults::default()).1);
@@ -60,7 +86,7 @@ impl Client {
             signer: HeaderSigner::new(&committee, producer, &keys),
             nonce: ByteArray(rand::random()),
             block_interval: tuning.block_interval,
-            covering_clocks: Vec::new(),
+            covering_clocks: clock_file.as_ref().map_or(Vec::new(), |file| file.clocks.clone()),
         };
         let producer = Producer::new(config, follower, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());
@@ -76,11 +102,21 @@ impl Client {
             seal_observer: seal_observer.clone(),
             queue: queue.clone(),
             observer,
+            clock_file,
             status: status_sender,
             sealing: FuturesOrdered::new(),
         };
         tokio::spawn(driver.run_until_stopped(events, round_receiver));
-        Ok(Self { queue, status, rounds, transport, fetcher, shard_server, seal_observer })
+        Ok(Self {
+            queue,
+            status,
+            rounds,
+            last_round: Arc::default(),
+            transport,
+            fetcher,
+            shard_server,
+            seal_observer,
+        })
     }
 
     /// Saves `request` exactly once, after all requests that were queued before it.
@@ -143,6 +179,12 @@ impl Client {
         Ok(())
     }
 
+    /// On demand, no header of this client closes `rounds`, or a later round, while the result lives.
+    pub fn hold_rounds(&self, rounds: Vec<Round>) -> RoundHold {
+        self.queue.writes.lock().gate.hold_rounds(rounds.iter().copied());
+        RoundHold { queue: self.queue.clone(), rounds }
+    }
+
     /// Whether `enqueue_write` would now admit the rounds of the draws in `request`.
     pub fn check_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
         self.queue.writes.lock().check_draws(request, allow_late, get_unix_time_ms())
@@ -156,9 +198,9 @@ impl Client {
         Ok(receipt)
     }
 
-    /// This client refuses a new draw on any round up to this one.
-    pub fn get_closed_round(&self) -> Round {
-        self.queue.writes.lock().get_closed_round()
+    /// New draws are given a later round than this one.
+    pub fn get_taken_round(&self) -> Round {
+        self.queue.writes.lock().gate.get_taken_round()
     }
 
     /// Fails if the queue has no space for `byte_count` more bytes. It reserves nothing.
@@ -171,6 +213,13 @@ impl Client {
     pub async fn request_round(&self, round: Round) {
         // A stopped client has already reported its error to writers.
         let _ = self.rounds.send(round).await;
+    }
+
+    /// Like `request_round`, but drops the request while many others are queued.
+    pub fn try_request_round(&self, round: Round) {
+        if self.last_round.load(Ordering::Relaxed) != round.0 && self.rounds.try_send(round).is_ok() {
+            self.last_round.store(round.0, Ordering::Relaxed);
+        }
     }
 
     pub fn get_status(&self) -> ClientStatus {

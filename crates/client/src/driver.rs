@@ -18,7 +18,7 @@ use wildgate_types::{Committee, Message, Peer, Round};
 
 use crate::pending_receipt::send_receipts;
 use crate::shards::{CopyRequest, PeerRequest, ShardFetcher, ShardRequest};
-use crate::{ChainEvent, ClientStatus, ProducerPhase, ReceiptSender, WriteError};
+use crate::{ChainEvent, ClientStatus, ClockFile, ProducerPhase, ReceiptSender, WriteError};
 
 /// Called on the client's task before the receipts of a commit are issued, so it must not block.
 pub type ChainObserver = Box<dyn FnMut(ChainEvent) + Send>;
@@ -65,6 +65,7 @@ pub(crate) struct ClientDriver {
     pub seal_observer: Arc<OnceLock<SealObserver>>,
     pub queue: Arc<SharedQueue>,
     pub observer: ChainObserver,
+    pub clock_file: Option<ClockFile>,
     pub status: watch::Sender<ClientStatus>,
     /// In stream order, whichever thread finishes first.
     pub sealing: FuturesOrdered<JoinHandle<Result<SealedWrites<Reply>, SealError>>>,
@@ -134,7 +135,13 @@ impl ClientDriver {
     }
 
     fn apply_output(&mut self, output: ProducerOutput<Reply>) {
-        let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders, .. } = output;
+        let ProducerOutput { events, receipts, messages, seal_jobs, former_leaders, covering_clocks } =
+            output;
+        if let Some((file, clocks)) = self.clock_file.as_ref().zip(covering_clocks)
+            && let Err(error) = file.write_clocks(&clocks)
+        {
+            tracing::warn!(%error, "cannot store the clock readings that cover draws");
+        }
         for job in seal_jobs {
             let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());
             let seal_requests = move |requests: &[Request]| {

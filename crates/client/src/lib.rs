@@ -17,10 +17,12 @@
 //! ```
 
 mod client;
+mod clock_file;
 mod driver;
 mod pending_receipt;
 
-pub use client::{Client, ClientConfig};
+pub use client::{Client, ClientConfig, RoundHold};
+pub use clock_file::ClockFile;
 pub use driver::ChainObserver;
 pub use pending_receipt::{ReceiptSender, SharedReceipt};
 pub use wildgate_consensus::Follower;

@@ -42,7 +42,7 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
-use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, Follower};
+use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile, Follower};
 use wildgate_node::{HttpAccess, INTERNAL_USER_AGENT, NodeConfig, NodeContext, NodeReport};
 use wildgate_payload::seal_batch;
 use wildgate_server::{
@@ -65,6 +65,7 @@ use crate::state::Gateway;
 use crate::trusted::{TrustedValidator, intercept_read};
 
 const RECORDS_PATH: &str = "/v1/records";
+const CLOCK_FILE_NAME: &str = "clocks.bin";
 const INDEX_FILE_NAME: &str = "idempotency.index";
 /// The threads that verify fetched payloads or index the log.
 const MAX_DECODING_THREAD_COUNT: usize = 8;
@@ -147,7 +148,11 @@ fn start_gateway(
     let activity = request_faults.activity.clone();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
     let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), app_observer.clone())?;
-    let client = Client::start(ClientConfig { producer, keys, addresses, tuning }, follower, observer)?;
+    let clock_path = data_dir.join(CLOCK_FILE_NAME);
+    let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
+        .with_context(|| format!("cannot open {}", clock_path.display()))?;
+    let client_config = ClientConfig { producer, keys, addresses, tuning };
+    let client = Client::start_with_clock_file(client_config, follower, observer, Some(clock_file))?;
     let labels =
         Arc::new(LabelIndex::create(&data_dir).context("cannot create the file of the label filters")?);
     let seal_labels = labels.clone();

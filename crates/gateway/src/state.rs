@@ -111,8 +111,13 @@ impl LogSource for Gateway {
         })
     }
 
-    fn get_closed_round(&self) -> Round {
-        self.client.get_closed_round()
+    /// The client tracks its own draws, whereas the writer of another may have stopped for good.
+    fn request_round(&self, round: Round) {
+        self.client.try_request_round(round);
+    }
+
+    fn get_taken_round(&self) -> Round {
+        self.client.get_taken_round()
     }
 
     fn observe_served(&self, positions: &[Range<u64>]) {

@@ -1,6 +1,7 @@
 //! The routes through which the control API advances a round or forces a draw. An app's token is not enough.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
 use axum::body::Bytes;
 use axum::extract::{Request, State};
@@ -8,7 +9,7 @@ use axum::http::StatusCode;
 use axum::middleware::{Next, from_fn};
 use axum::routing::post;
 use axum::{Json, Router};
-use tokio::sync::Mutex;
+use parking_lot::Mutex;
 use wildgate_api::{
     CONTROL_TOKEN_HEADER, FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, Problem, ROUNDS_PATH,
     RoundReceipt,
@@ -24,8 +25,34 @@ use crate::write_table::convert_write_error;
 
 struct TestControls {
     gateway: Arc<Gateway>,
-    /// Held until an instruction is saved, so that the next one counts it toward the size limit.
-    forcing_lock: Mutex<()>,
+    /// The instructions that wait for their receipts, and so are not yet in the ledger.
+    unsaved_instructions: Mutex<Vec<Weak<ForcedOutcome>>>,
+}
+
+impl TestControls {
+    /// Counts `instruction` toward the size limit while the result lives.
+    fn reserve_bytes(&self, instruction: ForcedOutcome) -> Result<Arc<ForcedOutcome>, WriteError> {
+        let mut unsaved = self.unsaved_instructions.lock();
+        unsaved.retain(|other| other.strong_count() > 0);
+        let instruction = Arc::new(instruction);
+        let instructions: Vec<_> =
+            unsaved.iter().filter_map(Weak::upgrade).chain([instruction.clone()]).collect();
+        let mut sizes = BTreeMap::new();
+        for forced in &instructions {
+            let size = sizes.entry(&forced.key).or_default();
+            *size = forced.count_bytes().max(*size);
+        }
+        let byte_count = self.gateway.chain_index.read_ledger(|ledger| {
+            let others =
+                ledger.get_pending_outcomes().values().filter(|pending| !sizes.contains_key(&pending.key));
+            others.map(ForcedOutcome::count_bytes).chain(sizes.values().copied()).sum()
+        });
+        if byte_count > MAX_PENDING_OUTCOME_BYTES {
+            return Err(WriteError::ForcedOutcomeSize { byte_count });
+        }
+        unsaved.push(Arc::downgrade(&instruction));
+        Ok(instruction)
+    }
 }
 
 pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>) -> Router {
@@ -44,7 +71,7 @@ pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>)
         .route(ROUNDS_PATH, post(advance_round))
         .route(FORCED_DRAWS_PATH, post(force_draw))
         .route_layer(from_fn(require_token))
-        .with_state(Arc::new(TestControls { gateway, forcing_lock: Mutex::new(()) }))
+        .with_state(Arc::new(TestControls { gateway, unsaved_instructions: Mutex::default() }))
 }
 
 async fn wait_for_height(receipt: SharedReceipt) -> Result<Height, Problem> {
@@ -82,16 +109,10 @@ async fn force_draw(
 ) -> Result<Json<ForcedDrawReceipt>, Problem> {
     let instruction =
         parse_instruction(&body).map_err(|detail| Problem::new(StatusCode::BAD_REQUEST, detail))?;
-    let (gateway, _guard) = (&controls.gateway, controls.forcing_lock.lock().await);
+    let gateway = &controls.gateway;
     gateway.chain_index.read_readiness().check_ready()?;
-    let byte_count = gateway.chain_index.read_ledger(|ledger| {
-        let others = ledger.get_pending_outcomes().values().filter(|pending| pending.key != instruction.key);
-        others.chain([&instruction]).map(ForcedOutcome::count_bytes).sum()
-    });
-    if byte_count > MAX_PENDING_OUTCOME_BYTES {
-        return Err(convert_write_error(WriteError::ForcedOutcomeSize { byte_count }));
-    }
-    let ForcedOutcome { key, outcome, .. } = instruction;
+    let reservation = controls.reserve_bytes(instruction).map_err(convert_write_error)?;
+    let ForcedOutcome { key, outcome, .. } = ForcedOutcome::clone(&reservation);
     let receipt = gateway.client.force_draw(key.clone(), outcome).map_err(convert_write_error)?;
     let height = wait_for_height(receipt).await?;
     Ok(Json(ForcedDrawReceipt { key, height }))

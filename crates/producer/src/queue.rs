@@ -47,7 +47,7 @@ pub struct WriteQueue<Reply> {
     byte_count: usize,
     /// The uncompressed size that is expected to give `TARGET_PAYLOAD_BYTES`.
     batch_bytes: usize,
-    pub(crate) gate: DrawGate,
+    pub gate: DrawGate,
     closing_error: Option<WriteError>,
 }
 
@@ -115,7 +115,7 @@ impl<Reply> WriteQueue<Reply> {
         self.check_capacity(byte_count)?;
         let (was_empty, was_full) = (self.is_empty(), self.has_full_batch());
         self.byte_count += byte_count;
-        self.gate.add_queued_draws(list_draw_rounds(&request));
+        self.gate.hold_rounds(list_draw_rounds(&request));
         self.writes.push_back(QueuedWrite { request, instruction: None, reply, byte_count });
         Ok(was_empty || was_full != self.has_full_batch())
     }
@@ -146,11 +146,6 @@ impl<Reply> WriteQueue<Reply> {
             return Err(WriteError::QueueFull { queued_bytes: self.byte_count });
         }
         Ok(())
-    }
-
-    /// The highest round that is not given to new draws, apart from the clock and from rounds that were committed early.
-    pub fn get_closed_round(&self) -> Round {
-        self.gate.get_taken_round()
     }
 
     /// Closes the next on-demand round and returns it. `reply` gets a receipt without records.
@@ -210,7 +205,7 @@ impl<Reply> WriteQueue<Reply> {
         }) {
             byte_count += write.byte_count;
             instruction_bytes += write.count_instruction_bytes();
-            self.gate.remove_queued_draws(list_draw_rounds(&write.request));
+            self.gate.take_rounds(list_draw_rounds(&write.request));
             writes.push(write);
         }
         self.byte_count -= byte_count;

@@ -130,6 +130,7 @@ impl Client {
             [Record { draw: Some(DrawRequest { id: id.into(), round: Round(0), kind, count }), ..record }];
         let mut refused_round = None;
         loop {
+            let start_time = std::time::Instant::now();
             let round = match earlier_round {
                 Some(round) => round,
                 None => self.endpoint.get_json::<Status>("/v1/status", deadline).await?.next_draw_round,
@@ -158,10 +159,11 @@ impl Client {
                 if earlier_round.is_none_or(|saved_round| saved_round == round) {
                     return Err(problem.into());
                 }
-            } else if deadline.get_remaining() <= 2 * FIRST_RETRY_DELAY {
-                return Err(deadline
-                    .create_error(self.get_url(), problem.into())
-                    .with_write(key, earlier_round));
+            } else if deadline.get_remaining() <= 2 * FIRST_RETRY_DELAY.max(start_time.elapsed()) {
+                // A further attempt could reach the deadline in flight, with an unknown outcome.
+                let is_unsaved = problem.code == Some(ProblemCode::RoundDue);
+                let error = deadline.create_error(self.get_url(), problem.into());
+                return Err(if is_unsaved { error } else { error.with_write(key, earlier_round) });
             } else if refused_round.replace(round) == Some(round) {
                 tokio::time::sleep(FIRST_RETRY_DELAY).await;
             }

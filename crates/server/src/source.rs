@@ -34,10 +34,13 @@ pub trait LogSource: History + Send + Sync + 'static {
         Box::pin(std::future::ready(None))
     }
 
-    /// The node refuses a new draw on any round up to this one, whatever its clock and its log show.
-    fn get_closed_round(&self) -> Round {
+    /// The node gives new draws a later round than this one, whatever its clock and its log show.
+    fn get_taken_round(&self) -> Round {
         Round(0)
     }
+
+    /// A reader waits for a draw on `round`, which is not committed.
+    fn request_round(&self, _round: Round) {}
 
     /// A response has the records or draws at `positions`, which ascend.
     fn observe_served(&self, _positions: &[Range<u64>]) {}

@@ -117,6 +117,14 @@ def test_draw_changes_its_round_only_after_a_refusal() -> None:
     assert writes == [(3, False), (4, False), (4, True)]
 
 
+def test_draw_with_only_refused_attempts_is_not_an_unknown_result() -> None:
+    with serve_responses(create_status(3), ROUND_DUE, timeout_s=2) as (client, _), pytest.MonkeyPatch.context() as patch:
+        patch.setattr("wildgate._writer.FIRST_RETRY_DELAY_S", 1)
+        with pytest.raises(TimeoutError, match="was not saved") as raised:
+            client.submit_draw(BET, "hand-1", {"type": "shuffle", "size": 2, "count": 1})
+    assert not isinstance(raised.value, UnknownOutcomeError)
+
+
 def test_refused_connection_is_not_an_unknown_result() -> None:
     with socket.socket() as unlistened:
         unlistened.bind(("127.0.0.1", 0))

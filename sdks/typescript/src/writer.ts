@@ -104,6 +104,7 @@ export class Writer {
     let earlierRound = options.round ?? this.#unresolvedRounds.get(idempotencyKey);
     let refusedRound: number | undefined;
     for (;;) {
+      const startMs = performance.now();
       const round =
         earlierRound ?? (await this.#endpoint.getJson<Status>("/v1/status", deadline)).next_draw_round;
       const encoded = encodeJson({ ...record, draw: { id: drawId, round, ...parameters } });
@@ -119,8 +120,11 @@ export class Writer {
           // the gateway answers the next attempt with its receipt.
           earlierRound = await this.#readDrawRound(error.receipt.first_position, deadline);
           if (earlierRound === undefined || earlierRound === round) throw error;
-        } else if (deadline.getRemainingMs() <= 2 * FIRST_RETRY_DELAY_MS) {
-          throw new UnknownOutcomeError(idempotencyKey, error, earlierRound);
+        } else if (deadline.getRemainingMs() <= 2 * Math.max(FIRST_RETRY_DELAY_MS, performance.now() - startMs)) {
+          // A further attempt could reach the deadline in flight, with an unknown outcome.
+          if (error.code !== "round_due") throw new UnknownOutcomeError(idempotencyKey, error, earlierRound);
+          const message = `draw "${drawId}" was not saved, as each attempt was refused: ${error.message}`;
+          throw new TimeoutError(message, { cause: error });
         } else if (round === refusedRound) {
           await sleep(FIRST_RETRY_DELAY_MS);
         }

@@ -13,12 +13,12 @@ const LAG: u64 = 4;
 
 struct TestChain(BeaconLedger);
 
-fn build_header(producer: u16, round: u64, verified_height: u64) -> BatchHeader {
+pub fn build_header(producer: u16, round: u64, verified_height: u64) -> BatchHeader {
     let clock = Some(WriterClock { round: Round(round), verified_height: Height(verified_height) });
     BatchHeader { producer: ProducerId(producer), clock, ..BatchHeader::default() }
 }
 
-fn build_draw_header(producer: u16, round: u64, verified_height: u64) -> BatchHeader {
+pub fn build_draw_header(producer: u16, round: u64, verified_height: u64) -> BatchHeader {
     BatchHeader { record_count: 1, draw_count: 1, ..build_header(producer, round, verified_height) }
 }
 
@@ -270,4 +270,20 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn a_leader_adds_only_rounds_near_the_clock_and_later_ones_while_no_writer_is_at_work() {
+    let list_admitted = |chain: &TestChain| {
+        let (clock, height) = (chain.0.get_clock(), chain.0.get_height().get_next());
+        Vec::from_iter((1..=20).filter(|&round| clock.admits_leader_entry(Round(round), height)))
+    };
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    chain.append_clock(&[], 10);
+    assert_eq!(list_admitted(&chain), Vec::from_iter(8..=12));
+    (0..8).for_each(|_| _ = chain.append_block(&[], []));
+    assert_eq!(list_admitted(&chain), Vec::from_iter(8..=20));
+    let mut chain = TestChain::new(BeaconMode::OnDemand);
+    chain.append_clock(&[], 10);
+    assert_eq!(list_admitted(&chain), Vec::from_iter(1..=20));
 }

@@ -1,5 +1,9 @@
 //! Late draws, rounds on demand and forced draws, with real processes.
 
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
 use serde_json::{Value, json};
 
 use crate::beacon::{submit_draw, wait_for_draw};
@@ -280,4 +284,96 @@ fn a_round_is_released_on_a_large_proof() {
     body["records"][0]["draw"]["count"] = json!(500);
     let draw = resolve_draw(&network, post_draw(&network, 0, "", &body));
     assert_eq!((&draw["status"], &draw["forced"]), (&json!("ready"), &json!(true)));
+}
+
+#[test]
+fn a_refused_draw_withholds_no_round() {
+    for scenario in [PERIODIC_SCENARIO, ON_DEMAND_SCENARIO] {
+        let network = TestNetwork::start_scenario(scenario);
+        let public_round = make_draw(&network, 0, "a")["round"].as_u64().unwrap();
+        network.start_fault(json!({"type": "withhold_round", "key": "b"}));
+        let round = get_next_draw_round(&network);
+        let (mut invalid, mut partly_public) = (build_draw("b", round), build_draw("b", round));
+        invalid["records"][0]["draw"]["count"] = json!(0);
+        partly_public["records"]
+            .as_array_mut()
+            .unwrap()
+            .push(build_draw("b", public_round)["records"][0].take());
+        assert_eq!([invalid, partly_public].map(|body| post_draw(&network, 0, "", &body).0), [400, 422]);
+        let draw =
+            resolve_draw(&network, post_draw(&network, 0, "?allow_late=true", &build_draw("a", round)));
+        assert_eq!(draw["status"], "ready");
+    }
+}
+
+#[test]
+fn a_distant_client_saves_an_on_demand_draw_while_others_draw() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    let (is_stopped, url) = (AtomicBool::new(false), network.read_descriptor().gateway_url + "/v1/records");
+    let submit_after = |delay| {
+        let body = build_draw("a", get_next_draw_round(&network));
+        std::thread::sleep(delay);
+        post_json(&url, "", &body)
+    };
+    let answer = std::thread::scope(|scope| {
+        for _ in 0..4 {
+            scope.spawn(|| {
+                while !is_stopped.load(Ordering::Relaxed) {
+                    submit_after(Duration::ZERO);
+                }
+            });
+        }
+        let answer =
+            (0..6).map(|_| submit_after(Duration::from_millis(500))).find(|(status, _)| *status == 200);
+        is_stopped.store(true, Ordering::Relaxed);
+        answer
+    });
+    assert_eq!(resolve_draw(&network, answer.expect("every attempt was refused"))["late"], false);
+}
+
+#[test]
+fn concurrent_instructions_share_blocks_and_the_size_limit() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    let descriptor = network.read_descriptor();
+    let (url, token) = (descriptor.control_url + "/v1/forced-draws", descriptor.control_token);
+    let force_draws = |prefix: &str, call_count: usize, value_count: usize| -> Vec<_> {
+        let force_draw = |index| {
+            post_json(
+                &url,
+                &token,
+                &json!({"key": format!("{prefix}{index}"), "outcome": vec![2; value_count]}),
+            )
+        };
+        std::thread::scope(|scope| {
+            let threads: Vec<_> =
+                (0..call_count).map(|index| scope.spawn(move || force_draw(index))).collect();
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        })
+    };
+    // The calls queue up while there is no quorum.
+    network.start_fault(json!({"type": "pause", "validators": [0, 1], "duration": "3s"}));
+    let heights = BTreeSet::from_iter(
+        force_draws("a", 40, 3).iter().map(|(_, receipt)| receipt["height"].as_u64().unwrap()),
+    );
+    assert!(heights.len() <= 10, "{heights:?}");
+    assert_eq!(make_draw(&network, 1, "a39")["outcome"], json!([2, 2, 2]));
+    // Three instructions of 40 kB fit the limit of 128 KiB.
+    assert_eq!(force_draws("b", 8, 5_000).iter().filter(|(status, _)| *status == 200).count(), 3);
+}
+
+#[test]
+fn a_draw_resolves_after_an_outage_although_its_gateway_has_stopped() {
+    let network = TestNetwork::start_scenario(&format!("{PERIODIC_SCENARIO}gateways = 2\n"));
+    let stall_id = network.start_fault(json!({"type": "beacon_stall"}));
+    let round = get_next_draw_round(&network);
+    let answer = post_draw(&network, 1, "?allow_late=true", &build_draw("a", round));
+    wait_until("the round is old", || get_next_draw_round(&network) > round + 6);
+    network.start_fault(json!({"type": "gateway_crash", "gateways": [1]}));
+    network.end_fault(network.start_fault(json!({"type": "gateway_crash", "gateways": [0]})));
+    wait_until("the gateway is ready", || {
+        let response = create_http_client().get(network.read_descriptor().gateway_url + "/v1/status").send();
+        response.and_then(|response| response.json::<Value>()).is_ok_and(|status| status["ready"] == true)
+    });
+    network.end_fault(stall_id);
+    assert_eq!(resolve_draw(&network, answer)["round"], round);
 }

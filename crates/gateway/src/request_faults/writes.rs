@@ -229,21 +229,25 @@ impl RequestFaults {
                 self.expire_round(&admitter, &mut write, selection).await;
             }
             drop(permit);
-            // Before the admission: on demand, the draw's commit releases its round.
-            if let Some(selection) = &withholding {
-                self.operators.send_selection(selection).await;
-            }
+            // On demand the draw's commit would release its round, so that stays open until the operators withhold it.
+            let round_hold = withholding
+                .as_ref()
+                .map(|selection| admitter.client.hold_rounds(selection.rounds.iter().copied().collect()));
             let admission = self.admit_draws(&admitter, write, &draw_subjects)?;
             if let Some(selection) = &mut loss {
                 self.open_loss_window(key_hash, selection);
             }
-            Ok(admission)
+            Ok((admission, round_hold))
         };
         let admission: Result<_, Problem> = admission.await;
         if let Some((key_hash, _retry_hold)) = key_hash.zip(retry_hold) {
             self.holds.lock().remove(&key_hash);
         }
-        let admission = admission?;
+        let (admission, round_hold) = admission?;
+        if let Some(selection) = &withholding {
+            self.operators.send_selection(selection).await;
+        }
+        drop(round_hold);
         let mut fault_id = withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
         if let Some(selection) = &mut leak {

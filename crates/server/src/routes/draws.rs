@@ -24,6 +24,9 @@ pub(super) fn resolve_draw(reader: &ReadState, batch: &LoadedBatch, index: usize
     let state = reader
         .index
         .read_ledger(|ledger| ledger.get_draw_state(request.round, batch.get_position(index), batch.height));
+    if state.beacon_height.is_none() {
+        reader.source.request_round(request.round);
+    }
     let mut draw = Draw::new(batch.get_position(index), record, &request, state);
     reader.source.get_editor().inspect(|editor| editor.edit_draw(&mut draw));
     Some(draw)

@@ -14,7 +14,7 @@ use crate::scheduler::ReadSize;
 
 fn read_status(reader: &ReadState) -> Status {
     let ready = reader.index.read_readiness().get_cause().is_none();
-    let closed_round = reader.source.get_closed_round();
+    let taken_round = reader.source.get_taken_round();
     let (committee, state) = (reader.index.get_committee(), reader.index.read_state());
     Status {
         network_id: committee.get_network_id(),
@@ -23,7 +23,7 @@ fn read_status(reader: &ReadState) -> Status {
         record_count: state.get_record_count(),
         view: state.view,
         leader: state.leader,
-        next_draw_round: state.ledger.find_next_draw_round(get_unix_time_ms(), closed_round),
+        next_draw_round: state.ledger.find_next_draw_round(get_unix_time_ms(), taken_round),
         beacon_period_s: committee.get_parameters().beacon_period_s,
     }
 }

@@ -77,6 +77,7 @@ class Writer:
         earlier_round = earlier_round or self._unresolved_rounds.get(key)
         refused_round = None
         while True:
+            start_time = time.monotonic()
             draw_round = earlier_round or self._endpoint.get_json("/v1/status", deadline)["next_draw_round"]
             encoded = encode_json({**record, "draw": {"id": draw_id, "round": draw_round, **parameters}})
             try:
@@ -92,8 +93,12 @@ class Writer:
                     earlier_round = self._read_draw_round(error.receipt["first_position"], deadline)
                     if earlier_round in (None, draw_round):
                         raise
-                elif deadline.get_remaining_s() <= 2 * FIRST_RETRY_DELAY_S:
-                    raise UnknownOutcomeError(key, error, earlier_round) from error
+                elif deadline.get_remaining_s() <= 2 * max(FIRST_RETRY_DELAY_S, time.monotonic() - start_time):
+                    # A further attempt could reach the deadline in flight, with an unknown outcome.
+                    if error.code != "round_due":
+                        raise UnknownOutcomeError(key, error, earlier_round) from error
+                    message = f"draw {draw_id!r} was not saved, as each attempt was refused: {error}"
+                    raise TimeoutError(message) from error
                 elif draw_round == refused_round:
                     time.sleep(FIRST_RETRY_DELAY_S)
                 refused_round = draw_round

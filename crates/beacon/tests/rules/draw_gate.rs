@@ -1,0 +1,74 @@
+//! Which rounds a writer admits and closes.
+
+use wildgate_beacon::{BeaconLedger, CLOCK_MARGIN_MS, DrawGate, MAX_GRACE_MS};
+use wildgate_types::{BeaconMode, Parameters, Round};
+
+use crate::fixture::{build_block, create_ledger, get_parameters, get_time_ms};
+
+#[test]
+fn a_round_is_refused_once_it_is_committed_or_due_within_the_margin() {
+    let mut ledger = create_ledger(2, get_parameters());
+    let unix_ms = get_time_ms(3) - CLOCK_MARGIN_MS;
+    let mut gate = DrawGate::new(&ledger, unix_ms - 1);
+    ledger.append_block(&build_block(&ledger, &[9], Vec::new()));
+    gate.update_rounds(&ledger, unix_ms - 1);
+    let mut admit_rounds = |allow_late, unix_ms| {
+        [2, 3, 4, 9].map(|round| gate.check_round(Round(round), allow_late, unix_ms).is_ok())
+    };
+    assert_eq!(admit_rounds(false, unix_ms - 1), [false, true, true, false]);
+    assert_eq!(admit_rounds(false, unix_ms), [false, false, true, false]);
+    assert_eq!(admit_rounds(true, unix_ms), [true; 4]);
+}
+
+fn create_on_demand_gate() -> (DrawGate, BeaconLedger) {
+    let ledger = create_ledger(2, Parameters { beacon_mode: BeaconMode::OnDemand, ..get_parameters() });
+    (DrawGate::new(&ledger, 0), ledger)
+}
+
+/// Returns whether the draw is admitted. It then leaves the queue at once.
+fn submit_draw(gate: &mut DrawGate, round: Round, unix_ms: u64) -> bool {
+    let is_admitted = gate.check_round(round, false, unix_ms).is_ok();
+    if is_admitted {
+        gate.hold_rounds([round].into_iter());
+        gate.take_rounds([round].into_iter());
+    }
+    is_admitted
+}
+
+#[test]
+fn a_distant_client_is_refused_once_however_often_others_draw() {
+    for delay_ms in [30, 100, 700, MAX_GRACE_MS - 20] {
+        let (mut gate, ledger) = create_on_demand_gate();
+        let (mut distant_round, mut results) = (Round(1), Vec::new());
+        for unix_ms in (10..=10 * delay_ms).step_by(10) {
+            gate.update_rounds(&ledger, unix_ms);
+            let round = gate.get_taken_round().get_next();
+            assert!(submit_draw(&mut gate, round, unix_ms));
+            if unix_ms % delay_ms == 0 {
+                let is_open = distant_round > gate.get_releasable_round();
+                results.push(submit_draw(&mut gate, distant_round, unix_ms));
+                assert_eq!(results.last(), Some(&is_open));
+                distant_round = gate.get_taken_round().get_next();
+            }
+        }
+        assert_eq!(results, [&[false][..], &[true; 9]].concat(), "delay_ms is {delay_ms}");
+
+        // The last round closes without a further draw, and later rounds close at once again.
+        let unix_ms = 10 * delay_ms + gate.get_closure_delay_ms().unwrap() + MAX_GRACE_MS;
+        gate.update_rounds(&ledger, unix_ms);
+        assert_eq!(gate.get_releasable_round(), gate.get_taken_round());
+        gate.update_rounds(&ledger, unix_ms + 10_000);
+        assert!(submit_draw(&mut gate, distant_round, unix_ms + 10_000));
+        assert_eq!(gate.get_releasable_round(), distant_round);
+    }
+}
+
+#[test]
+fn a_held_round_is_not_closed_until_its_release() {
+    let (mut gate, _) = create_on_demand_gate();
+    gate.hold_rounds([Round(2)].into_iter());
+    assert!((1..=3).all(|round| submit_draw(&mut gate, Round(round), 0)));
+    assert_eq!(gate.get_releasable_round(), Round(1));
+    gate.release_rounds([Round(2)].into_iter());
+    assert_eq!(gate.get_releasable_round(), Round(3));
+}

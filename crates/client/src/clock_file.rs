@@ -1,0 +1,67 @@
+//! Keeps a writer's covering clocks across a crash of its process. `docs/formats.md` has the format.
+//!
+//! The file is not fsynced, since each header with a draw would wait for that. An old or damaged one makes no flag
+//! false: it only lets a leader that holds the last header choose between two true ones.
+
+use std::fs::File;
+use std::io::{self, Read};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use borsh::BorshDeserialize;
+use wildgate_types::{Digest, WriterClock, encode_value, hash_parts};
+
+const FORMAT_VERSION: u32 = 1;
+
+pub struct ClockFile {
+    file: File,
+    network_id: Digest,
+    /// What the file held when it was opened.
+    pub(crate) clocks: Vec<WriterClock>,
+}
+
+impl ClockFile {
+    /// Creates the file if it is absent.
+    pub fn open(path: &Path, network_id: Digest) -> io::Result<Self> {
+        let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
+        let (mut clock_file, mut bytes) = (Self { file, network_id, clocks: Vec::new() }, Vec::new());
+        clock_file.file.read_to_end(&mut bytes)?;
+        let (_, clocks) = <(u32, Vec<WriterClock>)>::deserialize(&mut &bytes[..]).unwrap_or_default();
+        if bytes.starts_with(&clock_file.encode_clocks(&clocks)) {
+            clock_file.clocks = clocks;
+        }
+        Ok(clock_file)
+    }
+
+    fn encode_clocks(&self, clocks: &[WriterClock]) -> Vec<u8> {
+        let content = encode_value(&(FORMAT_VERSION, clocks));
+        [&content[..], &hash_parts(&[&self.network_id.0, &content]).0].concat()
+    }
+
+    /// One system call, which a crash cannot divide. The rest of a longer list may follow.
+    pub(crate) fn write_clocks(&self, clocks: &[WriterClock]) -> io::Result<()> {
+        self.file.write_all_at(&self.encode_clocks(clocks), 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::{ByteArray, Height, Round};
+
+    use super::*;
+
+    #[test]
+    fn returns_the_last_clocks_unless_they_are_damaged_or_of_another_network() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("clocks.bin");
+        let open_file = |id_byte| ClockFile::open(&path, ByteArray([id_byte; 32])).unwrap();
+        let clocks = [5, 6].map(|round| WriterClock { round: Round(round), verified_height: Height(9) });
+        let file = open_file(1);
+        assert_eq!(file.clocks, []);
+        file.write_clocks(&clocks).unwrap();
+        file.write_clocks(&clocks[1..]).unwrap();
+        assert_eq!([open_file(1).clocks, open_file(2).clocks], [clocks[1..].to_vec(), Vec::new()]);
+        file.file.write_all_at(&[4], 8).unwrap();
+        assert_eq!(open_file(1).clocks, []);
+    }
+}
