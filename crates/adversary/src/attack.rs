@@ -7,8 +7,8 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Replica};
 use wildgate_types::{
-    Behavior, Block, Committee, Hostility, Message, Peer, Proposal, ShareSigner, ValidatorIndex, View, Vote,
-    VoteData,
+    Behavior, Block, Committee, Hostility, Message, Peer, Proposal, ShareSigner, SyncInfo, Timeout,
+    TimeoutCertificate, ValidatorIndex, View, Vote, VoteData,
 };
 
 use crate::BehaviorCounters;
@@ -76,7 +76,17 @@ impl<'a> AttackContext<'a> {
     /// Whether `envelope` is this leader's timeout for its own view, which would end its turn at once.
     pub fn is_resignation(&self, envelope: &Envelope) -> bool {
         self.is_leader()
-            && matches!(envelope.message, Message::Timeout(timeout) if timeout.view == self.replica.get_view())
+            && matches!(&envelope.message, Message::Timeout(timeout) if timeout.view == self.replica.get_view())
+    }
+
+    pub fn has_colluding_leader(&self) -> bool {
+        self.is_colluder(Peer::Validator(self.replica.get_leader()))
+    }
+
+    /// Signs a timeout for any view. Its sync info is that of height 0, so it reveals no certificate.
+    pub fn sign_timeout(&self, view: View) -> Timeout {
+        let signature = self.signer.sign_share(&TimeoutCertificate::hash_message(self.get_committee(), view));
+        Timeout { view, signature, sync_info: SyncInfo::create_genesis(self.get_committee()) }
     }
 
     /// Returns `true` once for each view that the replica enters.
@@ -131,7 +141,7 @@ impl<'a> AttackContext<'a> {
     pub fn sign_proposal(&self, block: Block) -> Proposal {
         Proposal {
             signature: self.sign_vote(block.build_vote_data()).signature,
-            timeout_certificate: self.replica.build_evidence().timeout_certificate,
+            timeout_certificate: self.replica.build_sync_info().timeout_certificate,
             shards: Vec::new(),
             block,
         }

@@ -2,13 +2,13 @@
 
 use wildgate_consensus::{Input, ShareCollector};
 use wildgate_types::{
-    Block, Evidence, Message, Peer, Proposal, QuorumCertificate, Rank, SyncResponse, VoteData,
+    Block, Message, Peer, Proposal, QuorumCertificate, Rank, SyncInfo, SyncResponse, VoteData,
 };
 
 use crate::attack::AttackContext;
 
-pub(crate) fn build_evidence(highest_certificate: QuorumCertificate) -> Evidence {
-    Evidence { highest_certificate, commit_certificate: None, timeout_certificate: None }
+pub(crate) fn build_sync_info(highest_certificate: QuorumCertificate) -> SyncInfo {
+    SyncInfo { highest_certificate, commit_certificate: None, timeout_certificate: None }
 }
 
 /// An empty block of `rank` on the replica's highest certificate; `None` while an ancestor is missing.
@@ -20,7 +20,7 @@ pub(crate) fn build_empty_child(context: &AttackContext<'_>, rank: Rank) -> Opti
         proposer: replica.get_index(),
         proposer_time_ms: 0,
         first_position: parent.map_or(replica.get_chain().get_next_position(), Block::get_end_position),
-        parent_certificate: replica.build_evidence().highest_certificate,
+        parent_certificate: replica.build_sync_info().highest_certificate,
         beacon_entries: Vec::new(),
         batches: Vec::new(),
     })
@@ -71,20 +71,20 @@ impl ConflictingBlock {
     /// Once this block has a certificate, gives both to the replica, which continues on them.
     /// Returns whether it did.
     pub fn inject_certificate(&mut self, context: &mut AttackContext<'_>) -> bool {
-        let Some(evidence) = self.build_certificate(context).map(build_evidence) else { return false };
+        let Some(sync_info) = self.build_certificate(context).map(build_sync_info) else { return false };
         let uncommitted = vec![self.proposal.block.clone()];
-        context.inject_message(Message::Evidence(evidence.clone()));
+        context.inject_message(Message::SyncInfo(sync_info.clone()));
         context.inject_message(Message::SyncResponse(SyncResponse {
             committed: None,
             uncommitted,
-            evidence,
+            sync_info,
         }));
         true
     }
 
     pub fn build_certificate(&mut self, context: &AttackContext<'_>) -> Option<QuorumCertificate> {
         let committee = context.get_committee();
-        let aggregate = self.collector.build_aggregate(committee, committee.get_quorum())?;
+        let aggregate = self.collector.build_aggregate(committee)?;
         Some(QuorumCertificate { vote: self.data, aggregate })
     }
 }

@@ -7,6 +7,7 @@ mod conflicting_block;
 mod counters;
 mod late_batches;
 mod participant;
+mod producer_deadline;
 
 pub use behaviors::ResponseForger;
 pub use counters::BehaviorCounters;

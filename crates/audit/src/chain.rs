@@ -6,7 +6,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use wildgate_api::{BeaconState, Draw, HeightSummary};
 use wildgate_beacon::{BeaconLedger, DrawRequest, get_epoch_start};
-use wildgate_consensus::{BlockError, Follower, get_schedule_seed};
+use wildgate_consensus::{BlockError, LightClient, get_schedule_seed};
 use wildgate_types::{
     Block, CertificateError, CommitProof, Committee, Digest, Epoch, FormatVersion, Genesis, GenesisError,
     Height, Position, QuorumCertificate, ValidatorIndex,
@@ -52,7 +52,7 @@ fn get_broken_promise(error: &BlockError) -> Promise {
 
 /// A chain whose blocks are all verified. It keeps the blocks with batches for the second pass.
 pub struct VerifiedChain {
-    follower: Follower,
+    light_client: LightClient,
     /// By height, from 0.
     hashes: Vec<Digest>,
     batch_blocks: Vec<Block>,
@@ -73,7 +73,7 @@ impl VerifiedChain {
         mut visit_block: impl FnMut(&Block, HeightSummary, &Attachment) -> Result<(), AuditError>,
     ) -> Result<Self, AuditError> {
         let mut chain = Self {
-            follower: Follower::new(committee.clone()),
+            light_client: LightClient::new(committee.clone()),
             hashes: vec![committee.get_network_id()],
             batch_blocks: Vec::new(),
             last_attempts: BTreeMap::new(),
@@ -144,7 +144,7 @@ impl VerifiedChain {
         let height = self.hashes.len();
         let convert_error =
             |error| AuditError::Violation(get_broken_promise(&error), format!("height {height}: {error}"));
-        self.follower.get_chain().check_block(block).map_err(convert_error)?;
+        self.light_client.get_chain().check_block(block).map_err(convert_error)?;
         if block.build_vote_data() != certificate.vote {
             let detail = format!(
                 "height {height}: the block is not the one that its certificate names; a field, a beacon \
@@ -152,7 +152,7 @@ impl VerifiedChain {
             );
             return Err(AuditError::Violation(Promise::Agreement, detail));
         }
-        self.follower.apply_trusted_block(block).map_err(convert_error)?;
+        self.light_client.apply_trusted_block(block).map_err(convert_error)?;
         self.hashes.push(certificate.vote.block);
         self.last_attempts.insert(block.rank.view.epoch, block.rank.view.attempt);
         if !block.batches.is_empty() {
@@ -169,7 +169,7 @@ impl VerifiedChain {
     }
 
     pub fn get_committee(&self) -> &Committee {
-        self.follower.get_chain().get_committee()
+        self.light_client.get_chain().get_committee()
     }
 
     /// The draw of the `record` at `position`, as an export states it.
@@ -188,7 +188,7 @@ impl VerifiedChain {
     }
 
     pub fn get_ledger(&self) -> &BeaconLedger {
-        self.follower.get_chain().get_ledger()
+        self.light_client.get_chain().get_ledger()
     }
 
     pub fn get_hash(&self, height: Height) -> Option<Digest> {
@@ -200,7 +200,7 @@ impl VerifiedChain {
     }
 
     fn count_turns(&self, hostile_validators: Option<&[ValidatorIndex]>) -> LeaderTotals {
-        let chain = self.follower.get_chain();
+        let chain = self.light_client.get_chain();
         let (mut totals, mut hostile_turn_count) = (LeaderTotals::default(), 0);
         for (&epoch, &last_attempt) in &self.last_attempts {
             let seed = get_schedule_seed(chain.get_committee().get_parameters(), chain.get_ledger(), epoch);
@@ -217,7 +217,7 @@ impl VerifiedChain {
 
     /// Adds the totals and the verdicts that the chain alone establishes.
     pub fn add_to_report(&self, report: &mut AuditReport, hostile_validators: Option<&[ValidatorIndex]>) {
-        let height = self.follower.get_chain().get_height();
+        let height = self.light_client.get_chain().get_height();
         report.committed_height = height;
         report.beacon_round_count = self.get_ledger().count_rounds() as u64;
         report.missing_height_count = self.missing_height_count;

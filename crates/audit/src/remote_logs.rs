@@ -8,13 +8,13 @@ use anyhow::{Context, anyhow};
 use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout_at};
-use wildgate_consensus::Follower;
+use wildgate_consensus::LightClient;
 use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
 use wildgate_node::NodeFaults;
 use wildgate_shards::ShardFetcher;
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{
-    Blob, Block, CommitProof, Committee, Evidence, Height, Message, Peer, ProducerId, Progress,
+    Blob, Block, CommitProof, Committee, Height, Message, Peer, ProducerId, Progress, SyncInfo,
     ValidatorIndex,
 };
 
@@ -36,7 +36,7 @@ pub struct RemoteLogs {
     heads: Vec<Head>,
 }
 
-/// Asks each validator for its evidence when it connects, and routes the replies.
+/// Asks each validator for its sync info when it connects, and routes the replies.
 async fn route_events(
     mut events: EventReceiver,
     transport: Transport,
@@ -60,11 +60,11 @@ async fn route_events(
     }
 }
 
-/// The highest commit that `evidence` indicates; `None` if its certificate is invalid. That is half of a
+/// The highest commit that `sync_info` indicates; `None` if its certificate is invalid. That is half of a
 /// commit proof, so the block can still be orphaned.
-fn verify_head(committee: &Committee, validator: ValidatorIndex, evidence: &Evidence) -> Option<Head> {
+fn verify_head(committee: &Committee, validator: ValidatorIndex, sync_info: &SyncInfo) -> Option<Head> {
     let owner = Peer::Validator(validator);
-    let commits = evidence
+    let commits = sync_info
         .list_certificates()
         .filter_map(|certificate| Some((certificate.vote.get_committed_height()?, certificate)));
     let Some((height, certificate)) = commits.max_by_key(|(height, _)| *height) else {
@@ -102,7 +102,7 @@ impl ChainDownload {
             && let Some((sender, progress)) = self.receive_report(deadline).await
         {
             if let Some(head @ None) = heads.get_mut(&sender) {
-                *head = verify_head(&self.committee, sender, &progress.evidence);
+                *head = verify_head(&self.committee, sender, &progress.sync_info);
             }
         }
         let silent = heads.iter().filter(|(_, head)| head.is_none());
@@ -118,9 +118,10 @@ impl ChainDownload {
             .first()
             .context("no honest validator answers; a network on several machines must be running")?
             .height;
-        let (mut follower, mut blocks, mut proof) = (Follower::new(self.committee.clone()), Vec::new(), None);
+        let (mut light_client, mut blocks, mut proof) =
+            (LightClient::new(self.committee.clone()), Vec::new(), None);
         let (mut servers, mut failure_count) = (heads.iter().cycle(), 0);
-        while let height = follower.get_chain().get_height()
+        while let height = light_client.get_chain().get_height()
             && height < target
             && let Some(server) = servers.next()
         {
@@ -134,7 +135,7 @@ impl ChainDownload {
             let deadline = Instant::now() + SEGMENT_TIMEOUT;
             while let Some((_, Progress { committed, .. })) = self.receive_report(deadline).await {
                 if let Some(segment) = committed
-                    && let Ok(new_blocks @ [_, ..]) = follower.apply_segment(&segment)
+                    && let Ok(new_blocks @ [_, ..]) = light_client.apply_segment(&segment)
                 {
                     blocks.extend_from_slice(new_blocks);
                     (proof, failure_count) = (Some(segment.proof), 0);

@@ -8,7 +8,7 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
-use wildgate_consensus::Follower;
+use wildgate_consensus::LightClient;
 use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
 use wildgate_producer::{HeaderSigner, Producer, ProducerConfig, WriteQueue};
@@ -58,28 +58,32 @@ impl Drop for RoundHold {
 }
 
 impl Client {
-    /// Connects to the network and follows it from the end of `follower`, which may be at genesis.
+    /// Connects to the network and follows it from the end of `light_client`, which may be at genesis.
     ///
     /// Must be called inside a Tokio runtime, which then runs the client.
-    pub fn start(config: ClientConfig, follower: Follower, observer: ChainObserver) -> io::Result<Self> {
-        Self::start_with_clock_file(config, follower, observer, None)
+    pub fn start(
+        config: ClientConfig,
+        light_client: LightClient,
+        observer: ChainObserver,
+    ) -> io::Result<Self> {
+        Self::start_with_clock_file(config, light_client, observer, None)
     }
 
     /// Like `start`. With the same `clock_file` in each process, a crash does not let a leader decide whether a draw is late.
     pub fn start_with_clock_file(
         config: ClientConfig,
-        follower: Follower,
+        light_client: LightClient,
         observer: ChainObserver,
         clock_file: Option<ClockFile>,
     ) -> io::Result<Self> {
         let ClientConfig { producer, keys, addresses, tuning } = config;
-        let committee = follower.get_chain().get_committee().clone();
+        let committee = light_client.get_chain().get_committee().clone();
         let (identity, faults) = (Peer::Producer(producer), watch::channel(NodeFaults::default()).1);
         let (transport, events) =
             Transport::start(committee.clone(), identity, &keys, addresses, None, faults)?;
         let fetcher = ShardFetcher::new(committee.clone(), transport.clone(), None);
         let clock = Clock::start_now();
-        let writes = Mutex::new(WriteQueue::new(follower.get_chain(), get_unix_time_ms()));
+        let writes = Mutex::new(WriteQueue::new(light_client.get_chain(), get_unix_time_ms()));
         let queue = Arc::new(SharedQueue { writes, wakeup: Notify::new() });
         let config = ProducerConfig {
             producer,
@@ -88,7 +92,7 @@ impl Client {
             block_interval: tuning.block_interval,
             covering_clocks: clock_file.as_ref().map_or(Vec::new(), |file| file.clocks.clone()),
         };
-        let producer = Producer::new(config, follower, clock.read_time());
+        let producer = Producer::new(config, light_client, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
         let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));

@@ -126,7 +126,7 @@ mod tests {
         Batch {
             signed_header: SignedBatchHeader { header, signature },
             shards: shards.into_shards(),
-            writer_tags: Vec::new(),
+            writer_macs: Vec::new(),
         }
     }
 

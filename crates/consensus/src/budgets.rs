@@ -1,6 +1,7 @@
 //! Bounds the work that peers and readers can cause.
 //!
 //! A valid certificate is verified only if it is news, so the budgets are for invalid ones and for requests.
+//! Every budget that drops a peer's message is that peer's own.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,8 +16,6 @@ use crate::rate_limiter::RateLimiter;
 const MUTE_DURATION: Duration = Duration::from_secs(1);
 /// A validator that sent an invalid certificate causes no check for this long, except in a view that it leads.
 const CHECK_SUSPENSION: Duration = Duration::from_secs(30);
-/// While a view is on time, all peers together cause one failed check in this time, after the first two.
-const FAILED_CHECK_COST: Duration = Duration::from_millis(250);
 /// Between the checks that any validators' status requests cause.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -31,6 +30,8 @@ const BLOCK_BURST: Duration = Duration::from_secs(1);
 const NEW_BLOCK_COST: Duration = Duration::from_micros(50);
 /// An honest peer asks for a committed block twice only if the response was lost or late.
 const REPEATED_BLOCK_COST: Duration = Duration::from_millis(10);
+/// A new connection makes all blocks new again at most this often.
+const LOG_LOSS_INTERVAL: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 struct PeerBudget {
@@ -38,14 +39,14 @@ struct PeerBudget {
     check_resume_time: Duration,
     replies: RateLimiter,
     blocks: RateLimiter,
-    /// The highest committed block that was sent on this connection.
+    /// The highest committed block that was sent since the peer last counted as having lost its log.
     served_height: Height,
+    log_losses: RateLimiter,
 }
 
 #[derive(Default)]
 pub(crate) struct Budgets {
     peers: BTreeMap<Peer, PeerBudget>,
-    failed_checks: RateLimiter,
     status_checks: RateLimiter,
     read_commits: RateLimiter,
 }
@@ -59,23 +60,20 @@ impl Budgets {
         self.peers.get(&peer).is_none_or(|budget| budget.check_resume_time <= now)
     }
 
-    /// Whether invalid certificates are arriving, so that further checks should wait until the view is late.
-    pub fn has_frequent_failures(&self, now: Duration) -> bool {
-        self.failed_checks.get_ready_time(FAILED_CHECK_COST) > now
-    }
-
     pub fn record_violation(&mut self, now: Duration, peer: Peer, violation: &Violation) {
         let budget = self.peers.entry(peer).or_default();
         budget.mute_end_time = now + MUTE_DURATION;
         if matches!(violation, Violation::Certificate(_) | Violation::Segment(_)) {
             budget.check_resume_time = now + CHECK_SUSPENSION;
-            self.failed_checks.reserve_cost(now, FAILED_CHECK_COST, FAILED_CHECK_COST);
         }
     }
 
     /// The peer may be a new process with an empty log.
-    pub fn record_connection(&mut self, peer: Peer) {
-        if let Some(budget) = self.peers.get_mut(&peer) {
+    pub fn record_connection(&mut self, now: Duration, peer: Peer) {
+        if let Some(budget) = self.peers.get_mut(&peer)
+            && budget.served_height > Height(0)
+            && budget.log_losses.reserve_cost(now, LOG_LOSS_INTERVAL, Duration::ZERO)
+        {
             budget.served_height = Height(0);
         }
     }

@@ -6,19 +6,20 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    Block, CertificateError, CommitProof, CommittedSegment, Committee, Digest, Evidence, History, LogRecord,
-    QuorumCertificate, Rank, Recovery, SegmentError, TimeoutCertificate, Verified, View, VoteData,
+    Block, BlsSignature, CertificateError, CommitProof, CommittedSegment, Committee, Digest, History,
+    LogRecord, QuorumCertificate, Rank, Recovery, SegmentError, SyncInfo, TimeoutCertificate, ValidatorIndex,
+    Verified, View, Vote, VoteData, VotingState,
 };
 
 use crate::chain::{Branch, ChainState};
-use crate::effects::Effects;
+use crate::effects::{Effects, Unsynced};
 use crate::interface::Event;
-use crate::safety::{DeferredCertificate, Safety};
+use crate::safety::Safety;
 use crate::tree::BlockTree;
 
 pub(crate) struct Certificates {
     committee: Arc<Committee>,
-    pub safety: Safety,
+    safety: Safety,
     chain: ChainState,
     tree: BlockTree,
     /// The certificate that committed the end of `chain`.
@@ -58,24 +59,48 @@ impl Certificates {
         for block in &uncommitted {
             certificates.tree.insert_block(&certificates.chain, block.compute_hash(), block);
         }
-        certificates.restore_lock(&uncommitted, effects);
+        certificates.safety.restore_lock(&uncommitted, effects);
         if certificates.safety.get_state().recovery == Recovery::Unbounded {
             effects.report_event(Event::LostVotingState);
         }
         certificates
     }
 
-    /// The log holds each deferred certificate inside the block that was voted for.
-    fn restore_lock(&mut self, uncommitted: &[Block], effects: &mut Effects) {
-        let mut certificates: Vec<_> = uncommitted.iter().map(|block| &block.parent_certificate).collect();
-        certificates.retain(|certificate| certificate.vote.rank > self.get_highest().vote.rank);
-        certificates.sort_by_key(|certificate| certificate.vote.rank);
-        let highest_valid =
-            certificates.iter().rev().find_map(|certificate| certificate.verify_quorum(&self.committee).ok());
-        if let Some(certificate) = highest_valid {
-            self.safety.record_certificate(&certificate, effects);
-        }
-        self.safety.raise_lock(self.get_highest().vote.rank);
+    pub fn get_safety(&self) -> &Safety {
+        &self.safety
+    }
+
+    pub fn get_voting_state(&self) -> &VotingState {
+        self.safety.get_state()
+    }
+
+    /// See `Safety::sign_vote`. A refusal is reported with its reason.
+    pub fn sign_vote(
+        &mut self,
+        data: VoteData,
+        parent_rank: Rank,
+        effects: &mut Effects,
+    ) -> Option<Unsynced<Vote>> {
+        let result = self.safety.sign_vote(data, parent_rank, effects);
+        result.map_err(|refusal| effects.report_event(Event::RefusedVote(refusal))).ok()
+    }
+
+    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Unsynced<BlsSignature> {
+        self.safety.sign_timeout(view, effects)
+    }
+
+    pub fn defer_certificate(&mut self, sender: ValidatorIndex, certificate: &QuorumCertificate) -> bool {
+        self.safety.defer_certificate(sender, certificate)
+    }
+
+    /// Call once `n - f` other validators have shown their sync info after the loss of the voting state.
+    pub fn bound_lost_votes(&mut self, effects: &mut Effects) {
+        self.safety.bound_lost_votes(self.get_proven_view().max(self.highest_claimed_view), effects);
+    }
+
+    /// The vote of the highest certificate, verified or deferred.
+    pub fn get_highest_vote(&self) -> &VoteData {
+        self.safety.get_highest_vote()
     }
 
     pub fn get_chain(&self) -> &ChainState {
@@ -108,11 +133,6 @@ impl Certificates {
         let after_timeouts =
             timeouts.map(|certificate| certificate.view.get_next_attempt()).unwrap_or_default();
         self.get_highest().vote.rank.view.max(after_timeouts).max(self.get_committed_view())
-    }
-
-    /// The same, with the certificates whose blocks are missing.
-    pub fn get_highest_known_view(&self) -> View {
-        self.get_proven_view().max(self.highest_claimed_view)
     }
 
     /// The rank of the certificate that committed the end of the chain.
@@ -150,10 +170,10 @@ impl Certificates {
     }
 
     /// The certificates that prove this validator's committed height and `view`, which is its current one.
-    pub fn build_evidence(&self, view: View) -> Evidence {
+    pub fn build_sync_info(&self, view: View) -> SyncInfo {
         let highest_certificate = self.get_highest().clone();
         let is_commit_implied = highest_certificate.vote.get_committed_height().is_some();
-        Evidence {
+        SyncInfo {
             highest_certificate,
             commit_certificate: if is_commit_implied { None } else { self.commit_certificate.clone() },
             timeout_certificate: self.get_timeout_certificate(view).cloned(),
@@ -172,9 +192,13 @@ impl Certificates {
         certificate: &TimeoutCertificate,
     ) -> Result<(), CertificateError> {
         if certificate.view >= self.get_proven_view() {
-            self.safety.record_timeout_certificate(certificate.verify_quorum(&self.committee)?);
+            self.apply_timeout_certificate(certificate.verify_quorum(&self.committee)?);
         }
         Ok(())
+    }
+
+    pub fn apply_timeout_certificate(&mut self, certificate: Verified<TimeoutCertificate>) {
+        self.safety.record_timeout_certificate(certificate);
     }
 
     /// Whether a check of `certificate` can tell anything new. If so and it is valid, it cannot do so twice.
@@ -319,11 +343,8 @@ impl Certificates {
 
     /// Verifies the deferred certificates above `rank` from the highest down, until one is valid.
     pub fn verify_deferred_above(&mut self, rank: Rank, effects: &mut Effects) {
-        while let Some(DeferredCertificate { certificate, sender }) = self.safety.take_deferred_above(rank) {
-            match self.accept_certificate(&certificate, effects) {
-                Ok(()) => self.safety.raise_lock(certificate.vote.rank),
-                Err(error) => effects.report_violation(sender, error),
-            }
+        if let Some(certificate) = self.safety.verify_deferred_above(rank, effects) {
+            self.apply_certificate(certificate, effects);
         }
     }
 
@@ -362,12 +383,12 @@ impl Certificates {
     }
 
     fn commit_blocks(&mut self, proof: Verified<CommitProof>, effects: &mut Effects) {
+        self.safety.record_commit(&proof);
         let proof = proof.into_inner();
         let blocks: Vec<Block> =
             self.find_path(proof.child.get_parent()).into_iter().flatten().cloned().collect();
         blocks.iter().for_each(|block| self.chain.append_block(block));
         self.tree.prune_blocks(&self.chain);
-        self.safety.raise_lock(proof.child.parent_certificate.vote.rank);
         self.commit_certificate = Some(proof.certificate.clone());
         effects.append_record(LogRecord::Commit(proof.certificate.clone()));
         self.new_commits.push(CommittedSegment { blocks, proof });

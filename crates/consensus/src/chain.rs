@@ -7,7 +7,7 @@ use wildgate_beacon::{AttestationPool, BeaconLedger, ChainClock, EntryError, ver
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_BEACON_ENTRY_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{
     BatchError, BatchHeader, BatchNumber, BeaconEntry, Block, Committee, Digest, Epoch, Height, Position,
-    ProducerId, Rank, Round, Shard, SignedBatchHeader, ValidatorIndex, View, WriterTagKey,
+    ProducerId, Rank, Round, Shard, SignedBatchHeader, ValidatorIndex, View, WriterMacKey,
 };
 
 use crate::schedule::{Schedule, get_epoch_start, get_schedule_seed};
@@ -180,8 +180,8 @@ fn advance_cursor(cursors: &mut [ProducerCursor], committee: &Committee, header:
 #[derive(Default)]
 pub(crate) struct Shortcuts<'a> {
     /// By writer.
-    pub tag_keys: &'a [WriterTagKey],
-    /// The voter's shard of each batch, with its tag.
+    pub mac_keys: &'a [WriterMacKey],
+    /// The voter's shard of each batch, with its MAC.
     pub shards: &'a [Shard],
     pub attestations: Option<&'a AttestationPool>,
 }
@@ -193,8 +193,8 @@ impl Shortcuts<'_> {
         index: usize,
         batch: &SignedBatchHeader,
     ) -> Result<(), BatchError> {
-        let tag = self.shards.get(index).map(|shard| shard.writer_tag).unwrap_or_default();
-        batch.verify_tag_or_signature(committee, self.tag_keys, &tag)
+        let mac = self.shards.get(index).map(|shard| shard.writer_mac).unwrap_or_default();
+        batch.verify_mac_or_signature(committee, self.mac_keys, &mac)
     }
 
     fn verify_entries(&self, committee: &Committee, entries: &[BeaconEntry]) -> Result<(), EntryError> {
@@ -240,11 +240,6 @@ impl Branch<'_> {
 
     pub fn get_cursor(&self, producer: ProducerId) -> Option<&ProducerCursor> {
         self.state.cursors.get(producer.to_usize())
-    }
-
-    /// By producer.
-    pub fn list_next_numbers(&self) -> Vec<BatchNumber> {
-        self.state.cursors.iter().map(|cursor| cursor.next).collect()
     }
 
     pub fn contains_round(&self, round: Round) -> bool {

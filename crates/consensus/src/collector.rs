@@ -1,13 +1,9 @@
 //! Aggregates signature shares over one message, with one pairing check if all are valid.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wildgate_types::{AggregateSignature, BlsSignature, Committee, Digest, SignerSet, ValidatorIndex};
-
-use crate::context::Context;
-use crate::timers::{Timer, Timers};
-use crate::timing::SHARE_RESERVE_FACTOR;
 
 type Share = (ValidatorIndex, BlsSignature);
 
@@ -18,8 +14,8 @@ pub struct ShareCollector {
     unverified: Vec<Share>,
     /// Shares that are likelier to be invalid, and so are used only if the others do not suffice.
     reserve: Vec<Share>,
-    /// By required count: a relay needs both `f + 1` shares and a quorum.
-    reserve_needed_since: BTreeMap<usize, Duration>,
+    /// Set once a quorum is within reach, but only with the reserve.
+    reserve_time: Option<Duration>,
     verified_signers: Vec<ValidatorIndex>,
     /// One aggregate per verified group. Groups stay whole, since their shares may be valid only in sum.
     verified_aggregates: Vec<BlsSignature>,
@@ -33,7 +29,7 @@ impl ShareCollector {
             senders: BTreeSet::new(),
             unverified: Vec::new(),
             reserve: Vec::new(),
-            reserve_needed_since: BTreeMap::new(),
+            reserve_time: None,
             verified_signers: Vec::new(),
             verified_aggregates: Vec::new(),
             invalid_signers: Vec::new(),
@@ -48,7 +44,7 @@ impl ShareCollector {
     }
 
     /// Holds the share in reserve unless its signer `is_proven`.
-    pub(crate) fn offer_share(&mut self, signer: ValidatorIndex, signature: BlsSignature, is_proven: bool) {
+    pub fn offer_share(&mut self, signer: ValidatorIndex, signature: BlsSignature, is_proven: bool) {
         if is_proven {
             self.insert_share(signer, signature);
         } else if self.senders.insert(signer) {
@@ -56,28 +52,29 @@ impl ShareCollector {
         }
     }
 
-    /// Uses the reserve once the proven validators have had time to supply `required_count`.
-    pub(crate) fn advance_reserve(&mut self, context: &Context, required_count: usize, timers: &mut Timers) {
-        let Some(need_time) = self.poll_reserve_need(context.now, required_count) else { return };
-        let delay = context.timing.scale_base_timeout(SHARE_RESERVE_FACTOR);
-        if timers.poll_timer(Timer::ShareReserve, need_time + delay) {
-            self.admit_reserve(required_count);
-            // If some of those shares prove invalid, the next step admits more.
-            timers.set_timer(Timer::ShareReserve, context.now);
+    /// Like `build_aggregate`, but uses the reserve once the other signers have had `delay` to supply a quorum.
+    pub fn build_aggregate_with_reserve(
+        &mut self,
+        committee: &Committee,
+        now: Duration,
+        delay: Duration,
+    ) -> Option<AggregateSignature> {
+        loop {
+            if let Some(aggregate) = self.build_aggregate(committee) {
+                return Some(aggregate);
+            }
+            let missing_count = committee.get_quorum().saturating_sub(self.count_shares()).max(1);
+            if missing_count > self.reserve.len() || *self.reserve_time.get_or_insert(now + delay) > now {
+                return None;
+            }
+            // Only what a quorum needs, since a search among 333 shares would outlast a block.
+            self.unverified.extend(self.reserve.drain(..missing_count));
         }
     }
 
-    /// Since when `required_count` has been within reach, but only with the reserve.
-    fn poll_reserve_need(&mut self, now: Duration, required_count: usize) -> Option<Duration> {
-        let share_count = self.count_shares();
-        let is_needed = share_count < required_count && share_count + self.reserve.len() >= required_count;
-        is_needed.then(|| *self.reserve_needed_since.entry(required_count).or_insert(now))
-    }
-
-    /// Takes only what `required_count` needs, since a search among 333 shares would outlast a round.
-    fn admit_reserve(&mut self, required_count: usize) {
-        let missing_count = required_count.saturating_sub(self.count_shares());
-        self.unverified.extend(self.reserve.drain(..missing_count.min(self.reserve.len())));
+    /// When `build_aggregate_with_reserve` starts to use the reserve, if it has needed that.
+    pub fn get_reserve_time(&self) -> Option<Duration> {
+        self.reserve_time
     }
 
     /// Verifies one reserve share by itself, so that its signer can prove itself. `false` if there is none.
@@ -107,29 +104,16 @@ impl ShareCollector {
         std::mem::take(&mut self.invalid_signers)
     }
 
-    /// Checks the unverified shares as one group. `false` means that some are invalid, and takes no search.
-    pub fn verify_shares(&mut self, committee: &Committee) -> bool {
-        let shares = std::mem::take(&mut self.unverified);
-        if !shares.is_empty() && !self.accept_group(committee, &shares) {
-            self.unverified = shares;
-        }
-        self.unverified.is_empty()
-    }
-
-    /// A verified aggregate of all valid shares, if there are at least `required_count`.
-    pub fn build_aggregate(
-        &mut self,
-        committee: &Committee,
-        required_count: usize,
-    ) -> Option<AggregateSignature> {
-        if self.count_shares() < required_count {
+    /// A verified aggregate of all valid shares, if they are a quorum.
+    pub fn build_aggregate(&mut self, committee: &Committee) -> Option<AggregateSignature> {
+        if self.count_shares() < committee.get_quorum() {
             return None;
         }
-        if !self.verify_shares(committee) {
-            let shares = std::mem::take(&mut self.unverified);
+        let shares = std::mem::take(&mut self.unverified);
+        if !shares.is_empty() && !self.accept_group(committee, &shares) {
             self.bisect_invalid_group(committee, &shares);
         }
-        if self.verified_signers.len() < required_count {
+        if self.verified_signers.len() < committee.get_quorum() {
             return None;
         }
         Some(AggregateSignature {
@@ -190,12 +174,10 @@ mod tests {
             let signed = if [0, 3].contains(&signer.0) { Digest::default() } else { message };
             collector.offer_share(signer, key.sign_share(&signed), signer.0 >= 4);
         }
-        for is_complete in [false, true] {
-            assert_eq!(collector.poll_reserve_need(Duration::ZERO, 7), Some(Duration::ZERO));
-            collector.admit_reserve(7);
-            assert_eq!(collector.build_aggregate(&committee, 7).is_some(), is_complete);
-        }
+        let delay = Duration::from_millis(5);
+        assert_eq!(collector.build_aggregate_with_reserve(&committee, Duration::ZERO, delay), None);
+        assert_eq!(collector.get_reserve_time(), Some(delay));
+        assert!(collector.build_aggregate_with_reserve(&committee, delay, delay).is_some());
         assert_eq!(collector.take_invalid_signers(), [ValidatorIndex(0)]);
-        assert_eq!(collector.poll_reserve_need(Duration::ZERO, 7), None);
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_types::{Committee, ValidatorIndex, View, WriterTagKey};
+use wildgate_types::{Committee, ValidatorIndex, View, WriterMacKey};
 
 use crate::schedule::Schedule;
 use crate::timing::Timing;
@@ -13,7 +13,7 @@ pub(crate) struct Context {
     pub committee: Arc<Committee>,
     pub index: ValidatorIndex,
     /// By writer.
-    pub tag_keys: Vec<WriterTagKey>,
+    pub mac_keys: Vec<WriterMacKey>,
     /// See `Now::elapsed`.
     pub now: Duration,
     /// See `Now::unix_ms`.

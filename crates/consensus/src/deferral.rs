@@ -38,10 +38,10 @@ impl Deferral {
         certificates: &mut Certificates,
         certificate: &QuorumCertificate,
     ) -> bool {
-        if certificates.safety.get_highest_deferred() == Some(certificate) {
+        if certificates.get_safety().get_highest_deferred() == Some(certificate) {
             return true;
         }
-        if certificates.safety.get_highest_deferred().is_none() {
+        if certificates.get_safety().get_highest_deferred().is_none() {
             self.pace = RateLimiter::default();
         }
         let (committee, interval) = (&context.committee, context.timing.get_min_block_interval());
@@ -50,7 +50,7 @@ impl Deferral {
                 <= certificates.get_chain().get_height().0 + MAX_DEFERRED_HEIGHT_COUNT
             && certificate.aggregate.check_signers(committee, committee.get_quorum()).is_ok()
             && self.pace.get_ready_time(interval * MAX_BURST_BLOCK_COUNT) <= context.now
-            && certificates.safety.defer_certificate(context.leader, certificate);
+            && certificates.defer_certificate(context.leader, certificate);
         if is_deferred {
             self.pace.charge_cost(context.now, interval);
         }

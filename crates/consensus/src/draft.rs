@@ -8,14 +8,12 @@ use crate::certificates::Certificates;
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::round_checks::RoundChecks;
-use crate::work::PendingWork;
 
 /// What producers and operators have sent for the next blocks.
 pub(crate) struct Pools {
     pub batches: BatchPool,
     pub attestations: AttestationPool,
     pub round_checks: RoundChecks,
-    pub work: PendingWork,
 }
 
 pub(crate) struct Draft<'a> {
@@ -24,10 +22,6 @@ pub(crate) struct Draft<'a> {
     pub batches: Vec<&'a PooledBatch>,
     /// Whether an ancestor has input that needs more blocks to commit.
     pub has_uncommitted_input: bool,
-    /// Whether an announced batch is neither in the block nor in an ancestor.
-    pub is_batch_missing: bool,
-    /// Whether any announced batch is uncommitted.
-    pub is_work_pending: bool,
 }
 
 impl Pools {
@@ -37,7 +31,6 @@ impl Pools {
             self.attestations.remove_committed(entry);
         }
         self.batches.prune_batches(chain);
-        self.work.remove_committed(chain);
     }
 
     /// A child of the highest certified block; `None` while that is missing.
@@ -48,15 +41,12 @@ impl Pools {
         let batches = self.batches.select_batches(&mut branch, chain.get_height().to_usize());
         let has_batch_entry =
             batches.iter().any(|batch| !batch.signed_header.header.beacon_entries.is_empty());
-        let is_work_pending = !self.work.is_empty();
-        // Producers submit the rounds that this postpones.
-        let may_add_entry = !has_batch_entry && !is_work_pending;
         let height = certificates.get_highest().vote.height.get_next();
         let is_admitted = |round| branch.admits_leader_entry(round, height);
         let select_entry = || {
             self.round_checks.select_entry(context, chain.get_ledger(), &mut self.attestations, is_admitted)
         };
-        let beacon_entry = may_add_entry.then(select_entry).flatten();
+        let beacon_entry = (!has_batch_entry).then(select_entry).flatten();
         Some(Draft {
             first_position: branch.get_next_position(),
             beacon_entry,
@@ -64,10 +54,6 @@ impl Pools {
             has_uncommitted_input: ancestors
                 .iter()
                 .any(|block| !block.batches.is_empty() || !block.beacon_entries.is_empty()),
-            is_batch_missing: self.work.has_batch_from(|producer| {
-                branch.get_cursor(producer).map(|cursor| cursor.next).unwrap_or_default()
-            }),
-            is_work_pending,
         })
     }
 }
@@ -96,12 +82,8 @@ mod tests {
         );
         let mut chain = ChainState::new(committee.clone());
         let attestations = AttestationPool::new(committee.clone());
-        let mut pools = Pools {
-            batches: BatchPool::default(),
-            attestations,
-            round_checks: RoundChecks::default(),
-            work: PendingWork::default(),
-        };
+        let mut pools =
+            Pools { batches: BatchPool::default(), attestations, round_checks: RoundChecks::default() };
         let mut parent_certificate = QuorumCertificate::create_genesis(&committee).into_inner();
         for group_signature in [group_signature, ByteArray([2; 48])] {
             let beacon_entries =

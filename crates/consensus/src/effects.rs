@@ -8,7 +8,7 @@ use crate::interface::{Envelope, Event, Output, Violation};
 use crate::timers::Timers;
 
 /// Holds this validator's signature, which must not leave before the log is fsynced. The only way to send it
-/// is `Effects::send_after_sync`.
+/// is `Effects::send_after_fsync`.
 #[derive(Clone, Copy)]
 #[must_use]
 pub(crate) struct Unsynced<T>(T);
@@ -41,29 +41,32 @@ impl Effects {
         Self { index, output: Output::default(), timers: Timers::new(now), violations: Vec::new() }
     }
 
-    pub fn send_message(&mut self, recipients: impl IntoIterator<Item = ValidatorIndex>, message: Message) {
+    pub fn send_message(&mut self, recipients: impl IntoIterator<Item = impl Into<Peer>>, message: Message) {
         let envelope = self.address_message(recipients, message);
         self.output.messages.extend(envelope);
     }
 
-    pub fn send_after_sync(
+    pub fn send_after_fsync(
         &mut self,
-        recipients: impl IntoIterator<Item = ValidatorIndex>,
+        recipients: impl IntoIterator<Item = impl Into<Peer>>,
         message: Unsynced<Message>,
     ) {
         if let Some(envelope) = self.address_message(recipients, message.0) {
             self.output.durable_messages.push(envelope);
-            self.output.must_sync = true;
+            self.output.must_fsync = true;
         }
     }
 
     fn address_message(
         &self,
-        recipients: impl IntoIterator<Item = ValidatorIndex>,
+        recipients: impl IntoIterator<Item = impl Into<Peer>>,
         message: Message,
     ) -> Option<Envelope> {
-        let recipients: Vec<_> =
-            recipients.into_iter().filter(|&index| index != self.index).map(Peer::Validator).collect();
+        let recipients: Vec<_> = recipients
+            .into_iter()
+            .map(Into::into)
+            .filter(|&peer| peer != Peer::Validator(self.index))
+            .collect();
         (!recipients.is_empty()).then_some(Envelope { recipients, message })
     }
 

@@ -34,16 +34,16 @@ impl FreshnessProof {
         certificates: &mut Certificates,
         effects: &mut Effects,
     ) -> bool {
-        if certificates.safety.is_recovering() {
+        if certificates.get_safety().is_recovering() {
             self.last_votes.remove(&context.index);
         } else {
-            self.record_last_vote(context.index, certificates.safety.get_state().last_voted);
+            self.record_last_vote(context.index, certificates.get_voting_state().last_voted);
         }
         let covers_quorum = |rank: Rank| {
             self.last_votes.values().filter(|&&last_vote| last_vote <= rank).count()
                 >= context.committee.get_quorum()
         };
-        if !covers_quorum(certificates.safety.get_highest_vote().rank) {
+        if !covers_quorum(certificates.get_highest_vote().rank) {
             return false;
         }
         certificates.verify_commit(effects);

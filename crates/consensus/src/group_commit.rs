@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{Envelope, Output};
+use crate::interface::{Envelope, Output};
 
 /// An fsync that an output has asked for.
 struct PendingFsync {
@@ -22,11 +22,11 @@ impl GroupCommit {
     /// Takes the messages of `output`, and returns those that may leave at once. While an fsync is pending none
     /// may: the state machine assumes that it is done, and may put the signatures that it covers in any message.
     pub fn admit_messages(&mut self, now: Duration, output: &mut Output) -> Vec<Envelope> {
-        let Output { messages, durable_messages, must_sync, .. } = output;
+        let Output { messages, durable_messages, must_fsync, .. } = output;
         if let Some(fsync) = &mut self.0 {
             fsync.envelopes.append(messages);
             fsync.envelopes.append(durable_messages);
-        } else if *must_sync {
+        } else if *must_fsync {
             self.0 = Some(PendingFsync { request_time: now, envelopes: std::mem::take(durable_messages) });
         }
         std::mem::take(messages)
@@ -65,7 +65,7 @@ mod tests {
         let admit_messages = |group: &mut GroupCommit, immediate: &[u64], durable: &[u64]| {
             let (messages, durable_messages) = (create_envelopes(immediate), create_envelopes(durable));
             let mut output =
-                Output { messages, durable_messages, must_sync: !durable.is_empty(), ..Output::default() };
+                Output { messages, durable_messages, must_fsync: !durable.is_empty(), ..Output::default() };
             group.admit_messages(Duration::ZERO, &mut output)
         };
         assert_eq!(admit_messages(&mut group, &[1], &[]), create_envelopes(&[1]));

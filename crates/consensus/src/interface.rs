@@ -6,17 +6,18 @@ use std::time::Duration;
 use wildgate_beacon::EntryError;
 use wildgate_types::{
     BatchError, Block, CertificateError, CommittedSegment, Committee, LogRecord, Message, Misconduct, Peer,
-    Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState, WriterTagKey,
+    Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState, WriterMacKey,
 };
 
 use crate::chain::{BlockError, ChainState};
+use crate::safety::VoteRefusal;
 
 pub struct ReplicaConfig {
     pub committee: Arc<Committee>,
     pub index: ValidatorIndex,
     pub signer: Box<dyn ShareSigner>,
     /// By writer.
-    pub tag_keys: Vec<WriterTagKey>,
+    pub mac_keys: Vec<WriterMacKey>,
     pub tuning: Tuning,
     /// A value that this validator has never used before, so that old status replies do not count.
     pub nonce: u64,
@@ -55,9 +56,6 @@ pub enum Input {
     ReadRequested,
     /// The network's round trip time to a quorum and to the producers, without any processing.
     RoundTripMeasured(Duration),
-    /// The time from the arrival of a proposal at this machine until the vote for it left: the waits for a
-    /// core, the work and the fsync.
-    VoteDelayMeasured(Duration),
     /// Ends `Phase::Repairing`.
     ShardsRepaired,
 }
@@ -84,7 +82,7 @@ pub struct Envelope {
     pub message: Message,
 }
 
-/// The driver applies outputs in order. [`crate::GroupCommit`] lets several share an fsync.
+/// The driver applies outputs in order. `GroupCommit` lets several share an fsync.
 #[derive(Debug, Default)]
 pub struct Output {
     /// May leave at once.
@@ -92,7 +90,7 @@ pub struct Output {
     /// To append to the log, in order.
     pub records: Vec<LogRecord>,
     /// Whether these and all earlier records must be fsynced now. It is set if there are `durable_messages`.
-    pub must_sync: bool,
+    pub must_fsync: bool,
     /// May leave only after that fsync.
     pub durable_messages: Vec<Envelope>,
     /// Newly committed blocks, in order and without gaps.
@@ -111,6 +109,10 @@ pub enum Event {
         view: View,
         cause: TimeoutCause,
     },
+    /// A round of the slow path, whose messages are in the same output.
+    Retransmitted,
+    /// The validator has stored a valid proposal, but a voting rule forbids the vote.
+    RefusedVote(VoteRefusal),
     Proposed {
         rank: Rank,
     },
@@ -126,21 +128,11 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum TimeoutCause {
-    NoProposal,
     NoCommit,
-    WorkDeadline,
-    /// The leader keeps proposing without an announced batch.
-    Censorship,
-    /// The leader is disconnected.
-    FastSkip,
     /// The leader sent a message that no honest validator sends.
     InvalidProposal,
-    /// A producer has received an invalid report from the leader.
-    Complaint,
-    /// The leader cannot propose and has said so.
+    /// This validator leads, and cannot propose.
     LeaderResigned,
-    /// At least `f + 1` validators have timed out.
-    Amplified,
     /// The validator cannot vote in this view, as its stored state has a vote in a later one without proof of it.
     /// Release 0.1.0 wrote such states.
     VotedInLaterView,

@@ -1,12 +1,13 @@
 //! Chained two-phase HotStuff as a state machine with no IO, clock or threads.
 //!
 //! A [`Replica`] is one validator: a driver feeds it [`Input`]s and applies its [`Output`]. A
-//! [`Follower`] tracks the committed chain and the leader without voting. `docs/protocol.md` states
+//! [`LightClient`] tracks the committed chain and the leader without voting. `docs/protocol.md` states
 //! the rules and why they are safe.
 
 #![cfg_attr(not(test), deny(clippy::unwrap_used, clippy::panic))]
 
 mod batch_pool;
+mod block_pacer;
 mod budgets;
 mod certificates;
 mod chain;
@@ -15,17 +16,16 @@ mod context;
 mod deferral;
 mod draft;
 mod effects;
-mod follower;
 mod freshness;
 mod group_commit;
 mod interface;
+mod light_client;
 mod misconduct;
 mod on_demand;
 mod open_proposal;
 mod pacemaker;
 mod proposer;
 mod rate_limiter;
-mod relay;
 mod replica;
 mod round_checks;
 mod safety;
@@ -34,18 +34,18 @@ mod serving;
 mod signer_history;
 mod startup;
 mod sync;
-mod timeouts;
 mod timers;
 mod timing;
 mod tree;
 mod view;
 mod voter;
-mod work;
 
 pub use chain::{BlockError, ChainState, ProducerCursor};
 pub use collector::ShareCollector;
-pub use follower::{FollowError, Follower};
 pub use group_commit::GroupCommit;
 pub use interface::*;
+pub use light_client::{FollowError, LightClient};
 pub use replica::Replica;
+pub use safety::VoteRefusal;
 pub use schedule::{Schedule, get_schedule_seed};
+pub use timing::RETRANSMISSION_INTERVAL;

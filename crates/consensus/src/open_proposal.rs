@@ -12,13 +12,13 @@ use crate::collector::ShareCollector;
 use crate::context::Context;
 use crate::effects::{Effects, Unsynced};
 use crate::timers::Timer;
-use crate::timing::{
-    BURST_BLOCK_COUNT, MAX_PROPOSAL_RESEND_INTERVAL, MIN_PROPOSAL_RESEND_INTERVAL, REFUSAL_FACTOR,
-};
+use crate::timing::{BURST_BLOCK_COUNT, RETRANSMISSION_INTERVAL};
 
-/// These receive each proposal first, as they relay the view's timeouts and lead next.
+/// In grace periods: how long votes may still arrive after a refusal.
+const REFUSAL_FACTOR: u32 = 2;
+
+/// These receive each proposal first, as they lead next.
 const PRIORITY_FOLLOWER_COUNT: usize = 3;
-/// The other followers take turns at the front, so that all measure the same median delay.
 const FOLLOWER_ROTATION_FRACTION: f64 = 0.382;
 
 pub(crate) struct OpenProposal {
@@ -31,7 +31,6 @@ pub(crate) struct OpenProposal {
     first_votes: BTreeMap<ValidatorIndex, Vote>,
     refusers: BTreeSet<ValidatorIndex>,
     start_time: Duration,
-    resend_time: Duration,
     has_probed: bool,
 }
 
@@ -55,7 +54,6 @@ impl OpenProposal {
             first_votes: BTreeMap::new(),
             refusers: BTreeSet::new(),
             start_time: context.now,
-            resend_time: context.now,
             has_probed: false,
         }
     }
@@ -86,10 +84,17 @@ impl OpenProposal {
         context: &Context,
         effects: &mut Effects,
     ) -> Option<Verified<QuorumCertificate>> {
-        let quorum = context.committee.get_quorum();
-        self.collector.advance_reserve(context, quorum, &mut effects.timers);
-        let aggregate = self.collector.build_aggregate(&context.committee, quorum)?;
-        Some(Verified::assume_verified(QuorumCertificate { vote: *self.get_vote_data(), aggregate }))
+        let delay = context.timing.get_grace_period();
+        let aggregate = self.collector.build_aggregate_with_reserve(&context.committee, context.now, delay);
+        if let Some(time) = self.collector.get_reserve_time() {
+            effects.timers.set_timer(Timer::ShareReserve, time);
+        }
+        let vote = *self.get_vote_data();
+        Some(Verified::assume_verified(QuorumCertificate { vote, aggregate: aggregate? }))
+    }
+
+    pub fn get_start_time(&self) -> Duration {
+        self.start_time
     }
 
     pub fn record_refusal(&mut self, sender: ValidatorIndex) {
@@ -97,22 +102,14 @@ impl OpenProposal {
     }
 
     /// When a quorum of votes should have arrived.
-    pub fn get_late_time(&self, context: &Context) -> Duration {
-        let is_first_round = self.get_parent_certificate().vote.rank.view < context.view;
-        let round_count = if is_first_round { self.block.rank.step } else { 1 };
-        self.start_time + context.timing.scale_base_timeout(REFUSAL_FACTOR) * round_count
-    }
-
-    /// A reply that may be a refusal was dropped unchecked, so it is requested again if the votes are late.
-    pub fn record_dropped_reply(&mut self, context: &Context) {
-        let late_time = self.get_late_time(context);
-        if context.now < late_time {
-            self.resend_time = self.resend_time.min(late_time);
-        }
+    fn get_late_time(&self, context: &Context) -> Duration {
+        let is_first_block = self.get_parent_certificate().vote.rank.view < context.view;
+        let attempt_count = if is_first_block { self.block.rank.step } else { 1 };
+        self.start_time + context.timing.get_grace_period() * REFUSAL_FACTOR * attempt_count
     }
 
     /// Whether to give this proposal up for one on `highest`. Hostile validators can show ever higher
-    /// certificates, so the votes get a round's time unless a quorum is out of reach.
+    /// certificates, so the votes get their time unless a quorum is out of reach.
     pub fn poll_replacement(&self, context: &Context, highest: &VoteData, effects: &mut Effects) -> bool {
         if highest.rank <= self.get_parent_certificate().vote.rank {
             return false;
@@ -122,19 +119,18 @@ impl OpenProposal {
             || effects.timers.poll_timer(Timer::Refusal, self.get_late_time(context))
     }
 
-    /// Sends the proposal, when due, to each validator whose vote is missing.
-    pub fn advance_resend(&mut self, context: &Context, effects: &mut Effects) {
-        if self.resend_time <= context.now {
-            let interval = (context.now - self.start_time)
-                .clamp(MIN_PROPOSAL_RESEND_INTERVAL, MAX_PROPOSAL_RESEND_INTERVAL);
-            self.resend_time = context.now + interval + compute_transfer_time(self.block.sum_payload_bytes());
-            for follower in self.list_followers(context) {
-                self.send_proposal(follower, effects);
-            }
+    /// Sends the proposal to each validator whose vote is missing, the next leaders first.
+    pub fn broadcast_proposal(&self, context: &Context, effects: &mut Effects) {
+        let transfer_time = compute_transfer_time(self.block.sum_payload_bytes());
+        effects
+            .timers
+            .set_timer(Timer::ProposalResend, context.now + RETRANSMISSION_INTERVAL + transfer_time);
+        for follower in self.list_followers(context) {
+            self.send_proposal(follower, effects);
         }
-        effects.timers.set_timer(Timer::ProposalResend, self.resend_time);
     }
 
+    /// The order rotates, so that every honest validator signs some certificates; see `SignerHistory`.
     fn list_followers(&self, context: &Context) -> Vec<ValidatorIndex> {
         let mut followers = context.list_successors();
         followers.pop();
@@ -157,6 +153,6 @@ impl OpenProposal {
                 timeout_certificate: self.timeout_certificate.clone(),
             })
         });
-        effects.send_after_sync([recipient], message);
+        effects.send_after_fsync([recipient], message);
     }
 }

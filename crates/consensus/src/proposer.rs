@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wildgate_types::{Block, Message, QuorumCertificate, Rank, ValidatorIndex, Vote, VoteData};
+use wildgate_types::{Block, Message, QuorumCertificate, Rank, ValidatorIndex, Vote};
 
+use crate::block_pacer::BlockPacer;
 use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::deferral::is_deferrable;
@@ -14,12 +15,16 @@ use crate::interface::{Event, Violation};
 use crate::misconduct::MisconductReporter;
 use crate::on_demand::is_draw_waiting;
 use crate::open_proposal::OpenProposal;
-use crate::rate_limiter::RateLimiter;
 use crate::signer_history::SignerHistory;
 use crate::timers::Timer;
-use crate::timing::{BACKLOG_WAIT_FACTOR, BATCH_WAIT_FACTOR, BURST_BLOCK_COUNT, IDLE_BLOCK_INTERVAL};
+use crate::timing::RETRANSMISSION_INTERVAL;
 use crate::view::count_remaining_blocks;
 use crate::voter::store_proposal;
+
+/// A leader waits this fraction of its block interval for a batch that is due.
+const BATCH_WAIT_DIVISOR: u32 = 4;
+/// Anyone can claim to be recovering, so the blocks for that claim are this many least block intervals apart.
+const RECOVERY_INTERVAL_FACTOR: u32 = 3;
 
 #[derive(Clone, Copy)]
 struct NewCertificate {
@@ -33,8 +38,9 @@ pub(crate) struct Proposer {
     ready_time: Duration,
     last_proposal_time: Option<Duration>,
     last_batch_time: Duration,
-    has_proposed_batch: bool,
-    pace: RateLimiter,
+    /// A producer has sent all of its uncommitted batches.
+    has_backlog: bool,
+    pacer: BlockPacer,
     open: Option<OpenProposal>,
     /// Set from the forming of a certificate until the next step has decided whether to broadcast it.
     new_certificate: Option<NewCertificate>,
@@ -55,6 +61,10 @@ impl Proposer {
 
     pub fn record_batch(&mut self, now: Duration) {
         self.last_batch_time = now;
+    }
+
+    pub fn record_backlog(&mut self) {
+        self.has_backlog = true;
     }
 
     /// The certificate that the followers need the blocks of.
@@ -119,17 +129,6 @@ impl Proposer {
         }
     }
 
-    /// Whether the votes for the open proposal are late, perhaps because validators refuse it.
-    pub fn is_round_late(&self, context: &Context) -> bool {
-        self.open.as_ref().is_some_and(|open| open.get_late_time(context) <= context.now)
-    }
-
-    pub fn record_dropped_reply(&mut self, context: &Context) {
-        if let Some(open) = &mut self.open {
-            open.record_dropped_reply(context);
-        }
-    }
-
     /// Returns whether a certificate formed.
     pub fn form_certificate(
         &mut self,
@@ -142,11 +141,11 @@ impl Proposer {
         for signer in open.collector.take_invalid_signers() {
             self.invalid_signers.insert(signer);
             effects.report_violation(signer, Violation::Share);
-            // The reserve may be needed now, and no further input may come.
-            effects.timers.set_timer(Timer::ShareReserve, context.now);
         }
         let Some(certificate) = certificate else { return false };
+        self.pacer.record_voting_time(context.now - open.get_start_time());
         self.open = None;
+        effects.timers.stop_timer(Timer::ProposalResend);
         self.ready_time = context.now;
         let is_deferrable = is_deferrable(context, certificates, &certificate.vote);
         self.new_certificate = Some(NewCertificate { is_deferrable });
@@ -163,7 +162,9 @@ impl Proposer {
     ) -> bool {
         self.open.take_if(|open| open.poll_replacement(context, &certificates.get_highest().vote, effects));
         let Some(open) = &mut self.open else { return false };
-        open.advance_resend(context, effects);
+        if effects.timers.has_expired(Timer::ProposalResend) {
+            open.broadcast_proposal(context, effects);
+        }
         true
     }
 
@@ -175,7 +176,7 @@ impl Proposer {
         pools: &mut Pools,
         rank: Rank,
         effects: &mut Effects,
-    ) -> Option<(Block, VoteData)> {
+    ) -> Option<Block> {
         let is_first_block = self.last_proposal_time.is_none();
         let draft = pools.create_draft(context, certificates)?;
         let is_paced = !is_draw_waiting(context, certificates, &draft);
@@ -187,17 +188,18 @@ impl Proposer {
         let new_certificate = self.new_certificate.take();
         if effects.timers.poll_timer(Timer::Proposal, time) {
             if is_paced {
-                self.pace.charge_cost(context.now, context.timing.get_block_interval());
+                self.pacer.record_proposal(context);
             }
             return self.propose_block(context, certificates, rank, draft, effects);
         }
         // A certificate that validators cannot defer is best verified while they would wait anyway. On demand,
         // the pause after a draw's commit ends as soon as its round is released.
-        let is_idle = time > context.now + 2 * context.timing.get_block_interval()
+        let is_idle = time > context.now + RETRANSMISSION_INTERVAL / 2
+            && time > self.get_paced_time(context, certificates) + context.timing.get_grace_period()
             && !certificates.get_chain().get_ledger().get_policy().is_draw_urgent();
         if new_certificate.is_some_and(|certificate| is_idle || !certificate.is_deferrable) {
-            let evidence = Message::Evidence(certificates.build_evidence(context.view));
-            effects.send_message(context.list_successors(), evidence);
+            let sync_info = Message::SyncInfo(certificates.build_sync_info(context.view));
+            effects.send_message(context.list_successors(), sync_info);
         }
         None
     }
@@ -209,7 +211,7 @@ impl Proposer {
         if highest.rank.view == context.view && count_remaining_blocks(context, highest) <= 1 {
             return Duration::ZERO;
         }
-        self.pace.get_ready_time(context.timing.get_block_interval() * BURST_BLOCK_COUNT)
+        self.pacer.get_ready_time(context)
     }
 
     fn get_proposal_time(
@@ -219,40 +221,31 @@ impl Proposer {
         draft: &Draft<'_>,
     ) -> Duration {
         let Some(last_proposal_time) = self.last_proposal_time else {
-            return self.get_first_proposal_time(context, draft);
+            // A batch that misses the first block waits for a further one.
+            let wait_time = if self.has_backlog && !draft.batches.is_empty() {
+                Duration::ZERO
+            } else {
+                context.timing.get_grace_period()
+            };
+            return self.ready_time + wait_time;
         };
         let paced_time = self.get_paced_time(context, certificates);
-        // Producers aim at `paced_time`. A batch that just missed it would wait a whole interval, and so would
-        // each later one.
-        let is_batch_due = paced_time > self.ready_time && self.last_batch_time < self.ready_time;
-        let batch_wait_time = context.timing.scale_block_interval(BATCH_WAIT_FACTOR);
-        let busy_time = if is_batch_due { paced_time + batch_wait_time } else { paced_time };
-        if !draft.batches.is_empty() {
-            return busy_time;
-        }
-        let is_urgent = draft.has_uncommitted_input
+        // Producers aim at `paced_time`. A batch that just misses a block waits for the next one, which matters
+        // unless that follows at once.
+        let grace_period = self.pacer.compute_interval(context) / BATCH_WAIT_DIVISOR;
+        let is_batch_due =
+            paced_time + 2 * grace_period > self.ready_time && self.last_batch_time < self.ready_time;
+        let is_urgent = !draft.batches.is_empty()
+            || draft.has_uncommitted_input
             || draft.beacon_entry.is_some()
-            || certificates.get_chain().has_shallow_beacon_entry()
-            || self.has_recovering_peer;
-        if draft.is_batch_missing && !self.has_proposed_batch {
-            // Producers are still sending their backlog. Empty blocks would slow that, and count as censorship.
-            paced_time.max(last_proposal_time + context.timing.get_base_timeout())
-        } else if is_urgent {
-            busy_time
+            || certificates.get_chain().has_shallow_beacon_entry();
+        if is_urgent {
+            if is_batch_due { paced_time.max(self.ready_time) + grace_period } else { paced_time }
+        } else if self.has_recovering_peer {
+            let interval = context.timing.get_min_block_interval() * RECOVERY_INTERVAL_FACTOR;
+            paced_time.max(last_proposal_time + interval.min(RETRANSMISSION_INTERVAL))
         } else {
-            last_proposal_time + IDLE_BLOCK_INTERVAL
-        }
-    }
-
-    /// Busy producers send a new leader their batches in a row. One that misses this block waits a further round.
-    fn get_first_proposal_time(&self, context: &Context, draft: &Draft<'_>) -> Duration {
-        let latest_time = self.ready_time + context.timing.scale_block_interval(BATCH_WAIT_FACTOR);
-        if !draft.batches.is_empty() {
-            latest_time.min(self.last_batch_time + context.timing.scale_block_interval(BACKLOG_WAIT_FACTOR))
-        } else if draft.has_uncommitted_input || draft.is_work_pending {
-            latest_time
-        } else {
-            self.ready_time
+            last_proposal_time + RETRANSMISSION_INTERVAL
         }
     }
 
@@ -263,7 +256,7 @@ impl Proposer {
         rank: Rank,
         draft: Draft<'_>,
         effects: &mut Effects,
-    ) -> Option<(Block, VoteData)> {
+    ) -> Option<Block> {
         let (batches, shards): (_, Vec<_>) =
             draft.batches.iter().map(|batch| (batch.signed_header.clone(), batch.shards.clone())).unzip();
         let block = Block {
@@ -278,22 +271,20 @@ impl Proposer {
         let data = block.build_vote_data();
         let own_shards = shards.iter().map(|set| set.build_shard(context.index)).collect();
         store_proposal(certificates, &data, &block, own_shards, effects);
-        let own_vote =
-            certificates.safety.sign_vote(data, block.parent_certificate.vote.rank, effects).ok()?;
+        let own_vote = certificates.sign_vote(data, block.parent_certificate.vote.rank, effects)?;
 
         self.last_proposal_time = Some(context.now);
-        self.has_proposed_batch |= !block.batches.is_empty();
         let timeout_certificate = certificates.get_timeout_certificate(context.view).cloned();
         let open = OpenProposal::new(context, block.clone(), shards, timeout_certificate, own_vote);
-        self.open.insert(open).advance_resend(context, effects);
+        self.open.insert(open).broadcast_proposal(context, effects);
         effects.report_event(Event::Proposed { rank });
-        Some((block, data))
+        Some(block)
     }
 }
 
 /// The rank of the leader's next block; `None` after a restart that lost a proposal whose step is the only valid one.
 pub(crate) fn find_next_rank(context: &Context, certificates: &Certificates) -> Option<Rank> {
-    let last_voted = certificates.safety.get_state().last_voted;
+    let last_voted = certificates.get_voting_state().last_voted;
     let last_step = if last_voted.view == context.view { last_voted.step } else { 0 };
     let rank = Rank { view: context.view, step: last_step.checked_add(1)? };
     (rank > last_voted && rank.is_successor_of(certificates.get_highest().vote.rank)).then_some(rank)

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    Committee, LogRecord, QuorumCertificate, Rank, Recovery, ShareSigner, Timeout, TimeoutCertificate,
-    ValidatorIndex, Verified, View, Vote, VoteData, VotingState,
+    Block, BlsSignature, CommitProof, Committee, LogRecord, QuorumCertificate, Rank, Recovery, ShareSigner,
+    TimeoutCertificate, ValidatorIndex, Verified, View, Vote, VoteData, VotingState,
 };
 
 use crate::effects::{Effects, Unsynced};
 
 /// The voting rule that forbids a vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum VoteRefusal {
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum VoteRefusal {
     /// The validator may have cast votes that it no longer remembers.
     Recovering,
     /// The rank is not above that of the last vote.
@@ -25,10 +26,10 @@ pub(crate) enum VoteRefusal {
 }
 
 /// An unverified certificate for one of this validator's votes.
-pub(crate) struct DeferredCertificate {
-    pub certificate: QuorumCertificate,
+struct DeferredCertificate {
+    certificate: QuorumCertificate,
     /// The leader that vouched for it.
-    pub sender: ValidatorIndex,
+    sender: ValidatorIndex,
 }
 
 pub(crate) struct Safety {
@@ -104,14 +105,44 @@ impl Safety {
         is_allowed
     }
 
-    /// The caller must verify the result, and call `raise_lock` with it if it is valid.
+    /// Verifies the deferred certificates above `rank` from the highest down. Locks on the first valid one, and
+    /// returns it for `record_certificate`.
     #[must_use]
-    pub fn take_deferred_above(&mut self, rank: Rank) -> Option<DeferredCertificate> {
-        self.deferred.pop_if(|deferred| deferred.certificate.vote.rank > rank)
+    pub fn verify_deferred_above(
+        &mut self,
+        rank: Rank,
+        effects: &mut Effects,
+    ) -> Option<Verified<QuorumCertificate>> {
+        while let Some(deferred) = self.deferred.pop_if(|deferred| deferred.certificate.vote.rank > rank) {
+            match deferred.certificate.verify_quorum(&self.committee) {
+                Ok(certificate) => {
+                    self.raise_lock(certificate.vote.rank);
+                    return Some(certificate);
+                }
+                Err(error) => effects.report_violation(deferred.sender, error),
+            }
+        }
+        None
     }
 
-    /// `rank` must not be above the highest certificate's once the caller has recorded it.
-    pub fn raise_lock(&mut self, rank: Rank) {
+    /// Call once after a start. The log holds each deferred certificate inside the block that was voted for.
+    pub fn restore_lock(&mut self, uncommitted: &[Block], effects: &mut Effects) {
+        let mut certificates: Vec<_> = uncommitted.iter().map(|block| &block.parent_certificate).collect();
+        certificates.retain(|certificate| certificate.vote.rank > self.get_highest_certificate().vote.rank);
+        certificates.sort_by_key(|certificate| certificate.vote.rank);
+        let highest_valid =
+            certificates.iter().rev().find_map(|certificate| certificate.verify_quorum(&self.committee).ok());
+        if let Some(certificate) = highest_valid {
+            self.record_certificate(&certificate, effects);
+        }
+        self.raise_lock(self.get_highest_certificate().vote.rank);
+    }
+
+    pub fn record_commit(&mut self, proof: &Verified<CommitProof>) {
+        self.raise_lock(proof.child.parent_certificate.vote.rank);
+    }
+
+    fn raise_lock(&mut self, rank: Rank) {
         self.lock_rank = self.lock_rank.max(rank);
     }
 
@@ -145,10 +176,10 @@ impl Safety {
         self.persist_state(effects);
         // Otherwise a power loss could return this validator to abstention after another one has lost its
         // state, and more than `f` abstaining validators never recover.
-        effects.output.must_sync = true;
+        effects.output.must_fsync = true;
     }
 
-    /// Keeps the evidence for a view, so that it can be shown to a recovering peer after a restart.
+    /// Keeps the sync info for a view, so that it can be shown to a recovering peer after a restart.
     pub fn record_timeout_certificate(&mut self, certificate: Verified<TimeoutCertificate>) {
         self.modify_state().timeout_certificate = Some(certificate.into_inner());
     }
@@ -196,11 +227,10 @@ impl Safety {
         if parent_rank <= self.get_highest_vote().rank { Ok(()) } else { Err(VoteRefusal::UncheckedParent) }
     }
 
-    /// A timeout promises nothing about later votes, but its view's evidence must be durable.
-    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Unsynced<Timeout> {
+    /// A timeout promises nothing about later votes, but its view's sync info must be durable.
+    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Unsynced<BlsSignature> {
         self.persist_state(effects);
-        let signature = self.signer.sign_share(&TimeoutCertificate::hash_message(&self.committee, view));
-        Unsynced::new(Timeout { view, signature })
+        Unsynced::new(self.signer.sign_share(&TimeoutCertificate::hash_message(&self.committee, view)))
     }
 
     /// Whether `certificate`, if valid, shows a vote that the state lacks: the disk was rolled back.
@@ -216,7 +246,7 @@ impl Safety {
     }
 
     /// `highest_view` is the highest that `n - f` other validators proved after the loss. A lost vote
-    /// can be from any attempt of the next epoch, as the evidence for an attempt may have been unverified.
+    /// can be from any attempt of the next epoch, as the sync info for an attempt may have been unverified.
     pub fn bound_lost_votes(&mut self, highest_view: View, effects: &mut Effects) {
         self.modify_state().recovery =
             Recovery::AbstainThrough(View::new(highest_view.epoch.get_next(), u32::MAX));

@@ -5,20 +5,14 @@ use std::time::Duration;
 
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
-    Block, CommitProof, CommittedSegment, Evidence, Height, History, Message, Peer, ProducerId, Progress,
-    QuorumCertificate, SyncResponse,
+    Block, CommitProof, CommittedSegment, Height, History, Message, Peer, ProducerId, Progress,
+    QuorumCertificate, SyncInfo, SyncResponse,
 };
 
 use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::interface::Envelope;
-use crate::rate_limiter::RateLimiter;
-
-/// A validator reports its block interval once it has changed by this fraction.
-const INTERVAL_TOLERANCE_DIVISOR: u32 = 5;
-/// The least time between those reports, per producer.
-const INTERVAL_REPORT_COST: Duration = Duration::from_millis(500);
 
 /// The stored chain with the commits that the driver has not yet taken.
 struct PendingHistory<'a> {
@@ -55,9 +49,9 @@ pub(crate) fn build_sync_response(
     certificate: &QuorumCertificate,
 ) -> Message {
     let uncommitted = certificates.find_path(certificate.vote.block).into_iter().flatten().cloned().collect();
-    let evidence =
-        Evidence { highest_certificate: certificate.clone(), ..certificates.build_evidence(context.view) };
-    Message::SyncResponse(SyncResponse { committed, uncommitted, evidence })
+    let sync_info =
+        SyncInfo { highest_certificate: certificate.clone(), ..certificates.build_sync_info(context.view) };
+    Message::SyncResponse(SyncResponse { committed, uncommitted, sync_info })
 }
 
 /// The reply to a proposal on `parent`, which is below the lock: the highest certificate, with those of its
@@ -72,8 +66,8 @@ pub(crate) fn build_refusal(
     let shared_count =
         path.iter().zip(parent_path).take_while(|&(&own, other)| std::ptr::eq(own, other)).count();
     let uncommitted = path.into_iter().skip(shared_count).cloned().collect();
-    let evidence = certificates.build_evidence(context.view);
-    Message::SyncResponse(SyncResponse { committed: None, uncommitted, evidence })
+    let sync_info = certificates.build_sync_info(context.view);
+    Message::SyncResponse(SyncResponse { committed: None, uncommitted, sync_info })
 }
 
 /// `next_proposal_time` is `None` unless this validator leads.
@@ -87,8 +81,8 @@ pub(crate) fn send_progress(
 ) {
     let next_proposal_delay_us =
         next_proposal_time.and_then(|time| u32::try_from(time.saturating_sub(context.now).as_micros()).ok());
-    let evidence = certificates.build_evidence(context.view);
-    let message = Message::Progress(Progress { committed, evidence, next_proposal_delay_us });
+    let sync_info = certificates.build_sync_info(context.view);
+    let message = Message::Progress(Progress { committed, sync_info, next_proposal_delay_us });
     // Ahead of any broadcast: receipts wait for this message.
     let messages = &mut effects.output.messages;
     let index =
@@ -102,10 +96,6 @@ pub(crate) struct ProgressPublisher {
     producers: BTreeSet<ProducerId>,
     commits: Vec<CommittedSegment>,
     is_report_due: bool,
-    /// The block interval that the producers know, once it has differed from the least one; zero if one of
-    /// them does not know it.
-    published_interval: Option<Duration>,
-    interval_reports: RateLimiter,
 }
 
 impl ProgressPublisher {
@@ -113,7 +103,6 @@ impl ProgressPublisher {
         if is_connected {
             self.producers.insert(producer);
             self.request_report();
-            self.published_interval = self.published_interval.map(|_| Duration::ZERO);
         } else {
             self.producers.remove(&producer);
         }
@@ -130,21 +119,11 @@ impl ProgressPublisher {
         }
     }
 
-    /// Tells the producers of a large change in the block interval, which their own timers follow.
-    pub fn publish_block_interval(&mut self, context: &Context, effects: &mut Effects) {
-        let interval = context.timing.get_block_interval();
-        let published = self.published_interval.unwrap_or(context.timing.get_min_block_interval());
-        let cost = INTERVAL_REPORT_COST * self.producers.len() as u32;
-        if interval.abs_diff(published) > interval / INTERVAL_TOLERANCE_DIVISOR
-            && self.interval_reports.reserve_cost(context.now, cost, Duration::ZERO)
-        {
-            self.published_interval = Some(interval);
-            let message = Message::BlockInterval { interval_us: interval.as_micros() as u32 };
-            effects.output.messages.push(Envelope { recipients: self.list_producers(), message });
-        }
+    pub fn get_first_producer(&self) -> Option<ProducerId> {
+        self.producers.first().copied()
     }
 
-    fn list_producers(&self) -> Vec<Peer> {
+    pub fn list_producers(&self) -> Vec<Peer> {
         self.producers.iter().copied().map(Peer::Producer).collect()
     }
 

@@ -1,4 +1,4 @@
-//! Start-up: learns the highest evidence of a quorum, bounds the votes of a lost voting state, and decides when
+//! Start-up: learns the highest sync info of a quorum, bounds the votes of a lost voting state, and decides when
 //! the committed chain is fresh enough for reads.
 
 use std::collections::BTreeSet;
@@ -59,7 +59,7 @@ impl Startup {
         Message::StatusRequest { nonce: self.nonce }
     }
 
-    /// Call once the evidence in the reply is applied.
+    /// Call once the sync info in the reply is applied.
     pub fn record_status(&mut self, sender: ValidatorIndex, nonce: u64, last_voted: Rank) {
         if nonce != self.nonce {
             return;
@@ -79,13 +79,13 @@ impl Startup {
     }
 
     pub fn can_vote(&self, certificates: &Certificates) -> bool {
-        self.phase == Phase::Active && !certificates.safety.is_recovering()
+        self.phase == Phase::Active && !certificates.get_safety().is_recovering()
     }
 
     /// Whether the others commit without this validator, so that it should give up its view as leader at once.
     /// After a restart of all validators they do not, and every leader would resign without pause.
     pub fn is_abstaining(&self, certificates: &Certificates) -> bool {
-        certificates.safety.is_recovering()
+        certificates.get_safety().is_recovering()
             || (self.phase == Phase::Repairing && certificates.get_chain().get_height() > self.repair_height)
     }
 
@@ -106,14 +106,14 @@ impl Startup {
             self.freshness.take_if(|freshness| freshness.advance_proof(context, certificates, effects));
         }
         self.send_status_requests(context, effects);
-        if certificates.safety.is_recovering() && self.announced_view != Some(context.view) {
+        if certificates.get_safety().is_recovering() && self.announced_view != Some(context.view) {
             self.announced_view = Some(context.view);
             effects.send_message([context.leader], Message::Recovering { view: context.view });
         }
     }
 
     fn advance_query(&mut self, context: &Context, certificates: &mut Certificates, effects: &mut Effects) {
-        let is_state_lost = certificates.safety.get_state().recovery == Recovery::Unbounded;
+        let is_state_lost = certificates.get_voting_state().recovery == Recovery::Unbounded;
         if is_state_lost && !self.query.as_ref().is_some_and(|query| query.is_after_loss) {
             self.nonce = self.nonce.wrapping_add(1);
             self.query = Some(StatusQuery { is_after_loss: true, ..StatusQuery::default() });
@@ -123,8 +123,7 @@ impl Startup {
         // A validator counts toward its own quorum only if it can trust its own log.
         if query.responders.len() + usize::from(!is_state_lost) >= context.committee.get_quorum() {
             if is_state_lost {
-                let highest_view = certificates.get_highest_known_view();
-                certificates.safety.bound_lost_votes(highest_view, effects);
+                certificates.bound_lost_votes(effects);
             }
             self.query = None;
             self.phase = self.phase.max(Phase::CatchingUp);

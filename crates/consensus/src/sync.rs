@@ -4,7 +4,6 @@
 //! repeated only for blocks that some honest peer is known to hold.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Message, ValidatorIndex, VoteData};
@@ -13,8 +12,10 @@ use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::timers::Timer;
-use crate::timing::{BULK_SYNC_FACTOR, RETRANSMISSION_INTERVAL};
+use crate::timing::RETRANSMISSION_INTERVAL;
 
+/// In base timeouts: the response after a full segment also waits for the storing of that segment.
+const BULK_SYNC_FACTOR: u32 = 8;
 /// Each unanswered request doubles the next one's recipients and timeout, this many times.
 const MAX_DOUBLING_COUNT: u32 = 5;
 
@@ -25,8 +26,8 @@ struct Claim {
 
 pub(crate) struct BlockSync {
     claims: BTreeMap<ValidatorIndex, Claim>,
-    /// When to give up on the open request.
-    deadline: Option<Duration>,
+    /// `Timer::SyncRequest` ends it.
+    has_open_request: bool,
     /// The requests that have timed out since the chain last grew.
     failure_count: u32,
     /// Starts at the validator's own index, to spread requests over the peers.
@@ -38,7 +39,7 @@ impl BlockSync {
     pub fn new(index: ValidatorIndex) -> Self {
         Self {
             claims: BTreeMap::new(),
-            deadline: None,
+            has_open_request: false,
             failure_count: 0,
             last_source: index,
             has_full_segment: false,
@@ -62,15 +63,15 @@ impl BlockSync {
 
     /// Whether start-up should wait. Hostile claims alone delay it by one request.
     pub fn is_catching_up(&self, context: &Context, certificates: &Certificates) -> bool {
-        self.is_required(context, certificates) || (self.deadline.is_some() && self.failure_count == 0)
+        self.is_required(context, certificates) || (self.has_open_request && self.failure_count == 0)
     }
 
     /// A response has committed `block_count` blocks. After one with none, the deadline paces the next request.
-    /// Its evidence replaces the claim of `sender`, which may have lost that certificate in a power loss.
+    /// Its sync info replaces the claim of `sender`, which may have lost that certificate in a power loss.
     pub fn record_response(&mut self, sender: ValidatorIndex, block_count: u64) {
         self.claims.remove(&sender);
         if block_count > 0 {
-            self.deadline = None;
+            self.has_open_request = false;
             self.failure_count = 0;
             self.has_full_segment = block_count >= SEGMENT_BLOCK_COUNT;
             self.claims.values_mut().for_each(|claim| claim.is_requested = false);
@@ -85,26 +86,26 @@ impl BlockSync {
     ) {
         self.claims.retain(|_, claim| certificates.is_ahead(&claim.vote));
         if !self.is_missing_blocks(certificates) {
-            self.deadline = None;
+            self.has_open_request = false;
             self.failure_count = 0;
             return;
         }
-        if let Some(deadline) = self.deadline {
-            if !effects.timers.poll_timer(Timer::SyncRequest, deadline) {
+        if self.has_open_request {
+            if !effects.timers.has_expired(Timer::SyncRequest) {
                 return;
             }
-            self.deadline = None;
+            self.has_open_request = false;
             self.failure_count = MAX_DOUBLING_COUNT.min(self.failure_count + 1);
         }
         let sources = self.select_sources(context, certificates);
         let Some(&last_source) = sources.last() else { return };
         self.last_source = last_source;
         request_blocks(certificates, sources, effects);
-        let factor = if std::mem::take(&mut self.has_full_segment) { BULK_SYNC_FACTOR } else { 1.0 };
-        let timeout = context.timing.scale_base_timeout(factor);
+        let factor = if std::mem::take(&mut self.has_full_segment) { BULK_SYNC_FACTOR } else { 1 };
+        let timeout = context.timing.get_base_timeout() * factor;
         let deadline =
             context.now + timeout.max(RETRANSMISSION_INTERVAL.min(timeout * (1 << self.failure_count)));
-        self.deadline = Some(deadline);
+        self.has_open_request = true;
         effects.timers.set_timer(Timer::SyncRequest, deadline);
     }
 

@@ -1,4 +1,4 @@
-//! The table of a replica's timers. Each step of the replica clears it, and each part sets its own again.
+//! The table that owns a replica's deadlines. A timer keeps its deadline until it is set again or stopped.
 
 use std::time::Duration;
 
@@ -6,18 +6,16 @@ use strum::EnumCount;
 
 #[derive(Clone, Copy, EnumCount)]
 pub(crate) enum Timer {
-    /// The earliest deadline of the current leader.
-    View,
-    TimeoutResend,
-    /// A relay forms, searches or amplifies its timeouts.
-    Relay,
-    /// A collector uses the shares of validators that signed no recent certificate.
-    ShareReserve,
+    /// The view has gone too long without a commit.
+    NoCommit,
+    /// The next round of the slow path.
+    Retransmission,
     Proposal,
     ProposalResend,
+    /// The leader uses the shares of validators that signed no recent certificate.
+    ShareReserve,
     /// The leader replaces a refused proposal.
     Refusal,
-    EvidenceBroadcast,
     SyncRequest,
     StatusResend,
     /// The validator verifies a new beacon round.
@@ -26,33 +24,45 @@ pub(crate) enum Timer {
 
 pub(crate) struct Timers {
     now: Duration,
-    deadlines: [Duration; Timer::COUNT],
+    deadlines: [Option<Duration>; Timer::COUNT],
 }
 
 impl Timers {
     pub fn new(now: Duration) -> Self {
-        Self { now, deadlines: [Duration::MAX; Timer::COUNT] }
+        Self { now, deadlines: [None; Timer::COUNT] }
     }
 
-    /// Wakes the replica at `time` at the latest.
-    pub fn set_timer(&mut self, timer: Timer, time: Duration) {
-        let deadline = &mut self.deadlines[timer as usize];
-        *deadline = time.min(*deadline);
+    /// Call at the start of a step, which must then act on every expired timer.
+    pub fn advance_time(&mut self, now: Duration) {
+        self.now = now;
     }
 
-    /// Returns whether `time` has come, and otherwise sets `timer` to it.
-    pub fn poll_timer(&mut self, timer: Timer, time: Duration) -> bool {
-        if time > self.now {
-            self.set_timer(timer, time);
-        }
-        time <= self.now
+    pub fn set_timer(&mut self, timer: Timer, deadline: Duration) {
+        self.deadlines[timer as usize] = Some(deadline);
     }
 
-    pub fn get_deadline(&self, timer: Timer) -> Duration {
-        self.deadlines[timer as usize]
+    /// Leaves a timer that is running or has expired unchanged.
+    pub fn start_timer(&mut self, timer: Timer, duration: Duration) {
+        self.deadlines[timer as usize].get_or_insert(self.now + duration);
     }
 
+    pub fn stop_timer(&mut self, timer: Timer) {
+        self.deadlines[timer as usize] = None;
+    }
+
+    pub fn has_expired(&self, timer: Timer) -> bool {
+        self.deadlines[timer as usize].is_some_and(|deadline| deadline <= self.now)
+    }
+
+    /// Sets `timer` to a deadline that is derived from other state, and returns whether that has come.
+    pub fn poll_timer(&mut self, timer: Timer, deadline: Duration) -> bool {
+        self.set_timer(timer, deadline);
+        self.has_expired(timer)
+    }
+
+    /// An expired timer does not wake the replica again.
     pub fn get_next_deadline(&self) -> Duration {
-        self.deadlines.iter().copied().min().unwrap_or(Duration::MAX)
+        let running = self.deadlines.iter().flatten().filter(|&&deadline| deadline > self.now);
+        running.copied().min().unwrap_or(Duration::MAX)
     }
 }

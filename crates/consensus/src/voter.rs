@@ -15,11 +15,11 @@ pub(crate) enum ProposalDecision {
     Accept,
     /// The leader repeats the accepted proposal, so the vote was lost.
     RepeatVote,
-    /// The evidence for the proposal's view, or the blocks that determine its leader, are missing.
+    /// The sync info for the proposal's view, or the blocks that determine its leader, are missing.
     HoldForView,
     HoldForParent,
     /// The sender is in an earlier view.
-    ReplyWithEvidence,
+    ReplyWithSyncInfo,
     /// The parent is below the lock.
     ReplyWithLock,
     /// The parent is below an unverified certificate. The leader verifies that, instead of every validator.
@@ -31,8 +31,6 @@ pub(crate) enum ProposalDecision {
     NotLeader,
     /// An honest leader's next proposal has a higher rank and a higher parent.
     IgnoreStale,
-    /// Votes for a leader that resigned before its first block would only slow the next view's start.
-    IgnoreResigned,
 }
 
 impl ProposalDecision {
@@ -46,7 +44,7 @@ impl ProposalDecision {
 struct AcceptedBlock {
     leader_vote: Vote,
     parent_rank: Rank,
-    has_beacon_entry: bool,
+    is_decided: bool,
     own_vote: Option<Unsynced<Vote>>,
 }
 
@@ -63,13 +61,12 @@ impl Voter {
         context: &Context,
         certificates: &Certificates,
         proposal: &Proposal,
-        has_leader_resigned: bool,
     ) -> ProposalDecision {
         let block = &proposal.block;
         let parent = &block.parent_certificate.vote;
         if block.rank.view != context.view {
             return if block.rank.view < context.view {
-                ProposalDecision::ReplyWithEvidence
+                ProposalDecision::ReplyWithSyncInfo
             } else {
                 ProposalDecision::HoldForView
             };
@@ -80,14 +77,13 @@ impl Voter {
         if let Some(verdict) = self.compare_with_accepted(proposal) {
             return verdict;
         }
-        match certificates.safety.check_lock(parent.rank) {
+        match certificates.get_safety().check_lock(parent.rank) {
             Err(VoteRefusal::BelowDeferredLock) if self.has_shown_deferred => {
                 ProposalDecision::VerifyDeferred
             }
             Err(VoteRefusal::BelowDeferredLock) => ProposalDecision::ReplyWithDeferred,
             Err(_) => ProposalDecision::ReplyWithLock,
             Ok(()) if !certificates.contains_block(&parent.block) => ProposalDecision::HoldForParent,
-            Ok(()) if self.accepted.is_none() && has_leader_resigned => ProposalDecision::IgnoreResigned,
             Ok(()) => ProposalDecision::Accept,
         }
     }
@@ -112,14 +108,9 @@ impl Voter {
         (!is_newer).then_some(ProposalDecision::IgnoreStale)
     }
 
-    /// Whether the leader has added a beacon entry to the accepted block.
-    pub fn has_beacon_entry(&self) -> bool {
-        self.accepted.as_ref().is_some_and(|accepted| accepted.has_beacon_entry)
-    }
-
     pub fn show_deferred(&mut self, context: &Context, certificates: &Certificates, effects: &mut Effects) {
         self.has_shown_deferred = true;
-        if let Some(certificate) = certificates.safety.get_highest_deferred() {
+        if let Some(certificate) = certificates.get_safety().get_highest_deferred() {
             effects.send_message([context.leader], Message::DeferredCertificate(certificate.clone()));
         }
     }
@@ -132,7 +123,7 @@ impl Voter {
         attestations: &AttestationPool,
         proposal: Proposal,
         effects: &mut Effects,
-    ) -> Result<(Block, VoteData), Violation> {
+    ) -> Result<Block, Violation> {
         let Proposal { block, shards, signature, .. } = proposal;
         check_contents(context, certificates, attestations, &block, &shards)?;
         let data = block.build_vote_data();
@@ -140,23 +131,23 @@ impl Voter {
         self.accepted = Some(AcceptedBlock {
             leader_vote: Vote { data, signature },
             parent_rank: block.parent_certificate.vote.rank,
-            has_beacon_entry: !block.beacon_entries.is_empty(),
+            is_decided: false,
             own_vote: None,
         });
-        Ok((block, data))
+        Ok(block)
     }
 
     /// Votes for the accepted block, which may have waited for the end of start-up.
     pub fn cast_vote(&mut self, context: &Context, certificates: &mut Certificates, effects: &mut Effects) {
-        let Some(accepted @ AcceptedBlock { own_vote: None, .. }) = &mut self.accepted else { return };
-        accepted.own_vote =
-            certificates.safety.sign_vote(accepted.leader_vote.data, accepted.parent_rank, effects).ok();
+        let Some(accepted @ AcceptedBlock { is_decided: false, .. }) = &mut self.accepted else { return };
+        accepted.is_decided = true;
+        accepted.own_vote = certificates.sign_vote(accepted.leader_vote.data, accepted.parent_rank, effects);
         self.send_vote(context, effects);
     }
 
     pub fn send_vote(&self, context: &Context, effects: &mut Effects) {
         if let Some(AcceptedBlock { own_vote: Some(vote), .. }) = self.accepted {
-            effects.send_after_sync([context.leader], vote.map(Message::Vote));
+            effects.send_after_fsync([context.leader], vote.map(Message::Vote));
         }
     }
 }
@@ -172,7 +163,7 @@ fn check_contents(
     if shard_count != batch_count {
         return Err(Violation::ShardCount { rank: block.rank, shard_count, batch_count });
     }
-    let shortcuts = Shortcuts { tag_keys: &context.tag_keys, shards, attestations: Some(attestations) };
+    let shortcuts = Shortcuts { mac_keys: &context.mac_keys, shards, attestations: Some(attestations) };
     let branch = certificates.create_branch(block.get_parent());
     branch.check_leader_entries(block)?;
     branch.check_block(block, &shortcuts)?;

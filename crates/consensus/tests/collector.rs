@@ -39,7 +39,7 @@ proptest! {
             collector.insert_share(ValidatorIndex(index), sign_share(index, &message));
             valid_signers.extend((!invalid_signers.contains(&index)).then_some(ValidatorIndex(index)));
 
-            let aggregate = collector.build_aggregate(&committee, quorum);
+            let aggregate = collector.build_aggregate(&committee);
             prop_assert_eq!(aggregate.is_some(), valid_signers.len() >= quorum);
             if let Some(aggregate) = aggregate {
                 prop_assert_eq!(&aggregate.signers.iter().collect::<BTreeSet<_>>(), &valid_signers);

@@ -3,13 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-/// By module name.
+/// By module name. A module's source includes that of its submodules.
 fn read_sources() -> BTreeMap<String, String> {
     let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("src").read_dir().unwrap();
     let paths =
         entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file() && !path.ends_with("lib.rs"));
     let get_name = |path: &Path| path.file_stem().unwrap().to_string_lossy().into_owned();
-    paths.map(|path| (get_name(&path), std::fs::read_to_string(&path).unwrap())).collect()
+    let read_module = |path: &Path| {
+        let submodules =
+            path.with_extension("").read_dir().into_iter().flatten().map(|entry| entry.unwrap().path());
+        submodules.chain([path.to_owned()]).map(|path| std::fs::read_to_string(path).unwrap()).collect()
+    };
+    paths.map(|path| (get_name(&path), read_module(&path))).collect()
 }
 
 fn list_imports(source: &str) -> BTreeSet<&str> {

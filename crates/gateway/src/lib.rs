@@ -42,7 +42,7 @@ use futures::FutureExt;
 use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
-use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile, Follower};
+use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile, LightClient};
 use wildgate_node::{HttpAccess, INTERNAL_USER_AGENT, NodeConfig, NodeContext, NodeReport};
 use wildgate_payload::seal_batch;
 use wildgate_server::{
@@ -132,10 +132,10 @@ fn start_gateway(
     let Peer::Producer(producer) = identity else {
         anyhow::bail!("the identity of a gateway is {identity}; expected a producer");
     };
-    let (chain_index, mut follower) =
-        (Arc::new(ChainIndex::new(committee.clone())), Follower::new(committee.clone()));
+    let (chain_index, mut light_client) =
+        (Arc::new(ChainIndex::new(committee.clone())), LightClient::new(committee.clone()));
     let log = Arc::new(LocalLog::open(&data_dir, committee.get_network_id(), |block| {
-        follower.apply_trusted_block(block).expect("the log commits only blocks that extend its chain");
+        light_client.apply_trusted_block(block).expect("the log commits only blocks that extend its chain");
         chain_index.append_block(block);
     })?);
     let trust_validator = |index: wildgate_types::ValidatorIndex| -> anyhow::Result<_> {
@@ -152,7 +152,7 @@ fn start_gateway(
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
     let client_config = ClientConfig { producer, keys, addresses, tuning };
-    let client = Client::start_with_clock_file(client_config, follower, observer, Some(clock_file))?;
+    let client = Client::start_with_clock_file(client_config, light_client, observer, Some(clock_file))?;
     let labels =
         Arc::new(LabelIndex::create(&data_dir).context("cannot create the file of the label filters")?);
     let seal_labels = labels.clone();

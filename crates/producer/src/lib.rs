@@ -8,13 +8,18 @@
 //!
 //! `Reply` is the driver's handle for one request. It is returned with the request's [`Receipt`].
 
+mod base_timeout;
+mod batcher;
+mod deadline;
 mod deferral;
+mod delivery;
 mod entries;
 mod forcing;
 mod model;
-mod network_pace;
+mod monitor;
 mod pacer;
 mod poller;
+mod prober;
 mod producer;
 mod queue;
 mod rounds;
@@ -22,6 +27,7 @@ mod sealing;
 mod share;
 mod stream;
 
+pub use deadline::{CommitDeadline, PendingBatch};
 pub use forcing::MAX_PENDING_OUTCOME_BYTES;
 pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
 pub use producer::{Producer, ProducerConfig, ProducerOutput};

@@ -10,16 +10,18 @@ use std::time::Duration;
 use wildgate_payload::SealedPayload;
 use wildgate_types::limits::{MAX_IN_FLIGHT_BATCH_COUNT, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 use wildgate_types::{
-    Announcement, Batch, BatchHeader, BatchNumber, Committee, Digest, Ed25519Signature, Ed25519Signer,
-    NodeKeys, Peer, ProducerId, SignedBatchHeader, WriterTagKey,
+    Batch, BatchHeader, BatchNumber, Committee, Digest, Ed25519Signature, Ed25519Signer, NodeKeys, Peer,
+    ProducerId, SignedBatchHeader, WriterMacKey,
 };
+
+use crate::deadline::PendingBatch;
 
 /// A writer's keys.
 pub struct HeaderSigner {
     /// Signs the hash of a batch header.
     pub sign_hash: Box<dyn Fn(&Digest) -> Ed25519Signature + Send>,
     /// By validator.
-    pub tag_keys: Vec<WriterTagKey>,
+    pub mac_keys: Vec<WriterMacKey>,
 }
 
 impl HeaderSigner {
@@ -27,14 +29,14 @@ impl HeaderSigner {
         let signer = Ed25519Signer::new(&keys.ed25519);
         Self {
             sign_hash: Box::new(move |hash| signer.sign_digest(hash)),
-            tag_keys: WriterTagKey::derive_keys(committee, Peer::Producer(producer), keys),
+            mac_keys: WriterMacKey::derive_keys(committee, Peer::Producer(producer), keys),
         }
     }
 }
 
 pub(crate) struct InFlightBatch<Attachment> {
     pub batch: Batch,
-    pub send_time: Duration,
+    pub pending: PendingBatch,
     hash: Digest,
     attachment: Attachment,
 }
@@ -42,12 +44,6 @@ pub(crate) struct InFlightBatch<Attachment> {
 impl<Attachment> InFlightBatch<Attachment> {
     pub fn get_header(&self) -> &BatchHeader {
         &self.batch.signed_header.header
-    }
-
-    pub fn build_announcement(&self, now: Duration) -> Announcement {
-        let BatchHeader { number, payload_size, .. } = *self.get_header();
-        let age_us = u32::try_from((now - self.send_time).as_micros()).unwrap_or(u32::MAX);
-        Announcement { number, payload_size, age_us }
     }
 }
 
@@ -104,6 +100,16 @@ impl<Attachment> BatchStream<Attachment> {
         self.in_flight.iter().map(|sent| sent.get_header().payload_size as usize).sum()
     }
 
+    pub fn get_oldest(&self) -> Option<PendingBatch> {
+        self.in_flight.front().map(|oldest| oldest.pending)
+    }
+
+    /// A new leader receives all in-flight batches at once.
+    pub fn record_handover(&mut self) {
+        let backlog_bytes = self.sum_in_flight_bytes();
+        self.in_flight.iter_mut().for_each(|sent| sent.pending.backlog_bytes = backlog_bytes);
+    }
+
     /// Whether a leader will accept one more batch.
     pub fn is_window_open(&self) -> bool {
         self.phase == ProducerPhase::Active
@@ -111,10 +117,10 @@ impl<Attachment> BatchStream<Attachment> {
             && self.sum_in_flight_bytes() < MAX_IN_FLIGHT_PAYLOAD_BYTES
     }
 
-    /// Appends a batch to the stream. `attachment` is returned when the batch commits.
+    /// Appends a batch to the stream. Its first record arrived at `start_time`. `attachment` is returned when it commits.
     pub fn sign_batch(
         &mut self,
-        now: Duration,
+        start_time: Duration,
         sealed: SealedPayload,
         complete_header: impl FnOnce(&mut BatchHeader),
         attachment: Attachment,
@@ -128,9 +134,15 @@ impl<Attachment> BatchStream<Attachment> {
         let batch = Batch {
             signed_header: SignedBatchHeader { header, signature },
             shards: sealed.shards.into_shards(),
-            writer_tags: self.signer.tag_keys.iter().map(|key| key.compute_tag(&hash, &signature)).collect(),
+            writer_macs: self.signer.mac_keys.iter().map(|key| key.compute_mac(&hash, &signature)).collect(),
         };
-        self.in_flight.push_back(InFlightBatch { batch, send_time: now, hash, attachment });
+        let backlog_bytes = self.sum_in_flight_bytes() + batch.signed_header.header.payload_size as usize;
+        self.in_flight.push_back(InFlightBatch {
+            batch,
+            pending: PendingBatch { start_time, backlog_bytes },
+            hash,
+            attachment,
+        });
         &self.in_flight[self.in_flight.len() - 1]
     }
 

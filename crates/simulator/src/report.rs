@@ -163,15 +163,15 @@ impl fmt::Display for Description<'_> {
             }
             Message::Vote(vote) => write!(formatter, " {}", vote.data.rank),
             Message::Timeout(timeout) => write!(formatter, " {}", timeout.view),
-            Message::Evidence(evidence) | Message::Status { evidence, .. } => {
-                write!(formatter, " {}", evidence.highest_certificate.vote.rank)?;
-                evidence
+            Message::SyncInfo(sync_info) | Message::Status { sync_info, .. } => {
+                write!(formatter, " {}", sync_info.highest_certificate.vote.rank)?;
+                sync_info
                     .timeout_certificate
                     .iter()
                     .try_for_each(|timeout| write!(formatter, " timeout {}", timeout.view))
             }
             Message::Batch(batch) => write!(formatter, " {}", batch.signed_header.header.number),
-            Message::Announcement(announcement) => write!(formatter, " {}", announcement.number),
+            Message::Probe(probe) => write!(formatter, " {} {} us", probe.view, probe.base_timeout_us),
             _ => Ok(()),
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wildgate_types::{
     AggregateClaim, BlsSignature, ByteArray, Committee, Digest, Ed25519Signature, Genesis, GenesisOperator,
     GenesisValidator, GenesisWriter, OperatorIndex, Peer, ProducerId, Round, ShareSigner, SignatureScheme,
-    SignerSet, ValidatorIndex, WriterTagKey, hash_parts, hash_round,
+    SignerSet, ValidatorIndex, WriterMacKey, hash_parts, hash_round,
 };
 
 use crate::ClusterConfig;
@@ -25,7 +25,7 @@ pub(crate) fn read_prefix<const LENGTH: usize>(bytes: &ByteArray<LENGTH>) -> u64
     u64::from_le_bytes(*bytes.0.first_chunk().expect("LENGTH is at least 8"))
 }
 
-fn compute_tag(signer: Peer, message: &Digest) -> u64 {
+fn compute_mac(signer: Peer, message: &Digest) -> u64 {
     let key = match signer {
         Peer::Validator(index) => 1 << 16 | u64::from(index.0),
         Peer::Producer(index) => 2 << 16 | u64::from(index.0),
@@ -42,7 +42,7 @@ fn encode_tag<const LENGTH: usize>(tag: u64) -> ByteArray<LENGTH> {
 }
 
 pub(crate) fn sign_digest<const LENGTH: usize>(signer: Peer, message: &Digest) -> ByteArray<LENGTH> {
-    encode_tag(compute_tag(signer, message))
+    encode_tag(compute_mac(signer, message))
 }
 
 /// The group signature of `round` in the network of `seed`.
@@ -52,12 +52,12 @@ pub(crate) fn sign_round(seed: u64, round: Round) -> BlsSignature {
 
 /// Does not count as a pairing, so that the checkers can use it.
 pub(crate) fn is_aggregate_valid(message: &Digest, signers: &SignerSet, signature: &BlsSignature) -> bool {
-    let tags = signers.iter().map(|signer| compute_tag(Peer::Validator(signer), message));
+    let tags = signers.iter().map(|signer| compute_mac(Peer::Validator(signer), message));
     tags.reduce(u64::wrapping_add).map(encode_tag) == Some(*signature)
 }
 
-pub(crate) fn create_tag_key(producer: ProducerId, validator: ValidatorIndex) -> WriterTagKey {
-    WriterTagKey::new(&hash_parts(&[&producer.0.to_le_bytes(), &validator.0.to_le_bytes()]))
+pub(crate) fn create_mac_key(producer: ProducerId, validator: ValidatorIndex) -> WriterMacKey {
+    WriterMacKey::new(&hash_parts(&[&producer.0.to_le_bytes(), &validator.0.to_le_bytes()]))
 }
 
 pub struct CheapSigner(pub ValidatorIndex);

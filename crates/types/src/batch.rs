@@ -13,7 +13,7 @@ use crate::limits::{
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
     BeaconEntry, Blob, Committee, Digest, Domain, Ed25519Signature, FormatVersion, Height, ProducerId, Round,
-    ValidatorIndex, WriterTag, WriterTagKey,
+    ValidatorIndex, WriterMac, WriterMacKey,
 };
 
 /// A batch's index in its producer's stream. Generations start at 1.
@@ -206,16 +206,16 @@ impl SignedBatchHeader {
         is_valid.then_some(()).ok_or(BatchError::Signature { producer, number })
     }
 
-    /// The same, but a valid `tag` under the writer's element of `tag_keys` stands for the signature's check.
-    pub fn verify_tag_or_signature(
+    /// The same, but a valid `mac` under the writer's element of `mac_keys` stands for the signature's check.
+    pub fn verify_mac_or_signature(
         &self,
         committee: &Committee,
-        tag_keys: &[WriterTagKey],
-        tag: &WriterTag,
+        mac_keys: &[WriterMacKey],
+        mac: &WriterMac,
     ) -> Result<(), BatchError> {
         let Self { header, signature } = self;
-        let key = tag_keys.get(header.producer.to_usize());
-        if key.is_some_and(|key| key.verify_tag(&header.compute_hash(committee), signature, tag)) {
+        let key = mac_keys.get(header.producer.to_usize());
+        if key.is_some_and(|key| key.verify_mac(&header.compute_hash(committee), signature, mac)) {
             return header.check_fields(committee);
         }
         self.verify_signature(committee)
@@ -227,14 +227,14 @@ impl SignedBatchHeader {
 pub struct Shard {
     pub data: Blob,
     pub path: Vec<Digest>,
-    /// The writer's tag for the shard's owner. Only a proposal encodes it.
+    /// The writer's MAC for the shard's owner. Only a proposal encodes it.
     #[borsh(skip)]
-    pub writer_tag: WriterTag,
+    pub writer_mac: WriterMac,
 }
 
 impl Shard {
     pub fn new(data: Blob, path: Vec<Digest>) -> Self {
-        Self { data, path, writer_tag: WriterTag::default() }
+        Self { data, path, writer_mac: WriterMac::default() }
     }
 
     pub fn verify_path(
@@ -262,14 +262,14 @@ pub struct ShardSet {
     shards: Vec<Blob>,
     tree: MerkleTree,
     /// By validator.
-    writer_tags: Vec<WriterTag>,
+    writer_macs: Vec<WriterMac>,
 }
 
 impl ShardSet {
     /// `shards` must not be empty.
     pub fn new(shards: Vec<Blob>) -> Self {
         let tree = MerkleTree::new(shards.iter().map(|shard| hash_leaf(shard)).collect());
-        Self { shards, tree, writer_tags: Vec::new() }
+        Self { shards, tree, writer_macs: Vec::new() }
     }
 
     pub fn get_root(&self) -> Digest {
@@ -282,8 +282,8 @@ impl ShardSet {
 
     pub fn build_shard(&self, owner: ValidatorIndex) -> Shard {
         let index = owner.to_usize() % self.shards.len();
-        let writer_tag = self.writer_tags.get(owner.to_usize()).copied().unwrap_or_default();
-        Shard { data: self.shards[index].clone(), path: self.tree.build_path(index), writer_tag }
+        let writer_mac = self.writer_macs.get(owner.to_usize()).copied().unwrap_or_default();
+        Shard { data: self.shards[index].clone(), path: self.tree.build_path(index), writer_mac }
     }
 
     pub fn into_shards(self) -> Vec<Blob> {
@@ -299,7 +299,7 @@ pub struct Batch {
     pub shards: Vec<Blob>,
     /// By validator. The leader passes each on, and cannot check it.
     #[borsh(deserialize_with = "decode_validator_list")]
-    pub writer_tags: Vec<WriterTag>,
+    pub writer_macs: Vec<WriterMac>,
 }
 
 fn decode_validator_list<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<Vec<T>> {
@@ -314,7 +314,7 @@ impl Batch {
         let is_well_formed = self.shards.len() == count_distinct_shards(committee)
             && self.shards.iter().all(|shard| shard.len() == shard_size);
         is_well_formed
-            .then(|| ShardSet { writer_tags: self.writer_tags.clone(), ..ShardSet::new(self.shards.clone()) })
+            .then(|| ShardSet { writer_macs: self.writer_macs.clone(), ..ShardSet::new(self.shards.clone()) })
             .filter(|shards| shards.get_root() == header.shards_root)
             .ok_or(BatchError::Shards { producer: header.producer, number: header.number })
     }

@@ -104,7 +104,7 @@ pub enum Domain {
     BeaconValue,
     Schedule,
     Draw,
-    WriterTagKey,
+    WriterMacKey,
 }
 
 /// SHA-256 of the concatenation of `parts`.

@@ -133,6 +133,7 @@ impl Rank {
     BorshDeserialize,
     Serialize,
     Deserialize,
+    derive_more::From,
 )]
 #[serde(rename_all = "snake_case")]
 pub enum Peer {

@@ -22,7 +22,7 @@ mod message;
 mod signature;
 mod tuning;
 mod voting_keys;
-mod writer_tag;
+mod writer_mac;
 
 pub use batch::*;
 pub use beacon::*;
@@ -41,4 +41,4 @@ pub use message::*;
 pub use signature::*;
 pub use tuning::*;
 pub use voting_keys::VoteSigner;
-pub use writer_tag::*;
+pub use writer_mac::*;

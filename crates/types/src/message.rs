@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::decode_bounded_list;
 use crate::limits::{MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
-    Batch, BatchNumber, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Height,
+    Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee, Height,
     QuorumCertificate, Rank, Round, Shard, TimeoutCertificate, View, VoteData,
 };
 
@@ -18,10 +18,9 @@ pub enum Message {
     Proposal(Proposal),
     Vote(Vote),
     Timeout(Timeout),
-    /// At least `f + 1` timeouts: one is honest, so the receiver times out too.
-    TimeoutAggregate(TimeoutCertificate),
-    /// A new certificate, or the reply to a message from an older view.
-    Evidence(Evidence),
+    /// A new certificate, or the reply to a message from an older view. A producer sends it to a new leader after
+    /// the last batch of its backlog.
+    SyncInfo(SyncInfo),
     /// The reply to a proposal below a certificate that the sender has not verified. It may be invalid.
     DeferredCertificate(QuorumCertificate),
     StatusRequest {
@@ -29,7 +28,7 @@ pub enum Message {
     },
     Status {
         nonce: u64,
-        evidence: Evidence,
+        sync_info: SyncInfo,
         /// Bounds the blocks that can have been confirmed with the sender's vote.
         last_voted: Rank,
     },
@@ -45,20 +44,16 @@ pub enum Message {
 
     // Between a producer and validators.
     Batch(Batch),
-    Announcement(Announcement),
-    /// Ends announcements: the producer has verified the commit of its batches below this number.
-    Acknowledgement(BatchNumber),
     ProgressRequest {
         first_height: Height,
     },
     Progress(Progress),
-    /// The leader of `view` has sent the producer an invalid report.
-    Complaint {
+    Probe(Probe),
+    /// `signature` is a timeout for `view`, which only the producer gets.
+    ProbeReply {
+        probe_id: u64,
         view: View,
-    },
-    /// The block interval that the validator's machine allows has changed.
-    BlockInterval {
-        interval_us: u32,
+        signature: BlsSignature,
     },
 
     // Between a validator and another validator or a producer, in either direction.
@@ -109,15 +104,15 @@ fn decode_block_shards(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {
     decode_bounded_list(reader, MAX_BLOCK_BATCH_COUNT, Shard::deserialize_reader)
 }
 
-fn encode_tagged_shards(shards: &Vec<Shard>, writer: &mut impl io::Write) -> io::Result<()> {
+fn encode_shards_with_macs(shards: &Vec<Shard>, writer: &mut impl io::Write) -> io::Result<()> {
     shards.serialize(writer)?;
-    shards.iter().try_for_each(|shard| shard.writer_tag.serialize(writer))
+    shards.iter().try_for_each(|shard| shard.writer_mac.serialize(writer))
 }
 
-fn decode_tagged_shards(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {
+fn decode_shards_with_macs(reader: &mut impl io::Read) -> io::Result<Vec<Shard>> {
     let shards = decode_block_shards(reader)?;
-    let add_tag = |shard| Ok(Shard { writer_tag: <_>::deserialize_reader(reader)?, ..shard });
-    shards.into_iter().map(add_tag).collect()
+    let add_mac = |shard| Ok(Shard { writer_mac: <_>::deserialize_reader(reader)?, ..shard });
+    shards.into_iter().map(add_mac).collect()
 }
 
 fn decode_shards_by_height(reader: &mut impl io::Read) -> io::Result<Vec<(Height, Vec<Shard>)>> {
@@ -130,12 +125,12 @@ fn decode_shards_by_height(reader: &mut impl io::Read) -> io::Result<Vec<(Height
 pub struct Proposal {
     pub block: Block,
     /// The receiver's shard of each batch.
-    #[borsh(serialize_with = "encode_tagged_shards", deserialize_with = "decode_tagged_shards")]
+    #[borsh(serialize_with = "encode_shards_with_macs", deserialize_with = "decode_shards_with_macs")]
     pub shards: Vec<Shard>,
     /// The leader's own vote. The connection authenticates the proposal, so this is verified only
     /// when it is evidence of a double proposal.
     pub signature: BlsSignature,
-    /// The evidence for the block's view, unless the parent's certificate is.
+    /// The sync info for the block's view, unless the parent's certificate is.
     pub timeout_certificate: Option<TimeoutCertificate>,
 }
 
@@ -145,22 +140,29 @@ pub struct Vote {
     pub signature: BlsSignature,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Timeout {
     pub view: View,
     pub signature: BlsSignature,
+    /// Proves `view`, so that a recipient in an earlier view can follow.
+    pub sync_info: SyncInfo,
 }
 
 /// The verified certificates that prove a validator's highest block, committed height and view.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Evidence {
+pub struct SyncInfo {
     pub highest_certificate: QuorumCertificate,
     /// The certificate of the latest commit, if that is not `highest_certificate`.
     pub commit_certificate: Option<QuorumCertificate>,
     pub timeout_certificate: Option<TimeoutCertificate>,
 }
 
-impl Evidence {
+impl SyncInfo {
+    pub fn create_genesis(committee: &Committee) -> Self {
+        let highest_certificate = QuorumCertificate::create_genesis(committee).into_inner();
+        Self { highest_certificate, commit_certificate: None, timeout_certificate: None }
+    }
+
     pub fn list_certificates(&self) -> impl Iterator<Item = &QuorumCertificate> {
         self.commit_certificate.iter().chain([&self.highest_certificate])
     }
@@ -169,25 +171,27 @@ impl Evidence {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SyncResponse {
     pub committed: Option<CommittedSegment>,
-    /// The uncommitted blocks up to the one that `evidence.highest_certificate` certifies.
+    /// The uncommitted blocks up to the one that `sync_info.highest_certificate` certifies.
     pub uncommitted: Vec<Block>,
-    pub evidence: Evidence,
+    pub sync_info: SyncInfo,
 }
 
-/// Tells every validator that a batch is late, so that they enforce its work deadline.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Announcement {
-    pub number: BatchNumber,
-    pub payload_size: u32,
-    /// The time since the batch was first sent.
-    pub age_us: u32,
+/// Asks every validator to fsync and to sign a timeout, so that the producer can time that and end `view`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Probe {
+    pub probe_id: u64,
+    /// The producer's base timeout without its backoff, which bounds a leader's block interval.
+    pub base_timeout_us: u32,
+    pub view: View,
+    /// Proves `view`.
+    pub sync_info: SyncInfo,
 }
 
 /// A validator's report to a producer.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
     pub committed: Option<CommittedSegment>,
-    pub evidence: Evidence,
+    pub sync_info: SyncInfo,
     /// From the leader: the time until its next proposal. A batch should arrive just before that.
     pub next_proposal_delay_us: Option<u32>,
 }

@@ -16,8 +16,8 @@ fn check_limit(max_count: usize, create_message: impl Fn(usize) -> Message) {
 }
 
 #[test]
-fn only_a_proposal_encodes_the_tags_of_its_shards() {
-    let shard = Shard { writer_tag: ByteArray([7; 16]), ..create_empty() };
+fn only_a_proposal_encodes_the_macs_of_its_shards() {
+    let shard = Shard { writer_mac: ByteArray([7; 16]), ..create_empty() };
     assert_eq!(encode_value(&shard), [0; 8]);
     let proposal = Proposal { shards: vec![shard, create_empty()], ..create_empty() };
     assert_eq!(borsh::from_slice::<Proposal>(&encode_value(&proposal)).unwrap(), proposal);

@@ -18,7 +18,7 @@ use wildgate_transport::{Poller, TransportEvent};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
     BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, SyncResponse, ValidatorIndex,
-    VoteSigner, WriterTagKey,
+    VoteSigner, WriterMacKey,
 };
 
 use crate::Validator;
@@ -67,7 +67,7 @@ pub(crate) fn create_participant(
             VoteSigner::new(committee.get_format_version(), &config.keys.bls)
                 .context("keys.bls is not a valid secret key")?,
         ),
-        tag_keys: WriterTagKey::derive_keys(committee, Peer::Validator(index), &config.keys),
+        mac_keys: WriterMacKey::derive_keys(committee, Peer::Validator(index), &config.keys),
         tuning: config.tuning,
         nonce: rand::random(),
         is_first_start: config.is_first_start && !config.was_network_ready,
@@ -263,7 +263,6 @@ impl Driver {
             self.send_envelopes(envelopes);
             if let Some(delay) = proposal_time.take().map(|time| self.start_time.elapsed() - time) {
                 self.validator.vote_delays.lock().record_delay(delay);
-                self.handle_input(Input::VoteDelayMeasured(delay))?;
             }
         }
         Ok(())

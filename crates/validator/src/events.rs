@@ -47,6 +47,8 @@ impl EventRecorder {
                 tracing::debug!("timed out in view {view}: {cause:?}");
                 counters.add_count("timeouts", cause.into(), 1);
             }
+            Event::Retransmitted => counters.add_count("retransmissions", "", 1),
+            Event::RefusedVote(refusal) => counters.add_count("votes_refused", refusal.into(), 1),
             Event::Proposed { rank } => {
                 tracing::debug!("proposed in view {} at step {}", rank.view, rank.step);
                 counters.add_count("blocks_proposed", "", 1);

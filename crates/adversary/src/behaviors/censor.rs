@@ -24,10 +24,10 @@ impl Attack for Censor {
             Input::Message(_, Message::Batch(batch))
                 if censored_key.is_none_or(|key| contains_key(batch, key)) =>
             {
-                // Makes the replica propose empty blocks at the full rate, so that it looks busy.
+                // Makes the replica propose empty blocks, so that it looks busy.
                 context.inject_message(Message::Recovering { view: context.replica.get_view() });
             }
-            Input::Message(_, Message::Announcement(_)) => {}
+            Input::Message(_, Message::Probe(_)) if context.has_colluding_leader() => {}
             _ => return Some(input),
         }
         context.record_action();
@@ -62,7 +62,7 @@ mod tests {
             let sealed = seal_batch(&committee, &[Request { idempotency_key: None, records }]).unwrap();
             let header = sealed.build_header(ProducerId(0), Default::default(), Default::default());
             let signed_header = SignedBatchHeader { header, signature: Default::default() };
-            let batch = Batch { signed_header, shards: sealed.shards.into_shards(), writer_tags: Vec::new() };
+            let batch = Batch { signed_header, shards: sealed.shards.into_shards(), writer_macs: Vec::new() };
             assert_eq!(
                 ["table/77", "table/7", "table/1"].map(|key| contains_key(&batch, key)),
                 [true, false, false]

@@ -9,7 +9,7 @@ use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{Block, Message, Peer, Proposal, View};
 
 use crate::attack::{Attack, AttackContext};
-use crate::conflicting_block::{ConflictingBlock, build_evidence};
+use crate::conflicting_block::{ConflictingBlock, build_sync_info};
 
 struct Attempt {
     fork: ConflictingBlock,
@@ -51,7 +51,7 @@ impl Attack for DiscardParent {
             self.attempt.take_if(|attempt| attempt.fork.inject_certificate(context));
             return None;
         }
-        if let Input::Message(sender, Message::Evidence(_) | Message::DeferredCertificate(_)) = &input
+        if let Input::Message(sender, Message::SyncInfo(_) | Message::DeferredCertificate(_)) = &input
             && let Some((recipients, message)) = attempt.held_proposals.remove_entry(&vec![*sender])
         {
             context.send_envelope(Envelope { recipients, message });
@@ -81,7 +81,7 @@ impl Attack for DiscardParent {
             && let Some(block) = find_highest_block(context)
         {
             context.record_action();
-            let message = Message::Evidence(build_evidence(block.parent_certificate.clone()));
+            let message = Message::SyncInfo(build_sync_info(block.parent_certificate.clone()));
             context.send_message([context.replica.get_leader()], message);
         }
     }

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{
-    AggregateSignature, Block, Digest, Epoch, Evidence, Height, Message, Peer, Proposal, QuorumCertificate,
-    Rank, SignerSet, TimeoutCertificate, View,
+    AggregateSignature, Block, Digest, Epoch, Height, Message, Peer, Proposal, QuorumCertificate, Rank,
+    SignerSet, SyncInfo, TimeoutCertificate, View,
 };
 
 use crate::attack::{Attack, AttackContext};
@@ -41,32 +41,32 @@ fn add_own_share(context: &AttackContext<'_>, message: &Digest, aggregate: &mut 
     }
 }
 
-/// The replica's evidence with the certificate in `block` if that is higher, and with this validator's shares.
-fn build_redundant_evidence(context: &AttackContext<'_>, block: &Block) -> Evidence {
-    let (committee, mut evidence) = (context.get_committee(), context.replica.build_evidence());
-    let certificate = &mut evidence.highest_certificate;
+/// The replica's sync info with the certificate in `block` if that is higher, and with this validator's shares.
+fn build_redundant_sync_info(context: &AttackContext<'_>, block: &Block) -> SyncInfo {
+    let (committee, mut sync_info) = (context.get_committee(), context.replica.build_sync_info());
+    let certificate = &mut sync_info.highest_certificate;
     if block.parent_certificate.vote.rank > certificate.vote.rank {
         certificate.clone_from(&block.parent_certificate);
     }
     add_own_share(context, &certificate.vote.hash_message(committee), &mut certificate.aggregate);
-    if let Some(TimeoutCertificate { view, aggregate }) = &mut evidence.timeout_certificate {
+    if let Some(TimeoutCertificate { view, aggregate }) = &mut sync_info.timeout_certificate {
         add_own_share(context, &TimeoutCertificate::hash_message(committee, *view), aggregate);
     }
-    evidence
+    sync_info
 }
 
 /// A proposal for a view whose leader nobody can know yet, so its sender cannot be refused as a non-leader.
-fn build_future_proposal(context: &AttackContext<'_>, block: &Block, evidence: &Evidence) -> Message {
+fn build_future_proposal(context: &AttackContext<'_>, block: &Block, sync_info: &SyncInfo) -> Message {
     let block = Block {
         rank: Rank { view: View::new(Epoch(u64::MAX), 0), step: 1 },
         proposer: context.replica.get_index(),
-        parent_certificate: evidence.highest_certificate.clone(),
+        parent_certificate: sync_info.highest_certificate.clone(),
         beacon_entries: Vec::new(),
         batches: Vec::new(),
         ..block.clone()
     };
     // A recipient verifies a proposal's own signature only as evidence of a double proposal.
-    let (signature, timeout_certificate) = (Default::default(), evidence.timeout_certificate.clone());
+    let (signature, timeout_certificate) = (Default::default(), sync_info.timeout_certificate.clone());
     Message::Proposal(Proposal { block, shards: Vec::new(), signature, timeout_certificate })
 }
 
@@ -91,15 +91,15 @@ impl FloodCertificates {
     }
 
     fn send_round(&self, context: &mut AttackContext<'_>, block: &Block) {
-        let (mut recipients, evidence) =
-            (self.list_targets(context), build_redundant_evidence(context, block));
-        let message = build_future_proposal(context, block, &evidence);
+        let (mut recipients, sync_info) =
+            (self.list_targets(context), build_redundant_sync_info(context, block));
+        let message = build_future_proposal(context, block, &sync_info);
         context.record_action();
         context.send_envelope(Envelope { recipients: recipients.clone(), message });
         let message = match self.round_count % 6 {
-            0 => Message::Evidence(evidence),
-            1 => Message::Status { nonce: 0, evidence, last_voted: Default::default() },
-            2 => Message::DeferredCertificate(evidence.highest_certificate),
+            0 => Message::SyncInfo(sync_info),
+            1 => Message::Status { nonce: 0, sync_info, last_voted: Default::default() },
+            2 => Message::DeferredCertificate(sync_info.highest_certificate),
             3 => Message::StatusRequest { nonce: 0 },
             4 => Message::SyncRequest { first_height: block.get_height() },
             _ => {
@@ -125,7 +125,7 @@ impl Attack for FloodCertificates {
             self.latest_block = Some(block.clone());
         }
         // An idle leader publishes the certificate of its last block, which the replica may not verify.
-        if let Input::Message(sender, Message::Evidence(Evidence { highest_certificate, .. })) = &input
+        if let Input::Message(sender, Message::SyncInfo(SyncInfo { highest_certificate, .. })) = &input
             && !context.is_colluder(*sender)
             && let Some(block) = &mut self.latest_block
             && highest_certificate.vote.rank > block.parent_certificate.vote.rank

@@ -192,8 +192,7 @@ impl Attack for GrindSchedule {
     }
 
     fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
-        let has_colluding_leader = context.is_colluder(Peer::Validator(context.replica.get_leader()));
-        if !(has_colluding_leader && matches!(envelope.message, Message::Timeout(_))) {
+        if !(context.has_colluding_leader() && matches!(envelope.message, Message::Timeout(_))) {
             self.pacing.intercept_envelope(context, envelope);
         }
     }

@@ -11,7 +11,7 @@ use wildgate_consensus::{Envelope, Input};
 use wildgate_types::{Block, Message, Peer, QuorumCertificate, Rank, SyncResponse, ValidatorIndex, View};
 
 use crate::attack::{Attack, AttackContext};
-use crate::conflicting_block::{ConflictingBlock, build_empty_child, build_evidence};
+use crate::conflicting_block::{ConflictingBlock, build_empty_child, build_sync_info};
 
 const MAX_BRANCH_BLOCK_COUNT: usize = 16;
 /// One in this many hidden certificates also locks a single honest voter, whose vote the next leader needs.
@@ -36,8 +36,8 @@ pub(super) struct HideBlock {
 }
 
 fn build_sync_response(uncommitted: &[Block], certificate: &QuorumCertificate) -> Message {
-    let evidence = build_evidence(certificate.clone());
-    Message::SyncResponse(SyncResponse { committed: None, uncommitted: uncommitted.to_vec(), evidence })
+    let sync_info = build_sync_info(certificate.clone());
+    Message::SyncResponse(SyncResponse { committed: None, uncommitted: uncommitted.to_vec(), sync_info })
 }
 
 impl HideBlock {
@@ -58,7 +58,7 @@ impl HideBlock {
             }
             0 => Message::DeferredCertificate(certificate),
             1 => build_sync_response(&[], &certificate),
-            _ => Message::Evidence(build_evidence(certificate)),
+            _ => Message::SyncInfo(build_sync_info(certificate)),
         };
         context.record_action();
         context.send_envelope(Envelope { recipients: vec![leader], message });
@@ -75,7 +75,7 @@ impl HideBlock {
     /// Extends the hidden branch while its certificate is the highest, and starts a new one otherwise.
     fn start_attempt(&mut self, context: &mut AttackContext<'_>) -> Option<Attempt> {
         let rank = Rank { view: context.replica.get_view(), step: 1 };
-        let public_rank = context.replica.build_evidence().highest_certificate.vote.rank;
+        let public_rank = context.replica.build_sync_info().highest_certificate.vote.rank;
         let is_extendable = |last: &Block| (public_rank..rank).contains(&last.parent_certificate.vote.rank);
         let block = match self.branch.last().filter(|last| is_extendable(last)).cloned() {
             Some(last) => {
@@ -151,11 +151,11 @@ impl Attack for HideBlock {
         }
         let Input::Message(sender, message) = &input else { return Some(input) };
         match message {
-            Message::SyncResponse(SyncResponse { uncommitted, evidence, .. })
+            Message::SyncResponse(SyncResponse { uncommitted, sync_info, .. })
                 if context.is_colluder(*sender) =>
             {
                 if let Some(last) = uncommitted.last()
-                    && last.parent_certificate == evidence.highest_certificate
+                    && last.parent_certificate == sync_info.highest_certificate
                 {
                     context.send_unconditional_vote(*sender, last);
                     self.branch.clone_from(uncommitted);
@@ -176,10 +176,10 @@ impl Attack for HideBlock {
             Message::SyncRequest { .. } | Message::StatusRequest { .. } => {}
             Message::Vote(_) => envelope.recipients.retain(|&peer| context.is_colluder(peer)),
             // A validator that restarts takes its lock from these replies.
-            Message::Status { evidence, .. } => {
-                let public_rank = evidence.highest_certificate.vote.rank;
+            Message::Status { sync_info, .. } => {
+                let public_rank = sync_info.highest_certificate.vote.rank;
                 let Some(certificate) = self.list_certificates(public_rank).next_back() else { return };
-                evidence.highest_certificate = certificate.clone();
+                sync_info.highest_certificate = certificate.clone();
             }
             _ => return,
         }
@@ -198,7 +198,7 @@ impl Attack for HideBlock {
             && view.attempt.is_multiple_of(2)
             && !context.is_colluder(leader)
         {
-            let public_rank = context.replica.build_evidence().highest_certificate.vote.rank;
+            let public_rank = context.replica.build_sync_info().highest_certificate.vote.rank;
             self.reveal_certificate(context, leader, public_rank);
         }
     }

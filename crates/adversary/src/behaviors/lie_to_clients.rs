@@ -53,7 +53,7 @@ impl Attack for LieToClients {
                 segment.proof.certificate.vote = segment.proof.child.build_vote_data();
                 progress.committed = Some(segment);
             } else {
-                progress.evidence.highest_certificate =
+                progress.sync_info.highest_certificate =
                     QuorumCertificate::create_genesis(context.get_committee()).into_inner();
             }
         }

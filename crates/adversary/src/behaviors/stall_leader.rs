@@ -1,7 +1,7 @@
-//! `stall_leader`: votes, but never proposes, and relays no timeouts against a colluding leader.
+//! `stall_leader`: votes, but never proposes, and neither sends nor collects timeouts against a colluding leader.
 
 use wildgate_consensus::{Envelope, Input};
-use wildgate_types::{Message, Peer};
+use wildgate_types::{Message, Probe, Timeout};
 
 use crate::attack::{Attack, AttackContext};
 
@@ -9,9 +9,10 @@ pub(super) struct StallLeader;
 
 impl Attack for StallLeader {
     fn intercept_input(&mut self, context: &mut AttackContext<'_>, input: Input) -> Option<Input> {
-        if let Input::Message(_, Message::Timeout(timeout)) = &input
-            && timeout.view == context.replica.get_view()
-            && context.is_colluder(Peer::Validator(context.replica.get_leader()))
+        if let Input::Message(_, Message::Timeout(Timeout { view, .. }) | Message::Probe(Probe { view, .. })) =
+            &input
+            && *view == context.replica.get_view()
+            && context.has_colluding_leader()
         {
             context.record_action();
             return None;

@@ -2,15 +2,16 @@
 
 use std::time::Duration;
 
-use wildgate_types::{Epoch, Message, Timeout, TimeoutCertificate, View};
+use wildgate_consensus::Envelope;
+use wildgate_types::{Epoch, Message, Peer, Timeout, View};
 
 use crate::attack::{Attack, AttackContext};
 
 /// The pause between rounds of timeouts, in block intervals.
 const ROUND_INTERVAL_COUNT: u32 = 2;
-/// Each round goes to the leader and to this many relays. All validators share one machine's CPU, so
+/// Each round goes to the producers, the leader and this many next leaders. All validators share one machine's CPU, so
 /// an unlimited flood would measure that machine and not the protocol.
-const RELAY_COUNT: usize = 8;
+const SUCCESSOR_COUNT: usize = 8;
 
 #[derive(Default)]
 pub(super) struct TimeoutFlood {
@@ -20,18 +21,13 @@ pub(super) struct TimeoutFlood {
     next_round_time: Duration,
 }
 
-fn sign_timeout(context: &AttackContext<'_>, view: View) -> Timeout {
-    let message = TimeoutCertificate::hash_message(context.get_committee(), view);
-    Timeout { view, signature: context.signer.sign_share(&message) }
-}
-
 impl Attack for TimeoutFlood {
     fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         let view = context.replica.get_view();
         if context.poll_view_change(&mut self.last_view) {
             let views =
                 [view, view.get_next_attempt(), View::default(), View::new(Epoch(u64::MAX), u32::MAX)];
-            self.timeouts = views.map(|view| sign_timeout(context, view)).into();
+            self.timeouts = views.map(|view| context.sign_timeout(view)).into();
             (self.round_count, self.next_round_time) = (0, context.now);
         }
         if !context.poll_timer(self.next_round_time) {
@@ -40,13 +36,18 @@ impl Attack for TimeoutFlood {
         let mut recipients = context.replica.get_schedule().list_successors(view.attempt);
         recipients.rotate_right(1);
         if self.round_count > 0 {
-            recipients.truncate(RELAY_COUNT + 1);
+            recipients.truncate(SUCCESSOR_COUNT + 1);
         }
         context.record_action();
-        context.send_message(
-            recipients,
-            Message::Timeout(self.timeouts[self.round_count % self.timeouts.len()]),
-        );
+        recipients.retain(|&index| index != context.replica.get_index());
+        context.send_envelope(Envelope {
+            recipients: recipients
+                .into_iter()
+                .map(Peer::Validator)
+                .chain(context.replica.list_producers())
+                .collect(),
+            message: Message::Timeout(self.timeouts[self.round_count % self.timeouts.len()].clone()),
+        });
         self.round_count += 1;
         self.next_round_time = context.now + context.block_interval * ROUND_INTERVAL_COUNT;
         context.poll_timer(self.next_round_time);

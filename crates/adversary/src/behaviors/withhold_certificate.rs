@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use wildgate_consensus::Envelope;
-use wildgate_types::Message;
+use wildgate_types::{Message, SyncInfo};
 
 use crate::attack::{Attack, AttackContext};
 
@@ -23,18 +23,20 @@ pub(super) struct WithholdCertificate {
 fn reveals_certificate(message: &Message) -> bool {
     match message {
         Message::Proposal(proposal) => proposal.block.rank.step > 2,
-        Message::Evidence(_)
+        Message::SyncInfo(_)
         | Message::DeferredCertificate(_)
         | Message::Status { .. }
         | Message::SyncResponse(_)
-        | Message::Progress(_)
-        | Message::TimeoutAggregate(_) => true,
+        | Message::Progress(_) => true,
         _ => false,
     }
 }
 
 impl Attack for WithholdCertificate {
-    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, envelope: Envelope) {
+    fn intercept_envelope(&mut self, context: &mut AttackContext<'_>, mut envelope: Envelope) {
+        if let Message::Timeout(timeout) = &mut envelope.message {
+            timeout.sync_info = SyncInfo::create_genesis(context.get_committee());
+        }
         // Producers must learn of a new leader, or it would have no batches whose receipts it can hide.
         let is_view_notice = context.is_leader()
             && matches!(&envelope.message, Message::Progress(progress) if progress.committed.is_none());

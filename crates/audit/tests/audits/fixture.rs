@@ -8,7 +8,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use wildgate_audit::{AuditReport, Promise, Verdict, audit_data_dir, export_log};
 use wildgate_beacon::{get_due_time_ms, sign_attestation};
-use wildgate_consensus::Follower;
+use wildgate_consensus::LightClient;
 use wildgate_control::DataDir;
 use wildgate_operator::combine_partials;
 use wildgate_payload::{Record, Request, SealedPayload, seal_batch};
@@ -38,7 +38,7 @@ pub fn build_request(idempotency_key: &str, records: &[&str]) -> Request {
 pub struct TestChain {
     pub committee: Arc<Committee>,
     /// Has applied every block, including the last, which is only certified.
-    follower: Follower,
+    light_client: LightClient,
     /// From height 1, each with its certificate and its batches' shards.
     blocks: Vec<(Block, QuorumCertificate, Vec<ShardSet>)>,
     /// The writer's clock.
@@ -63,7 +63,7 @@ impl TestChain {
         let genesis = generate_genesis(SEED, Digest::default(), parameters, VALIDATOR_COUNT, 1);
         let committee = Arc::new(Committee::new(genesis).unwrap());
         Self {
-            follower: Follower::new(committee.clone()),
+            light_client: LightClient::new(committee.clone()),
             committee,
             blocks: Vec::new(),
             current_round: 1,
@@ -134,9 +134,9 @@ impl TestChain {
         let view = View::new(epoch, u32::from(epoch == Epoch(1)));
         Block {
             rank: Rank { view, step: if view == parent_rank.view { parent_rank.step + 1 } else { 1 } },
-            proposer: self.follower.get_chain().compute_leader(view).unwrap(),
+            proposer: self.light_client.get_chain().compute_leader(view).unwrap(),
             proposer_time_ms: get_due_time_ms(parameters, Round(self.current_round)),
-            first_position: self.follower.get_chain().get_next_position(),
+            first_position: self.light_client.get_chain().get_next_position(),
             parent_certificate,
             beacon_entries: Vec::new(),
             batches: Vec::new(),
@@ -157,7 +157,7 @@ impl TestChain {
             signers: SignerSet::new(VALIDATOR_COUNT.into(), signers),
             signature: self.committee.get_scheme().aggregate_shares(&shares).unwrap(),
         };
-        self.follower.apply_trusted_block(&block).unwrap();
+        self.light_client.apply_trusted_block(&block).unwrap();
         self.blocks.push((block, QuorumCertificate { vote, aggregate }, shards));
     }
 
@@ -196,8 +196,8 @@ impl TestChain {
         payload: SealedPayload,
         edit_batch: impl FnOnce(&mut SignedBatchHeader),
     ) {
-        let (producer, verified_height) = (ProducerId(0), self.follower.get_chain().get_height());
-        let cursor = self.follower.get_chain().get_cursor(producer);
+        let (producer, verified_height) = (ProducerId(0), self.light_client.get_chain().get_height());
+        let cursor = self.light_client.get_chain().get_cursor(producer);
         let header = BatchHeader {
             clock: Some(WriterClock { round: Round(self.current_round), verified_height }),
             forced_outcomes: std::mem::take(&mut self.forced_outcomes),

@@ -10,7 +10,7 @@ use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
 use wildgate_node::NodeFaults;
 use wildgate_storage::LogReader;
 use wildgate_transport::{Transport, TransportEvent};
-use wildgate_types::{Evidence, History, Message, NodeKeys, Peer, ProducerId, Progress};
+use wildgate_types::{History, Message, NodeKeys, Peer, ProducerId, Progress, SyncInfo};
 
 use crate::fixture::{SEED, TestChain, VALIDATOR_COUNT, expect_violation, get_validator};
 
@@ -46,7 +46,7 @@ fn audit_servers(chain: &TestChain, committed: &TestChain, locked: &TestChain) -
     for (index, listener) in (0..).zip(listeners) {
         let [log, locked_log] = if index == 0 { [committed, locked] } else { [chain; 2] }.map(open_log);
         let highest_certificate = locked_log.get_latest_proof().unwrap().certificate;
-        let evidence = Evidence { highest_certificate, commit_certificate: None, timeout_certificate: None };
+        let sync_info = SyncInfo { highest_certificate, commit_certificate: None, timeout_certificate: None };
         let (committee, addresses) = (chain.committee.clone(), descriptor.build_address_book());
         runtime.spawn(async move {
             let (identity, faults) = (get_validator(index), watch::channel(NodeFaults::default()).1);
@@ -60,7 +60,7 @@ fn audit_servers(chain: &TestChain, committed: &TestChain, locked: &TestChain) -
                 };
                 let committed = log.read_segment(&committee, first_height, 100);
                 let progress =
-                    Progress { committed, evidence: evidence.clone(), next_proposal_delay_us: None };
+                    Progress { committed, sync_info: sync_info.clone(), next_proposal_delay_us: None };
                 transport.send(peer, &Message::Progress(progress));
             }
         });

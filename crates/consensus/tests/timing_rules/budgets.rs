@@ -18,7 +18,7 @@ fn start_voter() -> Fixture {
 #[test]
 fn peer_is_ignored_for_a_second_after_a_violation() {
     let mut fixture = start_voter();
-    fixture.deliver_message(3, Message::Complaint { view: get_view(0) });
+    fixture.deliver_message(3, Message::ProgressRequest { first_height: Height(1) });
     for expected_count in [0, 1] {
         fixture.deliver_message(3, STATUS_REQUEST);
         assert_eq!(fixture.list_sent("status").len(), expected_count);
@@ -38,11 +38,10 @@ fn sender_of_an_invalid_certificate_causes_no_further_check_unless_it_leads_next
 }
 
 #[test]
-fn many_peers_cause_few_failed_checks_until_the_view_is_overdue() {
+fn invalid_certificates_of_other_peers_do_not_make_a_validator_drop_a_valid_one() {
     let mut fixture = start_voter();
-    (2..8).for_each(|sender| fixture.deliver_timeout_certificate(sender, false));
-    assert_eq!(fixture.events.iter().filter(|event| matches!(event, Event::Rejected { .. })).count(), 2);
-    fixture.deliver_producer_message(0, Message::Complaint { view: get_view(0) });
+    (2..8).cycle().take(60).for_each(|sender| fixture.deliver_timeout_certificate(sender, false));
+    assert_eq!(fixture.events.iter().filter(|event| matches!(event, Event::Rejected { .. })).count(), 6);
     fixture.deliver_timeout_certificate(8, true);
     assert_eq!(fixture.replica.get_view().attempt, 1);
 }
@@ -61,14 +60,14 @@ fn status_requests_of_all_peers_cause_one_check_in_two_seconds() {
         fixture.propose_block(false);
         fixture.run_for(delay);
         fixture.deliver_message(sender, STATUS_REQUEST);
-        fixture.replica.build_evidence().highest_certificate.vote.rank.step
+        fixture.replica.build_sync_info().highest_certificate.vote.rank.step
     });
     assert_eq!(steps, [1, 1, 3]);
 }
 
 #[test]
-fn repeated_requests_for_blocks_are_limited_on_one_connection() {
-    for (is_reconnecting, expected_counts) in [(false, 1..10), (true, 30..31)] {
+fn repeated_requests_for_blocks_are_limited_and_a_reconnection_resets_that_once() {
+    for (is_reconnecting, expected_counts) in [(false, 7..8), (true, 8..9)] {
         let mut fixture = Fixture::start_replica(4, 3);
         (0..30).for_each(|_| fixture.propose_block(false));
         fixture.handle_input(Input::ReadRequested);

@@ -7,8 +7,6 @@ use wildgate_consensus::*;
 use wildgate_types::*;
 
 pub const INTERVAL: Duration = Duration::from_millis(20);
-/// Three round trips of `INTERVAL`, which exceed the initial backoff.
-pub const BASE_TIMEOUT: Duration = Duration::from_millis(60);
 pub const SECOND: Duration = Duration::from_secs(1);
 const START_TIME: Duration = Duration::from_secs(100);
 const SEED: u64 = 1;
@@ -90,7 +88,7 @@ impl Fixture {
             committee: committee.clone(),
             index,
             signer: Box::new(create_signer(index)),
-            tag_keys: Vec::new(),
+            mac_keys: Vec::new(),
             tuning: Tuning { block_interval: INTERVAL },
             nonce: 0,
             is_first_start,
@@ -111,7 +109,7 @@ impl Fixture {
             history,
             last_header: None,
         };
-        fixture.handle_input(Input::RoundTripMeasured(INTERVAL));
+        fixture.handle_input(Input::Timer);
         fixture
     }
 
@@ -179,10 +177,16 @@ impl Fixture {
     }
 
     pub fn deliver_timeouts(&mut self, attempts: impl IntoIterator<Item = u32>, view: View) {
+        let previous_view = view.attempt.checked_sub(1).map(get_view);
+        let timeout_certificate = previous_view.map(|view| self.sign_timeout_certificate(view, view));
+        let sync_info = SyncInfo { timeout_certificate, ..SyncInfo::create_genesis(&self.committee) };
         for attempt in attempts {
             let message = TimeoutCertificate::hash_message(&self.committee, view);
             let signature = create_signer(self.schedule.get_leader(attempt)).sign_share(&message);
-            self.deliver_message(attempt, Message::Timeout(Timeout { view, signature }));
+            self.deliver_message(
+                attempt,
+                Message::Timeout(Timeout { view, signature, sync_info: sync_info.clone() }),
+            );
         }
     }
 
@@ -192,11 +196,11 @@ impl Fixture {
         TimeoutCertificate { view, aggregate: self.sign_aggregate(&message) }
     }
 
-    /// Evidence that ends view 0.0.
+    /// Sync info that ends view 0.0.
     pub fn deliver_timeout_certificate(&mut self, attempt: u32, is_valid: bool) {
         let certificate = self.sign_timeout_certificate(get_view(0), get_view((!is_valid).into()));
-        let evidence = Evidence { timeout_certificate: Some(certificate), ..self.replica.build_evidence() };
-        self.deliver_message(attempt, Message::Evidence(evidence));
+        let sync_info = SyncInfo { timeout_certificate: Some(certificate), ..self.replica.build_sync_info() };
+        self.deliver_message(attempt, Message::SyncInfo(sync_info));
     }
 
     /// The next batch of producer 0, which has no records.
@@ -217,21 +221,16 @@ impl Fixture {
         let signature = Ed25519Signer::new(&keys.ed25519).sign_digest(&header.compute_hash(&self.committee));
         self.last_header = Some(header.clone());
         let signed_header = SignedBatchHeader { header, signature };
-        Batch { signed_header, shards: shards.into_shards(), writer_tags: Vec::new() }
+        Batch { signed_header, shards: shards.into_shards(), writer_macs: Vec::new() }
     }
 
-    pub fn announce_batch(&mut self, producer: u16, payload_size: u32, age: Duration) {
-        let number = BatchNumber { generation: 1, sequence: 0 };
-        let announcement = Announcement { number, payload_size, age_us: age.as_micros() as u32 };
-        self.deliver_producer_message(producer, Message::Announcement(announcement));
-    }
-
-    /// Announces a batch of producer 2, and acknowledges it.
-    pub fn complete_batch(&mut self, payload_size: u32) {
-        self.announce_batch(2, payload_size, Duration::ZERO);
+    /// From producer 0, in the view of `attempt`. The default `sync_info` proves no view.
+    pub fn deliver_probe(&mut self, attempt: u32, base_timeout: Duration, sync_info: Option<SyncInfo>) {
+        let sync_info = sync_info.unwrap_or_else(|| SyncInfo::create_genesis(&self.committee));
+        let (base_timeout_us, view) = (base_timeout.as_micros() as u32, get_view(attempt));
         self.deliver_producer_message(
-            2,
-            Message::Acknowledgement(BatchNumber { generation: 1, sequence: 1 }),
+            0,
+            Message::Probe(Probe { probe_id: 0, base_timeout_us, view, sync_info }),
         );
     }
 

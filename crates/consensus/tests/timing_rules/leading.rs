@@ -21,6 +21,16 @@ fn count_proposals(fixture: &Fixture) -> usize {
     fixture.events.iter().filter(|event| matches!(event, Event::Proposed { .. })).count()
 }
 
+fn wait_for_first_proposal(fixture: &mut Fixture) {
+    fixture.run_until(INTERVAL, |fixture| count_proposals(fixture) > 0);
+}
+
+fn start_leader(validator_count: usize) -> Fixture {
+    let mut fixture = Fixture::start_replica(validator_count, 0);
+    wait_for_first_proposal(&mut fixture);
+    fixture
+}
+
 /// The time from `act` until the next proposal.
 fn measure_proposal_delay(fixture: &mut Fixture, act: impl FnOnce(&mut Fixture)) -> Duration {
     let previous_count = count_proposals(fixture);
@@ -53,6 +63,7 @@ fn run_round(fixture: &mut Fixture, has_batch: bool) -> Duration {
 /// A leader that has just proposed after a pause, and to which the voters of `run_round` are recent signers.
 fn start_idle_leader(setup: Setup) -> Fixture {
     let mut fixture = Fixture::new(setup);
+    wait_for_first_proposal(&mut fixture);
     (0..2).for_each(|_| _ = run_round(&mut fixture, false));
     fixture
 }
@@ -78,9 +89,9 @@ fn idle_leader_sends_its_certificate_and_pauses_unless_a_peer_is_recovering() {
     fixture.sent.retain(|(_, envelope)| matches!(envelope.message, Message::Proposal(_)));
     let start_time = fixture.now;
     assert_eq!(run_round(&mut fixture, false), SECOND);
-    assert_eq!(fixture.list_sent("evidence"), [(start_time, 3)]);
+    assert_eq!(fixture.list_sent("sync_info"), [(start_time, 3)]);
     fixture.deliver_message(3, Message::Recovering { view: get_view(0) });
-    assert!(run_round(&mut fixture, false) <= INTERVAL);
+    assert_eq!(run_round(&mut fixture, false), 3 * INTERVAL);
 }
 
 #[test]
@@ -96,40 +107,43 @@ fn leader_does_not_pace_the_blocks_of_a_draw_on_demand() {
 fn leader_sends_the_certificate_that_ends_its_epoch_early_and_does_not_pace_its_last_block() {
     let mut fixture = start_idle_leader(Setup { epoch_length: 8, ..Setup::new(4, 0) });
     (4..=8).for_each(|_| _ = run_round(&mut fixture, true));
-    let previous_count = fixture.list_sent("evidence").len();
+    let previous_count = fixture.list_sent("sync_info").len();
     deliver_batch(&mut fixture, 0);
     deliver_votes(&mut fixture, 1..3);
-    assert_eq!(fixture.list_sent("evidence").len(), previous_count + 1);
+    assert_eq!(fixture.list_sent("sync_info").len(), previous_count + 1);
     measure_proposal_delay(&mut fixture, |_| ());
     let pauses = [10, 11, 12].map(|_| run_round(&mut fixture, true));
     assert!(pauses[1] >= INTERVAL && pauses[2].is_zero(), "{pauses:?}");
 }
 
 #[test]
-fn new_leader_waits_briefly_for_an_announced_batch_and_for_the_rest_of_a_backlog() {
-    let [idle, announced, arriving] =
-        [(false, false), (true, false), (true, true)].map(|(is_announced, has_batch)| {
-            measure_proposal_delay(&mut Fixture::start_replica(4, 1), |fixture| {
-                if is_announced {
-                    fixture.announce_batch(0, 1, Duration::ZERO);
-                }
-                fixture.deliver_timeout_certificate(2, true);
-                if has_batch {
-                    deliver_batch(fixture, 0);
-                }
-            })
-        });
-    assert!(
-        idle < arriving && arriving < announced && announced < INTERVAL,
-        "{idle:?} {arriving:?} {announced:?}"
-    );
+fn new_leader_waits_briefly_for_the_end_of_a_backlog() {
+    let delays = [(false, true), (true, false), (true, true)].map(|(has_batch, is_complete)| {
+        measure_proposal_delay(&mut Fixture::start_replica(4, 1), |fixture| {
+            fixture.deliver_timeout_certificate(2, true);
+            if has_batch {
+                deliver_batch(fixture, 0);
+            }
+            if is_complete {
+                fixture.deliver_producer_message(0, Message::SyncInfo(fixture.replica.build_sync_info()));
+            }
+        })
+    });
+    assert_eq!(delays, [INTERVAL / 4, INTERVAL / 4, Duration::ZERO]);
 }
 
 #[test]
-fn leader_that_lacks_an_announced_batch_proposes_once_per_base_timeout() {
-    let mut fixture = start_idle_leader(Setup::new(4, 0));
-    fixture.announce_batch(1, 1, Duration::ZERO);
-    assert_eq!(run_round(&mut fixture, false), BASE_TIMEOUT);
+fn slow_votes_lengthen_the_block_interval_up_to_the_base_timeout_of_the_producer() {
+    let intervals = [1, 3, 10].map(|factor| {
+        let mut fixture = start_idle_leader(Setup::new(4, 0));
+        let mut run_slow_round = |_| {
+            fixture.deliver_probe(0, factor * INTERVAL, None);
+            fixture.run_for(2 * INTERVAL);
+            2 * INTERVAL + run_round(&mut fixture, true)
+        };
+        (0..20).map(&mut run_slow_round).fold(Duration::ZERO, |_, interval| interval)
+    });
+    assert_eq!(intervals, [2, 3, 4].map(|factor| factor * INTERVAL));
 }
 
 #[test]
@@ -142,7 +156,7 @@ fn leader_admits_one_validator_that_signed_no_recent_certificate() {
 
 #[test]
 fn leader_uses_the_other_shares_if_the_last_one_of_a_recent_signer_is_invalid() {
-    let mut fixture = Fixture::start_replica(4, 0);
+    let mut fixture = start_leader(4);
     run_round(&mut fixture, true);
     deliver_batch(&mut fixture, 0);
     let data = get_last_block(&fixture).build_vote_data();
@@ -150,12 +164,12 @@ fn leader_uses_the_other_shares_if_the_last_one_of_a_recent_signer_is_invalid() 
         deliver_votes(fixture, [3, 1]);
         fixture.deliver_message(2, Message::Vote(fixture.sign_vote(1, data)));
     });
-    assert!(delay < BASE_TIMEOUT, "{delay:?}");
+    assert!(delay < INTERVAL, "{delay:?}");
 }
 
 #[test]
 fn followers_take_turns_at_the_front_of_a_proposal() {
-    let mut fixture = Fixture::start_replica(10, 0);
+    let mut fixture = start_leader(10);
     measure_proposal_delay(&mut fixture, |fixture| deliver_votes(fixture, 1..10));
     let proposals =
         fixture.sent.iter().filter(|(_, envelope)| matches!(envelope.message, Message::Proposal(_)));
@@ -166,9 +180,9 @@ fn followers_take_turns_at_the_front_of_a_proposal() {
 
 #[test]
 fn proposal_is_repeated_to_the_validators_that_have_not_voted() {
-    let mut fixture = Fixture::start_replica(4, 0);
+    let mut fixture = start_leader(4);
     deliver_votes(&mut fixture, [1]);
-    fixture.run_for(SECOND * 3 / 4);
+    fixture.run_for(SECOND * 5 / 4);
     assert_eq!(fixture.list_sent("proposal").len(), 3 + 2);
 }
 
@@ -176,15 +190,16 @@ fn proposal_is_repeated_to_the_validators_that_have_not_voted() {
 fn start_second_leader() -> Fixture {
     let mut fixture = Fixture::start_replica(7, 1);
     fixture.deliver_timeout_certificate(6, true);
+    wait_for_first_proposal(&mut fixture);
     fixture
 }
 
 /// `attempts` show a further certified block of view 0.0.
 fn deliver_refusals(fixture: &mut Fixture, attempts: Range<u32>) {
     let uncommitted = vec![fixture.build_block(0, Vec::new())];
-    let evidence =
-        Evidence { highest_certificate: fixture.certificate.clone(), ..fixture.replica.build_evidence() };
-    let response = Message::SyncResponse(SyncResponse { committed: None, uncommitted, evidence });
+    let sync_info =
+        SyncInfo { highest_certificate: fixture.certificate.clone(), ..fixture.replica.build_sync_info() };
+    let response = Message::SyncResponse(SyncResponse { committed: None, uncommitted, sync_info });
     attempts.for_each(|attempt| fixture.deliver_message(attempt, response.clone()));
 }
 
@@ -192,37 +207,24 @@ fn deliver_refusals(fixture: &mut Fixture, attempts: Range<u32>) {
 fn refused_proposal_is_replaced_at_once_only_if_a_quorum_is_out_of_reach() {
     let measure_replacement = |fixture: &mut Fixture, attempts| {
         // Otherwise the next proposal would wait for the idle interval.
-        fixture.deliver_message(6, Message::Recovering { view: get_view(1) });
+        deliver_batch(fixture, 0);
         measure_proposal_delay(fixture, |fixture| deliver_refusals(fixture, attempts))
     };
     assert_eq!(measure_replacement(&mut start_second_leader(), 2..5), Duration::ZERO);
     let mut fixture = start_second_leader();
     let [first, second] = [2..4, 2..4].map(|attempts| measure_replacement(&mut fixture, attempts));
-    assert!(Duration::ZERO < first && first < second && second <= 2 * BASE_TIMEOUT, "{first:?} {second:?}");
-}
-
-#[test]
-fn proposal_is_repeated_early_if_a_reply_was_dropped_unchecked() {
-    let mut fixture = start_second_leader();
-    for sender in 3..5 {
-        let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(1), get_view(0)));
-        let evidence = Evidence { timeout_certificate, ..fixture.replica.build_evidence() };
-        fixture.deliver_message(sender, Message::Evidence(evidence));
-    }
-    deliver_refusals(&mut fixture, 5..6);
-    fixture.run_for(BASE_TIMEOUT);
-    assert_eq!((count_proposals(&fixture), fixture.list_sent("proposal").len()), (1, 2 * 6));
+    assert!(Duration::ZERO < first && first < second && second <= 2 * INTERVAL, "{first:?} {second:?}");
 }
 
 #[test]
 fn certificate_whose_block_is_missing_does_not_stop_a_leader() {
     let mut fixture = start_second_leader();
     fixture.build_block(0, Vec::new());
-    let evidence =
-        Evidence { highest_certificate: fixture.certificate.clone(), ..fixture.replica.build_evidence() };
-    fixture.deliver_message(0, Message::Evidence(evidence));
-    fixture.run_for(BASE_TIMEOUT);
+    let sync_info =
+        SyncInfo { highest_certificate: fixture.certificate.clone(), ..fixture.replica.build_sync_info() };
+    fixture.deliver_message(0, Message::SyncInfo(sync_info));
+    fixture.run_for(INTERVAL);
     deliver_votes(&mut fixture, 2..6);
-    fixture.run_for(BASE_TIMEOUT);
-    assert_eq!(fixture.replica.build_evidence().highest_certificate.vote.rank.view, get_view(1));
+    fixture.run_for(INTERVAL);
+    assert_eq!(fixture.replica.build_sync_info().highest_certificate.vote.rank.view, get_view(1));
 }

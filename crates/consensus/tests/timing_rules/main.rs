@@ -1,7 +1,6 @@
 //! One replica with real keys and scripted peers. Each test fails without one of the timing rules.
 
 mod budgets;
-mod deadlines;
 mod fixture;
 mod leading;
 mod startup;

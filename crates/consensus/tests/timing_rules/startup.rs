@@ -1,25 +1,26 @@
 //! How long a restarted validator waits for blocks.
 
 use wildgate_consensus::{Input, Phase};
-use wildgate_types::{Evidence, Height, Message, Rank, SyncResponse};
+use wildgate_types::{Height, Message, Rank, SyncInfo, SyncResponse};
 
 use crate::fixture::*;
 
 #[test]
 fn validator_stops_waiting_for_a_certificate_that_its_peers_have_lost() {
     let mut fixture = Fixture::new(Setup { is_first_start: false, ..Setup::new(4, 3) });
-    let durable_evidence = fixture.replica.build_evidence();
+    let durable_sync_info = fixture.replica.build_sync_info();
     fixture.build_block(0, Vec::new());
-    let evidence = Evidence { highest_certificate: fixture.certificate.clone(), ..durable_evidence.clone() };
+    let sync_info =
+        SyncInfo { highest_certificate: fixture.certificate.clone(), ..durable_sync_info.clone() };
     (0..3).for_each(|peer| {
         fixture.deliver_message(
             peer,
-            Message::Status { nonce: 1, evidence: evidence.clone(), last_voted: Default::default() },
+            Message::Status { nonce: 1, sync_info: sync_info.clone(), last_voted: Default::default() },
         )
     });
     fixture.run_for(SECOND);
     assert_eq!(fixture.replica.get_phase(), Phase::CatchingUp);
-    let response = SyncResponse { committed: None, uncommitted: Vec::new(), evidence: durable_evidence };
+    let response = SyncResponse { committed: None, uncommitted: Vec::new(), sync_info: durable_sync_info };
     (0..3).for_each(|peer| fixture.deliver_message(peer, Message::SyncResponse(response.clone())));
     fixture.run_for(SECOND);
     assert_eq!(fixture.replica.get_phase(), Phase::Repairing);
@@ -30,8 +31,8 @@ fn restart_with_last_votes(steps: [u32; 3]) -> Fixture {
     let setup = Setup { is_first_start: false, last_voted: Some(Rank::default()), ..Setup::new(4, 3) };
     let mut fixture = Fixture::new(setup);
     for (peer, step) in (0..).zip(steps) {
-        let (evidence, last_voted) = (fixture.replica.build_evidence(), Rank { view: get_view(0), step });
-        fixture.deliver_message(peer, Message::Status { nonce: 0, evidence, last_voted });
+        let (sync_info, last_voted) = (fixture.replica.build_sync_info(), Rank { view: get_view(0), step });
+        fixture.deliver_message(peer, Message::Status { nonce: 0, sync_info, last_voted });
     }
     fixture.handle_input(Input::ShardsRepaired);
     fixture

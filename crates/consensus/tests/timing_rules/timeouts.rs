@@ -1,124 +1,165 @@
-//! Who gets a timeout, and when a relay acts on it.
+//! When a validator times out, who gets its timeout, and how it answers a probe.
 
 use std::time::Duration;
 
-use wildgate_consensus::TimeoutCause;
-use wildgate_types::{Message, Rank, Timeout};
+use wildgate_consensus::{Event, Input, TimeoutCause, VoteRefusal};
+use wildgate_types::{Message, Peer, ProducerId, Rank, SyncInfo, Timeout};
 
 use crate::fixture::*;
 
-/// A relay whose own deadline is seconds away. It knows no recent signers.
-fn start_relay(attempt: u32) -> Fixture {
-    let mut fixture = Fixture::start_replica(10, attempt);
+const PRODUCER: Peer = Peer::Producer(ProducerId(0));
+
+fn start_voter(validator_count: usize, attempt: u32) -> Fixture {
+    let mut fixture = Fixture::start_replica(validator_count, attempt);
     fixture.propose_block(false);
     fixture
 }
 
-fn wait_for_attempt(fixture: &mut Fixture, attempt: u32) -> Duration {
-    fixture.run_until(SECOND, |fixture| fixture.replica.get_view().attempt == attempt)
+fn wait_for_timeout(fixture: &mut Fixture) -> Duration {
+    fixture.events.clear();
+    fixture.run_until(100 * SECOND, |fixture| fixture.find_timeout_cause().is_some())
+}
+
+fn list_recipients(fixture: &Fixture, kind: &str) -> Vec<Vec<Peer>> {
+    let matching = fixture.sent.iter().filter(|(_, envelope)| <&str>::from(&envelope.message) == kind);
+    matching.map(|(_, envelope)| envelope.recipients.clone()).collect()
 }
 
 #[test]
-fn timeout_goes_to_growing_groups_and_to_all_again_once_a_new_validator_is_heard() {
-    let mut fixture = Fixture::start_replica(31, 30);
-    fixture.run_for(3 * SECOND);
-    fixture.deliver_timeouts([1], get_view(0));
-    let (times, recipient_counts): (Vec<_>, Vec<_>) = fixture.list_sent("timeout").into_iter().unzip();
-    assert_eq!(recipient_counts, [3, 5, 16, 30, 3, 30]);
-    assert!(times[2] - times[0] < 4 * BASE_TIMEOUT, "{times:?}");
-}
-
-#[test]
-fn leader_that_cannot_vote_resigns_to_all_at_once() {
-    let fixture = Fixture::new(Setup { is_first_start: false, ..Setup::new(10, 0) });
-    assert_eq!(fixture.list_sent("timeout"), [(fixture.now, 9)]);
-}
-
-#[test]
-fn relay_waits_for_recent_signers_for_earlier_relays_and_for_their_search() {
-    let measure_certification = |attempt, has_invalid_share| {
-        let mut fixture = start_relay(attempt);
-        if has_invalid_share {
-            let signature = fixture.sign_vote(1, fixture.certificate.vote).signature;
-            fixture.deliver_message(1, Message::Timeout(Timeout { view: get_view(0), signature }));
-        }
-        fixture.deliver_timeouts(3..10, get_view(0));
-        wait_for_attempt(&mut fixture, 1)
-    };
-    let times =
-        [measure_certification(1, false), measure_certification(2, false), measure_certification(2, true)];
-    assert!(Duration::ZERO < times[0] && times[0] < times[1], "{times:?}");
-    assert!(times[1] + BASE_TIMEOUT < times[2] && times[2] < SECOND, "{times:?}");
-}
-
-#[test]
-fn later_relay_broadcasts_its_certificate_at_once() {
-    let mut fixture = start_relay(2);
-    fixture.deliver_timeouts(3..10, get_view(0));
-    wait_for_attempt(&mut fixture, 1);
-    assert_eq!(fixture.list_sent("evidence"), [(fixture.now, 1), (fixture.now, 8)]);
-}
-
-#[test]
-fn timeouts_of_separate_late_rounds_do_not_add_up() {
-    for is_acknowledged in [false, true] {
-        let mut fixture = start_relay(1);
-        fixture.deliver_timeouts(3..7, get_view(0));
-        if is_acknowledged {
-            fixture.complete_batch(1);
-        }
-        fixture.deliver_timeouts(7..10, get_view(0));
-        assert_eq!(wait_for_attempt(&mut fixture, 1) == SECOND, is_acknowledged);
-    }
-}
-
-#[test]
-fn timeouts_that_precede_the_evidence_for_their_view_count() {
-    let mut fixture = start_relay(2);
-    fixture.deliver_timeouts(3..10, get_view(1));
+fn view_without_a_commit_times_out_a_second_later_with_each_attempt() {
+    let mut fixture = Fixture::start_replica(10, 9);
+    let first_timeout = wait_for_timeout(&mut fixture);
+    assert_eq!(first_timeout, 3 * SECOND + 8 * INTERVAL);
+    assert_eq!(fixture.find_timeout_cause(), Some(TimeoutCause::NoCommit));
     fixture.deliver_timeout_certificate(3, true);
-    assert!(wait_for_attempt(&mut fixture, 2) < BASE_TIMEOUT);
+    assert_eq!(wait_for_timeout(&mut fixture), first_timeout + SECOND);
 }
 
 #[test]
-fn overdue_relay_amplifies_after_a_delay_and_ever_less_often() {
-    let mut fixture = start_relay(1);
-    let start_time = fixture.now;
-    fixture.deliver_producer_message(0, Message::Complaint { view: get_view(0) });
-    fixture.deliver_timeouts(2..5, get_view(0));
-    fixture.run_for(5 * SECOND);
-    let times: Vec<_> = fixture.list_sent("timeout_aggregate").into_iter().map(|(time, _)| time).collect();
-    assert!(times.len() == 3 && times[0] > start_time + BASE_TIMEOUT, "{times:?}");
+fn no_message_of_the_leader_postpones_the_timeout_without_a_commit() {
+    let mut fixture = Fixture::start_replica(10, 9);
+    let proposal = fixture.build_proposal(0, false);
+    let (deadline, _) = fixture.replica.get_view_deadline();
+    for _ in 0..100 {
+        (0..50).for_each(|_| fixture.deliver_message(0, Message::Proposal(proposal.clone())));
+        fixture.run_for(INTERVAL);
+    }
+    assert_eq!(fixture.replica.get_view_deadline().0, deadline);
+    assert!(fixture.list_sent("vote").len() < 120, "repeated votes have a budget");
 }
 
 #[test]
-fn timeout_that_crosses_the_start_of_the_next_view_gets_no_reply() {
-    for (delay, expected_count) in [(Duration::ZERO, 0), (SECOND, 1)] {
-        let mut fixture = start_relay(5);
-        fixture.deliver_timeout_certificate(1, true);
-        fixture.run_for(delay);
-        fixture.deliver_timeouts([3], get_view(0));
-        assert_eq!(fixture.list_sent("evidence").len(), expected_count);
+fn base_timeout_of_a_probe_extends_the_timeout_until_it_expires() {
+    let mut fixture = Fixture::start_replica(10, 9);
+    fixture.deliver_probe(0, 2 * SECOND, None);
+    assert!((10 * SECOND..=19 * SECOND).contains(&wait_for_timeout(&mut fixture)));
+    fixture.deliver_timeout_certificate(3, true);
+    assert!(wait_for_timeout(&mut fixture) < 5 * SECOND);
+}
+
+#[test]
+fn slow_path_sends_to_the_leader_each_second_and_to_every_validator_twice_in_a_row() {
+    let mut fixture = start_voter(31, 30);
+    wait_for_timeout(&mut fixture);
+    fixture.run_for(11 * SECOND);
+    let (times, rounds) = (fixture.list_sent("timeout"), list_recipients(&fixture, "timeout"));
+    assert!(times.len() == 11 && times.windows(2).all(|pair| pair[1].0 - pair[0].0 == SECOND), "{times:?}");
+    assert_eq!(rounds[0], [1, 2, 3, 4, 5, 6, 0].map(|attempt| fixture.get_peer(attempt)));
+    for peer in (0..30).map(|attempt| fixture.get_peer(attempt)) {
+        assert!(rounds.windows(2).any(|pair| pair.iter().all(|round| round.contains(&peer))), "{peer}");
     }
 }
 
 #[test]
-fn stored_vote_in_an_unproven_view_times_out_the_earlier_views() {
+fn slow_path_repeats_the_sync_info_of_a_view_until_it_has_a_proposal() {
+    let mut fixture = Fixture::start_replica(10, 9);
+    fixture.deliver_timeout_certificate(3, true);
+    fixture.run_for(2 * SECOND);
+    let leader = fixture.get_peer(1);
+    let rounds = list_recipients(&fixture, "sync_info");
+    assert!(rounds.len() == 3 && rounds.iter().all(|round| round.contains(&leader)), "{rounds:?}");
+    let proposal = fixture.build_proposal(1, false);
+    fixture.deliver_message(1, Message::Proposal(proposal));
+    fixture.run_for(SECOND * 3 / 2);
+    assert_eq!(fixture.list_sent("sync_info").len(), 3);
+}
+
+#[test]
+fn leader_that_cannot_vote_resigns_to_a_producer_at_once() {
+    let mut fixture = Fixture::new(Setup { is_first_start: false, ..Setup::new(10, 1) });
+    fixture.handle_input(Input::Connected(PRODUCER));
+    fixture.deliver_timeout_certificate(3, true);
+    assert_eq!(fixture.find_timeout_cause(), Some(TimeoutCause::LeaderResigned));
+    assert_eq!(list_recipients(&fixture, "timeout"), [[PRODUCER]]);
+}
+
+#[test]
+fn any_validator_forms_the_certificate_despite_an_invalid_share_and_tells_the_new_leader() {
+    let mut fixture = start_voter(10, 5);
+    let signature = fixture.sign_vote(2, fixture.certificate.vote).signature;
+    let sync_info = fixture.replica.build_sync_info();
+    fixture.deliver_message(2, Message::Timeout(Timeout { view: get_view(0), signature, sync_info }));
+    fixture.deliver_timeouts([0, 1, 3, 4, 6, 7], get_view(0));
+    assert_eq!(fixture.replica.get_view(), get_view(0));
+    fixture.deliver_timeouts([8], get_view(0));
+    assert_eq!(fixture.replica.get_view(), get_view(1));
+    assert_eq!(list_recipients(&fixture, "sync_info"), [[fixture.get_peer(1)]]);
+}
+
+#[test]
+fn timeout_for_a_later_view_brings_its_recipient_there_and_counts() {
+    let mut fixture = start_voter(10, 9);
+    fixture.deliver_timeouts(2..9, get_view(3));
+    assert_eq!(fixture.replica.get_view(), get_view(4));
+}
+
+#[test]
+fn timeout_for_an_earlier_view_gets_the_sync_info() {
+    let mut fixture = start_voter(10, 5);
+    fixture.deliver_timeout_certificate(1, true);
+    fixture.deliver_timeouts([3], get_view(0));
+    assert_eq!(list_recipients(&fixture, "sync_info"), [[fixture.get_peer(3)]]);
+}
+
+#[test]
+fn probe_gets_a_timeout_for_the_producer_alone_and_does_not_end_the_view() {
+    let mut fixture = start_voter(10, 9);
+    fixture.deliver_probe(0, INTERVAL, None);
+    assert_eq!(list_recipients(&fixture, "probe_reply"), [[PRODUCER]]);
+    fixture.propose_block(false);
+    fixture.run_for(2 * SECOND);
+    assert_eq!((fixture.list_sent("vote").len(), fixture.list_sent("timeout").len()), (2, 0));
+}
+
+#[test]
+fn probe_brings_a_validator_to_its_view_or_gets_a_report_of_a_later_one() {
+    let mut fixture = start_voter(10, 9);
+    let timeout_certificate = Some(fixture.sign_timeout_certificate(get_view(0), get_view(0)));
+    fixture.deliver_probe(
+        1,
+        INTERVAL,
+        Some(SyncInfo { timeout_certificate, ..fixture.replica.build_sync_info() }),
+    );
+    let (_, reply) = fixture.sent.last().unwrap();
+    assert!(matches!(reply.message, Message::ProbeReply { view, .. } if view == get_view(1)), "{reply:?}");
+    assert!(fixture.list_sent("progress").is_empty());
+    fixture.deliver_probe(0, INTERVAL, None);
+    assert_eq!(list_recipients(&fixture, "progress"), [[PRODUCER]]);
+}
+
+#[test]
+fn validator_that_cannot_vote_answers_no_probe() {
+    let mut fixture = Fixture::new(Setup { is_first_start: false, ..Setup::new(10, 9) });
+    fixture.deliver_probe(0, INTERVAL, None);
+    assert!(fixture.list_sent("probe_reply").is_empty());
+}
+
+#[test]
+fn stored_vote_in_an_unproven_view_times_out_the_earlier_views_and_counts_each_refused_vote_once() {
     let last_voted = Some(Rank { view: get_view(2), step: 1 });
-    let fixture = Fixture::new(Setup { last_voted, ..Setup::new(10, 9) });
+    let mut fixture = Fixture::new(Setup { last_voted, ..Setup::new(10, 9) });
     assert_eq!(fixture.find_timeout_cause(), Some(TimeoutCause::VotedInLaterView));
-}
-
-#[test]
-fn active_relay_fetches_a_hidden_timeout_certificate_and_broadcasts_it() {
-    for (timeout_count, expected_request_count, expected_recipient_count) in [(2, 0, 1), (5, 1, 9)] {
-        let mut fixture = start_relay(2);
-        fixture.deliver_timeouts(3..3 + timeout_count, get_view(0));
-        let previous_count = fixture.list_sent("status_request").len();
-        fixture.deliver_timeouts([9], get_view(1));
-        assert_eq!(fixture.list_sent("status_request").len() - previous_count, expected_request_count);
-        fixture.deliver_timeout_certificate(9, true);
-        let recipient_count: usize = fixture.list_sent("evidence").iter().map(|(_, count)| count).sum();
-        assert_eq!(recipient_count, expected_recipient_count);
-    }
+    fixture.propose_block(false);
+    let is_refusal = |event: &&Event| **event == Event::RefusedVote(VoteRefusal::RankNotNew);
+    assert_eq!(fixture.events.iter().filter(is_refusal).count(), 1);
 }

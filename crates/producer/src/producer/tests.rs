@@ -1,11 +1,15 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, BeaconEntry, CommitProof, Epoch, Evidence, FormatVersion, NodeKeys, OperatorIndex,
-    OperatorSignature, Parameters, QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet,
-    TimeoutCertificate, VoteSigner, WriterClock, generate_genesis,
+    AggregateSignature, BeaconEntry, Block, BlsSignature, CommitProof, CommittedSegment, Epoch,
+    FormatVersion, NodeKeys, OperatorIndex, OperatorSignature, Parameters, Position, QuorumCertificate, Rank,
+    ShareSigner, SignedBatchHeader, SignerSet, SyncInfo, TimeoutCertificate, View, VoteSigner, WriterClock,
+    generate_genesis,
 };
 
 use super::*;
+use crate::WriteQueue;
+
+mod deadlines;
 
 const SEED: u64 = 1;
 /// After the Unix time of the tests, so that no round is due.
@@ -45,8 +49,8 @@ impl Fixture {
             block_interval: INTERVAL,
             covering_clocks: Vec::new(),
         };
-        let mut producer = Producer::new(config, Follower::new(committee.clone()), now);
-        let mut queue = WriteQueue::new(producer.follower.get_chain(), now.unix_ms);
+        let mut producer = Producer::new(config, LightClient::new(committee.clone()), now);
+        let mut queue = WriteQueue::new(producer.light_client.get_chain(), now.unix_ms);
         let fence = list_sent_batches(producer.poll_output(now, &mut queue)).remove(0).1;
         committee.list_validators().for_each(|validator| producer.handle_connected(now, validator));
         let certificate = QuorumCertificate::create_genesis(&committee).into_inner();
@@ -65,11 +69,7 @@ impl Fixture {
 
     fn sign_with_quorum(&self, message: &Digest) -> AggregateSignature {
         let signers = [0, 1, 2].map(ValidatorIndex);
-        let shares = signers.map(|index| {
-            VoteSigner::new(FormatVersion::V2, &NodeKeys::derive_from_seed(SEED, Peer::Validator(index)).bls)
-                .unwrap()
-                .sign_share(message)
-        });
+        let shares = signers.map(|index| sign_share(index, message));
         let signature = self.committee.get_scheme().aggregate_shares(&shares).unwrap();
         AggregateSignature { signers: SignerSet::new(4, signers), signature }
     }
@@ -96,7 +96,7 @@ impl Fixture {
         let proof = CommitProof { child: child.clone(), certificate: self.certificate.clone() };
         Progress {
             committed: Some(CommittedSegment { blocks: blocks.to_vec(), proof }),
-            evidence: Evidence {
+            sync_info: SyncInfo {
                 highest_certificate: self.certificate.clone(),
                 commit_certificate: None,
                 timeout_certificate: None,
@@ -123,11 +123,16 @@ impl Fixture {
             seal_batch(&self.committee, &record_counts.iter().map(create_request).collect::<Vec<_>>())
                 .unwrap();
         let replies = record_counts.iter().map(|&count| (count, ())).collect();
-        self.producer.send_batch(self.now, sealed, replies, BatchDraws::default());
+        self.producer.send_batch(self.now, self.now.elapsed, sealed, replies, BatchDraws::default());
         let output = self.poll_output();
         assert_eq!(list_message_kinds(&output), ["batch"]);
         list_sent_batches(output).remove(0).1
     }
+}
+
+fn sign_share(signer: ValidatorIndex, message: &Digest) -> BlsSignature {
+    let keys = NodeKeys::derive_from_seed(SEED, Peer::Validator(signer));
+    VoteSigner::new(FormatVersion::V2, &keys.bls).unwrap().sign_share(message)
 }
 
 fn create_time(elapsed: Duration) -> Now {
@@ -190,63 +195,36 @@ fn requests_the_blocks_of_a_gap() {
 }
 
 #[test]
-fn sends_an_overdue_batch_to_the_next_leader_and_to_the_one_that_a_poll_proves() {
+fn sends_a_new_leader_the_uncertified_batches_before_its_sync_info() {
     let mut fixture = Fixture::start_active();
     let headers = [fixture.send_requests(&[1]), fixture.send_requests(&[2])];
     fixture.append_block(headers[..1].to_vec());
-    fixture.deliver_progress(0, fixture.build_progress(2));
-    fixture.producer.handle_timer(create_time(fixture.producer.get_next_deadline()));
-    let output = fixture.poll_output();
-    assert_eq!(list_message_kinds(&output), ["announcement", "batch", "batch"]);
-    // The first batch is already in a certified block.
-    let list_expected = |fixture: &Fixture, attempt| {
-        let leader =
-            fixture.producer.follower.get_chain().compute_leader(View::new(Epoch(0), attempt)).unwrap();
-        [&headers[1], &headers[0]].map(|header| (vec![Peer::Validator(leader)], header.clone()))
-    };
-    assert_eq!(list_sent_batches(output), list_expected(&fixture, 1));
-    let deadline = fixture.producer.get_next_deadline();
-    assert!(deadline <= fixture.now.elapsed + 3 * INTERVAL);
-    fixture.producer.handle_timer(create_time(deadline));
-    assert_eq!(list_message_kinds(&fixture.poll_output()), ["progress_request"]);
-
-    let mut progress = fixture.build_progress(1);
+    let mut progress = fixture.build_progress(2);
     let aggregate =
         fixture.sign_with_quorum(&TimeoutCertificate::hash_message(&fixture.committee, View::default()));
-    progress.evidence.timeout_certificate = Some(TimeoutCertificate { view: View::default(), aggregate });
-    let sent = list_sent_batches(fixture.deliver_progress(1, progress));
-    assert_eq!(sent, list_expected(&fixture, 2), "the new leader has them already");
+    progress.sync_info.timeout_certificate = Some(TimeoutCertificate { view: View::default(), aggregate });
+    let output = fixture.deliver_progress(1, progress);
+    assert_eq!(list_message_kinds(&output), ["batch", "sync_info", "batch"]);
+    let leader = fixture.producer.light_client.get_chain().compute_leader(View::new(Epoch(0), 1)).unwrap();
+    let expected = [&headers[1], &headers[0]].map(|header| (vec![Peer::Validator(leader)], header.clone()));
+    assert_eq!(list_sent_batches(output), expected);
 }
 
 #[test]
-fn repeats_what_a_reconnected_validator_or_a_lossy_link_missed() {
+fn repeats_what_a_reconnected_leader_or_a_lossy_link_missed() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
-    fixture.producer.handle_timer(create_time(fixture.producer.get_next_deadline()));
-    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement", "batch"]);
     let leader = fixture.producer.get_status().leader.unwrap();
     fixture.producer.handle_connected(fixture.now, ValidatorIndex((leader.0 + 1) % 4));
-    assert_eq!(list_message_kinds(&fixture.poll_output()), ["announcement"]);
+    assert!(fixture.poll_output().messages.is_empty());
     fixture.producer.handle_connected(fixture.now, leader);
-    assert_eq!(list_message_kinds(&fixture.poll_output()), ["batch", "announcement"]);
-    fixture.producer.handle_timer(create_time(fixture.now.elapsed + MIN_RESEND_DELAY + INTERVAL));
-    assert_eq!(list_message_kinds(&fixture.poll_output()), ["progress_request", "batch", "announcement"]);
-}
-
-#[test]
-fn acknowledges_only_announced_batches() {
-    for (is_late, expected_kinds) in [(false, vec![]), (true, vec!["acknowledgement"])] {
-        let mut fixture = Fixture::start_active();
-        let header = fixture.send_requests(&[1]);
-        fixture
-            .producer
-            .handle_timer(create_time(fixture.now.elapsed + if is_late { 2 * INTERVAL } else { INTERVAL }));
-        assert_eq!(fixture.poll_output().messages.is_empty(), !is_late);
-        fixture.append_block(vec![header]);
-        fixture.append_block(Vec::new());
-        let output = fixture.deliver_progress(0, fixture.build_progress(2));
-        assert_eq!((output.receipts.len(), list_message_kinds(&output)), (1, expected_kinds));
-    }
+    assert_eq!(list_message_kinds(&fixture.poll_output()), ["batch", "sync_info"]);
+    fixture.now.elapsed += Duration::from_millis(1_500);
+    fixture.producer.handle_timer(fixture.now);
+    assert_eq!(
+        list_message_kinds(&fixture.poll_output()),
+        ["progress_request", "batch", "sync_info", "probe"]
+    );
 }
 
 /// Appends an empty block, and delivers the leader's report of the commit that it causes.
@@ -354,7 +332,7 @@ fn a_draw_is_covered_at_once_and_its_lag_blocks_get_a_deadline() {
     fixture.commit_batches(batches);
     assert!(fixture.send_due_batches(10 * INTERVAL, 1).is_empty());
 
-    // The follower trusts the contents of a committed block.
+    // The light client trusts the contents of a committed block.
     let signers = [OperatorSignature { operator: OperatorIndex(0), signature: Default::default() }; 2];
     let mut batch = fixture.blocks[0].batches[0].clone();
     batch.header.producer = ProducerId(1);
@@ -373,58 +351,15 @@ fn a_draw_is_covered_at_once_and_its_lag_blocks_get_a_deadline() {
     }
 }
 
-/// Sends a batch of `payload_size` bytes, and returns the number of its recipients.
-fn send_payload(fixture: &mut Fixture, payload_size: usize) -> usize {
-    let sealed = seal_batch(&fixture.committee, &[]).unwrap();
-    let sealed = SealedPayload { payload: vec![0; payload_size].into(), ..sealed };
-    fixture.producer.send_batch(fixture.now, sealed, Vec::new(), BatchDraws::default());
-    list_sent_batches(fixture.poll_output()).remove(0).0.len()
-}
-
-/// The kinds of the messages that follow when the batches in flight are late.
-fn poll_late_messages(fixture: &mut Fixture) -> Vec<&'static str> {
-    fixture.producer.handle_timer(create_time(fixture.now.elapsed + 2 * INTERVAL));
-    list_message_kinds(&fixture.poll_output())
-}
-
-#[test]
-fn announces_a_large_backlog_whole_and_does_not_copy_it_to_the_next_leader() {
-    let mut fixture = Fixture::start_active();
-    (0..3).for_each(|_| _ = send_payload(&mut fixture, MIN_BACKLOG_PAYLOAD_BYTES as usize));
-    assert_eq!(poll_late_messages(&mut fixture), ["announcement"; 3]);
-}
-
-#[test]
-fn copies_new_batches_to_the_next_leader_until_the_backlog_is_large() {
-    let mut fixture = Fixture::start_active();
-    send_payload(&mut fixture, 1);
-    assert_eq!(poll_late_messages(&mut fixture), ["announcement", "batch"]);
-    assert_eq!([1, MAX_STANDBY_PAYLOAD_BYTES].map(|size| send_payload(&mut fixture, size)), [2, 1]);
-}
-
-#[test]
-fn complains_only_about_an_invalid_report_of_the_leader() {
-    for offset in [0, 1] {
-        let mut fixture = Fixture::start_active();
-        fixture.send_requests(&[1]);
-        fixture.append_block(Vec::new());
-        let mut forged = fixture.build_progress(2);
-        forged.committed.as_mut().unwrap().proof.certificate.aggregate.signature = Default::default();
-        let sender = (fixture.producer.get_status().leader.unwrap().0 + offset) % 4;
-        let kinds = list_message_kinds(&fixture.deliver_progress(sender, forged));
-        assert_eq!(kinds == ["complaint"], offset == 0, "{kinds:?}");
-    }
-}
-
 #[test]
 fn seals_no_further_small_batch_for_a_stalled_leader() {
-    for (batch_count, expected_job_count) in
-        [(MAX_UNANSWERED_BATCH_COUNT - 1, 1), (MAX_UNANSWERED_BATCH_COUNT, 0)]
-    {
-        let mut fixture = Fixture::start_active();
-        (0..batch_count).for_each(|_| _ = send_payload(&mut fixture, 1));
+    let mut fixture = Fixture::start_active();
+    let batch_counts = [(); 6].map(|()| {
         let records = vec![Record::parse_json(br#"{"kind":"bet","data":1}"#).unwrap()];
         fixture.queue.push_request(Request { idempotency_key: None, records }, (), 0).unwrap();
-        assert_eq!(fixture.poll_output().seal_jobs.len(), expected_job_count);
-    }
+        fixture.now.elapsed += INTERVAL;
+        let output = fixture.poll_output();
+        fixture.seal_batches(output).len()
+    });
+    assert_eq!(batch_counts, [1, 1, 1, 1, 0, 0]);
 }

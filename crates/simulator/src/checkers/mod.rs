@@ -108,7 +108,7 @@ impl Checkers {
     /// Checks an honest validator that has just read its log.
     pub fn check_restart(&mut self, replica: &Replica) {
         if !replica.is_recovering() {
-            let lock_rank = replica.build_evidence().highest_certificate.vote.rank;
+            let lock_rank = replica.build_sync_info().highest_certificate.vote.rank;
             let verdict = self.signatures.check_restored_lock(replica.get_index(), lock_rank);
             self.record_verdict(Invariant::Durable, verdict);
         }

@@ -7,7 +7,7 @@ use std::sync::{LazyLock, mpsc};
 use std::time::Duration;
 
 use rand::Rng;
-use wildgate_consensus::{Follower, Input};
+use wildgate_consensus::{Input, LightClient};
 use wildgate_payload::{Record, Request, SealedPayload};
 use wildgate_producer::{
     ChainEvent, Commit, HeaderSigner, Producer, ProducerConfig, ProducerOutput, Receipt, SealJob, WriteQueue,
@@ -21,7 +21,7 @@ use super::Cluster;
 use super::threads::{ThreadEffect, Work};
 use crate::checkers::{LivenessGoal, RequestTimes};
 use crate::network::ScheduledEvent;
-use crate::scheme::{create_tag_key, sign_digest};
+use crate::scheme::{create_mac_key, sign_digest};
 use crate::{Operation, ProcessIndex};
 
 /// Of the mean size in the benchmark's `mixed` workload.
@@ -82,19 +82,19 @@ impl Cluster {
             hash_sender.send(*hash).expect("the receiver lives as long as the producer");
             sign_digest(Peer::Producer(id), hash)
         };
-        let tag_keys =
-            self.committee.list_validators().map(|validator| create_tag_key(id, validator)).collect();
+        let mac_keys =
+            self.committee.list_validators().map(|validator| create_mac_key(id, validator)).collect();
         let config = ProducerConfig {
             producer: id,
-            signer: HeaderSigner { sign_hash: Box::new(sign_header), tag_keys },
+            signer: HeaderSigner { sign_hash: Box::new(sign_header), mac_keys },
             nonce: ByteArray(self.generator.random()),
             block_interval: self.config.tuning.block_interval,
             covering_clocks: Vec::new(),
         };
-        let follower = Follower::new(self.committee.clone());
-        let queue = WriteQueue::new(follower.get_chain(), now.unix_ms);
+        let light_client = LightClient::new(self.committee.clone());
+        let queue = WriteQueue::new(light_client.get_chain(), now.unix_ms);
         let running =
-            RunningProducer { producer: Producer::new(config, follower, now), queue, signed_hashes };
+            RunningProducer { producer: Producer::new(config, light_client, now), queue, signed_hashes };
         self.producers[index] =
             ProducerProcess { running: Some(running), start_time: now.elapsed, ..Default::default() };
         self.notify_validators(Input::Connected(Peer::Producer(id)));

@@ -10,13 +10,13 @@ use wildgate_types::{
     VotingState,
 };
 
-use super::threads::{ThreadEffect, Work};
+use super::threads::ThreadEffect;
 use super::{Cluster, START_UNIX_TIME};
 use crate::checkers::{LivenessGoal, require_condition};
 use crate::disk::SimulatedDisk;
 use crate::mutation::mutate_message;
 use crate::network::ScheduledEvent;
-use crate::scheme::{CountingSigner, create_tag_key, read_prefix};
+use crate::scheme::{CountingSigner, create_mac_key, read_prefix};
 use crate::{CheapSigner, DiskFault, Invariant, LocalDelay, ProcessIndex};
 
 /// A point in the next group commit that has a vote, a proposal or a timeout.
@@ -60,12 +60,12 @@ impl ValidatorProcess {
     }
 }
 
-/// Timeouts, their aggregates, and evidence whose highest certificate is a timeout certificate.
+/// Timeouts, and sync info whose highest certificate is a timeout certificate.
 fn is_view_change_message(message: &Message) -> bool {
     match message {
-        Message::Timeout(_) | Message::TimeoutAggregate(_) => true,
-        Message::Evidence(evidence) => (evidence.timeout_certificate.as_ref())
-            .is_some_and(|certificate| certificate.view >= evidence.highest_certificate.vote.rank.view),
+        Message::Timeout(_) | Message::ProbeReply { .. } => true,
+        Message::SyncInfo(sync_info) => (sync_info.timeout_certificate.as_ref())
+            .is_some_and(|certificate| certificate.view >= sync_info.highest_certificate.vote.rank.view),
         _ => false,
     }
 }
@@ -81,7 +81,7 @@ impl Cluster {
                 signer: CheapSigner(process.index),
                 operations: self.operations.clone(),
             }),
-            tag_keys: producers.map(|producer| create_tag_key(producer, process.index)).collect(),
+            mac_keys: producers.map(|producer| create_mac_key(producer, process.index)).collect(),
             tuning: self.config.tuning,
             nonce: self.generator.random(),
             is_first_start,
@@ -140,18 +140,15 @@ impl Cluster {
         self.apply_output(endpoint, output);
     }
 
-    /// Called as the delay ends. `queue_work` passes an input about it to the validator.
+    /// Called as the delay ends.
     pub(super) fn report_delay(&mut self, endpoint: ProcessIndex, delay: LocalDelay) {
         self.record_trace(format_args!("{endpoint} has the local delay {delay:?}"));
         self.local_delays.push(delay);
-        if let LocalDelay::Vote(delay) = delay {
-            self.queue_work(endpoint, Work::Input(Input::VoteDelayMeasured(delay)));
-        }
     }
 
     fn apply_output(&mut self, endpoint: ProcessIndex, mut output: Output) {
         let group_commit = &mut self.validators[endpoint].group_commit;
-        let is_group_start = output.must_sync && !group_commit.is_pending();
+        let is_group_start = output.must_fsync && !group_commit.is_pending();
         let envelopes = group_commit.admit_messages(self.network.now, &mut output);
         let Output { records, committed, events, .. } = output;
         events.into_iter().for_each(|event| self.check_event(endpoint, event));

@@ -18,6 +18,7 @@ pub struct LoadFigures {
     pub blocks_per_s: f64,
     pub cpu_ms_per_block: f64,
     pub timeout_certificates: f64,
+    pub honest_timeout_certificates: f64,
     pub turns: f64,
     pub hostile_turns: f64,
     /// How long validators' inputs waited for a core.
@@ -41,6 +42,7 @@ pub(super) struct ClusterTotals {
     cpu_time: Duration,
     block_count: u64,
     timeout_certificate_count: usize,
+    honest_timeout_certificate_count: usize,
     turn_count: usize,
     hostile_turn_count: usize,
 }
@@ -54,6 +56,12 @@ impl ClusterTotals {
             cpu_time,
             block_count: cluster.get_committed_height().0,
             timeout_certificate_count: leaders.keys().filter(|view| view.attempt > 0).count(),
+            honest_timeout_certificate_count: leaders
+                .iter()
+                .filter(|(view, leader)| {
+                    leaders.contains_key(&view.get_next_attempt()) && !cluster.is_byzantine(leader.to_usize())
+                })
+                .count(),
             turn_count: leaders.len(),
             hostile_turn_count: leaders
                 .values()
@@ -86,6 +94,8 @@ pub(super) fn build_figures(cluster: &Cluster, start: &ClusterTotals, end: &Clus
         blocks_per_s: block_count / duration.as_secs_f64(),
         cpu_ms_per_block: convert_to_ms(end.validator_cpu_time - start.validator_cpu_time) / block_count,
         timeout_certificates: (end.timeout_certificate_count - start.timeout_certificate_count) as f64,
+        honest_timeout_certificates: (end.honest_timeout_certificate_count
+            - start.honest_timeout_certificate_count) as f64,
         turns: (end.turn_count - start.turn_count) as f64,
         hostile_turns: (end.hostile_turn_count - start.hostile_turn_count) as f64,
         input_p99_ms: convert_to_ms(compute_percentile(input_delays.into_iter(), 99)),
@@ -97,7 +107,7 @@ pub(super) fn build_figures(cluster: &Cluster, start: &ClusterTotals, end: &Clus
 /// The heading, the number of decimals and the accessor.
 type Column = (&'static str, usize, fn(&LoadFigures) -> f64);
 
-const COLUMNS: [Column; 12] = [
+const COLUMNS: [Column; 13] = [
     ("p50_ms", 0, |figures| figures.p50_ms),
     ("p99_ms", 0, |figures| figures.p99_ms),
     ("max_gap_ms", 0, |figures| figures.max_gap_ms),
@@ -105,6 +115,7 @@ const COLUMNS: [Column; 12] = [
     ("blocks_per_s", 1, |figures| figures.blocks_per_s),
     ("cpu_ms_per_block", 0, |figures| figures.cpu_ms_per_block),
     ("timeout_certificates", 0, |figures| figures.timeout_certificates),
+    ("honest_timeout_certificates", 0, |figures| figures.honest_timeout_certificates),
     ("turns", 0, |figures| figures.turns),
     ("hostile_turns", 0, |figures| figures.hostile_turns),
     ("input_p99_ms", 1, |figures| figures.input_p99_ms),

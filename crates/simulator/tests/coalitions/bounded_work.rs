@@ -42,7 +42,8 @@ fn start_flood() -> Cluster {
 fn flood_certificates_sends_only_valid_messages() {
     let mut cluster = start_flood();
     let messages = record_flood(&mut cluster);
-    for kind in ["proposal", "evidence", "status", "deferred_certificate", "status_request", "sync_request"] {
+    for kind in ["proposal", "sync_info", "status", "deferred_certificate", "status_request", "sync_request"]
+    {
         assert!(messages.contains_key(&(Peer::Validator(ValidatorIndex(0)), kind)), "no {kind} message");
     }
     assert_eq!(cluster.build_statistics().rejected_messages, 0);
@@ -103,7 +104,7 @@ fn flood_adds_few_checks_to_the_first_rounds_of_an_honest_leader() {
         let view = *cluster.get_leaders().keys().next_back().unwrap();
         let previous_count = cluster.count_process_pairings(leader.to_usize());
         wait_until(&mut cluster, |cluster| {
-            get_replica(cluster, leader.to_usize()).build_evidence().highest_certificate.vote.rank
+            get_replica(cluster, leader.to_usize()).build_sync_info().highest_certificate.vote.rank
                 >= Rank { view, step: 2 }
         });
         let pairing_count = cluster.count_process_pairings(leader.to_usize()) - previous_count;

@@ -147,7 +147,7 @@ impl Forger<'_> {
     }
 
     /// The real timeout certificate that starts `view`, or a forged one if the target is overdue.
-    fn draw_view_evidence(&self, view: View) -> Option<TimeoutCertificate> {
+    fn draw_view_sync_info(&self, view: View) -> Option<TimeoutCertificate> {
         let view = View::new(view.epoch, view.attempt.checked_sub(1)?);
         let is_overdue = self.target.get_view_deadline().0 <= self.cluster.get_time();
         let forged = is_overdue.then(|| TimeoutCertificate { view, aggregate: self.forge_aggregate() });
@@ -172,7 +172,7 @@ impl Forger<'_> {
         recipients: Vec<ValidatorIndex>,
     ) -> Vec<(Peer, Message)> {
         let ((block, batches), timeout_certificate) =
-            (self.draw_block(turn, certificate), self.draw_view_evidence(turn.0));
+            (self.draw_block(turn, certificate), self.draw_view_sync_info(turn.0));
         let sets: Vec<_> = batches.into_iter().map(|batch| ShardSet::new(batch.shards)).collect();
         let signature = self.sign_vote(block.proposer, &block).signature;
         let proposal = Proposal { block, shards: Vec::new(), signature, timeout_certificate };
@@ -189,8 +189,8 @@ impl Forger<'_> {
     }
 
     /// The blocks above `height` up to the certified one, which are also presented as a committed segment.
-    fn build_sync_response(&self, evidence: Evidence, height: Height) -> SyncResponse {
-        let certificate = &evidence.highest_certificate;
+    fn build_sync_response(&self, sync_info: SyncInfo, height: Height) -> SyncResponse {
+        let certificate = &sync_info.highest_certificate;
         let ancestors = self.traffic.list_ancestors(certificate.vote.block);
         let mut uncommitted: Vec<_> =
             ancestors.take_while(|block| block.get_height() > height).cloned().collect();
@@ -199,40 +199,41 @@ impl Forger<'_> {
             blocks: blocks.to_vec(),
             proof: CommitProof { child: child.clone(), certificate: certificate.clone() },
         });
-        SyncResponse { committed, uncommitted, evidence }
+        SyncResponse { committed, uncommitted, sync_info }
     }
 
     /// Any message between validators but a proposal or a vote.
     fn draw_broadcast(
         &mut self,
         sender: ValidatorIndex,
-        evidence: Evidence,
+        sync_info: SyncInfo,
         is_real: bool,
     ) -> Option<Message> {
         let (committee, view) = (self.traffic.committee.clone(), self.target.get_view());
         let is_leader = sender == self.target.get_leader();
         Some(match self.generator.random_range(0..8) {
-            0 | 1 if is_real || is_leader => Message::Evidence(evidence),
+            0 | 1 if is_real || is_leader => Message::SyncInfo(sync_info),
             2 | 3 if is_real => {
-                let mut response = self.build_sync_response(evidence, self.target.get_chain().get_height());
+                let mut response = self.build_sync_response(sync_info, self.target.get_chain().get_height());
                 if self.generator.random_ratio(9, 10) {
                     response.committed.take_if(|segment| segment.verify_commit(&committee).is_err());
                 }
                 Message::SyncResponse(response)
             }
-            4 => Message::DeferredCertificate(evidence.highest_certificate),
-            5 => {
-                Message::TimeoutAggregate(self.traffic.find_timeouts(view, committee.get_fault_limit() + 1)?)
-            }
+            4 => Message::DeferredCertificate(sync_info.highest_certificate),
             6 if is_real => Message::Status {
                 nonce: *self.traffic.nonces.get(&self.target.get_index())?,
-                evidence,
+                sync_info,
                 last_voted: Default::default(),
             },
-            7 if !is_leader || self.generator.random_ratio(1, 10) => {
+            5 | 7 => {
+                let view = sync_info
+                    .timeout_certificate
+                    .as_ref()
+                    .map_or(view, |timeouts| timeouts.view.get_next_attempt());
                 let signature =
                     CheapSigner(sender).sign_share(&TimeoutCertificate::hash_message(&committee, view));
-                Message::Timeout(Timeout { view, signature })
+                Message::Timeout(Timeout { view, signature, sync_info })
             }
             _ => return None,
         })
@@ -247,7 +248,7 @@ impl Forger<'_> {
         let mut timeout_certificate =
             self.traffic.find_timeouts(self.target.get_view(), self.traffic.committee.get_quorum());
         timeout_certificate.take_if(|_| self.generator.random());
-        let evidence = Evidence {
+        let sync_info = SyncInfo {
             highest_certificate: certificate.clone(),
             commit_certificate: None,
             timeout_certificate,
@@ -258,9 +259,9 @@ impl Forger<'_> {
                 self.draw_proposals(turn, certificate, recipients)
             }
             10 => {
-                let SyncResponse { committed, evidence, .. } =
-                    self.build_sync_response(evidence, self.cluster.get_saved_height(0));
-                let progress = Progress { committed, evidence, next_proposal_delay_us: None };
+                let SyncResponse { committed, sync_info, .. } =
+                    self.build_sync_response(sync_info, self.cluster.get_saved_height(0));
+                let progress = Progress { committed, sync_info, next_proposal_delay_us: None };
                 vec![(Peer::Producer(ProducerId(0)), Message::Progress(progress))]
             }
             11 => {
@@ -268,7 +269,7 @@ impl Forger<'_> {
                 vec![(Peer::Validator(block.proposer), Message::Vote(self.sign_vote(sender, block)))]
             }
             _ => {
-                let message = self.draw_broadcast(sender, evidence, is_real)?;
+                let message = self.draw_broadcast(sender, sync_info, is_real)?;
                 recipients
                     .into_iter()
                     .map(|recipient| (Peer::Validator(recipient), message.clone()))

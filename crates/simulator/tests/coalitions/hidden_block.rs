@@ -99,12 +99,12 @@ fn hide_block_reveals_a_valid_certificate_to_a_validator_without_its_block() {
     let (recorded, mut holders) = (revealed.clone(), BTreeMap::<_, BTreeSet<Peer>>::new());
     cluster.set_filter(move |sender, recipient, message| {
         match message {
-            _ if is_honest(sender, 10) || !is_honest(recipient, 10) => {}
+            _ if !matches!(sender, Peer::Validator(index) if index.0 < 10) || !is_honest(recipient, 10) => {}
             Message::Proposal(proposal) => {
                 holders.entry(proposal.block.compute_hash()).or_default().insert(recipient);
             }
-            Message::Evidence(evidence) => {
-                let certificate = evidence.highest_certificate.verify_quorum(&committee).unwrap();
+            Message::SyncInfo(sync_info) => {
+                let certificate = sync_info.highest_certificate.verify_quorum(&committee).unwrap();
                 *recorded.borrow_mut() = Some((holders[&certificate.vote.block].clone(), recipient));
             }
             _ => {}

@@ -13,4 +13,4 @@ mod stall_bounds;
 #[path = "../simulation/support.rs"]
 mod support;
 mod traffic;
-mod view_evidence;
+mod view_sync_info;

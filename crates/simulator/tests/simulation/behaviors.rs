@@ -76,7 +76,7 @@ fn censor_commits_empty_blocks_until_it_is_deposed() {
 }
 
 #[test]
-fn equivocation_leaves_signed_evidence() {
+fn equivocation_leaves_signed_sync_info() {
     assert!(run_behaviors(&[Behavior::Equivocate]).1.misconduct_proofs > 0);
 }
 
@@ -87,19 +87,19 @@ fn discard_parent_orphans_a_certified_block_only_if_the_locks_allow_it() {
         wait_for_height(&mut cluster, 4);
         let (leader, view) = (get_leader(&cluster), get_replica(&cluster, 0).get_view());
         let successor = get_replica(&cluster, 0).get_schedule().get_leader(view.attempt + 1);
-        let certified = get_replica(&cluster, leader.to_usize()).build_evidence().highest_certificate.vote;
+        let certified = get_replica(&cluster, leader.to_usize()).build_sync_info().highest_certificate.vote;
         cluster.set_behaviors(&[successor], &[Behavior::DiscardParent]);
         cluster.set_filter(move |_, recipient, message| match message {
             Message::Proposal(proposal) => proposal.block.rank.view > view,
-            Message::Evidence(evidence) if is_certificate_hidden => {
-                recipient == Peer::Validator(successor) || evidence.highest_certificate.vote != certified
+            Message::SyncInfo(sync_info) if is_certificate_hidden => {
+                recipient == Peer::Validator(successor) || sync_info.highest_certificate.vote != certified
             }
             _ => true,
         });
-        let evidence = Message::Evidence(get_replica(&cluster, leader.to_usize()).build_evidence());
+        let sync_info = Message::SyncInfo(get_replica(&cluster, leader.to_usize()).build_sync_info());
         let recipients: Vec<_> =
             list_validators(0..4).into_iter().filter(|&index| index != leader).map(Peer::Validator).collect();
-        cluster.send_message(leader.to_usize(), &recipients, evidence);
+        cluster.send_message(leader.to_usize(), &recipients, sync_info);
         wait_for_height(&mut cluster, 8);
         let is_orphaned =
             cluster.list_committed_blocks().all(|block| block.compute_hash() != certified.block);

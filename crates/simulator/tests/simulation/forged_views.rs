@@ -61,8 +61,10 @@ fn forged_timeout_certificate_does_not_move_an_overdue_validator() {
     wait_for_height(&mut cluster, 3);
     let leaders = list_leaders(&cluster);
     let (forger, target) = (leaders[1], leaders[2]);
-    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_) | Message::Timeout(_)));
-    cluster.run_for(SECOND);
+    cluster.set_filter(|_, _, message| {
+        !matches!(message, Message::Vote(_) | Message::Timeout(_) | Message::Probe(_))
+    });
+    cluster.run_for(7 * SECOND);
     assert!(get_replica(&cluster, target.to_usize()).get_view_deadline().0 <= cluster.get_time());
     send_forged_view(&mut cluster, forger, target);
     assert_eq!(get_view(&cluster, target), View::default());

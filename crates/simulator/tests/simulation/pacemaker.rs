@@ -28,15 +28,27 @@ fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
 /// A cap on the backoff would stop commits under any delay above it, so the backoff is bounded by the outage.
 #[test]
 fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
-    for outage_s in [100, 2_500, 10_000_u32] {
+    for (outage_s, has_producer) in
+        [100, 2_500, 10_000_u32].into_iter().flat_map(|outage_s| [(outage_s, false), (outage_s, true)])
+    {
         let mut cluster = start_cluster(1, 4, 4);
         wait_for_height(&mut cluster, 20);
+        if !has_producer {
+            cluster.crash_producer(0);
+        }
         drop_proposals(&mut cluster);
         cluster.run_for(outage_s * SECOND);
-        let view = get_replica(&cluster, 0).get_view();
-        assert!(cluster.run_until(outage_s * SECOND, |cluster| get_replica(cluster, 0).get_view() > view));
-        let timeout = get_replica(&cluster, 0).get_view_deadline().0 - cluster.get_time();
-        assert!(timeout <= outage_s.isqrt() * SECOND * 3 / 2, "{timeout:?} after {outage_s} s");
+        let mut measure_view = || {
+            let (start_time, view_count) = (cluster.get_time(), cluster.get_leaders().len());
+            assert!(cluster.run_until(outage_s * SECOND, |cluster| cluster.get_leaders().len() > view_count));
+            cluster.get_time() - start_time
+        };
+        let (_, duration) = (measure_view(), measure_view());
+        let root = outage_s.isqrt() * SECOND;
+        assert!(
+            (root..root * 8 / 5).contains(&duration),
+            "{duration:?} after {outage_s} s, has_producer {has_producer}"
+        );
         cluster.heal_faults();
         let recovery_time = assert_live_and_safe(&mut cluster);
         assert!(recovery_time < 5 * SECOND, "{recovery_time:?} after {outage_s} s");
@@ -44,17 +56,12 @@ fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
 }
 
 #[test]
-fn timers_follow_the_measured_round_trip() {
-    let count_failed_views = |round_trip| {
-        let mut cluster = start_cluster(1, 4, 1_000);
-        wait_for_height(&mut cluster, 3);
-        (0..4).for_each(|endpoint| cluster.queue_input(endpoint, Input::RoundTripMeasured(round_trip)));
-        drop_proposals(&mut cluster);
-        cluster.run_for(SECOND);
-        get_replica(&cluster, 0).get_view().attempt
-    };
-    assert!(count_failed_views(Duration::ZERO) > 0);
-    assert_eq!(count_failed_views(SECOND / 4), 0);
+fn slow_network_deposes_no_leader() {
+    let mut cluster = start_cluster(1, 4, 8);
+    wait_for_height(&mut cluster, 3);
+    (0..4).for_each(|endpoint| cluster.set_send_delay(endpoint, SECOND / 4));
+    wait_for_height(&mut cluster, 40);
+    assert_eq!(cluster.build_statistics().view_changes, 0);
 }
 
 #[test]
@@ -62,16 +69,14 @@ fn suspecting_every_leader_does_not_prevent_a_commit() {
     let mut cluster = start_cluster(1, 7, 32);
     drop_proposals(&mut cluster);
     wait_until(&mut cluster, |cluster| get_replica(cluster, 0).get_view().attempt >= 14);
-    for (endpoint, peer) in
-        (0..7).flat_map(|endpoint| list_validators(0..7).into_iter().map(move |peer| (endpoint, peer)))
-    {
-        cluster.queue_input(endpoint, Input::Disconnected(Peer::Validator(peer)));
+    for peer in list_validators(0..7) {
+        cluster.queue_input(cluster.get_producer_endpoint(0), Input::Disconnected(Peer::Validator(peer)));
     }
     cluster.heal_faults();
     assert_live_and_safe(&mut cluster);
 }
 
-/// The view changes after a batch is announced but never reaches the leader.
+/// The view changes after a batch never reaches the leader.
 fn count_view_changes_after_lost_batch(does_producer_die: bool) -> u64 {
     let mut cluster = start_cluster(1, 7, 32);
     wait_for_height(&mut cluster, 3);
@@ -96,13 +101,13 @@ fn validators_that_missed_a_view_join_those_that_time_out_in_it() {
     wait_for_height(&mut cluster, 4);
     let view = *cluster.get_leaders().keys().next_back().unwrap();
     let knower = (0..7).find(|&endpoint| get_replica(&cluster, endpoint).get_view() == view).unwrap();
-    // Three validators miss the end of the epoch, and their own timeouts would draw no evidence.
+    // Three validators miss the end of the epoch, and their own timeouts would draw no sync info.
     let incoming = get_leader(&cluster).to_usize();
     let lagging: Vec<_> = (0..7).filter(|endpoint| ![knower, incoming].contains(endpoint)).take(3).collect();
     let is_lagging =
         move |peer| matches!(peer, Peer::Validator(index) if lagging.contains(&index.to_usize()));
     cluster.set_filter(move |sender, recipient, message| match message {
-        Message::Evidence(_) => !is_lagging(recipient),
+        Message::SyncInfo(_) => !is_lagging(recipient),
         Message::Proposal(proposal) => proposal.block.rank.view > view,
         Message::Timeout(timeout) => !is_lagging(sender) || timeout.view >= view,
         _ => true,

@@ -5,8 +5,8 @@ use std::time::Duration;
 use wildgate_consensus::Input;
 use wildgate_simulator::{CheapSigner, Cluster, DiskFault, Noise, OperatorMode};
 use wildgate_types::{
-    Behavior, Block, Epoch, Height, Message, Peer, Position, Rank, ShareSigner, SyncResponse, Timeout,
-    TimeoutCertificate, ValidatorIndex, View, Vote,
+    Behavior, Block, Epoch, Height, Message, Peer, Position, Rank, ShareSigner, SyncInfo, SyncResponse,
+    Timeout, TimeoutCertificate, ValidatorIndex, View, Vote,
 };
 
 use crate::support::*;
@@ -20,6 +20,10 @@ fn sign_messages(cluster: &Cluster, block: Block) -> [Message; 3] {
         Message::Timeout(Timeout {
             view,
             signature: signer.sign_share(&TimeoutCertificate::hash_message(committee, view)),
+            sync_info: SyncInfo {
+                highest_certificate: block.parent_certificate.clone(),
+                ..SyncInfo::create_genesis(committee)
+            },
         }),
         sign_proposal(cluster, block),
     ]
@@ -31,13 +35,13 @@ fn claim_of_a_huge_height_starts_no_sync() {
     wait_for_height(&mut cluster, 3);
     let others: Vec<_> =
         list_validators(0..7).into_iter().filter(|&index| index != get_leader(&cluster)).collect();
-    let mut evidence = get_replica(&cluster, others[0].to_usize()).build_evidence();
-    let vote = &mut evidence.highest_certificate.vote;
+    let mut sync_info = get_replica(&cluster, others[0].to_usize()).build_sync_info();
+    let vote = &mut sync_info.highest_certificate.vote;
     (vote.height, vote.rank.step) = (Height(1 << 60), u32::MAX);
-    let response = SyncResponse { committed: None, uncommitted: Vec::new(), evidence: evidence.clone() };
+    let response = SyncResponse { committed: None, uncommitted: Vec::new(), sync_info: sync_info.clone() };
     for (forger, claim) in [
-        (others[0], Message::Evidence(evidence.clone())),
-        (others[1], Message::Status { nonce: 0, evidence, last_voted: Default::default() }),
+        (others[0], Message::SyncInfo(sync_info.clone())),
+        (others[1], Message::Status { nonce: 0, sync_info, last_voted: Default::default() }),
     ] {
         cluster.mark_byzantine(forger);
         for message in [Message::SyncResponse(response.clone()), claim] {
@@ -159,7 +163,7 @@ fn bad_timeout_shares_are_not_searched_by_every_relay() {
     cluster.set_behaviors(&successors[60..92], &[Behavior::InvalidSignatures]);
     cluster.set_behaviors(&[leader], &[Behavior::Silent]);
     // Searches take no simulated time, so the certificate is withheld for as long as one might take.
-    cluster.set_filter(|_, _, message| !matches!(message, Message::Evidence(_) | Message::Proposal(_)));
+    cluster.set_filter(|_, _, message| !matches!(message, Message::SyncInfo(_) | Message::Proposal(_)));
     let previous_count = cluster.count_pairings();
     cluster.run_for(SECOND * 3 / 4);
     let pairing_count = cluster.count_pairings() - previous_count;

@@ -9,7 +9,7 @@ use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
 use wildgate_simulator::{Cluster, DiskFault};
-use wildgate_types::{Block, Digest, Evidence, Message, Peer, Position, Rank, ValidatorIndex, VoteData};
+use wildgate_types::{Block, Digest, Message, Peer, Position, Rank, SyncInfo, ValidatorIndex, VoteData};
 
 use crate::forged_views::{deliver_hostile_message, forge_certificate, send_forged_proposal};
 use crate::support::*;
@@ -74,7 +74,7 @@ fn send_forgery(
         1 => Message::DeferredCertificate(certificate),
         _ if replica.get_schedule().get_leader(view.attempt) != forger => return,
         _ if is_next_view => return send_forged_proposal(cluster, target, block),
-        2 | 3 => Message::Evidence(Evidence {
+        2 | 3 => Message::SyncInfo(SyncInfo {
             highest_certificate: certificate,
             commit_certificate: None,
             timeout_certificate: None,

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use wildgate_consensus::{GroupCommit, Input, Phase};
 use wildgate_simulator::{Cluster, CrashPoint, DiskFault, Noise};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
-use wildgate_types::{Behavior, Message, Peer, ValidatorIndex};
+use wildgate_types::{Behavior, Message, Peer, Timeout, ValidatorIndex};
 
 use crate::support::*;
 
@@ -46,7 +46,7 @@ fn exact_quorum_that_crashes_before_a_timeout_certificate_forms_it_after_the_res
     let (sender_count, mut senders) = (Rc::new(Cell::new(0)), BTreeSet::new());
     let counter = sender_count.clone();
     cluster.set_filter(move |sender, _, message| {
-        if matches!(message, Message::Timeout(_)) && senders.insert(sender) {
+        if matches!(message, Message::Timeout(_) | Message::ProbeReply { .. }) && senders.insert(sender) {
             counter.set(senders.len());
         }
         true
@@ -57,7 +57,7 @@ fn exact_quorum_that_crashes_before_a_timeout_certificate_forms_it_after_the_res
 
     let mut seen = BTreeSet::new();
     cluster.set_filter(move |sender, recipient, message| {
-        !matches!(message, Message::Timeout(timeout) if seen.insert((sender, recipient, timeout.view)))
+        !matches!(message, Message::Timeout(Timeout { view, .. }) | Message::ProbeReply { view, .. } if seen.insert((sender, recipient, *view)))
     });
     cluster.run_for(SECOND);
     alive.iter().for_each(|&endpoint| cluster.restart_validator(endpoint));
@@ -200,15 +200,15 @@ fn commit_certificate_of_an_orphaned_block_does_not_block_a_start() {
             proposal.block.rank.step != 5 || recipient != Peer::Validator(ValidatorIndex(target as u16))
         }
         Message::Vote(vote) => vote.data.rank.view.attempt == 0 || vote.data.rank.step == 1,
-        Message::Evidence(evidence) => evidence.highest_certificate.vote.rank.step != 5,
-        Message::Progress(progress) => progress.evidence.highest_certificate.vote.rank.step != 5,
+        Message::SyncInfo(sync_info) => sync_info.highest_certificate.vote.rank.step != 5,
+        Message::Progress(progress) => progress.sync_info.highest_certificate.vote.rank.step != 5,
         _ => true,
     });
     wait_for_height(&mut cluster, 4);
-    let hidden = get_replica(&cluster, leader).build_evidence();
+    let hidden = get_replica(&cluster, leader).build_sync_info();
     cluster.crash_validator(leader, DiskFault::Keep);
     let get_lock_rank =
-        |cluster: &Cluster| get_replica(cluster, target).build_evidence().highest_certificate.vote.rank;
+        |cluster: &Cluster| get_replica(cluster, target).build_sync_info().highest_certificate.vote.rank;
     wait_until(&mut cluster, |cluster| get_lock_rank(cluster) > hidden.highest_certificate.vote.rank);
     cluster.run_for(SECOND);
 
@@ -216,7 +216,7 @@ fn commit_certificate_of_an_orphaned_block_does_not_block_a_start() {
     cluster.restart_validator(target);
     cluster.queue_input(
         target,
-        Input::Message(Peer::Validator(ValidatorIndex(leader as u16)), Message::Evidence(hidden)),
+        Input::Message(Peer::Validator(ValidatorIndex(leader as u16)), Message::SyncInfo(hidden)),
     );
     cluster.run_for(SECOND);
     cluster.set_filter(|_, _, _| true);
@@ -235,7 +235,7 @@ fn wiped_validator_abstains_from_every_attempt_of_the_next_epoch() {
         !matches!(message, Message::Vote(vote) if vote.data.rank.view.epoch.0 == 1 && vote.data.rank.view.attempt < 4)
     });
     wait_until(&mut cluster, |cluster| is_voting(cluster, target));
-    let lock = get_replica(&cluster, target).build_evidence().highest_certificate;
+    let lock = get_replica(&cluster, target).build_sync_info().highest_certificate;
     assert_eq!(lock.vote.rank.view.epoch.0, 2);
     assert_live_and_safe(&mut cluster);
 }

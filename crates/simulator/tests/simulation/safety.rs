@@ -15,11 +15,13 @@ fn orphaned_certified_block_gets_no_receipt() {
     wait_for_height(&mut cluster, 1);
     let (leader, shown) = (Peer::Validator(get_leader(&cluster)), Rc::new(Cell::new(VoteData::default())));
     let shown_to_producer = shown.clone();
-    // Only the producer learns the certificate of `HIDDEN_STEP`.
+    // Only the producer learns the certificate of `HIDDEN_STEP`, and it cannot pass that on.
     cluster.set_filter(move |sender, _, message| match message {
+        Message::SyncInfo(sync_info) if sync_info.highest_certificate.vote.rank.step == HIDDEN_STEP => false,
+        Message::Probe(probe) if probe.view.attempt > 0 => false,
         _ if sender != leader => true,
         Message::Progress(progress) => {
-            let vote = progress.evidence.highest_certificate.vote;
+            let vote = progress.sync_info.highest_certificate.vote;
             if vote.rank.step == HIDDEN_STEP {
                 shown_to_producer.set(vote);
             }
@@ -87,7 +89,7 @@ fn leader_cannot_commit_past_its_epoch() {
     cluster.mark_byzantine(leader);
     // A turn ends with the fourth block above the epoch's last height, which commits the third.
     wait_for_height(&mut cluster, 7);
-    let last_rank = get_replica(&cluster, leader.to_usize()).build_evidence().highest_certificate.vote.rank;
+    let last_rank = get_replica(&cluster, leader.to_usize()).build_sync_info().highest_certificate.vote.rank;
     let rank = Rank { step: last_rank.step + 1, ..last_rank };
     // The others learn of the turn's last certificate only from this proposal.
     cluster.set_filter(move |sender, _, message| match message {

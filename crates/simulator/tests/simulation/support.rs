@@ -75,7 +75,7 @@ pub fn build_block(cluster: &Cluster, proposer: ValidatorIndex, rank: Rank) -> B
         proposer,
         proposer_time_ms: 0,
         first_position: parent.map(Block::get_end_position).unwrap_or_default(),
-        parent_certificate: replica.build_evidence().highest_certificate,
+        parent_certificate: replica.build_sync_info().highest_certificate,
         beacon_entries: Vec::new(),
         batches: Vec::new(),
     }

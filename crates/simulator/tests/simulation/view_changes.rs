@@ -3,8 +3,8 @@
 use wildgate_consensus::{Input, ShareCollector};
 use wildgate_simulator::{CheapSigner, Cluster, ClusterConfig, DiskFault};
 use wildgate_types::{
-    Announcement, BatchNumber, Behavior, Epoch, Evidence, Height, Message, Peer, QuorumCertificate, Rank,
-    ShareSigner, SyncResponse, ValidatorIndex, View,
+    Behavior, Epoch, Height, Message, Peer, QuorumCertificate, Rank, ShareSigner, SyncInfo, SyncResponse,
+    View,
 };
 
 use crate::support::*;
@@ -52,7 +52,7 @@ fn leader_that_hides_the_end_of_its_turn_from_its_successor_costs_one_view() {
     let mut cluster = start_cluster(1, 7, 8);
     cluster.set_filter(move |sender, recipient, message| {
         let is_last_certificate =
-            matches!(message, Message::Evidence(evidence) if evidence.highest_certificate.vote.height >= Height(12));
+            matches!(message, Message::SyncInfo(sync_info) if sync_info.highest_certificate.vote.height >= Height(12));
         sender != Peer::Validator(outgoing) || (recipient != Peer::Validator(incoming) && !is_last_certificate)
     });
     wait_for_height(&mut cluster, 14);
@@ -80,14 +80,14 @@ fn certificate_that_ends_an_epoch_commits_nothing_on_a_forged_parent_certificate
     leaders[..3]
         .iter()
         .for_each(|&signer| collector.insert_share(signer, CheapSigner(signer).sign_share(&message)));
-    let aggregate = collector.build_aggregate(cluster.get_committee(), 3).unwrap();
-    let evidence = Evidence {
+    let aggregate = collector.build_aggregate(cluster.get_committee()).unwrap();
+    let sync_info = SyncInfo {
         highest_certificate: QuorumCertificate { vote, aggregate },
         commit_certificate: None,
         timeout_certificate: None,
     };
-    let response = SyncResponse { committed: None, uncommitted: vec![block], evidence: evidence.clone() };
-    for message in [Message::Evidence(evidence), Message::SyncResponse(response)] {
+    let response = SyncResponse { committed: None, uncommitted: vec![block], sync_info: sync_info.clone() };
+    for message in [Message::SyncInfo(sync_info), Message::SyncResponse(response)] {
         cluster.queue_input(target.to_usize(), Input::Message(Peer::Validator(leader), message));
         cluster.run_for(SECOND / 1_000);
     }
@@ -134,31 +134,27 @@ fn repairing_validator_resigns_once_the_others_commit_without_it() {
     );
 }
 
-/// The attempt of a voter, 1.75 block intervals after the leader's proposal at `last_step` under load.
-fn find_attempt_after_stall(last_step: u32) -> u32 {
-    let mut cluster = start_cluster(1, 4, 8);
-    wait_for_height(&mut cluster, 9);
+/// How long the leader of view 1.0 keeps it once its proposals after `last_step` are lost.
+fn measure_stall(last_step: u32) -> std::time::Duration {
+    let mut cluster = start_cluster(1, 4, 32);
+    let view = View::new(Epoch(1), 0);
     cluster.set_filter(move |_, _, message| {
-        !matches!(message, Message::Proposal(proposal) if proposal.block.rank.view == View::new(Epoch(1), 0) && proposal.block.rank.step > last_step)
+        !matches!(message, Message::Proposal(proposal) if proposal.block.rank.view == view && proposal.block.rank.step > last_step)
     });
-    let get_leader = |cluster: &Cluster| cluster.get_leaders().get(&View::new(Epoch(1), 0)).copied();
     wait_until(&mut cluster, |cluster| {
-        get_leader(cluster).is_some_and(|leader| {
-            let rank = get_replica(cluster, leader.to_usize()).build_evidence().highest_certificate.vote.rank;
-            rank == Rank { view: View::new(Epoch(1), 0), step: last_step }
+        cluster.get_leaders().get(&view).is_some_and(|leader| {
+            get_replica(cluster, leader.to_usize()).build_sync_info().highest_certificate.vote.rank.step
+                == last_step
         })
     });
-    // The producer announces only late batches, so the rule applies only once an earlier batch is late.
-    let interval = cluster.get_config().tuning.block_interval;
-    let number = BatchNumber { generation: 1, sequence: 1_000 };
-    let announcement = Announcement { number, payload_size: 1, age_us: interval.as_micros() as u32 };
-    let validators = [0, 1, 2, 3].map(|index| Peer::Validator(ValidatorIndex(index)));
-    cluster.send_message(cluster.get_producer_endpoint(0), &validators, Message::Announcement(announcement));
-    cluster.run_for(interval * 7 / 4);
-    cluster.get_leaders().keys().next_back().unwrap().attempt
+    let start_time = cluster.get_time();
+    wait_until(&mut cluster, |cluster| cluster.get_leaders().contains_key(&view.get_next_attempt()));
+    cluster.get_time() - start_time
 }
 
 #[test]
-fn leader_has_less_time_after_its_first_blocks() {
-    assert_eq!([1, 4].map(find_attempt_after_stall), [1, 0]);
+fn leader_has_more_time_once_it_has_committed_promptly() {
+    let interval = ClusterConfig::new(1, 4).tuning.block_interval;
+    let [early, late] = [1, 25].map(measure_stall);
+    assert!(early < 3 * interval && (8 * interval..12 * interval).contains(&late), "{early:?} {late:?}");
 }

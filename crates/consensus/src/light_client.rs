@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    Block, CertificateError, CommittedSegment, Committee, Evidence, Height, SegmentError, ValidatorIndex,
-    View,
+    Block, CertificateError, CommittedSegment, Committee, Height, QuorumCertificate, SegmentError, SyncInfo,
+    TimeoutCertificate, ValidatorIndex, Verified, View, VoteData,
 };
 
 use crate::chain::{BlockError, ChainState};
@@ -20,18 +20,21 @@ pub enum FollowError {
     Block(#[from] BlockError),
 }
 
-pub struct Follower {
+pub struct LightClient {
     chain: ChainState,
     view: View,
     leader: Option<ValidatorIndex>,
     /// The previous epoch's last view and its leader, while that leader is finishing its turn.
     outgoing: Option<(View, ValidatorIndex)>,
+    /// Proves `view`, unless that is known only from trusted blocks.
+    sync_info: SyncInfo,
 }
 
-impl Follower {
+impl LightClient {
     pub fn new(committee: Arc<Committee>) -> Self {
+        let sync_info = SyncInfo::create_genesis(&committee);
         let (chain, view) = (ChainState::new(committee), View::default());
-        Self { leader: chain.compute_leader(view), chain, view, outgoing: None }
+        Self { leader: chain.compute_leader(view), chain, view, outgoing: None, sync_info }
     }
 
     pub fn get_chain(&self) -> &ChainState {
@@ -48,19 +51,18 @@ impl Follower {
         self.outgoing.map(|(_, leader)| leader).or(self.leader)
     }
 
-    /// Who leads if the current leader fails.
-    pub fn compute_next_leader(&self) -> Option<ValidatorIndex> {
-        if self.outgoing.is_some() {
-            self.leader
-        } else {
-            self.chain.compute_leader(self.view.get_next_attempt())
-        }
+    pub fn get_sync_info(&self) -> &SyncInfo {
+        &self.sync_info
+    }
+
+    /// Stops waiting for an outgoing leader. Returns `false` if there is none.
+    pub fn end_outgoing_turn(&mut self) -> bool {
+        self.outgoing.take().is_some()
     }
 
     /// Call after each report. An outgoing leader keeps the turn only while it alone reports, as leading.
     pub fn record_reporter(&mut self, sender: ValidatorIndex, is_leading: bool) {
-        let is_finishing_turn = is_leading && self.leader != Some(sender);
-        self.outgoing.take_if(|(_, leader)| *leader != sender || !is_finishing_turn);
+        self.outgoing.take_if(|(_, leader)| *leader != sender || !is_leading);
     }
 
     /// Verifies `segment` and returns its new blocks. A segment with none costs no pairing check.
@@ -74,7 +76,7 @@ impl Follower {
         }
         segment.verify_commit(self.chain.get_committee())?;
         new_blocks.iter().try_for_each(|block| self.apply_trusted_block(block))?;
-        self.raise_view(segment.proof.certificate.vote.get_proven_view(self.get_epoch_length()));
+        self.apply_certificate(&segment.proof.certificate);
         Ok(new_blocks)
     }
 
@@ -88,21 +90,40 @@ impl Follower {
     }
 
     /// Verifies only the certificates that would raise the view.
-    pub fn apply_evidence(&mut self, evidence: &Evidence) -> Result<(), CertificateError> {
-        if let Some(certificate) = &evidence.timeout_certificate
+    pub fn apply_sync_info(&mut self, sync_info: &SyncInfo) -> Result<(), CertificateError> {
+        if let Some(certificate) = &sync_info.timeout_certificate
             && certificate.view.get_next_attempt() > self.view
         {
-            certificate.verify_quorum(self.chain.get_committee())?;
-            self.raise_view(certificate.view.get_next_attempt());
+            self.apply_timeout_certificate(certificate.verify_quorum(self.chain.get_committee())?);
         }
-        for certificate in evidence.list_certificates() {
-            let view = certificate.vote.get_proven_view(self.get_epoch_length());
-            if view > self.view {
+        for certificate in sync_info.list_certificates() {
+            if certificate.vote.get_proven_view(self.get_epoch_length()) > self.view {
                 certificate.verify_quorum(self.chain.get_committee())?;
-                self.raise_view(view);
+                self.apply_certificate(certificate);
             }
         }
         Ok(())
+    }
+
+    pub fn apply_timeout_certificate(&mut self, certificate: Verified<TimeoutCertificate>) {
+        let next_view = certificate.view.get_next_attempt();
+        self.outgoing.take_if(|(view, _)| *view < next_view);
+        if next_view > self.view {
+            self.sync_info.timeout_certificate = Some(certificate.into_inner());
+            self.raise_view(next_view);
+        }
+    }
+
+    /// `certificate` must be verified.
+    fn apply_certificate(&mut self, certificate: &QuorumCertificate) {
+        let epoch_length = self.get_epoch_length();
+        let get_order = |vote: &VoteData| (vote.get_proven_view(epoch_length), vote.rank);
+        let (view, _) = get_order(&certificate.vote);
+        if get_order(&certificate.vote) > get_order(&self.sync_info.highest_certificate.vote) {
+            self.sync_info.highest_certificate = certificate.clone();
+            self.sync_info.timeout_certificate.take_if(|timeouts| timeouts.view < view);
+        }
+        self.raise_view(view);
     }
 
     fn get_epoch_length(&self) -> u32 {

@@ -1,7 +1,7 @@
 //! A writer's MAC on a signed batch header, for one validator.
 //!
 //! It spares the validator the check of the writer's signature. It covers that signature, and writers are trusted,
-//! so the signature that the validator stores is valid. A tag is never stored, and proves nothing to anyone else.
+//! so the signature that the validator stores is valid. A MAC is never stored, and proves nothing to anyone else.
 
 use curve25519_dalek::MontgomeryPoint;
 use hmac::{Hmac, Mac};
@@ -13,13 +13,13 @@ use crate::{
 };
 
 /// All zeros if there is none.
-pub type WriterTag = ByteArray<16>;
+pub type WriterMac = ByteArray<16>;
 
 /// The key that one writer shares with one validator.
 #[derive(Clone)]
-pub struct WriterTagKey(Hmac<Sha256>);
+pub struct WriterMacKey(Hmac<Sha256>);
 
-impl WriterTagKey {
+impl WriterMacKey {
     pub fn new(secret: &SecretKey) -> Self {
         Self(Hmac::new_from_slice(&secret.0).expect("HMAC accepts a key of any length"))
     }
@@ -31,7 +31,7 @@ impl WriterTagKey {
             let public_key = MontgomeryPoint(committee.get_genesis().get_transport_key(other)?.0);
             let secret =
                 Some(public_key.mul_clamped(keys.transport.0).0).filter(|secret| *secret != [0; 32])?;
-            Some(Self::new(&committee.hash_message(Domain::WriterTagKey, &(producer, validator, secret))))
+            Some(Self::new(&committee.hash_message(Domain::WriterMacKey, &(producer, validator, secret))))
         };
         let producers = (0..committee.get_genesis().writers.len() as u16).map(ProducerId);
         let keys: Option<Vec<_>> = match identity {
@@ -51,12 +51,12 @@ impl WriterTagKey {
         self.0.clone().chain_update(batch_hash.0).chain_update(signature.0)
     }
 
-    pub fn compute_tag(&self, batch_hash: &Digest, signature: &Ed25519Signature) -> WriterTag {
+    pub fn compute_mac(&self, batch_hash: &Digest, signature: &Ed25519Signature) -> WriterMac {
         let mac = self.start_mac(batch_hash, signature).finalize().into_bytes();
         ByteArray(*mac.first_chunk().expect("a MAC has 32 bytes"))
     }
 
-    pub fn verify_tag(&self, batch_hash: &Digest, signature: &Ed25519Signature, tag: &WriterTag) -> bool {
-        self.start_mac(batch_hash, signature).verify_truncated_left(&tag.0).is_ok()
+    pub fn verify_mac(&self, batch_hash: &Digest, signature: &Ed25519Signature, mac: &WriterMac) -> bool {
+        self.start_mac(batch_hash, signature).verify_truncated_left(&mac.0).is_ok()
     }
 }

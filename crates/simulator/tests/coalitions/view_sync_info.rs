@@ -1,4 +1,4 @@
-//! The evidence for a view must reach its leader, whichever message carried it to the voters.
+//! The sync info for a view must reach its leader, whichever message carried it to the voters.
 
 use wildgate_consensus::ShareCollector;
 use wildgate_simulator::CheapSigner;
@@ -18,7 +18,7 @@ fn timeout_certificate_inside_a_proposal_reaches_the_new_leader() {
     leaders[2..]
         .iter()
         .for_each(|&signer| collector.insert_share(signer, CheapSigner(signer).sign_share(&digest)));
-    let aggregate = collector.build_aggregate(&committee, committee.get_quorum()).unwrap();
+    let aggregate = collector.build_aggregate(&committee).unwrap();
 
     let rank = Rank { view: View::new(view.epoch, view.attempt + 2), step: 1 };
     let mut message = sign_proposal(&cluster, build_block(&cluster, sender, rank));

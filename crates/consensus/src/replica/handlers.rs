@@ -1,0 +1,238 @@
+//! Records what each message proves. No handler changes the view.
+
+use std::time::Duration;
+
+use wildgate_types::{
+    History, Message, Peer, Probe, ProducerId, Proposal, QuorumCertificate, SyncInfo, SyncResponse, Timeout,
+    ValidatorIndex, Vote,
+};
+
+use super::{Replica, ViewMessage};
+use crate::context::Context;
+use crate::interface::Violation;
+
+impl Replica {
+    pub(super) fn handle_message(
+        &mut self,
+        peer: Peer,
+        message: Message,
+        history: &dyn History,
+    ) -> Result<Option<ViewMessage>, Violation> {
+        match (peer, message) {
+            (Peer::Validator(sender), Message::Proposal(proposal)) => {
+                self.handle_proposal_sync_info(sender, &proposal)?;
+                return Ok(Some(ViewMessage::Proposal(proposal)));
+            }
+            (Peer::Validator(sender), Message::Timeout(Timeout { view, signature, sync_info })) => {
+                if view > self.context.view && self.may_check(sender) {
+                    self.handle_sync_info(peer, &sync_info)?;
+                    self.view.record_peer_view(&self.context, &self.certificates, view);
+                }
+                return Ok(Some(ViewMessage::Timeout { sender, view, signature }));
+            }
+            (
+                Peer::Producer(producer),
+                Message::Probe(Probe { probe_id, base_timeout_us, view, sync_info }),
+            ) => {
+                self.context
+                    .timing
+                    .set_base_timeout(self.context.now, Duration::from_micros(base_timeout_us.into()));
+                if view > self.context.view {
+                    self.handle_sync_info(peer, &sync_info)?;
+                    self.view.record_peer_view(&self.context, &self.certificates, view);
+                }
+                return Ok(Some(ViewMessage::Probe { producer, probe_id, view }));
+            }
+            (Peer::Producer(_), Message::SyncInfo(sync_info)) => {
+                self.handle_sync_info(peer, &sync_info)?;
+                self.view.record_acting_leader(&self.context, &self.certificates, self.context.index);
+                return Ok(Some(ViewMessage::Backlog));
+            }
+            (Peer::Validator(sender), message) => self.handle_validator_message(sender, message, history)?,
+            (Peer::Producer(producer), message) => {
+                self.handle_producer_message(producer, message, history)?
+            }
+            (Peer::Operator(operator), Message::Attestation(attestation))
+                if attestation.signer.operator == operator =>
+            {
+                self.pools.attestations.insert(attestation);
+            }
+            (Peer::Operator(_), message) => return Err(Violation::UnexpectedMessage((&message).into())),
+        }
+        Ok(None)
+    }
+
+    fn handle_validator_message(
+        &mut self,
+        sender: ValidatorIndex,
+        message: Message,
+        history: &dyn History,
+    ) -> Result<(), Violation> {
+        match message {
+            Message::SyncInfo(_) | Message::Status { .. } | Message::SyncResponse(_)
+                if !self.may_check(sender) => {}
+            Message::SyncInfo(sync_info) => {
+                self.handle_sync_info(sender.into(), &sync_info)?;
+                if sender != self.context.leader {
+                    self.view.record_acting_leader(&self.context, &self.certificates, self.context.index);
+                }
+            }
+            Message::Status { nonce, sync_info, last_voted } => {
+                self.handle_sync_info(sender.into(), &sync_info)?;
+                self.startup.record_status(sender, nonce, last_voted);
+            }
+            Message::SyncResponse(response) => self.handle_sync_response(sender, &response)?,
+            Message::DeferredCertificate(certificate) => {
+                if let Some(proposer) = &mut self.proposer {
+                    proposer.handle_deferred_certificate(
+                        sender,
+                        certificate,
+                        &mut self.certificates,
+                        &mut self.effects,
+                    );
+                }
+            }
+            Message::StatusRequest { nonce } => self.answer_status_request(sender, nonce),
+            Message::SyncRequest { first_height } => self.answer_sync_request(sender, first_height, history),
+            Message::Recovering { view } => {
+                if let Some(proposer) = &mut self.proposer {
+                    proposer.has_recovering_peer |= view == self.context.view;
+                }
+            }
+            message => return Err(Violation::UnexpectedMessage((&message).into())),
+        }
+        Ok(())
+    }
+
+    fn handle_producer_message(
+        &mut self,
+        producer: ProducerId,
+        message: Message,
+        history: &dyn History,
+    ) -> Result<(), Violation> {
+        let (now, chain) = (self.context.now, self.certificates.get_chain());
+        match message {
+            Message::Batch(batch) if batch.signed_header.header.producer == producer => {
+                self.pools.batches.insert_batch(chain, batch)?;
+                if let Some(proposer) = &mut self.proposer {
+                    proposer.record_batch(now);
+                }
+            }
+            Message::EntryPreview(entries) => {
+                self.pools.round_checks.insert_preview(&self.context, producer, entries)
+            }
+            Message::ProgressRequest { first_height } => {
+                self.answer_progress_request(producer, first_height, history)
+            }
+            message => return Err(Violation::UnexpectedMessage((&message).into())),
+        }
+        Ok(())
+    }
+
+    pub(super) fn handle_connection(&mut self, peer: Peer, is_connected: bool) {
+        if is_connected {
+            self.budgets.record_connection(self.context.now, peer);
+        }
+        match peer {
+            Peer::Validator(validator) if is_connected => _ = self.context.disconnected.remove(&validator),
+            Peer::Validator(validator) => _ = self.context.disconnected.insert(validator),
+            Peer::Producer(producer) => self.publisher.set_connected(producer, is_connected),
+            Peer::Operator(_) => {}
+        }
+    }
+
+    /// Whether `sender` may cause pairing checks. The leaders of this view and the next always may.
+    fn may_check(&self, sender: ValidatorIndex) -> bool {
+        let Context { now, view, leader, schedule, .. } = &self.context;
+        sender == *leader
+            || sender == schedule.get_leader(view.get_next_attempt().attempt)
+            || self.budgets.allows_checks(*now, Peer::Validator(sender))
+    }
+
+    /// Returns whether a quorum of votes has arrived.
+    pub(super) fn handle_vote(&mut self, sender: ValidatorIndex, vote: Vote) -> bool {
+        let Some(proposer) = &mut self.proposer else { return false };
+        proposer.insert_vote(&self.context, sender, vote, &self.signer_history, &mut self.misconduct)
+    }
+
+    fn handle_proposal_sync_info(
+        &mut self,
+        sender: ValidatorIndex,
+        proposal: &Proposal,
+    ) -> Result<(), Violation> {
+        let Proposal { block, timeout_certificate, .. } = proposal;
+        if block.proposer != sender {
+            return Err(Violation::NotLeader(block.rank));
+        }
+        if block.rank.view < self.context.view || !self.may_check(sender) {
+            return Ok(());
+        }
+        if let Some(certificate) = timeout_certificate {
+            self.certificates.accept_timeout_certificate(certificate)?;
+        }
+        // In a view that is proven already, the voter can defer the parent's certificate.
+        if block.rank.view > self.context.view.max(self.certificates.get_proven_view()) {
+            self.handle_certificate(sender.into(), &block.parent_certificate)?;
+        }
+        Ok(())
+    }
+
+    fn handle_sync_info(&mut self, sender: Peer, sync_info: &SyncInfo) -> Result<(), Violation> {
+        if let Some(certificate) = &sync_info.timeout_certificate {
+            self.certificates.accept_timeout_certificate(certificate)?;
+            self.view.record_ended_view(&self.context, &self.certificates, certificate.view);
+        }
+        for certificate in sync_info.list_certificates() {
+            let is_deferred = sender == self.context.leader.into()
+                && self.deferral.defer_certificate(&self.context, &mut self.certificates, certificate);
+            if !is_deferred {
+                self.handle_certificate(sender, certificate)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A voter in good standing needs only its leader's certificates, and those that prove a later view.
+    fn handle_certificate(&mut self, sender: Peer, certificate: &QuorumCertificate) -> Result<(), Violation> {
+        let (context, view) = (&self.context, certificate.vote.rank.view);
+        let is_needed = view > context.view
+            || (view == context.view && sender == context.leader.into())
+            || self.certificates.ends_epoch(&certificate.vote)
+            || !self.startup.can_vote(&self.certificates)
+            || context.is_leader()
+            || self.view.load_incoming_leader(context, &self.certificates) == Some(context.index);
+        if is_needed {
+            if self.certificates.is_informative(certificate) {
+                self.certificates.accept_certificate(certificate, &mut self.effects)?;
+            }
+            if let Peer::Validator(sender) = sender {
+                self.sync.insert_claim(&self.certificates, sender, certificate.vote);
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_sync_response(
+        &mut self,
+        sender: ValidatorIndex,
+        response: &SyncResponse,
+    ) -> Result<(), Violation> {
+        let SyncResponse { committed, uncommitted, sync_info } = response;
+        let is_expected = self.context.is_leader()
+            || self.held.is_waiting_for_parent(&self.context)
+            || self.sync.is_missing_blocks(&self.certificates);
+        if !is_expected {
+            return Ok(());
+        }
+        let previous_height = self.get_chain().get_height();
+        if let Some(segment) = committed {
+            self.certificates.accept_segment(segment, &mut self.effects)?;
+        }
+        self.certificates.accept_branch(uncommitted, &sync_info.highest_certificate, &mut self.effects)?;
+        self.sync.record_response(sender, self.get_chain().get_height().0 - previous_height.0);
+        if let Some(proposer) = &mut self.proposer {
+            proposer.record_refusal(sender, sync_info.highest_certificate.vote.rank);
+        }
+        self.handle_sync_info(sender.into(), sync_info)
+    }
+}

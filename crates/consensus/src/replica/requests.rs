@@ -1,0 +1,92 @@
+//! Answers the requests of validators and producers, within their budgets.
+
+use wildgate_types::{Height, History, LogRecord, Message, Peer, ProducerId, Recovery, ValidatorIndex, View};
+
+use super::Replica;
+use crate::serving::{self};
+
+impl Replica {
+    /// Does what a vote does, so that the producer measures what an honest leader needs.
+    pub(super) fn answer_probe(&mut self, producer: ProducerId, probe_id: u64, producer_view: View) {
+        let (view, time) = (self.context.view, self.get_next_proposal_time());
+        let (context, certificates, effects) = (&self.context, &mut self.certificates, &mut self.effects);
+        if producer_view < view {
+            serving::send_progress(context, certificates, vec![producer.into()], None, time, effects);
+        }
+        if self.startup.can_vote(certificates) {
+            let signature = self.pacemaker.sign_timeout(context, certificates, effects);
+            effects.append_record(LogRecord::VotingState(certificates.get_voting_state().clone()));
+            effects.send_after_fsync(
+                [producer],
+                signature.map(|signature| Message::ProbeReply { probe_id, view, signature }),
+            );
+        }
+    }
+
+    pub(super) fn reply_with_sync_info(&mut self, recipient: ValidatorIndex) {
+        if self.budgets.reserve_reply(self.context.now, Peer::Validator(recipient)) {
+            self.effects.send_message([recipient], Message::SyncInfo(self.build_sync_info()));
+        }
+    }
+
+    /// Asks a peer that acts in a later view for its sync info.
+    pub(super) fn request_status(&mut self, recipient: ValidatorIndex) {
+        if !self.certificates.is_behind()
+            && self.budgets.reserve_reply(self.context.now, Peer::Validator(recipient))
+        {
+            self.effects.send_message([recipient], self.startup.build_status_request());
+        }
+    }
+
+    /// A validator that has just lost its state does not answer: it would understate the highest view.
+    pub(super) fn answer_status_request(&mut self, sender: ValidatorIndex, nonce: u64) {
+        let is_state_lost = self.certificates.get_voting_state().recovery == Recovery::Unbounded;
+        if is_state_lost || !self.budgets.reserve_reply(self.context.now, Peer::Validator(sender)) {
+            return;
+        }
+        if self.budgets.reserve_status_check(self.context.now) {
+            self.certificates.verify_deferred(&mut self.effects);
+        }
+        let (sync_info, last_voted) =
+            (self.build_sync_info(), self.certificates.get_voting_state().last_voted);
+        self.effects.send_message([sender], Message::Status { nonce, sync_info, last_voted });
+    }
+
+    pub(super) fn answer_sync_request(
+        &mut self,
+        sender: ValidatorIndex,
+        first_height: Height,
+        history: &dyn History,
+    ) {
+        let (context, peer) = (&self.context, Peer::Validator(sender));
+        if !self.budgets.reserve_blocks(context.now, peer) {
+            return;
+        }
+        let committed = serving::read_segment(context, history, &self.effects, first_height);
+        if let Some(segment) = &committed {
+            self.budgets.charge_blocks(context.now, peer, &segment.blocks);
+        }
+        // A follower needs the parent of the open proposal, even if a higher certificate has been shown since.
+        let open_parent = self.proposer.as_ref().and_then(|proposer| proposer.get_open_parent());
+        let certificate = open_parent.unwrap_or(self.certificates.get_highest());
+        let response = serving::build_sync_response(context, &self.certificates, committed, certificate);
+        self.effects.send_message([sender], response);
+    }
+
+    pub(super) fn answer_progress_request(
+        &mut self,
+        producer: ProducerId,
+        first_height: Height,
+        history: &dyn History,
+    ) {
+        let peer = Peer::Producer(producer);
+        if !self.budgets.reserve_reply(self.context.now, peer) {
+            return;
+        }
+        self.certificates.verify_commit(&mut self.effects);
+        self.distribute_results();
+        let (context, time) = (&self.context, self.get_next_proposal_time());
+        let committed = serving::read_segment(context, history, &self.effects, first_height);
+        serving::send_progress(context, &self.certificates, vec![peer], committed, time, &mut self.effects);
+    }
+}

@@ -1,0 +1,71 @@
+//! The deadline of a producer's oldest uncommitted batch, in base timeouts.
+//!
+//! An honest leader commits a record within two block intervals and one vote, so a batch is due after three base
+//! timeouts. A leader earns slack by committing early and spends it while a batch is overdue. So a new leader that
+//! does nothing is deposed quickly, an established one survives a pause of its machine, and none stays late for long.
+
+use std::time::Duration;
+
+/// From the arrival of a batch's first record.
+const COMMIT_FACTOR: f64 = 3.0;
+/// From the start of a turn, whose first blocks are not paced.
+const FIRST_COMMIT_FACTOR: f64 = 2.0;
+/// Each this many uncommitted payload bytes add a base timeout,
+const BYTES_PER_TIMEOUT: f64 = (1 << 20) as f64;
+/// but for these, which the other factors cover.
+const FREE_BYTES: usize = 256 << 10;
+
+/// After a turn's first commit, for the rest of its backlog.
+const INITIAL_SLACK: f64 = 2.0;
+/// The share of the time by which a commit is early that becomes slack.
+const SLACK_GAIN: f64 = 0.5;
+const MAX_SLACK: f64 = 8.0;
+
+/// What the deadline needs to know of an uncommitted batch.
+#[derive(Clone, Copy, Debug)]
+pub struct PendingBatch {
+    /// When its first record arrived.
+    pub start_time: Duration,
+    /// The uncommitted payload bytes when it was sent to the current leader, its own included.
+    pub backlog_bytes: usize,
+}
+
+/// The state of one leader's turn.
+#[derive(Clone, Debug)]
+pub struct CommitDeadline {
+    turn_start_time: Duration,
+    /// In base timeouts; `None` before the turn's first commit.
+    slack: Option<f64>,
+    /// Lateness before this time is already deducted from `slack`.
+    last_commit_time: Duration,
+}
+
+impl CommitDeadline {
+    pub fn new(turn_start_time: Duration) -> Self {
+        Self { turn_start_time, slack: None, last_commit_time: turn_start_time }
+    }
+
+    /// When `batch` starts to use up the leader's slack.
+    pub fn compute_due_time(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
+        let transfer_factor = batch.backlog_bytes.saturating_sub(FREE_BYTES) as f64 / BYTES_PER_TIMEOUT;
+        let first_commit_time = self.turn_start_time + base_timeout.mul_f64(FIRST_COMMIT_FACTOR);
+        first_commit_time.max(batch.start_time + base_timeout.mul_f64(COMMIT_FACTOR))
+            + base_timeout.mul_f64(transfer_factor)
+    }
+
+    /// When the leader loses its turn unless `batch` is committed.
+    pub fn compute_deadline(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
+        self.compute_due_time(batch, base_timeout).max(self.last_commit_time)
+            + base_timeout.mul_f64(self.slack.unwrap_or(0.0))
+    }
+
+    /// `oldest` is the oldest of the batches that were committed together.
+    pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch, base_timeout: Duration) {
+        let due_time = self.compute_due_time(oldest, base_timeout);
+        let earned = due_time.saturating_sub(now).div_duration_f64(base_timeout) * SLACK_GAIN;
+        let spent = now.saturating_sub(due_time.max(self.last_commit_time)).div_duration_f64(base_timeout);
+        let add_change = |slack: f64| (slack + earned - spent).clamp(0.0, MAX_SLACK);
+        self.slack = Some(self.slack.map_or(INITIAL_SLACK, add_change));
+        self.last_commit_time = now;
+    }
+}

@@ -1,0 +1,79 @@
+//! Measures how long a quorum of validators takes to fsync and reply, with no leader involved.
+//!
+//! A probe's id is its send time. A reply also answers the earlier probes, so a lost one needs no special care.
+
+use std::time::Duration;
+
+use wildgate_types::{Committee, ValidatorIndex};
+
+/// A probe that a quorum has answered.
+pub(crate) struct ProbeResult {
+    pub duration: Duration,
+    /// It was sent before the previous result.
+    pub is_repeated: bool,
+}
+
+pub(crate) struct Prober {
+    quorum: usize,
+    /// By validator: the send time of the latest probe that it has answered.
+    answers: Vec<Option<Duration>>,
+    /// The validators that have answered a probe after `answered_time`.
+    newer_count: usize,
+    send_time: Option<Duration>,
+    /// The send time of the latest probe that a quorum has answered.
+    answered_time: Option<Duration>,
+    result_time: Duration,
+}
+
+impl Prober {
+    pub fn new(committee: &Committee) -> Self {
+        Self {
+            quorum: committee.get_quorum(),
+            answers: vec![None; committee.get_validator_count()],
+            newer_count: 0,
+            send_time: None,
+            answered_time: None,
+            result_time: Duration::ZERO,
+        }
+    }
+
+    /// Returns the probe's id.
+    pub fn start_probe(&mut self, now: Duration) -> u64 {
+        self.send_time = Some(now);
+        now.as_nanos() as u64
+    }
+
+    pub fn get_send_time(&self) -> Option<Duration> {
+        self.send_time
+    }
+
+    pub fn get_answered_time(&self) -> Option<Duration> {
+        self.answered_time
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.send_time > self.answered_time
+    }
+
+    /// Hostile validators are too few to answer a probe that no honest one has answered.
+    pub fn record_reply(
+        &mut self,
+        now: Duration,
+        sender: ValidatorIndex,
+        probe_id: u64,
+    ) -> Option<ProbeResult> {
+        let (time, answer) = (Some(Duration::from_nanos(probe_id)), &mut self.answers[sender.to_usize()]);
+        if time > self.send_time || time <= self.answered_time.max(*answer) {
+            return None;
+        }
+        self.newer_count += usize::from(std::mem::replace(answer, time) <= self.answered_time);
+        if self.newer_count < self.quorum {
+            return None;
+        }
+        let index = self.answers.len() - self.quorum;
+        self.answered_time = *self.answers.clone().select_nth_unstable(index).1;
+        self.newer_count = self.answers.iter().filter(|&&answer| answer > self.answered_time).count();
+        let (send_time, previous_time) = (self.answered_time?, std::mem::replace(&mut self.result_time, now));
+        Some(ProbeResult { duration: now - send_time, is_repeated: send_time < previous_time })
+    }
+}

@@ -1,0 +1,162 @@
+//! When a producer probes the validators and deposes a leader.
+
+use super::*;
+
+const PROMPT_REPLY: Duration = Duration::from_millis(1);
+const MAX_WAIT: Duration = Duration::from_secs(30);
+
+impl Fixture {
+    fn get_attempt(&self) -> u32 {
+        self.producer.get_status().view.attempt
+    }
+
+    fn sign_timeout(&self, signer: u16, view: View) -> BlsSignature {
+        sign_share(ValidatorIndex(signer), &TimeoutCertificate::hash_message(&self.committee, view))
+    }
+
+    fn deliver_timeout(&mut self, sender: u16) {
+        let (view, sync_info) = (self.producer.get_status().view, SyncInfo::create_genesis(&self.committee));
+        let timeout = Timeout { view, signature: self.sign_timeout(sender, view), sync_info };
+        self.producer.handle_message(self.now, ValidatorIndex(sender).into(), Message::Timeout(timeout));
+    }
+
+    /// Runs until the view changes or for `MAX_WAIT`, and returns that time. `reply_count` validators answer each
+    /// probe after `reply_delay`.
+    fn wait_for_next_view(&mut self, reply_count: u16, reply_delay: Duration) -> Duration {
+        let (start_time, attempt) = (self.now.elapsed, self.get_attempt());
+        let mut replies = std::collections::VecDeque::new();
+        loop {
+            self.producer.handle_timer(self.now);
+            for envelope in self.poll_output().messages {
+                let Message::Probe(probe) = envelope.message else { continue };
+                for sender in 0..reply_count {
+                    let signature = self.sign_timeout(sender, probe.view);
+                    let reply = Message::ProbeReply { probe_id: probe.probe_id, view: probe.view, signature };
+                    replies.push_back((self.now.elapsed + reply_delay, ValidatorIndex(sender), reply));
+                }
+            }
+            if self.get_attempt() > attempt || self.now.elapsed >= start_time + MAX_WAIT {
+                return self.now.elapsed - start_time;
+            }
+            let reply_time = replies.front().map_or(Duration::MAX, |(time, ..)| *time);
+            self.now.elapsed = self.producer.get_next_deadline().min(reply_time).min(start_time + MAX_WAIT);
+            if let Some((_, sender, reply)) = replies.pop_front_if(|(time, ..)| *time <= self.now.elapsed) {
+                self.producer.handle_message(self.now, sender.into(), reply);
+            }
+        }
+    }
+
+    /// Commits one batch `latency` after it was sent.
+    fn complete_batch(&mut self, latency: Duration) {
+        let header = self.send_requests(&[1]);
+        self.now.elapsed += latency;
+        self.commit_batches(vec![header]);
+    }
+
+    /// The time until the leader is deposed for a batch that is sent now.
+    fn measure_deadline(&mut self, reply_delay: Duration) -> Duration {
+        self.send_requests(&[1]);
+        self.wait_for_next_view(3, reply_delay)
+    }
+}
+
+#[test]
+fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_two() {
+    let mut fixture = Fixture::start_active();
+    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), 5 * INTERVAL);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), 2 * INTERVAL);
+}
+
+#[test]
+fn early_commits_earn_bounded_slack_and_late_ones_spend_it() {
+    let deadlines = [(30, INTERVAL), (30, 3 * INTERVAL), (2, INTERVAL * 7 / 2)].map(|(count, latency)| {
+        let mut fixture = Fixture::start_active();
+        (0..count).for_each(|_| fixture.complete_batch(latency));
+        fixture.measure_deadline(PROMPT_REPLY)
+    });
+    assert_eq!(deadlines, [11, 5, 4].map(|factor| factor * INTERVAL));
+}
+
+#[test]
+fn no_leader_is_deposed_without_a_batch_or_without_the_replies_of_a_quorum() {
+    let mut fixture = Fixture::start_active();
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), MAX_WAIT);
+    fixture.send_requests(&[1]);
+    assert_eq!(fixture.wait_for_next_view(2, PROMPT_REPLY), MAX_WAIT);
+    // The outage has not raised the deadline.
+    assert!(fixture.wait_for_next_view(3, PROMPT_REPLY) < Duration::from_millis(1_100));
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), 2 * INTERVAL);
+}
+
+#[test]
+fn slow_replies_scale_the_deadline() {
+    for reply_delay in [INTERVAL, Duration::from_secs(2)] {
+        let deadline = Fixture::start_active().measure_deadline(reply_delay);
+        assert!((10 * reply_delay..15 * reply_delay).contains(&deadline), "{deadline:?} for {reply_delay:?}");
+    }
+}
+
+#[test]
+fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
+    let mut fixture = Fixture::start_active();
+    fixture.measure_deadline(PROMPT_REPLY);
+    let durations = [(); 30].map(|()| fixture.wait_for_next_view(3, PROMPT_REPLY));
+    assert_eq!(durations[..3], [2 * INTERVAL; 3]);
+    assert!(durations[2..].is_sorted_by(|earlier, later| *later > *earlier + INTERVAL / 4), "{durations:?}");
+}
+
+#[test]
+fn backlog_extends_the_deadline_by_a_base_timeout_per_mebibyte() {
+    let mut fixture = Fixture::start_active();
+    let sealed = seal_batch(&fixture.committee, &[]).unwrap();
+    let sealed = SealedPayload { payload: vec![0; (4 << 20) + (256 << 10)].into(), ..sealed };
+    fixture.producer.send_batch(fixture.now, fixture.now.elapsed, sealed, Vec::new(), BatchDraws::default());
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), 9 * INTERVAL);
+}
+
+#[test]
+fn leader_that_disconnects_resigns_or_lies_is_deposed_at_once_and_a_follower_that_does_is_not() {
+    let faults: [fn(&mut Fixture, u16); 3] = [
+        |fixture, index| fixture.producer.handle_disconnected(ValidatorIndex(index)),
+        Fixture::deliver_timeout,
+        |fixture, index| {
+            fixture.append_block(Vec::new());
+            let mut forged = fixture.build_progress(2);
+            forged.committed.as_mut().unwrap().proof.certificate.aggregate.signature = Default::default();
+            fixture.producer.handle_message(
+                fixture.now,
+                ValidatorIndex(index).into(),
+                Message::Progress(forged),
+            );
+        },
+    ];
+    for apply_fault in faults {
+        let durations = [0, 1].map(|offset| {
+            let mut fixture = Fixture::start_active();
+            let index = (fixture.producer.get_status().leader.unwrap().0 + offset) % 4;
+            apply_fault(&mut fixture, index);
+            fixture.wait_for_next_view(4, PROMPT_REPLY)
+        });
+        assert_eq!(durations, [PROMPT_REPLY, MAX_WAIT]);
+    }
+}
+
+#[test]
+fn at_most_f_plus_1_disconnected_leaders_are_skipped_in_an_epoch() {
+    let mut fixture = Fixture::start_active();
+    (0..4).for_each(|index| fixture.producer.handle_disconnected(ValidatorIndex(index)));
+    (0..3).for_each(|_| _ = fixture.wait_for_next_view(4, PROMPT_REPLY));
+    assert_eq!(fixture.get_attempt(), 2);
+}
+
+#[test]
+fn timeouts_of_a_quorum_end_the_view_of_an_idle_network() {
+    let mut fixture = Fixture::start_active();
+    let leader = fixture.producer.get_status().leader.unwrap().0;
+    for offset in 1..4 {
+        assert_eq!(fixture.get_attempt(), 0);
+        fixture.deliver_timeout((leader + offset) % 4);
+        fixture.poll_output();
+    }
+    assert_eq!(fixture.get_attempt(), 1);
+}
