@@ -14,6 +14,7 @@ use wildgate_types::{ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesi
 use crate::access::{AccessOptions, CONTROL_TOKEN_VARIABLE, WRITE_TOKEN_VARIABLE, read_token_variable};
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
+use crate::lock::wait_for_killed_processes;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
 use crate::role::Role;
@@ -218,7 +219,12 @@ pub fn select_scenario(
     let machine_path = host.as_ref().map(|host| path.join(host)).filter(|path| path.is_dir());
     let data_dir = DataDir::new(machine_path.as_deref().unwrap_or(path))?;
     let directory = data_dir.get_path().display();
-    let Some(settings) = Settings::read_resumable(&data_dir)? else {
+    let mut stored = Settings::read_resumable(&data_dir)?;
+    // The nodes of an interrupted launch can make it resumable until they have exited.
+    if stored.is_none() && wait_for_killed_processes(&data_dir).is_ok() {
+        stored = Settings::read_resumable(&data_dir)?;
+    }
+    let Some(settings) = stored else {
         if let Some(host) = host {
             bail!("{directory} has no machine {host:?}; create the directories with `wildgate init --hosts`");
         }
