@@ -41,3 +41,18 @@ gateway that another had adopted, which superseded the adopted one and was then 
 | **The gateway sends the supervisor each block with records** | One short message per block. The last block of each gateway process goes into `history.json`, and the audit requires its hash in the chain. |
 
 A block above the longest chain is not lost if enough validators hold its shards: its commit proof may have reached only the gateway.
+
+## Rollbacks beside hostile validators
+
+The two limits were separate, so `f` hostile validators and one rollback were accepted, which is `f + 1` that can vote twice. One
+shared limit for all losses would also have refused a wipe beside `f` hostile validators. That is safe, because a wiped validator
+knows of its loss and abstains, and the preset `hostile` would allow no disk fault at all. So only rollbacks share the hostile limit,
+in either order of the two faults.
+
+## An interrupted first launch
+
+A node was recorded as started before its process ran. After Ctrl-C, 67 validators could have a directory while more than 33 had no
+voting state yet, and those counted as lost. Writing all initial logs before the first start would add a hundred syncs to each launch.
+Replacing every network that was never ready would lose a record that a client saved through a fixed port. Now the started nodes are
+forgotten only if no node has reported a commit. A second race remained in 4 of 18 attempts: the next `up` counted the directories while
+the interrupted one was still creating them. It now waits for that launch's lock.

@@ -49,3 +49,10 @@ which resolves to loopback but is not parsed as such.
 
 With 100 one-core machines, machine 0 runs the gateway and the coordinator, and is overloaded. The supervisor took about 10% of its core and
 the tunnel about 30% while it exchanged some 100 requests a second with no node running. Moving the gateway off the coordinator's machine is untried.
+
+## Which plan wins after a partition
+
+A plan's version was its count of changes. A minority retries a postponed wipe twice a second, so it outranked whatever the majority
+did. Not counting retries would leave the same fault for repeating faults and commands. A count of changes that a majority has
+acknowledged fails if the partition falls between that increment and its replication. The version now starts with the last time at
+which its machine reached a majority, which stands still in a minority. This was found by reading, and is tested on the plan alone.
