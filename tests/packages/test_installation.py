@@ -80,9 +80,10 @@ def test_npm_package_works_in_jest_and_in_every_module_setting_of_typescript(tmp
     (tmp_path / "package.json").write_text("{}")
     (tmp_path / "game.test.js").write_text(JEST_TEST)
     (tmp_path / "game.ts").write_text('import { Network } from "wildgate"; void Network.start;')
-    packages = ["jest@29", "typescript@5", "@types/node@20"]
+    packages = ["jest@29", "jest-environment-jsdom@29", "typescript@5", "@types/node@20"]
     run_command("npm", "install", "--no-audit", "--no-fund", find_package("*.tgz"), *packages, cwd=tmp_path)
-    run_command("npx", "--no", "--", "jest", cwd=tmp_path)
+    for options in [[], ["--env=jsdom"]]:
+        run_command("npx", "--no", "--", "jest", *options, cwd=tmp_path)
     for module in ["commonjs", "node16", "preserve"]:
         options = ["--noEmit", "--strict", "--target", "es2022", "--module", module]
         run_command("npx", "--no", "--", "tsc", *options, "game.ts", cwd=tmp_path)

@@ -3,6 +3,9 @@
 import type { IncomingMessage } from "node:http";
 import { setTimeout as sleep } from "node:timers/promises";
 
+// Jest's jsdom environment has no such global.
+import { TextDecoder } from "node:util";
+
 import { createParser } from "eventsource-parser";
 
 import { TimeoutError } from "./errors.js";

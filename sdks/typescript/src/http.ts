@@ -6,6 +6,8 @@
 import http, { type IncomingMessage } from "node:http";
 import https from "node:https";
 import { text as readText } from "node:stream/consumers";
+// The global of Jest's jsdom environment lacks `canParse`.
+import { URL } from "node:url";
 
 import { ApiError, ConnectionError, TimeoutError, WildgateError } from "./errors.js";
 import { parseJson } from "./json.js";
