@@ -3,6 +3,7 @@
 //! Work stealing would wake a further thread for nearly every request. See `journal/gateway-per-request.md`.
 
 use std::io;
+use std::mem::ManuallyDrop;
 
 use tokio::runtime::{Builder, Handle};
 
@@ -19,6 +20,8 @@ pub(crate) fn start_http_threads(core_count: usize) -> io::Result<Vec<Handle>> {
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
+        // If the thread cannot start, dropping the runtime here would panic.
+        let runtime = ManuallyDrop::new(runtime);
         let thread = std::thread::Builder::new().name("gateway-http".to_owned());
         thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
         Ok(handle)
