@@ -13,9 +13,8 @@ const MAX_THREAD_COUNT: usize = 6;
 pub(crate) fn start_http_threads(core_count: usize) -> io::Result<Vec<Handle>> {
     let start_thread = |_| {
         let runtime = Builder::new_current_thread()
-            // Receipts and new connections arrive through the global queue. By default it gets one turn in 31,
-            // so an overloaded thread would read new requests and leave the saved ones unanswered.
-            .global_queue_interval(2)
+            // Receipts and new connections arrive through the global queue, which by default gets one turn in 31.
+            .global_queue_interval(8)
             .thread_name("gateway-parse")
             .enable_all()
             .build()?;

@@ -18,6 +18,7 @@ const MIN_BURST_FAULT_COUNT: u64 = 256;
 pub struct HeapTrimmer {
     /// Whether a burst of growth is trimmed early. A gateway's heap grows and shrinks with each batch.
     trims_bursts: bool,
+    is_gateway: bool,
     next_trim_time: Instant,
     trimmed_fault_count: u64,
     /// The growth before the last trim may have been in use then, and freed since.
@@ -28,6 +29,7 @@ impl HeapTrimmer {
     pub fn new(identity: Peer) -> Self {
         Self {
             trims_bursts: matches!(identity, Peer::Validator(_)),
+            is_gateway: matches!(identity, Peer::Producer(_)),
             // All validators start together, and should not all trim during one block.
             next_trim_time: Instant::now() + TRIM_INTERVAL.mul_f64(rand::random()),
             trimmed_fault_count: 0,
@@ -38,7 +40,13 @@ impl HeapTrimmer {
     pub fn trim_if_due(&mut self) {
         let fault_count =
             getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.minor_page_faults() as u64);
-        if self.poll_trim(Instant::now(), fault_count) {
+        if !self.poll_trim(Instant::now(), fault_count) {
+            return;
+        }
+        if self.is_gateway {
+            // A trim of an overloaded gateway's heap takes long, and the calling thread times the commits.
+            tokio::task::spawn_blocking(trim_heap);
+        } else {
             trim_heap();
         }
     }

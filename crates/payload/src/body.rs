@@ -27,12 +27,13 @@ pub fn parse_request_body(body: &[u8]) -> Result<Vec<Record>, RecordError> {
     }
     let mut text = Bytes::from(sink.text);
     let mut start = 0;
-    let split_record = |(index, (end, draw_round))| {
+    let mut records = Vec::with_capacity(sink.ends.len());
+    for (index, (end, draw_round)) in sink.ends.into_iter().enumerate() {
         let byte_count = end - std::mem::replace(&mut start, end);
         check_record_size(byte_count, || name_record(index))?;
-        Ok(Record::new(text.split_to(byte_count), draw_round))
-    };
-    sink.ends.into_iter().enumerate().map(split_record).collect()
+        records.push(Record::new(text.split_to(byte_count), draw_round));
+    }
+    Ok(records)
 }
 
 fn name_record(index: usize) -> String {

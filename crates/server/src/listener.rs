@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::lazy;
 use rustix::net::{SocketFlags, accept_with};
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -18,6 +19,9 @@ use crate::connection::{ConnectionAdmission, configure_socket};
 /// The connections beyond the limit that are being told so. Further ones wait in the kernel's backlog.
 const MAX_REFUSAL_COUNT: usize = 16;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// The accepted connections that wait for their first turn on a serving thread. An overloaded thread thus finishes
+/// the requests of its connections first, and the clients that time out meanwhile cost only the kernel's backlog.
+const MAX_UNSTARTED_COUNT: usize = 64;
 /// After an error such as EMFILE, which would recur at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -39,12 +43,18 @@ pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'stati
         reason = "Tokio's safe listener would register each stream with the accepting runtime"
     )]
     let listener = unsafe { AsyncFd::register_with_interest(listener, Interest::READABLE) }?;
-    let [connections, refusals] =
-        [max_connection_count, MAX_REFUSAL_COUNT].map(|count| Arc::new(Semaphore::new(count)));
+    let [connections, refusals, unstarted] = [max_connection_count, MAX_REFUSAL_COUNT, MAX_UNSTARTED_COUNT]
+        .map(|count| Arc::new(Semaphore::new(count)));
     for runtime in runtimes.iter().cycle() {
+        if unstarted.available_permits() == 0 {
+            // Waiting for one permit would wake this task for each connection.
+            drop(unstarted.acquire_many(MAX_UNSTARTED_COUNT as u32 / 2).await);
+        }
         let stream = accept_stream(&listener).await;
         if let Ok(permit) = connections.clone().try_acquire_owned() {
-            runtime.spawn(serve(stream, ConnectionAdmission::Accepted).map(|()| drop(permit)));
+            let (start_permit, task) =
+                (unstarted.clone().try_acquire_owned(), serve(stream, ConnectionAdmission::Accepted));
+            runtime.spawn(lazy(|_| drop(start_permit)).then(|()| task).map(|()| drop(permit)));
         } else {
             let permit = refusals.clone().acquire_owned().await;
             let refusal = tokio::time::timeout(REFUSAL_TIMEOUT, serve(stream, ConnectionAdmission::Refused));
