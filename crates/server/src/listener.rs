@@ -79,3 +79,40 @@ async fn accept_stream(listener: &AsyncFd<TcpListener>) -> TcpStream {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn accepts_only_as_fast_as_the_serving_thread_starts_connections() {
+        const CLIENT_COUNT: usize = MAX_UNSTARTED_COUNT + 20;
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let connect = |_| TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let _clients: Vec<_> = (0..CLIENT_COUNT).map(connect).collect();
+        let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+        let (runtimes, accepted_count) = ([runtime.handle().clone()], AtomicUsize::new(0));
+        let serve = |_, _| {
+            accepted_count.fetch_add(1, Ordering::Relaxed);
+            std::future::pending()
+        };
+        let expect_count = async |expected| {
+            while accepted_count.load(Ordering::Relaxed) < expected {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            assert_eq!(accepted_count.load(Ordering::Relaxed), expected);
+        };
+        let check_counts = async {
+            expect_count(MAX_UNSTARTED_COUNT).await;
+            std::thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+            expect_count(CLIENT_COUNT).await;
+        };
+        tokio::select! {
+            result = accept_connections(listener, 1_000, &runtimes, serve) => panic!("{result:?}"),
+            result = tokio::time::timeout(Duration::from_secs(60), check_counts) => result.unwrap(),
+        }
+    }
+}

@@ -2,6 +2,8 @@
 
 use std::io::Write as _;
 use std::net::TcpStream;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use wildgate_types::limits::{MAX_RECORD_BYTES, MAX_REQUEST_BYTES};
@@ -193,4 +195,40 @@ fn compressed_body_and_reserved_kind_are_refused_by_name() {
     assert!(response.text().unwrap().contains("Content-Encoding"));
     let body = json!({"records": [{"kind": "wildgate.undecodable", "data": null}]});
     post_body(&url, "a", body).unwrap().expect_problem(400, "reserved");
+}
+
+#[test]
+fn clients_that_time_out_and_reconnect_during_an_outage_are_each_saved_once() {
+    const CLIENT_COUNT: usize = 32;
+    const WRITES_PER_CLIENT: usize = 20;
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let url = format!("{}/v1/records", network.read_descriptor().gateway_url);
+    let (client, timeout_count) = (create_http_client(), AtomicUsize::new(0));
+    let save_write = |index: usize| {
+        let body = json!({"records": [{"kind": "bet", "data": index}]}).to_string();
+        // The timeout grows, so that a busy machine gets the receipt too.
+        let receipt = (1..200).find_map(|attempt_count| {
+            let request = client.post(&url).header("Idempotency-Key", index).body(body.clone());
+            let response = request.timeout(Duration::from_millis(10 * attempt_count)).send();
+            let receipt = response.and_then(|response| response.error_for_status().unwrap().json::<Value>());
+            receipt.inspect_err(|_| _ = timeout_count.fetch_add(1, Ordering::Relaxed)).ok()
+        });
+        (receipt.unwrap()["first_position"].as_u64().unwrap(), index as u64)
+    };
+    let fault_id = network.start_fault(json!({"type": "pause", "validators": [0, 1]}));
+    let mut receipts: Vec<_> = std::thread::scope(|scope| {
+        let start_client = |client_index| {
+            let indexes = client_index * WRITES_PER_CLIENT..(client_index + 1) * WRITES_PER_CLIENT;
+            scope.spawn(move || indexes.map(save_write).collect::<Vec<_>>())
+        };
+        let clients: Vec<_> = (0..CLIENT_COUNT).map(start_client).collect();
+        wait_until("clients retry", || timeout_count.load(Ordering::Relaxed) >= 10 * CLIENT_COUNT);
+        network.end_fault(fault_id);
+        clients.into_iter().flat_map(|client| client.join().unwrap()).collect()
+    });
+    receipts.sort_unstable();
+    let page = network.get_json("/v1/records?limit=1000");
+    let read_record =
+        |record: &Value| (record["position"].as_u64().unwrap(), record["data"].as_u64().unwrap());
+    assert_eq!(page["records"].as_array().unwrap().iter().map(read_record).collect::<Vec<_>>(), receipts);
 }
