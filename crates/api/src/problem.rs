@@ -28,6 +28,9 @@ pub struct Problem {
     pub receipt: Option<Receipt>,
     #[serde(skip)]
     retry_after_s: Option<u32>,
+    /// The fault that caused it. It is known only in the gateway.
+    #[serde(skip)]
+    pub fault_id: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -47,6 +50,7 @@ impl Problem {
             code: None,
             receipt: None,
             retry_after_s: None,
+            fault_id: None,
         }
     }
 
@@ -63,6 +67,11 @@ impl Problem {
     #[must_use]
     pub fn with_retry_after(self, seconds: u32) -> Self {
         Self { retry_after_s: Some(seconds), ..self }
+    }
+
+    #[must_use]
+    pub fn with_fault(self, fault_id: u64) -> Self {
+        Self { fault_id: Some(fault_id), ..self }
     }
 
     pub fn get_retry_after_s(&self) -> Option<u32> {

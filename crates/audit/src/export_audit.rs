@@ -7,7 +7,7 @@ use serde::Deserialize;
 use serde::de::Error as _;
 use serde_json::Value;
 use wildgate_api::HeightSummary;
-use wildgate_findings::Inspector;
+use wildgate_findings::LogInspector;
 use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Height};
 
 use crate::chain::{VerifiedChain, verify_genesis};
@@ -63,8 +63,7 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
             Verdict::Passed,
             "heights and positions have no gaps".to_owned(),
         );
-        let (settings, run) = Default::default();
-        let mut inspector = Inspector::new(&settings, &run);
+        let mut inspector = LogInspector::default();
         verify_records(&mut reader, &chain, &mut inspector)?.add_to_report(report);
         report.findings = inspector.list_findings();
         if let count @ 1.. = report.undecodable_batch_count {

@@ -4,13 +4,13 @@ use std::io::BufRead;
 use std::ops::Range;
 
 use rayon::prelude::*;
-use wildgate_findings::Inspector;
+use wildgate_findings::LogInspector;
 use wildgate_payload::{PLACEHOLDER_RECORD, RecordFields};
 use wildgate_types::merkle::{MerkleTree, hash_leaf};
 use wildgate_types::{Digest, Position};
 
 use crate::Promise;
-use crate::app_findings::inspect_record;
+use crate::app_findings::inspect_draw;
 use crate::chain::VerifiedChain;
 use crate::export::{ExportedDraw, LineReader, RecordLine, convert_to_json, get_checksum};
 use crate::records::{CHUNK_BYTES, LocatedBatch, RecordTotals, WINDOW_CHUNK_COUNT, locate_batches};
@@ -38,7 +38,7 @@ struct LineResults {
 pub fn verify_records(
     reader: &mut LineReader<impl BufRead>,
     chain: &VerifiedChain,
-    inspector: &mut Inspector,
+    inspector: &mut LogInspector,
 ) -> Result<RecordTotals, AuditError> {
     let mut batches = locate_batches(chain.list_batch_blocks());
     let mut next_chunk = batches.next().map(|batch| (batch, 0));
@@ -59,15 +59,7 @@ pub fn verify_records(
             let (results, draws) = result?;
             for (draw, text) in draws {
                 batch_totals.add_draw(&draw);
-                // The findings that the log alone shows concern only draws.
-                inspect_record(
-                    inspector,
-                    chain,
-                    &chunk.batch,
-                    draw.position,
-                    text.as_bytes(),
-                    Some(draw.round),
-                );
+                inspect_draw(inspector, chain, &chunk.batch, draw.position, text.as_bytes(), draw.round);
             }
             batch_results.append_results(results);
             if chunk.ends_batch() {

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
-use wildgate_findings::{Inspector, ObservedRun};
+use wildgate_findings::LogInspector;
 use wildgate_payload::{DecodedBatch, decode_batch};
-use wildgate_types::{Blob, Committee, ValidatorIndex};
+use wildgate_types::{Blob, Committee, Height, ValidatorIndex};
 
 use crate::app_findings::{inspect_batch, read_finding_settings};
 use crate::chain::{VerifiedChain, verify_genesis};
@@ -42,27 +42,27 @@ const PROMISES: [Promise; 8] = [
 /// Audits the running or stopped network in `data_dir`, up to at least the last receipt that was issued
 /// before the call. Needs neither a gateway's copy nor the operators.
 pub fn audit_data_dir(data_dir: &Path) -> anyhow::Result<AuditReport> {
-    audit_run(data_dir, &ObservedRun::default(), None)
+    audit_run(data_dir, Height(0), None)
 }
 
-/// Like [`audit_data_dir`], with the findings that also need what the nodes saw of the app.
+/// Like [`audit_data_dir`], with findings only about the records after `start_height`.
 /// The log must contain `confirmed`, the latest block of a running gateway.
 pub fn audit_run(
     data_dir: &Path,
-    run: &ObservedRun,
+    start_height: Height,
     confirmed: Option<ConfirmedBlock>,
 ) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, run, confirmed, ExportWriter(None))
+    audit_network(data_dir, start_height, confirmed, ExportWriter(None))
 }
 
 /// Like [`audit_data_dir`], and writes the export to `output`. It is incomplete if the audit fails.
 pub fn export_log(data_dir: &Path, output: &mut dyn Write) -> anyhow::Result<AuditReport> {
-    audit_network(data_dir, &ObservedRun::default(), None, ExportWriter(Some(output)))
+    audit_network(data_dir, Height(0), None, ExportWriter(Some(output)))
 }
 
 fn audit_network(
     data_dir: &Path,
-    run: &ObservedRun,
+    start_height: Height,
     confirmed: Option<ConfirmedBlock>,
     mut output: ExportWriter,
 ) -> anyhow::Result<AuditReport> {
@@ -98,8 +98,7 @@ fn audit_network(
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
         check_confirmations(&confirmations, &chain, logs.as_ref())?;
 
-        let settings = read_finding_settings(&data_dir);
-        let mut inspector = Inspector::new(&settings, run);
+        let mut inspector = LogInspector::new(read_finding_settings(&data_dir), start_height);
         let mut totals = verify_records(logs.as_ref(), &chain, &mut inspector, &mut output)?;
         report.findings = inspector.list_findings();
         totals.add_to_report(report);
@@ -160,7 +159,7 @@ fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, AuditE
 fn verify_records(
     logs: &dyn NetworkLogs,
     chain: &VerifiedChain,
-    inspector: &mut Inspector,
+    inspector: &mut LogInspector,
     output: &mut ExportWriter,
 ) -> Result<RecordTotals, AuditError> {
     let mut totals = RecordTotals::default();

@@ -3,12 +3,11 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use wildgate_control::Finding;
 pub use wildgate_control::{LateDraw, Verdict};
+use wildgate_findings::FindingList;
 use wildgate_types::{Digest, Height};
 
 pub const MAX_LISTED_LATE_DRAW_COUNT: usize = 1_000;
-const MAX_PRINTED_FINDING_COUNT: usize = 20;
 
 /// The promises that stored data can show to be broken.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::Display)]
@@ -84,8 +83,8 @@ pub struct AuditReport {
     /// Observations that break no promise, such as a validator with a damaged log.
     pub notes: Vec<String>,
     /// Defects of the app. They break no promise of the network.
-    #[serde(default)]
-    pub findings: Vec<Finding>,
+    #[serde(flatten)]
+    pub findings: FindingList,
 }
 
 /// Why an audit ended early.
@@ -150,12 +149,7 @@ impl fmt::Display for AuditReport {
             writeln!(formatter, "{verdict:<12} {promise:<11} {detail}")?;
         }
         self.notes.iter().try_for_each(|note| writeln!(formatter, "note: {note}"))?;
-        for finding in self.findings.iter().take(MAX_PRINTED_FINDING_COUNT) {
-            writeln!(formatter, "finding {}: {finding}", finding.name)?;
-        }
-        if let count @ 1.. = self.findings.len().saturating_sub(MAX_PRINTED_FINDING_COUNT) {
-            writeln!(formatter, "{count} more findings are in the output of --json")?;
-        }
+        write!(formatter, "{}", self.findings)?;
         let Self { verdict, network_id, committed_height, record_count, .. } = self;
         match self.find_problem() {
             Some(PromiseResult { detail, .. }) => write!(formatter, "audit {verdict}: {detail}"),

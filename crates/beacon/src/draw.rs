@@ -27,7 +27,7 @@ pub struct DrawRequest {
     pub count: u32,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum DrawKind {
     /// Distinct values from 0 to `size - 1`.
     Shuffle { size: u64 },

@@ -50,7 +50,12 @@ impl RoundPolicy {
         Some(get_current_round(self.get_time_parameters()?, unix_ms))
     }
 
-    /// The same for an operator whose clock is `CLOCK_MARGIN_MS` ahead.
+    /// The time that closes `round`; `None` on demand.
+    pub fn get_due_time_ms(&self, round: Round) -> Option<u64> {
+        Some(get_due_time_ms(self.get_time_parameters()?, round))
+    }
+
+    /// `get_clock_round` for an operator whose clock is `CLOCK_MARGIN_MS` ahead.
     pub(crate) fn get_margin_round(&self, unix_ms: u64) -> Option<Round> {
         self.get_clock_round(unix_ms.saturating_add(CLOCK_MARGIN_MS))
     }
@@ -61,7 +66,7 @@ impl RoundPolicy {
     }
 
     /// The lowest round that leaves a new draw the time to reach its writer.
-    pub(crate) fn get_first_draw_round(&self, unix_ms: u64) -> Round {
+    pub fn get_first_draw_round(&self, unix_ms: u64) -> Round {
         self.get_time_parameters().map_or(Round(1), |parameters| get_next_draw_round(parameters, unix_ms))
     }
 

@@ -10,6 +10,7 @@ fn check_records(run: &FinishedRun) -> Option<Check> {
     let has_passed = run.command_exit_code == 0 && audit.verdict == Verdict::Passed;
     (has_passed && audit.record_count <= run.initial_record_count).then(|| {
         Check::new(CheckKind::Command, "records", Verdict::Inconclusive, "the command saved no record")
+            .with_reason("Your command exited with 0, but saved no record")
     })
 }
 
@@ -19,7 +20,9 @@ fn check_hostility(run: &FinishedRun) -> Option<Check> {
         [fault] => fault.to_string(),
         [first, others @ ..] => format!("{first}, and {} more", others.len()),
     };
-    Some(Check::new(CheckKind::Fault, name, Verdict::Inconclusive, "the command ended it early, with `heal`"))
+    let check =
+        Check::new(CheckKind::Fault, name, Verdict::Inconclusive, "the command ended it early, with `heal`");
+    Some(check.with_reason("Your command healed the hostile validators, so the run did not test them"))
 }
 
 pub fn list_coverage_checks(run: &FinishedRun) -> impl Iterator<Item = Check> {

@@ -5,7 +5,8 @@ use std::path::Path;
 use anyhow::Result;
 use wildgate_audit::AuditReport;
 use wildgate_control::{DataDir, NetworkState, NodeState, Timeline};
-use wildgate_report::{Check, CheckKind, RunInput, RunReport, Verdict};
+use wildgate_findings::{FindingList, FindingName};
+use wildgate_report::{Check, CheckKind, Interruption, RunInput, RunReport, Verdict};
 
 use crate::repeat_command::create_repeat_command;
 use crate::run_checks::list_coverage_checks;
@@ -19,6 +20,8 @@ pub struct FinishedRun<'a> {
     pub is_resumed: bool,
     pub report_directory: Option<&'a Path>,
     pub command_exit_code: u8,
+    pub interruption: Option<Interruption>,
+    pub findings: &'a FindingList,
     /// The length of the log when the command started.
     pub initial_record_count: u64,
     pub fails_on_findings: bool,
@@ -74,6 +77,11 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
     let mut checks = list_promise_checks(run.audit);
     checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
     checks.extend(list_coverage_checks(run));
+    let mut findings = run.findings.clone();
+    if let Ok(audit) = run.audit {
+        // A gateway remembers only the latest ids.
+        findings.merge_group(FindingName::RepeatedDrawId, &audit.findings);
+    }
     let resumed_data_dir = run.is_resumed.then_some(run.data_dir);
     Ok(RunReport::new(
         run.state,
@@ -83,7 +91,8 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             timeline: run.timeline.clone(),
             checks,
             log_record_count: run.audit.as_ref().map_or(0, |audit| audit.record_count),
-            findings: run.audit.as_ref().map_or(Vec::new(), |audit| audit.findings.clone()),
+            interruption: run.interruption,
+            findings,
             fails_on_findings: run.fails_on_findings,
             forced_draw_count: draws.forced_count,
             late_draw_count: draws.late_count,

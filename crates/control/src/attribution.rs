@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
-use wildgate_node::matches_pattern;
+use wildgate_types::names::matches_pattern;
 
 use crate::fault::{FaultId, FaultRecord};
 
@@ -96,6 +96,12 @@ impl AttributionLog {
             self.test_bytes -= oldest.count_bytes();
         }
         own_requests
+    }
+
+    /// The name of the test that sent a request on the record key `key` at `time_unix_ms`.
+    pub fn find_test(&self, key: &str, time_unix_ms: u64) -> Option<&str> {
+        let tests = self.tests.iter().filter(|test| test.has_request(key, time_unix_ms));
+        tests.max_by_key(|test| test.start_unix_ms).map(|test| test.name.as_str())
     }
 
     pub fn list_tests(&self) -> Vec<TestRun> {

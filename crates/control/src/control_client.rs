@@ -9,6 +9,7 @@ use reqwest::{Method, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, ROUNDS_PATH, RoundReceipt};
+use wildgate_findings::{FindingList, INTERNAL_USER_AGENT};
 use wildgate_node::INSTANCE_HEADER;
 use wildgate_node::data_dir::KeyFile;
 
@@ -22,10 +23,8 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Connections are not reused: a new one detects a lost machine within `CONNECT_TIMEOUT`.
 pub fn create_http_client() -> Result<reqwest::Client> {
-    let builder = reqwest::Client::builder()
-        .user_agent(wildgate_node::INTERNAL_USER_AGENT)
-        .no_proxy()
-        .pool_max_idle_per_host(0);
+    let builder =
+        reqwest::Client::builder().user_agent(INTERNAL_USER_AGENT).no_proxy().pool_max_idle_per_host(0);
     Ok(builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build()?)
 }
 
@@ -68,6 +67,19 @@ impl ControlClient {
 
     pub async fn get_timeline(&self) -> Result<Timeline> {
         self.request_json(Method::GET, "/v1/timeline", None).await
+    }
+
+    /// The findings so far. `key` selects those on one record key, or with a trailing `*` on a prefix.
+    pub async fn list_findings(&self, key: Option<&str>) -> Result<FindingList> {
+        let query = form_urlencoded::Serializer::new(String::new())
+            .extend_pairs(key.map(|key| ("key", key)))
+            .finish();
+        self.request_json(Method::GET, &format!("/v1/findings?{query}"), None).await
+    }
+
+    /// The findings of an app that has exited.
+    pub async fn list_final_findings(&self) -> Result<FindingList> {
+        self.request_json(Method::GET, "/v1/findings?final=true", None).await
     }
 
     /// Returns once the fault is in force.

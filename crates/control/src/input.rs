@@ -1,4 +1,4 @@
-//! Durations and names as users write them in scenario files, arguments and requests.
+//! Durations as users write them in scenario files, arguments and requests.
 
 use std::borrow::Cow;
 use std::fmt::{self, Display};
@@ -7,10 +7,9 @@ use std::time::Duration;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
-use strum::VariantArray;
+pub(crate) use wildgate_types::names::{Name, normalize_name, parse_name, suggest_name};
 
 const MAX_TIME_SPAN_DAYS: i128 = 3_650;
-const MIN_SUGGESTION_SIMILARITY: f64 = 0.75;
 
 /// A signed duration with millisecond resolution, written with a unit: `250ms`, `-2s`, `1m 30s`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -106,35 +105,6 @@ impl JsonSchema for TimeSpan {
     }
 }
 
-/// Removes differences of letter case and of word separators.
-pub(crate) fn normalize_name(name: &str) -> String {
-    name.trim().to_lowercase().replace(['-', ' '], "_")
-}
-
-/// The end of an error message about `name`: the most similar candidate, or else all of them.
-pub(crate) fn suggest_name(name: &str, candidates: &[String]) -> String {
-    let compute_similarity = |candidate: &String| strsim::jaro_winkler(&normalize_name(name), candidate);
-    candidates
-        .iter()
-        .filter(|candidate| compute_similarity(candidate) >= MIN_SUGGESTION_SIMILARITY)
-        .max_by(|left, right| compute_similarity(left).total_cmp(&compute_similarity(right)))
-        .map_or_else(
-            || format!("expected one of: {}", candidates.join(", ")),
-            |candidate| format!("did you mean `{candidate}`?"),
-        )
-}
-
-/// Parses the name of a variant of `T`, in any letter case.
-pub(crate) fn parse_name<T: VariantArray + Display + Copy>(text: &str) -> Result<T, String> {
-    let names: Vec<String> = T::VARIANTS.iter().map(T::to_string).collect();
-    // Generated clients send `LoseResponse` for `lose_response`.
-    let join_words = |name: &str| normalize_name(name).replace('_', "");
-    let index = names.iter().position(|name| join_words(name) == join_words(text));
-    index
-        .map(|index| T::VARIANTS[index])
-        .ok_or_else(|| format!("unknown name {text:?}; {}", suggest_name(text, &names)))
-}
-
 /// Replaces the Rust types and the terms of Serde's data model in a deserialization error.
 pub fn translate_type_names(message: &str) -> String {
     const TRANSLATIONS: [(&str, &str); 10] = [
@@ -150,15 +120,6 @@ pub fn translate_type_names(message: &str) -> String {
         ("expected struct FaultFields", "expected a fault with a `type`"),
     ];
     TRANSLATIONS.iter().fold(message.to_owned(), |message, (from, to)| message.replace(from, to))
-}
-
-/// Deserializes through `parse_name`.
-pub(crate) struct Name<T>(pub T);
-
-impl<'de, T: VariantArray + Display + Copy> Deserialize<'de> for Name<T> {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        parse_name(&String::deserialize(deserializer)?).map(Self).map_err(de::Error::custom)
-    }
 }
 
 /// A value that is well-formed but not allowed. `field` is a path such as `faults.2.delay`.

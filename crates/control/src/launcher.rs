@@ -13,6 +13,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::process::{Child, ChildStdin, ChildStdout, Command};
+use wildgate_findings::FindingList;
 use wildgate_node::data_dir::{DataDir, describe_exit};
 use wildgate_node::node_process::encode_line;
 
@@ -46,8 +47,6 @@ pub struct LaunchOptions {
     pub cores: Vec<usize>,
     /// The `wildgate` binary; `None` for the current executable.
     pub executable: Option<PathBuf>,
-    /// Whether the nodes write what they see of the app to `DataDir::get_observation_dir`.
-    pub records_observations: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,7 +57,6 @@ pub struct LaunchRequest {
     pub port: Option<u16>,
     pub access: AccessOptions,
     pub cores: Vec<usize>,
-    pub records_observations: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +73,7 @@ pub type LaunchResult = Result<NetworkDescriptor, String>;
 pub struct NetworkSnapshot {
     pub state: NetworkState,
     pub timeline: Timeline,
+    pub findings: FindingList,
 }
 
 /// A running network. Dropping the handle stops it in the background.
@@ -117,7 +116,6 @@ impl LaunchedNetwork {
             port: options.network.port,
             access: options.access,
             cores: options.cores,
-            records_observations: options.records_observations,
         };
         let executable = options.executable.map_or_else(std::env::current_exe, Ok)?;
         let mut supervisor = Command::new(&executable)
@@ -171,10 +169,14 @@ impl LaunchedNetwork {
 
     /// The present state or, after `set_owned_process`, the last one of a network that was stopped.
     pub async fn take_snapshot(&mut self) -> Result<NetworkSnapshot> {
-        let (state, timeline) = tokio::join!(self.control.get_state(), self.control.get_timeline());
-        let error = match (state, timeline) {
-            (Ok(state), Ok(timeline)) => return Ok(NetworkSnapshot { state, timeline }),
-            (Err(error), _) | (_, Err(error)) => error,
+        let control = &self.control;
+        let error = match tokio::try_join!(
+            control.get_state(),
+            control.get_timeline(),
+            control.list_final_findings()
+        ) {
+            Ok((state, timeline, findings)) => return Ok(NetworkSnapshot { state, timeline, findings }),
+            Err(error) => error,
         };
         let _ = tokio::time::timeout(EXIT_TIMEOUT, self.wait_for_exit()).await;
         serde_json::from_slice(&self.final_output).map_err(|_| error)

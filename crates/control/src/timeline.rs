@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_types::View;
 
 use crate::attribution::TestRun;
-use crate::fault::{Fault, FaultRecord, UnfiredFault};
+use crate::fault::{Fault, FaultId, FaultRecord, UnfiredFault};
 use crate::role::Role;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -35,14 +35,6 @@ pub struct Timeline {
     pub tests: Vec<TestRun>,
 }
 
-impl Timeline {
-    /// The name of the test that sent a request on the record key `key` at `time_unix_ms`.
-    pub fn find_test(&self, key: &str, time_unix_ms: u64) -> Option<&str> {
-        let tests = self.tests.iter().filter(|test| test.has_request(key, time_unix_ms));
-        tests.max_by_key(|test| test.start_unix_ms).map(|test| test.name.as_str())
-    }
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct UpcomingFault {
     pub fault: Fault,
@@ -69,6 +61,9 @@ pub struct Sample {
     pub failed_write_counts: BTreeMap<String, u64>,
     /// Writes that are still waiting, or were when their gateway was last read.
     pub unanswered_write_count: u64,
+    /// The requests that each fault selected, by its id.
+    #[serde(default)]
+    pub selection_counts: BTreeMap<FaultId, u64>,
     /// Failed and unanswered writes included.
     pub slowest_write: Option<SlowWrite>,
 }

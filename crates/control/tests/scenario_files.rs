@@ -129,7 +129,7 @@ fn file_extends_a_preset() {
     let scenario = load_bytes(text).unwrap();
     assert_eq!((scenario.hostile, scenario.faults[0].get_type()), (Some(2), FaultType::LeakRound));
     assert_eq!(
-        (&scenario.faults[1..], scenario.findings.scope.as_deref()),
+        (&scenario.faults[1..], scenario.findings.scope.first().map(String::as_str)),
         (&preset.faults[..], Some("/hand"))
     );
     for (original, replacement, expected) in [

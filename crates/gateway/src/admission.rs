@@ -44,8 +44,7 @@ impl WriteAdmitter {
         body: &[u8],
     ) -> Result<ParsedWrite, Problem> {
         let key_hash = key.map(ShortHash::hash_key);
-        self.check_capacity(key_hash, body.len())
-            .inspect_err(|problem| self.app_observer.observe_refusal(key, problem))?;
+        self.check_capacity(key_hash, body.len())?;
         let records = parse_request_body(body).map_err(|error| match error {
             RecordError::Malformed(_) => Problem::new(StatusCode::BAD_REQUEST, error),
             RecordError::TooLarge { .. } => Problem::new(StatusCode::PAYLOAD_TOO_LARGE, error),
@@ -84,9 +83,7 @@ impl WriteAdmitter {
         });
         admission.map_err(|refusal| {
             let key = unqueued.as_ref().and_then(|request| request.idempotency_key.as_deref());
-            let problem = refusal.into_problem(key.unwrap_or_default());
-            self.app_observer.observe_refusal(key, &problem);
-            problem
+            refusal.into_problem(key.unwrap_or_default())
         })
     }
 }

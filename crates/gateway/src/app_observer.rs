@@ -1,224 +1,257 @@
-//! Records what the app has learned from this gateway, and when. It is inactive outside `wildgate run`.
+//! Passes the app's writes to the node's observer. A write that gets its receipt and has no draw leaves no state.
 
-use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
-use rangemap::RangeSet;
 use wildgate_api::{Problem, ProblemCode, Receipt};
-use wildgate_node::{AppEvent, AppRecorder, FaultId, LossCause, compute_fingerprint, get_unix_time_ms};
+use wildgate_beacon::RoundPolicy;
+use wildgate_findings::{
+    Attempt, DrawContext, FaultId, LossCause, NotableRecords, Observation, SavedDraw, compute_fingerprint,
+};
+use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_payload::Record;
-use wildgate_types::{Block, Round};
+use wildgate_server::{ChainIndex, Readiness};
+use wildgate_types::{Height, History, Position};
 
+use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite};
 
-/// After a refusal that no fault caused, or a restart, a write may be a retry of an unrecorded attempt.
-const UNRECORDED_RETRY_PERIOD_MS: u64 = 30_000;
+/// After a restart, a write may be the retry of an attempt that this process has not seen.
+const UNSEEN_RETRY_PERIOD_MS: u64 = 30_000;
 
 pub(crate) struct AppObserver {
     pub recorder: AppRecorder,
-    /// The length of the log.
-    saved_count: AtomicU64,
-    /// The length of the log after its last block with a draw.
-    draw_end: AtomicU64,
-    /// The highest `draw_end` that an `AppEvent::SentAfterDraws` has.
-    marked_draw_end: AtomicU64,
-    /// Until this time, the first attempt of a write may be unrecorded.
-    uncertain_until_unix_ms: AtomicU64,
-    served_records: Mutex<RangeSet<u64>>,
-    served_draws: Mutex<RangeSet<u64>>,
+    chain_index: Arc<ChainIndex>,
+    policy: RoundPolicy,
+    /// From this time on, the process has seen the first attempt of each write.
+    complete_unix_ms: u64,
 }
 
-/// Follows one attempt to write. Dropping it unfinished means that the client has left, or that a fault lost the answer.
-pub(crate) struct WriteWatch {
-    observer: Arc<AppObserver>,
+/// A fault that holds a write, with its `delay`.
+pub(crate) type HoldFault = (FaultId, Option<Duration>);
+
+/// Follows one attempt to write. Dropping it before `deliver_receipt` means that the attempt got no receipt.
+pub(crate) struct WriteWatch<'a> {
+    observer: &'a Arc<AppObserver>,
     key_hash: Option<u64>,
     start_unix_ms: u64,
-    draw_end: u64,
-    /// Present for a first attempt whose receipt is not delivered yet.
-    receipt: Option<BoxFuture<'static, Option<Receipt>>>,
-    /// Why the receipt will be lost, if that is known.
-    cause: Option<LossCause>,
+    notable: NotableRecords,
+    progress: AttemptProgress,
+    hold: Option<HoldFault>,
+    cause: LossCause,
 }
 
-pub(crate) fn list_positions(receipt: &Receipt) -> Range<u64> {
-    receipt.first_position.0..receipt.first_position.0 + u64::from(receipt.record_count)
+enum AttemptProgress {
+    Admitted(Admission),
+    Saved(SavedWrite),
+    Ended,
+}
+
+/// An attempt that is not admitted yet.
+pub(crate) struct ArrivedWrite {
+    key_hash: Option<u64>,
+    unix_ms: u64,
+    notable: NotableRecords,
+}
+
+fn hash_key(idempotency_key: &str) -> u64 {
+    compute_fingerprint(idempotency_key.as_bytes())
+}
+
+impl DrawContext for AppObserver {
+    fn get_policy(&self) -> &RoundPolicy {
+        &self.policy
+    }
+
+    fn is_pending(&self, draw: &SavedDraw) -> bool {
+        self.chain_index.read_ledger(|ledger| {
+            ledger.get_draw_state(draw.round, draw.position, draw.height).value.is_none()
+        })
+    }
 }
 
 impl AppObserver {
-    pub fn new(recorder: AppRecorder, is_first_start: bool) -> Arc<Self> {
-        let uncertain_until_unix_ms =
-            if is_first_start { 0 } else { get_unix_time_ms() + UNRECORDED_RETRY_PERIOD_MS };
+    pub fn new(recorder: AppRecorder, chain_index: Arc<ChainIndex>, is_first_start: bool) -> Arc<Self> {
+        let complete_unix_ms = if is_first_start { 0 } else { get_unix_time_ms() + UNSEEN_RETRY_PERIOD_MS };
         Arc::new(Self {
             recorder,
-            saved_count: AtomicU64::new(0),
-            draw_end: AtomicU64::new(0),
-            marked_draw_end: AtomicU64::new(0),
-            uncertain_until_unix_ms: uncertain_until_unix_ms.into(),
-            served_records: Mutex::default(),
-            served_draws: Mutex::default(),
+            policy: RoundPolicy::new(chain_index.get_committee()),
+            chain_index,
+            complete_unix_ms,
         })
     }
 
-    /// Call before the block's records are readable.
-    pub fn observe_block(&self, block: &Block) {
-        let positions = block.first_position.0..block.first_position.0 + block.count_records();
-        self.saved_count.store(positions.end, Ordering::Relaxed);
-        if block.list_headers().any(|header| header.draw_count > 0) {
-            self.draw_end.store(positions.end, Ordering::Relaxed);
-            self.recorder.record_beacon_use();
-            self.recorder.record_in_background(AppEvent::DrawsSaved { positions });
-        }
+    pub fn record_observation(&self, observation: Observation) {
+        self.recorder.observer.record_observation(observation, get_unix_time_ms());
     }
 
-    pub fn observe_served(&self, positions: &[Range<u64>]) {
-        self.record_first_reads(&self.served_records, positions, |positions, saved_count| {
-            AppEvent::RecordsServed { positions, saved_count }
-        });
-    }
-
-    pub fn observe_served_draws(&self, positions: &[Range<u64>]) {
-        self.record_first_reads(&self.served_draws, positions, |positions, saved_count| {
-            AppEvent::DrawsServed { positions, saved_count }
-        });
-    }
-
-    pub fn observe_skipped_round(&self, round: Round) {
-        let saved_count = self.saved_count.load(Ordering::Relaxed);
-        self.recorder.record_event(AppEvent::SkippedRoundServed { round, saved_count });
-    }
-
-    /// Records an event for those of `positions` that are not in `served` yet.
-    fn record_first_reads(
-        &self,
-        served: &Mutex<RangeSet<u64>>,
-        positions: &[Range<u64>],
-        create_event: fn(Vec<Range<u64>>, u64) -> AppEvent,
-    ) {
-        if !self.recorder.is_recording() {
-            return;
-        }
-        let mut served = served.lock();
-        let positions: Vec<_> = positions.iter().flat_map(|range| served.gaps(range)).collect();
-        served.extend(positions.iter().cloned());
-        if !positions.is_empty() {
-            let saved_count = self.saved_count.load(Ordering::Relaxed);
-            self.recorder.record_event(create_event(positions, saved_count));
-        }
+    /// `records` were parsed from `body`.
+    pub fn observe_arrival(&self, key: Option<&str>, body: &[u8], records: &[Record]) -> ArrivedWrite {
+        let (key_hash, unix_ms) = (key.map(hash_key), get_unix_time_ms());
+        let records = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
+        let hash_request = || {
+            (unix_ms >= self.complete_unix_ms).then(|| key_hash.unwrap_or_else(|| compute_fingerprint(body)))
+        };
+        let notable = self.recorder.observer.inspect_records(records, hash_request, self, unix_ms);
+        ArrivedWrite { key_hash, unix_ms, notable }
     }
 
     /// A fault has refused or held an attempt with these `records`.
     pub fn observe_deferral(&self, records: &[Record]) {
-        if self.recorder.is_recording() {
-            let fingerprints = records.iter().map(|record| compute_fingerprint(record.as_bytes())).collect();
-            let saved_count = self.saved_count.load(Ordering::Relaxed);
-            self.recorder.record_event(AppEvent::WriteDeferred { fingerprints, saved_count });
-        }
+        self.recorder.observer.observe_deferral(records, get_unix_time_ms());
     }
 
-    pub fn observe_refusal(&self, key: Option<&str>, problem: &Problem) {
-        if matches!(problem.status, 429 | 503) {
-            self.uncertain_until_unix_ms
-                .store(get_unix_time_ms() + UNRECORDED_RETRY_PERIOD_MS, Ordering::Relaxed);
+    pub fn observe_refusal(&self, key: Option<&str>, body: &[u8], problem: &Problem) {
+        if let Some(retry_after_s) = problem.get_retry_after_s() {
+            self.recorder.observer.observe_refusal(
+                key,
+                body,
+                retry_after_s,
+                problem.fault_id,
+                get_unix_time_ms(),
+            );
         }
-        // This refusal also tells the app that the key's first write is saved.
-        if problem.code == Some(ProblemCode::IdempotencyKeyReused) {
-            self.record_answered_retry(key.map(|key| compute_fingerprint(key.as_bytes())));
-        }
+        self.observe_key_conflict(key.map(hash_key), problem);
     }
 
-    fn record_answered_retry(&self, key_hash: Option<u64>) {
-        key_hash
-            .into_iter()
-            .for_each(|key_hash| self.recorder.record_event(AppEvent::RetryAnswered { key_hash }));
+    /// This refusal also tells the app that the key's first write is saved.
+    fn observe_key_conflict(&self, key_hash: Option<u64>, problem: &Problem) {
+        if let (Some(key_hash), Some(ProblemCode::IdempotencyKeyReused)) = (key_hash, problem.code) {
+            self.record_observation(Observation::RetryAnswered { key_hash });
+        }
     }
 
     pub fn watch_admission(
         self: &Arc<Self>,
-        key: Option<&str>,
+        ArrivedWrite { key_hash, unix_ms, notable }: ArrivedWrite,
         admission: &Admission,
-        fault_id: Option<FaultId>,
-    ) -> Option<Box<WriteWatch>> {
-        let get_new_receipt = |result: Result<SavedWrite, Problem>| {
-            result.ok().filter(|saved| saved.is_new).map(|saved| saved.receipt)
-        };
-        self.recorder.is_recording().then(|| {
-            Box::new(WriteWatch {
-                observer: self.clone(),
-                key_hash: key.map(|key| compute_fingerprint(key.as_bytes())),
-                start_unix_ms: get_unix_time_ms(),
-                draw_end: self.draw_end.load(Ordering::Relaxed),
-                receipt: matches!(admission, Admission::New(_) | Admission::Deferred(_))
-                    .then(|| admission.clone().wait_for_commit().map(get_new_receipt).boxed()),
-                cause: fault_id.map(LossCause::Fault),
-            })
-        })
+        hold: Option<HoldFault>,
+    ) -> WriteWatch<'_> {
+        let (progress, cause) = (AttemptProgress::Admitted(admission.clone()), LossCause::Disconnect);
+        WriteWatch { observer: self, key_hash, start_unix_ms: unix_ms, notable, progress, hold, cause }
+    }
+
+    fn observe_saved(&self, notable: NotableRecords, saved: &SavedWrite) {
+        if saved.is_new && !notable.is_empty() {
+            self.recorder.observer.observe_saved(notable, &saved.receipt, self, get_unix_time_ms());
+        }
+    }
+
+    fn observe_loss(&self, attempt: Attempt, saved: SavedWrite, cause: LossCause, was_withheld: bool) {
+        self.record_observation(match saved.is_new {
+            true => Observation::ReceiptLost { attempt, receipt: saved.receipt, cause },
+            false => Observation::RetryLost { attempt, was_withheld },
+        });
     }
 }
 
-impl WriteWatch {
-    /// Call when the write is saved, whether or not its client will get the receipt.
-    pub fn observe_commit(&mut self, saved: &SavedWrite) {
-        if !saved.is_new {
-            self.receipt = None;
-        }
-        self.mark_order(&saved.receipt);
-    }
-
-    /// A gateway saves its writes in the order of their admission, so one mark covers all later ones.
-    fn mark_order(&self, receipt: &Receipt) {
-        let observer = &self.observer;
-        if self.receipt.is_some()
-            && self.draw_end > observer.marked_draw_end.load(Ordering::Relaxed)
-            && self.start_unix_ms >= observer.uncertain_until_unix_ms.load(Ordering::Relaxed)
-        {
-            observer.marked_draw_end.fetch_max(self.draw_end, Ordering::Relaxed);
-            let event = AppEvent::SentAfterDraws {
-                first_position: receipt.first_position.0,
-                saved_count: self.draw_end,
-            };
-            observer.recorder.record_in_background(event);
+impl WriteWatch<'_> {
+    /// `result` ends the attempt's wait for its commit.
+    pub fn observe_result(&mut self, result: &Result<SavedWrite, Problem>) {
+        match result {
+            Ok(saved) => {
+                self.observer.observe_saved(std::mem::take(&mut self.notable), saved);
+                self.progress = AttemptProgress::Saved(*saved);
+            }
+            Err(problem) => {
+                self.observer.observe_key_conflict(self.key_hash, problem);
+                self.cause = LossCause::GatewayTimeout;
+            }
         }
     }
 
-    pub fn finish_with_error(mut self) {
-        self.cause.get_or_insert(LossCause::GatewayTimeout);
+    fn get_retried_key(&self) -> Option<u64> {
+        self.key_hash
+            .filter(|_| matches!(self.progress, AttemptProgress::Saved(SavedWrite { is_new: false, .. })))
     }
 
-    pub fn finish_with_receipt(mut self) {
-        if self.receipt.take().is_none() {
-            self.observer.record_answered_retry(self.key_hash);
+    pub fn withhold_receipt(&mut self, fault_id: FaultId) {
+        self.cause = LossCause::Fault(fault_id);
+        if let Some(key_hash) = self.get_retried_key() {
+            self.observer.record_observation(Observation::RetryWithheld { key_hash });
+        }
+    }
+
+    pub fn deliver_receipt(mut self) {
+        if let Some(key_hash) = self.get_retried_key() {
+            self.observer.record_observation(Observation::RetryAnswered { key_hash });
+        }
+        self.progress = AttemptProgress::Ended;
+    }
+
+    fn end_attempt(&self) -> Attempt {
+        Attempt {
+            key_hash: self.key_hash,
+            start_unix_ms: self.start_unix_ms,
+            end_unix_ms: get_unix_time_ms(),
+            end_height: self.observer.chain_index.get_committed_height(),
         }
     }
 }
 
-impl Drop for WriteWatch {
+impl Drop for WriteWatch<'_> {
     fn drop(&mut self) {
-        let Some(mut receipt) = self.receipt.take() else { return };
-        let (recorder, key_hash, end_unix_ms) =
-            (self.observer.recorder.clone(), self.key_hash, get_unix_time_ms());
-        let cause = self
-            .cause
-            .unwrap_or(LossCause::Disconnect { wait_ms: end_unix_ms.saturating_sub(self.start_unix_ms) });
-        let saved_count = self.observer.saved_count.load(Ordering::Relaxed);
-        let record_loss = move |receipt: Option<Receipt>| {
-            if let Some(positions) = receipt.as_ref().map(list_positions) {
-                recorder.record_event(AppEvent::ReceiptLost {
-                    positions,
-                    key_hash,
-                    cause,
-                    end_unix_ms,
-                    saved_count,
+        match std::mem::replace(&mut self.progress, AttemptProgress::Ended) {
+            AttemptProgress::Ended => {}
+            AttemptProgress::Saved(saved) => {
+                let was_withheld = matches!(self.cause, LossCause::Fault(_));
+                self.observer.observe_loss(self.end_attempt(), saved, self.cause, was_withheld);
+            }
+            AttemptProgress::Admitted(admission) => {
+                let attempt = self.end_attempt();
+                let wait = Duration::from_millis(attempt.end_unix_ms.saturating_sub(attempt.start_unix_ms));
+                // The hold is the cause if it took most of the wait.
+                let hold = self.hold.filter(|(_, delay)| delay.is_none_or(|delay| delay >= wait / 2));
+                let cause = hold.map_or(self.cause, |(fault_id, _)| LossCause::Fault(fault_id));
+                let (observer, notable) = (self.observer.clone(), std::mem::take(&mut self.notable));
+                tokio::spawn(async move {
+                    if let Ok(saved) = admission.wait_for_commit().await {
+                        observer.observe_saved(notable, &saved);
+                        observer.observe_loss(attempt, saved, cause, false);
+                    }
                 });
             }
-        };
-        // The app may exit as soon as its connection closes, so a known receipt is recorded before that.
-        match (&mut receipt).now_or_never() {
-            Some(receipt) => record_loss(receipt),
-            None => _ = tokio::spawn(receipt.map(record_loss)),
+        }
+    }
+}
+
+/// Lets the observer compare this gateway's writes with the draws of other writers, such as embedded clients.
+pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>) {
+    let mut commits = gateway.chain_index.watch_commits();
+    let mut last_height = *commits.borrow();
+    while commits.changed().await.is_ok() {
+        let heights = last_height.0 + 1..=commits.borrow_and_update().0;
+        last_height = Height(*heights.end());
+        // The draws that a gateway catches up on are not recent.
+        if *gateway.chain_index.read_readiness() == Readiness::Ready {
+            for height in heights {
+                observe_block(&gateway, Height(height)).await;
+            }
+        }
+    }
+}
+
+async fn observe_block(gateway: &Gateway, height: Height) {
+    let (Some(block), context) = (gateway.read_block(height), &*gateway.app_observer) else { return };
+    for (batch_index, (batch_position, header)) in block.locate_headers().enumerate() {
+        if header.draw_count == 0 || header.producer == gateway.producer {
+            continue;
+        }
+        let Ok(batch) = gateway.payloads.load_batch(height, batch_index, header).await else { continue };
+        let (observer, unix_ms) = (&context.recorder.observer, get_unix_time_ms());
+        for index in batch.list_draw_indexes() {
+            let notable = observer.inspect_records(
+                batch.get_record(index).map(|text| (text, true)),
+                || None,
+                context,
+                unix_ms,
+            );
+            let receipt = Receipt {
+                first_position: Position(batch_position.0 + index as u64),
+                record_count: 1,
+                height,
+            };
+            observer.observe_saved(notable, &receipt, context, unix_ms);
         }
     }
 }

@@ -43,12 +43,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile, LightClient};
-use wildgate_node::{HttpAccess, INTERNAL_USER_AGENT, NodeConfig, NodeContext, NodeReport};
+use wildgate_findings::INTERNAL_USER_AGENT;
+use wildgate_node::{AppRecorder, HttpAccess, NodeConfig, NodeContext, NodeReport};
 use wildgate_payload::seal_batch;
 use wildgate_server::{
-    ChainIndex, ReadLimits, WriteRoute, build_read_router, observe_app_reads, serve_with_writes,
+    ChainIndex, ObservedNode, ReadLimits, WriteRoute, build_read_router, observe_app_reads, serve_with_writes,
 };
-use wildgate_types::{Committee, Peer};
+use wildgate_types::{Block, Committee, Peer};
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
@@ -78,7 +79,6 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let http_runtimes = start_http_threads(core_count)?;
     let read_limits = start_read_runtime(core_count)?;
     let request_faults = RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new())?;
-    let app_observer = AppObserver::new(recorder, config.is_first_start);
     let gateway = Arc::new(start_gateway(
         config,
         committee,
@@ -86,11 +86,14 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
         core_count,
         &read_limits.runtime,
         request_faults,
-        app_observer,
+        recorder,
     )?);
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
-    let router = build_router(gateway.clone(), read_limits)
+    if gateway.producer.0 < maintenance::FULL_COPY_COUNT {
+        read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone()));
+    }
+    let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
 
     tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed));
@@ -126,9 +129,10 @@ fn start_gateway(
     core_count: usize,
     read_runtime: &Handle,
     request_faults: Arc<RequestFaults>,
-    app_observer: Arc<AppObserver>,
+    recorder: AppRecorder,
 ) -> anyhow::Result<Gateway> {
-    let NodeConfig { identity, keys, data_dir, addresses, tuning, trusted_validator, .. } = config;
+    let NodeConfig { identity, keys, data_dir, addresses, tuning, trusted_validator, is_first_start, .. } =
+        config;
     let Peer::Producer(producer) = identity else {
         anyhow::bail!("the identity of a gateway is {identity}; expected a producer");
     };
@@ -147,7 +151,8 @@ fn start_gateway(
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
     let activity = request_faults.activity.clone();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
-    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), app_observer.clone())?;
+    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), recorder.clone())?;
+    let app_observer = AppObserver::new(recorder, chain_index.clone(), is_first_start);
     let clock_path = data_dir.join(CLOCK_FILE_NAME);
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;
@@ -192,13 +197,16 @@ fn create_observer(
     log: Arc<LocalLog>,
     chain_index: Arc<ChainIndex>,
     activity: Arc<ActivityLog>,
-    app_observer: Arc<AppObserver>,
+    recorder: AppRecorder,
 ) -> anyhow::Result<ChainObserver> {
     let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
     Ok(Box::new(move |event| match event {
         ChainEvent::Committed(mut commit) => {
             add_empty_payloads(&mut commit, &empty_payload);
-            commit.segment.blocks.iter().for_each(|block| app_observer.observe_block(block));
+            if commit.segment.blocks.iter().flat_map(Block::list_headers).any(|header| header.draw_count > 0)
+            {
+                recorder.record_beacon_use();
+            }
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             commit.segment.blocks.iter().for_each(|block| chain_index.append_block(block));
@@ -242,17 +250,15 @@ async fn run_tasks(
     }
 }
 
-fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits) -> Router {
+fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAccess) -> Router {
+    let (index, runtime) = (gateway.chain_index.clone(), read_limits.runtime.clone());
     let mut read_router = build_read_router(gateway.chain_index.clone(), gateway.clone(), read_limits);
     if let Some(validator) = gateway.trusted_validator.clone() {
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
     read_router = add_read_faults(read_router, gateway.request_faults.clone());
-    read_router = observe_app_reads(
-        read_router,
-        Peer::Producer(gateway.producer),
-        gateway.app_observer.recorder.clone(),
-    );
+    let node = ObservedNode::Gateway { index, source: gateway.clone(), runtime };
+    read_router = observe_app_reads(read_router, node, gateway.app_observer.recorder.clone(), access);
     read_router = read_router.merge(gateway.activity.clone().build_router());
     // Writes bypass the router; the route puts POST in the `Allow` header of a 405.
     read_router.route(RECORDS_PATH, post(write_route::post_records).with_state(gateway))

@@ -26,7 +26,7 @@ const MAX_UNWRITTEN_BLOCK_COUNT: usize = 1 << 17;
 const FETCH_INTERVAL: Duration = Duration::from_millis(500);
 /// The gateways after these fetch payloads only for their readers. Each copy costs a request
 /// to a quarter of the validators and a full verification, so 60 of them would take the cores from ordering.
-const FULL_COPY_COUNT: u16 = 2;
+pub(crate) const FULL_COPY_COUNT: u16 = 2;
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Writes verified commits to the disk, and refuses new writes while that fails.

@@ -1,7 +1,6 @@
 //! What the gateway's tasks and routes share, and its account of itself.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 
@@ -104,11 +103,7 @@ impl LogSource for Gateway {
     }
 
     fn fetch_skipped_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
-        Box::pin(async move {
-            let signature = self.skipped_rounds.fetch_signature(round).await?;
-            self.app_observer.observe_skipped_round(round);
-            Some(signature)
-        })
+        Box::pin(self.skipped_rounds.fetch_signature(round))
     }
 
     /// The client tracks its own draws, whereas the writer of another may have stopped for good.
@@ -118,14 +113,6 @@ impl LogSource for Gateway {
 
     fn get_taken_round(&self) -> Round {
         self.client.get_taken_round()
-    }
-
-    fn observe_served(&self, positions: &[Range<u64>]) {
-        self.app_observer.observe_served(positions);
-    }
-
-    fn observe_served_draws(&self, positions: &[Range<u64>]) {
-        self.app_observer.observe_served_draws(positions);
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

@@ -4,21 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
 
 use axum::body::Bytes;
-use axum::extract::{Request, State};
+use axum::extract::State;
 use axum::http::StatusCode;
-use axum::middleware::{Next, from_fn};
 use axum::routing::post;
 use axum::{Json, Router};
 use parking_lot::Mutex;
 use wildgate_api::{
-    CONTROL_TOKEN_HEADER, FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, Problem, ROUNDS_PATH,
-    RoundReceipt,
+    FORCED_DRAWS_PATH, ForcedDrawReceipt, ForcedDrawRequest, Problem, ROUNDS_PATH, RoundReceipt,
 };
 use wildgate_beacon::MAX_DRAW_COUNT;
 use wildgate_client::{MAX_PENDING_OUTCOME_BYTES, SharedReceipt, WriteError};
 use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_payload::MAX_KEY_BYTES;
-use wildgate_types::{ForcedOutcome, Height, hash_parts};
+use wildgate_server::require_control_token;
+use wildgate_types::{ForcedOutcome, Height};
 
 use crate::state::Gateway;
 use crate::write_table::convert_write_error;
@@ -57,21 +56,11 @@ impl TestControls {
 
 pub(crate) fn build_router(gateway: Arc<Gateway>, control_token: Option<String>) -> Router {
     let Some(control_token) = control_token else { return Router::new() };
-    // Comparing hashes keeps the duration of the comparison independent of the token.
-    let expected_hash = hash_parts(&[control_token.as_bytes()]);
-    let require_token = move |request: Request, next: Next| async move {
-        let token = request.headers().get(CONTROL_TOKEN_HEADER);
-        if token.is_none_or(|token| hash_parts(&[token.as_bytes()]) != expected_hash) {
-            let detail = format!("send {} to control_url, with the control token", request.uri().path());
-            return Err(Problem::new(StatusCode::UNAUTHORIZED, detail));
-        }
-        Ok(next.run(request).await)
-    };
-    Router::new()
+    let router = Router::new()
         .route(ROUNDS_PATH, post(advance_round))
         .route(FORCED_DRAWS_PATH, post(force_draw))
-        .route_layer(from_fn(require_token))
-        .with_state(Arc::new(TestControls { gateway, unsaved_instructions: Mutex::default() }))
+        .with_state(Arc::new(TestControls { gateway, unsaved_instructions: Mutex::default() }));
+    require_control_token(router, &control_token)
 }
 
 async fn wait_for_height(receipt: SharedReceipt) -> Result<Height, Problem> {

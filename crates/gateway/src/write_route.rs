@@ -16,6 +16,7 @@ use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_node::RECEIPT_TIMEOUT;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
+use crate::admission::ParsedWrite;
 use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
 
@@ -42,33 +43,33 @@ pub(crate) async fn post_records(
         return Ok(Json(receipt).into_response());
     }
     let write = if body.len() <= MAX_INLINE_PARSE_BYTES {
-        gateway.writes.parse_write(key, allow_late, &body)?
+        gateway.writes.parse_write(key, allow_late, &body)
     } else {
         let (writes, key, body) = (gateway.writes.clone(), key.map(str::to_owned), body.clone());
         let parse_write = move || writes.parse_write(key.as_deref(), allow_late, &body);
-        tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")?
+        tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
-    let (admission, faults) = gateway.request_faults.admit_write(&gateway.writes, write, &body)?;
-    let fault_id = faults.as_ref().and_then(|faults| faults.fault_id);
-    let mut watch = gateway.app_observer.watch_admission(key, &admission, fault_id);
+    let admit_write = |write: ParsedWrite| {
+        let arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
+        let (admission, faults) = gateway.request_faults.admit_write(&gateway.writes, write, &body)?;
+        let hold = faults.as_ref().and_then(|faults| faults.hold);
+        Ok((gateway.app_observer.watch_admission(arrival, &admission, hold), admission, faults))
+    };
+    let (mut watch, admission, faults) = write
+        .and_then(admit_write)
+        .inspect_err(|problem| gateway.app_observer.observe_refusal(key, &body, problem))?;
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
 
-    let saved = wait_for_commit(admission).await.inspect_err(|_| {
-        if let Some(watch) = watch.take() {
-            watch.finish_with_error();
-        }
-    })?;
-    if let Some(watch) = &mut watch {
-        watch.observe_commit(&saved);
-    }
+    let result = wait_for_commit(admission).await;
+    watch.observe_result(&result);
+    let saved = result?;
     if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(faults, start_time)) {
+        watch.withhold_receipt(loss.fault_id);
         // Boxed, because every connection reserves space for this function's future.
         return Ok(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).await);
     }
-    if let Some(watch) = watch {
-        watch.finish_with_receipt();
-    }
+    watch.deliver_receipt();
     gateway.write_latency.record_latency(start_time.elapsed());
     if let Some(trusted) = &gateway.trusted_validator {
         Box::pin(trusted.wait_for_height(saved.receipt.height)).await;

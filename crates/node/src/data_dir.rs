@@ -176,8 +176,8 @@ impl DataDir {
         self.get_log_dir().join("observations")
     }
 
-    pub fn get_observation_path(&self, identity: Peer) -> PathBuf {
-        self.get_observation_dir().join(format_file_stem(identity) + ".jsonl")
+    pub fn get_findings_path(&self) -> PathBuf {
+        self.get_observation_dir().join("findings.json")
     }
 
     pub fn get_node_dir(&self, identity: Peer) -> PathBuf {

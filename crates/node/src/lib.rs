@@ -7,7 +7,6 @@ mod app_recorder;
 pub mod data_dir;
 mod heap;
 pub mod node_process;
-mod observation;
 mod priority;
 pub mod process_limits;
 mod request_fault;
@@ -30,13 +29,10 @@ pub use priority::{ThreadPriority, lower_thread_priority};
 pub use process_limits::{pin_to_cores, raise_descriptor_limit, reserve_descriptor_table};
 
 pub use crate::app_recorder::AppRecorder;
-pub use crate::observation::{
-    AppEvent, INTERNAL_USER_AGENT, LossCause, Observation, compute_fingerprint, read_observations,
-};
 pub use crate::request_fault::{
-    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, ExpiryMode, FaultId, LossMode, RECEIPT_TIMEOUT,
-    ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit, RoundSelection,
-    format_request_counter, matches_pattern,
+    APP_COUNTER_PREFIX, BEACON_USE_COUNTER, DIRECT_READ_COUNTER, ExpiryMode, FaultId, LossMode,
+    RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit,
+    RoundSelection, format_request_counter,
 };
 
 /// The wall clock; 0 if it is set before 1970.

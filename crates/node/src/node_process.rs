@@ -23,6 +23,7 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
+use wildgate_findings::FindingSettings;
 use wildgate_types::{Committee, Peer};
 
 use crate::data_dir::DataDir;
@@ -45,7 +46,7 @@ pub struct NodeLaunch {
     pub network_dir: DataDir,
     pub config: NodeConfig,
     pub faults: NodeFaults,
-    pub records_observations: bool,
+    pub finding_settings: FindingSettings,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -142,7 +143,7 @@ async fn serve_role(
     // The lock must be held until the process exits, because blocking tasks may still write.
     std::mem::forget(lock);
     let mut channel = Channel::new(socket.try_clone()?)?;
-    let NodeLaunch { network_dir, config, faults, records_observations } = channel.receive_message().await?;
+    let NodeLaunch { network_dir, config, faults, finding_settings } = channel.receive_message().await?;
     #[cfg(target_env = "gnu")]
     crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
@@ -156,11 +157,7 @@ async fn serve_role(
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());
     let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());
-    let recorder = if records_observations {
-        AppRecorder::create_with_file(config.identity, &network_dir.get_observation_path(config.identity))?
-    } else {
-        AppRecorder::default()
-    };
+    let recorder = AppRecorder::new(finding_settings);
     let heap = HeapTrimmer::new(config.identity);
     let app_counters = recorder.watch_counters();
     let (confirmed, confirmations) = watch::channel(ConfirmedBlock::default());

@@ -4,14 +4,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+pub use wildgate_findings::FaultId;
 use wildgate_types::Round;
+use wildgate_types::names::matches_pattern;
 
 use crate::NodeFaults;
 
 /// After this time without a commit, a gateway answers a write with 504. The write stays queued.
 pub const RECEIPT_TIMEOUT: Duration = Duration::from_secs(30);
-
-pub type FaultId = u64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RequestFault {
@@ -105,11 +105,6 @@ pub enum ExpiryMode {
     Late,
 }
 
-/// A trailing `*` in `pattern` matches a prefix.
-pub fn matches_pattern(pattern: &str, text: &str) -> bool {
-    pattern.strip_suffix('*').map_or(text == pattern, |prefix| text.starts_with(prefix))
-}
-
 impl RequestFilter {
     /// `kind` and `key` are those of a record, or of a read's filter.
     pub fn matches_labels(&self, kind: Option<&str>, key: Option<&str>) -> bool {
@@ -178,6 +173,8 @@ impl RequestAction {
 pub const APP_COUNTER_PREFIX: &str = "app.";
 /// Positive once the app has saved a draw, or has read heights or beacon rounds.
 pub const BEACON_USE_COUNTER: &str = "app.beacon_use";
+/// The distinct reads of the app that a validator or operator has answered.
+pub const DIRECT_READ_COUNTER: &str = "app.direct_reads";
 
 /// The name of the counter of the requests that a fault has selected.
 pub fn format_request_counter(id: FaultId) -> String {

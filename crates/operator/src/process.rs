@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use wildgate_node::{NodeContext, NodeFaults, NodeReport, RequestFault, get_unix_time_ms};
-use wildgate_server::{RoundSource, build_drand_router, observe_app_reads, serve_http};
+use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Peer, Round};
 
@@ -134,10 +134,15 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
     let selection_state = state.clone();
-    let router = observe_app_reads(build_drand_router(committee, state.clone()), config.identity, recorder)
-        .merge(build_selection_router(faults.clone(), move |fault, round| {
-            selection_state.select_round(fault, round)
-        }));
+    let router = observe_app_reads(
+        build_drand_router(committee, state.clone()),
+        ObservedNode::Operator,
+        recorder,
+        &config.http_access,
+    )
+    .merge(build_selection_router(faults.clone(), move |fault, round| {
+        selection_state.select_round(fault, round)
+    }));
     tokio::select! {
         result = EventLoop { state, transport, events, requests, faults, report }.run_forever() => result,
         result = serve_http(http_listener, router, &config.http_access) => result.context("cannot serve HTTP"),

@@ -9,6 +9,7 @@ import {
   updateChildren,
 } from "./common.js";
 import { initializeFaultControls, renderFaults } from "./faults.js";
+import { refreshFindings } from "./findings.js";
 import { initializeLogBrowser, refreshLog } from "./log-browser.js";
 import { refreshDetails } from "./log-details.js";
 import { initializeValidatorGrid, renderNodes } from "./nodes.js";
@@ -20,7 +21,7 @@ let lastAnswerTime = null;
 let requestCount = 0;
 
 function renderFigures(snapshot) {
-  const { recent, validators, voter_count: voterCount, quorum, failed_write_count: failedCount } = snapshot;
+  const { recent, validators, voter_count: voterCount, quorum, failed_write_text: failedText } = snapshot;
   const hostileCount = validators.filter((validator) => validator.behaviors.length > 0).length;
   const figures = [
     ["Height", formatNumber(snapshot.committed_height)],
@@ -30,7 +31,7 @@ function renderFigures(snapshot) {
     ["Records/s", formatNumber(recent.records_per_second)],
     ["Latency p50", formatNumber(recent.latency_p50_ms, " ms")],
     ["Latency p99", formatNumber(recent.latency_p99_ms, " ms")],
-    ["Failed writes", formatNumber(failedCount), failedCount > 0],
+    ["Failed writes", failedText, failedText !== "0"],
     ["Beacon", recent.beacon?.replace("_", " ") ?? "–", recent.beacon === "missing"],
   ];
   const createFigure = ([name, value, isBad]) =>
@@ -97,5 +98,6 @@ initializeValidatorGrid();
 initializeFaultControls(refreshState);
 initializeLogBrowser();
 repeatRefresh(refreshState);
+repeatRefresh(refreshFindings);
 repeatRefresh(refreshLog);
 repeatRefresh(refreshDetails);

@@ -17,7 +17,7 @@ use crate::behaviors::{count_actions, describe_behavior};
 use crate::chart::{compute_records_per_second, render_chart};
 use crate::events::{classify_beacon, list_events};
 use crate::health::assess_health;
-use crate::history::RunHistory;
+use crate::history::{RunHistory, describe_failed_writes};
 use crate::sampler::outages::{compute_quorum, count_voters, is_restarting};
 use crate::sampler::series::sum_samples;
 
@@ -27,13 +27,14 @@ const CSS: &str = "text/css; charset=utf-8";
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// Path, content type and content.
-const ASSETS: [(&str, &str, &str); 11] = [
+const ASSETS: [(&str, &str, &str); 12] = [
     ("/", HTML, include_str!("../assets/index.html")),
     ("/assets/theme.css", CSS, THEME_CSS),
     ("/assets/dashboard.css", CSS, include_str!("../assets/dashboard.css")),
     ("/assets/common.js", JAVASCRIPT, include_str!("../assets/common.js")),
     ("/assets/fault-form.js", JAVASCRIPT, include_str!("../assets/fault-form.js")),
     ("/assets/faults.js", JAVASCRIPT, include_str!("../assets/faults.js")),
+    ("/assets/findings.js", JAVASCRIPT, include_str!("../assets/findings.js")),
     ("/assets/log-browser.js", JAVASCRIPT, include_str!("../assets/log-browser.js")),
     ("/assets/log-details.js", JAVASCRIPT, include_str!("../assets/log-details.js")),
     ("/assets/log-reader.js", JAVASCRIPT, include_str!("../assets/log-reader.js")),
@@ -129,6 +130,7 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
     let health = assess_health(state, &timeline, now_ms);
     let failed_write_count: u64 =
         timeline.samples.iter().flat_map(|sample| sample.failed_write_counts.values()).sum();
+    let failed_write_text = describe_failed_writes(failed_write_count, &timeline.outages);
     let upcoming_faults: Vec<_> =
         timeline.upcoming_faults.iter().map(|upcoming| describe_upcoming_fault(upcoming, now_ms)).collect();
     let history = RunHistory::new(timeline, window_ms.start, state.scenario.beacon_mode);
@@ -142,7 +144,7 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
         "leader": state.leader,
         "voter_count": count_voters(state),
         "quorum": compute_quorum(state),
-        "failed_write_count": failed_write_count,
+        "failed_write_text": failed_write_text,
         "recent": summarize_recent_samples(&history),
         "validators": describe_nodes(&state.validators, &state.faults),
         "operators": describe_nodes(&state.operators, &state.faults),

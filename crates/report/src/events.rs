@@ -20,6 +20,8 @@ pub(crate) enum EventKind {
     LeaderTurn,
     Restart,
     Fault,
+    /// It explains only the writes that it selected.
+    RequestFault,
     BeaconFault,
     BeaconState,
 }
@@ -76,17 +78,45 @@ fn convert_turn(IrregularTurn { turn, behaviors, fault_types }: &IrregularTurn) 
     }
 }
 
-fn is_beacon_fault(fault: &FaultSummary) -> bool {
+pub(crate) fn is_beacon_fault(fault: &FaultSummary) -> bool {
     fault.fault_type.get_target_role() == Role::Operator
         || matches!(fault.fault_type, FaultType::WithholdRound | FaultType::LeakRound)
 }
 
+/// When a request fault acted: from each selection until its delay ended. Spans that touch are merged.
+fn list_effect_spans(fault: &FaultSummary, samples: &[Sample], end_ms: u64) -> Vec<Range<u64>> {
+    // The other faults delay a request only for as long as its client waits.
+    let is_delay_known = matches!(fault.fault_type, FaultType::HoldWrite | FaultType::WithholdRound);
+    let delay_ms = if is_delay_known { fault.max_delay_ms } else { 0 };
+    let mut spans_ms = Vec::<Range<u64>>::new();
+    for Range { start, end } in fault.list_selection_spans(samples) {
+        let end = end.saturating_add(delay_ms).min(end_ms).max(start);
+        match spans_ms.last_mut().filter(|last| last.end >= start) {
+            Some(last) => last.end = last.end.max(end),
+            None => spans_ms.push(start..end),
+        }
+    }
+    spans_ms
+}
+
 /// A `hostile` fault is drawn as the turns of its validators.
-fn convert_fault(fault: &FaultSummary, now_ms: u64) -> Option<TimelineEvent> {
-    (fault.fault_type != FaultType::Hostile).then_some(TimelineEvent {
-        kind: if is_beacon_fault(fault) { EventKind::BeaconFault } else { EventKind::Fault },
+fn convert_fault(
+    fault: &FaultSummary,
+    samples: &[Sample],
+    now_ms: u64,
+) -> impl Iterator<Item = TimelineEvent> {
+    let end_ms = fault.end_ms.unwrap_or(now_ms);
+    let (kind, spans_ms) = match (fault.start_ms, fault.request_count) {
+        (Some(_), Some(_)) => (EventKind::RequestFault, list_effect_spans(fault, samples, end_ms)),
+        (Some(start_ms), None) if fault.fault_type != FaultType::Hostile => {
+            (EventKind::Fault, Vec::from_iter(std::iter::once(start_ms..end_ms)))
+        }
+        _ => (EventKind::Fault, Vec::new()),
+    };
+    spans_ms.into_iter().map(move |span_ms| TimelineEvent {
+        kind: if is_beacon_fault(fault) { EventKind::BeaconFault } else { kind },
         lane: fault.fault_type.to_string(),
-        span_ms: fault.start_ms?..fault.end_ms.unwrap_or(now_ms),
+        span_ms,
         class: "fault",
         description: fault.description.clone(),
     })
@@ -94,7 +124,7 @@ fn convert_fault(fault: &FaultSummary, now_ms: u64) -> Option<TimelineEvent> {
 
 fn convert_failed_writes(sample: &Sample) -> Option<TimelineEvent> {
     let describe_count =
-        |(outcome, count): (&String, &u64)| format!("{}: {outcome}", format_count(*count, "write"));
+        |(outcome, count): (&String, &u64)| format!("{}: {outcome}", format_count(*count, "attempt"));
     let counts: Vec<_> = sample.failed_write_counts.iter().map(describe_count).collect();
     (!counts.is_empty()).then(|| TimelineEvent {
         kind: EventKind::FailedWrites,
@@ -188,7 +218,7 @@ pub(crate) fn list_events(history: &RunHistory, now_ms: u64) -> Vec<TimelineEven
     events.extend(history.samples.iter().filter_map(convert_failed_writes));
     events.extend(history.outages.iter().map(|outage| convert_outage(outage, now_ms)));
     events.extend(history.leader_turns.iter().map(convert_turn));
-    events.extend(history.faults.iter().filter_map(|fault| convert_fault(fault, now_ms)));
+    events.extend(history.faults.iter().flat_map(|fault| convert_fault(fault, &history.samples, now_ms)));
     events
 }
 

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use serde::Serialize;
 use wildgate_api::activity::SelectedRequest;
-use wildgate_control::timeline::{LeaderTurn, Outage, Sample};
-use wildgate_control::{FaultRecord, FaultType, Role, Timeline, UnfiredFault};
+use wildgate_control::timeline::{LeaderTurn, Outage, OutageCause, Sample};
+use wildgate_control::{Effect, FaultRecord, FaultType, Role, Timeline, UnfiredFault};
+use wildgate_node::{LossMode, RECEIPT_TIMEOUT, RequestAction};
 use wildgate_types::{BeaconMode, Behavior};
 
 /// Times are in milliseconds since the network became ready.
@@ -31,6 +33,12 @@ pub struct FaultSummary {
     /// Whether a request fault that had to select a request selected none.
     #[serde(skip)]
     pub is_unmatched: bool,
+    /// The time of each of `selected_requests`.
+    #[serde(skip)]
+    pub selection_times_ms: Vec<u64>,
+    /// The longest time for which the fault delays a selected write's answer or a selected draw's round.
+    #[serde(skip)]
+    pub max_delay_ms: u64,
 }
 
 /// The turn of a leader that was hostile, had a fault or was deposed.
@@ -55,6 +63,50 @@ pub struct RunHistory {
 
 pub(crate) fn has_overlap(a: &Range<u64>, b: &Range<u64>) -> bool {
     a.start <= b.end && b.start <= a.end
+}
+
+pub(crate) fn is_gateway_outage(cause: &OutageCause) -> bool {
+    matches!(
+        cause,
+        OutageCause::GatewayUnavailable { .. } | OutageCause::NodeLost { role: Role::Gateway, .. }
+    )
+}
+
+/// The attempts to write that ended without a receipt. A gateway that is down cannot count its own.
+pub(crate) fn describe_failed_writes(failed_count: u64, outages: &[Outage]) -> String {
+    match (failed_count, outages.iter().any(|outage| is_gateway_outage(&outage.cause))) {
+        (_, false) => failed_count.to_string(),
+        (0, true) => "unknown".to_owned(),
+        (_, true) => format!("at least {failed_count}"),
+    }
+}
+
+fn get_max_delay(record: &FaultRecord) -> Duration {
+    let Effect::Request { action, .. } = record.fault.effect else { return Duration::ZERO };
+    match action {
+        RequestAction::HoldWrite { delay } | RequestAction::WithholdRound { delay } => {
+            delay.unwrap_or(Duration::MAX)
+        }
+        RequestAction::LoseResponse { mode: LossMode::Hang, .. } | RequestAction::ExpireRound { .. } => {
+            RECEIPT_TIMEOUT
+        }
+        _ => Duration::ZERO,
+    }
+}
+
+impl FaultSummary {
+    /// When a request fault selected requests: the exact times of its first ones, and the samples with later ones.
+    pub(crate) fn list_selection_spans(&self, samples: &[Sample]) -> Vec<Range<u64>> {
+        let mut spans_ms = Vec::from_iter(self.selection_times_ms.iter().map(|&time_ms| time_ms..time_ms));
+        if self.request_count > Some(spans_ms.len() as u64) {
+            let listed_end_ms = spans_ms.last().map_or(0, |span_ms| span_ms.end);
+            let later = samples.iter().filter(|sample| {
+                sample.end_ms > listed_end_ms && sample.selection_counts.contains_key(&self.id)
+            });
+            spans_ms.extend(later.map(|sample| sample.start_ms.max(listed_end_ms)..sample.end_ms));
+        }
+        spans_ms
+    }
 }
 
 fn summarize_unfired(UnfiredFault { fault, reason, is_cancelled, .. }: &UnfiredFault) -> FaultSummary {
@@ -85,6 +137,12 @@ fn classify_turn(turn: LeaderTurn, faults: &[(&FaultRecord, Range<u64>)]) -> Opt
 }
 
 impl RunHistory {
+    /// What has not ended counts up to `now_ms`.
+    pub(crate) fn measure_outage_ms(&self, now_ms: u64, is_counted: fn(&OutageCause) -> bool) -> u64 {
+        let outages = self.outages.iter().filter(|outage| is_counted(&outage.cause));
+        outages.map(|outage| outage.end_ms.unwrap_or(now_ms).saturating_sub(outage.start_ms)).sum()
+    }
+
     /// Leaves out what ended before `start_ms`.
     pub(crate) fn new(timeline: Timeline, start_ms: u64, beacon_mode: BeaconMode) -> Self {
         let Timeline { ready_unix_ms, mut samples, mut outages, leader_turns, .. } = timeline;
@@ -107,6 +165,12 @@ impl RunHistory {
             request_count: record.request_count,
             selected_requests: record.selected_requests.clone(),
             is_unmatched: record.is_unmatched(),
+            selection_times_ms: record
+                .selected_requests
+                .iter()
+                .map(|request| to_elapsed_ms(request.time_unix_ms))
+                .collect(),
+            max_delay_ms: get_max_delay(record).as_millis().try_into().unwrap_or(u64::MAX),
             ..Default::default()
         });
         let turns = leader_turns.into_iter().filter(|turn| turn.end_ms >= start_ms);

@@ -21,5 +21,7 @@ mod spikes;
 
 pub use dashboard::{create_asset_router, describe_fault_types, render_snapshot};
 pub use gateway_proxy::forward_read;
-pub use run_report::{Check, CheckKind, HostileValidator, LateDraw, RunInput, RunReport, Verdict};
+pub use run_report::{
+    Check, CheckKind, HostileValidator, Interruption, LateDraw, RunInput, RunReport, Verdict,
+};
 pub use sampler::Sampler;

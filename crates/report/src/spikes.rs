@@ -5,10 +5,12 @@ use std::ops::Range;
 
 use wildgate_control::timeline::{Sample, SlowWrite};
 
-use crate::events::{EventKind, TimelineEvent};
-use crate::history::has_overlap;
+use crate::events::{EventKind, TimelineEvent, is_beacon_fault};
+use crate::history::{FaultSummary, RunHistory, has_overlap};
 
 const MAX_SPIKE_COUNT: usize = 8;
+/// The timeline knows a send time only to within this.
+const SEND_TIME_ERROR_MS: u64 = 100;
 const MAX_CAUSE_COUNT: usize = 3;
 /// A spike is at least this many times the run's usual latency.
 const MIN_SPIKE_RATIO: f64 = 3.0;
@@ -16,7 +18,7 @@ const MIN_SPIKE_RATIO: f64 = 3.0;
 pub(crate) struct Spike<'a> {
     pub write: SlowWrite,
     /// The most likely first.
-    pub causes: Vec<&'a TimelineEvent>,
+    pub causes: Vec<&'a str>,
 }
 
 fn get_wait_ms(write: &SlowWrite) -> Range<u64> {
@@ -31,12 +33,20 @@ fn list_causes<'a>(wait_ms: &Range<u64>, events: &'a [TimelineEvent]) -> Vec<&'a
     let measure_overlap_ms =
         |span_ms: &Range<u64>| span_ms.end.min(wait_ms.end).saturating_sub(span_ms.start.max(wait_ms.start));
     causes.sort_by_key(|event| (event.kind, Reverse(measure_overlap_ms(&event.span_ms))));
-    causes.truncate(MAX_CAUSE_COUNT);
     causes
 }
 
+/// Whether `fault` selected a request when `write` was sent, and delays a request for a large part of its wait.
+fn has_delayed(fault: &FaultSummary, write: &SlowWrite, samples: &[Sample]) -> bool {
+    let send_span_ms = write.send_ms.saturating_sub(SEND_TIME_ERROR_MS)..write.send_ms + SEND_TIME_ERROR_MS;
+    !is_beacon_fault(fault)
+        && fault.max_delay_ms > write.latency_ms / 4
+        && fault.list_selection_spans(samples).iter().any(|span_ms| has_overlap(span_ms, &send_span_ms))
+}
+
 /// The slowest first. Writes that waited at the same time form one spike.
-pub(crate) fn list_spikes<'a>(samples: &[Sample], events: &'a [TimelineEvent]) -> Vec<Spike<'a>> {
+pub(crate) fn list_spikes<'a>(history: &'a RunHistory, events: &'a [TimelineEvent]) -> Vec<Spike<'a>> {
+    let samples = &history.samples;
     let mut medians_ms: Vec<_> = samples.iter().filter_map(|sample| sample.latency_p50_ms).collect();
     medians_ms.sort_by(f64::total_cmp);
     // The lower quartile, because a stall can cover most of a run.
@@ -49,7 +59,10 @@ pub(crate) fn list_spikes<'a>(samples: &[Sample], events: &'a [TimelineEvent]) -
         let wait_ms = get_wait_ms(&write);
         let is_listed = spikes.iter().any(|spike| has_overlap(&get_wait_ms(&spike.write), &wait_ms));
         if !is_listed && spikes.len() < MAX_SPIKE_COUNT {
-            spikes.push(Spike { write, causes: list_causes(&wait_ms, events) });
+            let request_faults = history.faults.iter().filter(|fault| has_delayed(fault, &write, samples));
+            let causes = (request_faults.map(|fault| fault.description.as_str()))
+                .chain(list_causes(&wait_ms, events).into_iter().map(|event| event.description.as_str()));
+            spikes.push(Spike { write, causes: causes.take(MAX_CAUSE_COUNT).collect() });
         }
     }
     spikes
@@ -64,7 +77,6 @@ mod tests {
     use super::*;
     use crate::events::list_events;
     use crate::fixtures::{create_fault, create_timeline};
-    use crate::history::RunHistory;
 
     #[test]
     fn spike_names_the_hostile_leader_and_not_the_beacon_fault() {
@@ -88,12 +100,9 @@ mod tests {
         timeline.leader_turns = [(0, 2_000, 1), (2_000, 3_400, 5), (3_400, 9_000, 2)].map(create_turn).into();
         let history = RunHistory::new(timeline, 0, Default::default());
         let events = list_events(&history, 9_000);
-        let spikes: Vec<(_, Vec<_>)> = list_spikes(&history.samples, &events)
-            .iter()
-            .map(|spike| {
-                (spike.write.latency_ms, spike.causes.iter().map(|event| &event.description[..]).collect())
-            })
-            .collect();
+        let spikes = Vec::from_iter(
+            list_spikes(&history, &events).into_iter().map(|spike| (spike.write.latency_ms, spike.causes)),
+        );
         assert_eq!(
             spikes,
             [(1_500, vec!["validator 5 (stall_leader) was deposed in view 0.0"]), (400, vec![])]

@@ -10,7 +10,7 @@ use wildgate_control::{
 };
 
 use crate::endpoint::HttpEndpoint;
-use crate::{Client, Error, Round};
+use crate::{Client, Error, Finding, Round};
 
 /// A running network. One that this handle started stops when the handle is dropped or the process exits.
 pub struct Network {
@@ -165,6 +165,11 @@ impl Network {
         let value = body().await;
         guard.end_fault().await?;
         Ok(value)
+    }
+
+    /// The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
+    pub async fn list_findings(&self, key: Option<&str>) -> Result<Vec<Finding>, Error> {
+        Ok(self.control.list_findings(key).await?.findings)
     }
 
     /// Releases the next round of a network with on-demand rounds, and returns it.

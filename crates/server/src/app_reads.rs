@@ -1,55 +1,117 @@
-//! Records the app's first use of the beacon, and its reads from nodes that can lie.
+//! Passes the app's reads to the node's observer.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use axum::Router;
 use axum::extract::{Request, State};
-use axum::http::{Method, header};
+use axum::http::Method;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use parking_lot::Mutex;
-use wildgate_node::{AppEvent, AppRecorder, INTERNAL_USER_AGENT};
-use wildgate_types::Peer;
+use tokio::runtime::Handle;
+use wildgate_findings::{Moment, NodeObserver, ReadCursor, is_app_request};
+use wildgate_node::{AppRecorder, HttpAccess, get_unix_time_ms};
+use wildgate_types::{Height, Round};
 
-/// The distinct reads that one node records.
-const MAX_TARGET_COUNT: usize = 256;
-const MAX_TARGET_BYTES: usize = 256;
+use crate::inquiries::build_inquiry_router;
+use crate::{ChainIndex, LogSource};
+
 const LOG_PATH_PREFIXES: [&str; 4] = ["/v1/records", "/v1/heights", "/v1/draws", "/v1/proofs/"];
 
-struct ReadObserver {
+pub enum ObservedNode {
+    /// It reads its log for an inquiry on `runtime`.
+    Gateway {
+        index: Arc<ChainIndex>,
+        source: Arc<dyn LogSource>,
+        runtime: Handle,
+    },
+    Validator(Arc<ChainIndex>),
+    Operator,
+}
+
+pub(crate) struct ReadObserver {
+    pub node: ObservedNode,
+    pub recorder: AppRecorder,
+}
+
+impl ReadObserver {
+    pub fn get_moment(&self) -> Moment {
+        let height = match &self.node {
+            ObservedNode::Gateway { index, .. } | ObservedNode::Validator(index) => {
+                index.get_committed_height()
+            }
+            ObservedNode::Operator => Height(0),
+        };
+        Moment { unix_ms: get_unix_time_ms(), height }
+    }
+
+    /// The position after `prefix` in `path`, if it is in the log.
+    fn parse_position(&self, path: &str, prefix: &str) -> Option<u64> {
+        let (ObservedNode::Gateway { index, .. } | ObservedNode::Validator(index)) = &self.node else {
+            return None;
+        };
+        path.strip_prefix(prefix)?.parse().ok().filter(|position| *position < index.get_record_count())
+    }
+}
+
+/// `node` serves `router`. The result also has the route of the supervisor's inquiries.
+pub fn observe_app_reads(
+    router: Router,
+    node: ObservedNode,
     recorder: AppRecorder,
-    is_verifying: bool,
-    targets: Mutex<BTreeSet<String>>,
+    access: &HttpAccess,
+) -> Router {
+    let observer = Arc::new(ReadObserver { node, recorder });
+    router
+        .layer(from_fn_with_state(observer.clone(), observe_read))
+        .merge(build_inquiry_router(observer, access))
 }
 
-/// `node` serves `router`.
-pub fn observe_app_reads(router: Router, node: Peer, recorder: AppRecorder) -> Router {
-    let observer =
-        ReadObserver { recorder, is_verifying: matches!(node, Peer::Producer(_)), targets: Mutex::default() };
-    router.layer(from_fn_with_state(Arc::new(observer), observe_read))
+/// An open request for a draw. It is dropped when the client leaves.
+struct DrawRequest<'a> {
+    observer: &'a NodeObserver,
+    position: u64,
 }
 
-async fn observe_read(State(observer): State<Arc<ReadObserver>>, request: Request, next: Next) -> Response {
-    let user_agent = request.headers().get(header::USER_AGENT).map_or(&[][..], |value| value.as_bytes());
-    if request.method() != Method::GET || user_agent.starts_with(INTERNAL_USER_AGENT.as_bytes()) {
+impl Drop for DrawRequest<'_> {
+    fn drop(&mut self) {
+        self.observer.end_draw_wait(self.position, get_unix_time_ms());
+    }
+}
+
+async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, next: Next) -> Response {
+    if request.method() != Method::GET || !is_app_request(request.headers()) {
         return next.run(request).await;
     }
-    let path = request.uri().path();
-    let is_round = path.contains("/public/");
-    if is_round || path == "/v1/heights" || path.ends_with("/health") {
-        observer.recorder.record_beacon_use();
+    let (observer, path) = (&*state.recorder.observer, request.uri().path());
+    let round = path.split_once("/public/").map(|(_, round)| round.parse().ok().map(Round));
+    if round.is_some() || path == "/v1/heights" || path.ends_with("/health") {
+        state.recorder.record_beacon_use();
     }
-    let is_content = is_round || LOG_PATH_PREFIXES.iter().any(|prefix| path.starts_with(prefix));
-    if !is_content || observer.is_verifying || !observer.recorder.is_recording() {
-        return next.run(request).await;
+    let is_content = round.is_some() || LOG_PATH_PREFIXES.iter().any(|prefix| path.starts_with(prefix));
+    let is_direct = is_content && !matches!(state.node, ObservedNode::Gateway { .. });
+    let target = is_direct.then(|| request.uri().to_string());
+    let draw_request = state.parse_position(path, "/v1/draws/").map(|position| {
+        observer.start_draw_wait(position, get_unix_time_ms());
+        DrawRequest { observer, position }
+    });
+    let position =
+        draw_request.as_ref().map(|draw| draw.position).or_else(|| state.parse_position(path, "/v1/proofs/"));
+
+    let mut response = next.run(request).await;
+    if !response.status().is_success() {
+        return response;
     }
-    let mut target = request.uri().to_string();
-    target.truncate(target.floor_char_boundary(MAX_TARGET_BYTES));
-    let response = next.run(request).await;
-    let mut targets = observer.targets.lock();
-    if response.status().is_success() && targets.len() < MAX_TARGET_COUNT && targets.insert(target.clone()) {
-        observer.recorder.record_event(AppEvent::DirectRead { target });
+    if let Some(cursor) = response.extensions_mut().remove::<ReadCursor>() {
+        observer.observe_read(cursor, state.get_moment());
+    }
+    if let Some(position) = position {
+        observer.observe_lookup(position, state.get_moment().height);
+    }
+    if let Some(Some(round)) = round {
+        observer.observe_served_round(round);
+    }
+    if let Some(target) = target {
+        state.recorder.record_direct_read(&target);
     }
     response
 }

@@ -5,9 +5,12 @@
 
 use std::net::IpAddr;
 
+use axum::Router;
+use axum::extract::Request;
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
-use wildgate_api::Problem;
+use axum::middleware::{Next, from_fn};
+use wildgate_api::{CONTROL_TOKEN_HEADER, Problem};
 use wildgate_node::{HttpAccess, INSTANCE_HEADER};
 use wildgate_types::hash_parts;
 
@@ -87,4 +90,19 @@ pub fn check_bearer_token(expected: &str, method: &Method, headers: &HeaderMap) 
     }
     let detail = format!("{method} requires `Authorization: Bearer TOKEN` with the token from network.json");
     Err(Problem::new(StatusCode::UNAUTHORIZED, detail))
+}
+
+/// For the routes of a node that only a supervisor calls. An app's token is not enough.
+pub fn require_control_token(router: Router, control_token: &str) -> Router {
+    // Comparing hashes keeps the duration of the comparison independent of the token.
+    let expected_hash = hash_parts(&[control_token.as_bytes()]);
+    let require_token = move |request: Request, next: Next| async move {
+        let token = request.headers().get(CONTROL_TOKEN_HEADER);
+        if token.is_none_or(|token| hash_parts(&[token.as_bytes()]) != expected_hash) {
+            let detail = format!("send {} to control_url, with the control token", request.uri().path());
+            return Err(Problem::new(StatusCode::UNAUTHORIZED, detail));
+        }
+        Ok(next.run(request).await)
+    };
+    router.route_layer(from_fn(require_token))
 }

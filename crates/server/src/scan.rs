@@ -1,7 +1,5 @@
 //! Reads consecutive records or draws into pages, and into the chunks of a stream.
 
-use std::ops::Range;
-
 use axum::body::Bytes;
 use wildgate_api::Problem;
 use wildgate_payload::LabelFilter;
@@ -50,7 +48,7 @@ pub(crate) struct ScanOutput {
     entry_count: usize,
     /// The batches that were examined since the first entry.
     batch_count: usize,
-    served: Vec<Range<u64>>,
+    entry_end: Option<Position>,
 }
 
 impl ScanOutput {
@@ -64,6 +62,8 @@ pub(crate) struct Chunk {
     pub bytes: Bytes,
     /// Where the scan continues.
     pub next_position: Position,
+    /// The position after the last entry.
+    pub entry_end: Option<Position>,
 }
 
 impl Scan {
@@ -107,7 +107,7 @@ impl Scan {
             }
             (self.format.write_entry)(&mut output.bytes, ScannedRecord { reader, editor, batch, index });
             output.entry_count += 1;
-            append_position(&mut output.served, batch.get_position(index));
+            output.entry_end = Some(batch.get_position(index + 1));
             if output.entry_count == self.limit || output.bytes.len() >= max_bytes {
                 self.position = batch.get_position(index + 1);
                 return true;
@@ -126,7 +126,7 @@ impl Scan {
 
     /// The result counts against the response budget.
     pub fn finish_output(&self, reader: &ReadState, output: ScanOutput) -> Result<Chunk, Problem> {
-        let ScanOutput { mut bytes, entry_count, served, .. } = output;
+        let ScanOutput { mut bytes, entry_count, entry_end, .. } = output;
         if self.format.page_name.is_some() {
             if entry_count == 0 {
                 self.open_page(&mut bytes);
@@ -138,17 +138,6 @@ impl Scan {
             }
             bytes.push(b'}');
         }
-        reader.source.observe_served(&served);
-        if self.format.kind == EntryKind::Draw {
-            reader.source.observe_served_draws(&served);
-        }
-        Ok(Chunk { bytes: reader.budget.charge_body(bytes)?, next_position: self.position })
-    }
-}
-
-fn append_position(ranges: &mut Vec<Range<u64>>, Position(position): Position) {
-    match ranges.last_mut() {
-        Some(last) if last.end == position => last.end += 1,
-        _ => ranges.push(position..position + 1),
+        Ok(Chunk { bytes: reader.budget.charge_body(bytes)?, next_position: self.position, entry_end })
     }
 }

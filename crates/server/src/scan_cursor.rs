@@ -1,9 +1,14 @@
 //! Runs a client's scan: an unfiltered one by itself, and a filtered one as part of a shared scan.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use axum::body::Bytes;
 use axum::response::Response;
 use wildgate_api::Problem;
+use wildgate_findings::{ReadCursor, ReadFilter};
 
+use crate::loaded_batch::EntryKind;
 use crate::reader::{ReadState, build_json_response};
 use crate::scan::{Chunk, Scan};
 use crate::shared_scan::Subscription;
@@ -13,17 +18,39 @@ pub(crate) struct ScanCursor {
     scan: Scan,
     /// Of a filtered scan, while it takes part in a shared one.
     subscription: Option<Subscription>,
+    /// Of a stream: the position after its last event, for `ReadCursor::Stream`.
+    stream_position: Option<Arc<AtomicU64>>,
 }
 
 impl ScanCursor {
     pub fn new(reader: ReadState, scan: Scan) -> Self {
-        Self { reader, scan, subscription: None }
+        Self { reader, scan, subscription: None, stream_position: None }
+    }
+
+    fn get_filter(&self) -> ReadFilter {
+        ReadFilter::new(&self.scan.filter, self.scan.format.kind == EntryKind::Draw)
+    }
+
+    /// The extension of a stream's response.
+    pub fn share_position(&mut self) -> ReadCursor {
+        let start = self.scan.position.0;
+        let position = self.stream_position.insert(Arc::new(start.into())).clone();
+        ReadCursor::Stream { filter: self.get_filter(), start, position }
     }
 
     /// The page is empty only at the end of the log.
     pub async fn read_page(mut self) -> Result<Response, Problem> {
         self.reader.check_readable()?;
-        Ok(build_json_response(self.read_chunk().await?.bytes))
+        let (start, log_end) = (self.scan.position, self.reader.get_end_position());
+        let Chunk { bytes, next_position, entry_end } = self.read_chunk().await?;
+        let mut response = build_json_response(bytes);
+        response.extensions_mut().insert(ReadCursor::Page {
+            filter: self.get_filter(),
+            positions: start.0..next_position.0,
+            entry_end: entry_end.unwrap_or(start).0,
+            is_at_end: next_position >= log_end,
+        });
+        Ok(response)
     }
 
     /// Waits for a stream's next events.
@@ -34,6 +61,9 @@ impl ScanCursor {
             }
             let chunk = self.read_chunk().await?;
             if !chunk.bytes.is_empty() {
+                if let Some(position) = &self.stream_position {
+                    position.store(chunk.next_position.0, Ordering::Relaxed);
+                }
                 return Ok(chunk.bytes);
             }
         }
@@ -41,7 +71,7 @@ impl ScanCursor {
 
     /// The position advances only on success.
     async fn read_chunk(&mut self) -> Result<Chunk, Problem> {
-        let Self { reader, scan, subscription } = self;
+        let Self { reader, scan, subscription, .. } = self;
         let chunk = if scan.filter.is_empty() {
             let size = scan.estimate_unfiltered_size(reader);
             reader.schedule_read(size, |reader| scan.clone().read_unfiltered(reader)).await?

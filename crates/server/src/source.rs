@@ -1,7 +1,6 @@
 //! What the read routes require of the node that serves them.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
@@ -41,12 +40,6 @@ pub trait LogSource: History + Send + Sync + 'static {
 
     /// A reader waits for a draw on `round`, which is not committed.
     fn request_round(&self, _round: Round) {}
-
-    /// A response has the records or draws at `positions`, which ascend.
-    fn observe_served(&self, _positions: &[Range<u64>]) {}
-
-    /// A request has asked for the state of the draws at `positions`, which ascend.
-    fn observe_served_draws(&self, _positions: &[Range<u64>]) {}
 
     /// Totals for `/metrics`. `behavior.censor` is rendered as `wildgate_behavior_total{name="censor"}`.
     fn list_counters(&self) -> BTreeMap<String, u64>;

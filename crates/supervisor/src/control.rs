@@ -36,6 +36,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
             "/v1/network",
             get(async |State(supervisor): SupervisorExtractor| Json(supervisor.get_network_state())),
         )
+        .route("/v1/findings", get(crate::findings::get_findings))
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
         .route("/v1/faults/{id}", delete(end_fault))

@@ -21,6 +21,10 @@ const FLUSH_TIMEOUT: Duration = Duration::from_millis(100);
 pub(crate) fn create_dashboard_routes() -> Router<Arc<Supervisor>> {
     Router::new()
         .route("/dashboard/state", get(get_snapshot))
+        .route(
+            "/dashboard/findings",
+            get(async |State(supervisor): SupervisorExtractor| Json(supervisor.list_findings(None, false).0)),
+        )
         .route("/dashboard/fault-types", get(async || Json(describe_fault_types())))
         .route("/dashboard/gateway/{*resource}", get(read_gateway))
 }
@@ -59,10 +63,14 @@ impl Supervisor {
         }
     }
 
-    /// Call before a fault starts: a gateway that it kills takes its unread activity with it.
+    /// Call before a fault starts: a gateway that it kills takes its unread activity and observations with it.
     pub(crate) async fn flush_timeline(&self) {
         if let Some(sampler) = self.sampler.get() {
-            let _ = tokio::time::timeout(FLUSH_TIMEOUT, sampler.spawn_poll()).await;
+            let _ = tokio::time::timeout(
+                FLUSH_TIMEOUT,
+                futures::future::join(sampler.spawn_poll(), self.inspect_nodes(false)),
+            )
+            .await;
         }
     }
 }

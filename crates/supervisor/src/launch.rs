@@ -27,6 +27,7 @@ use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_node::role::Role;
 use wildgate_types::Peer;
 
+use crate::findings::FindingState;
 use crate::limits::check_stored_validators;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
@@ -107,9 +108,11 @@ pub async fn run_supervisor() -> Result<()> {
         () = launcher.wait_for_close() => Ok(()),
         () = supervisor.stop_requested.notified() => Ok(()),
     };
+    let findings = supervisor.close_findings().await;
     let snapshot = launcher.expects_snapshot.then(|| NetworkSnapshot {
         state: supervisor.get_network_state(),
         timeline: supervisor.get_timeline(),
+        findings,
     });
     tokio::join!(launcher.end_owned_process(), supervisor.stop_nodes(request.is_temporary));
     if request.is_temporary {
@@ -187,13 +190,14 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         stored_descriptor: None,
     };
     let supervisor = Arc::new(Supervisor {
+        findings: FindingState::new(&addresses.settings.scenario),
         addresses,
         tuning,
         environment: Arc::new(NodeEnvironment {
             data_dir: data_dir.clone(),
             address_book,
             lock,
-            records_observations: request.records_observations,
+            finding_settings: request.scenario.findings.clone(),
             status_changed: Notify::new(),
         }),
         pid_file,
@@ -255,6 +259,7 @@ impl Supervisor {
             result = report_launch => result,
             result = self.follow_plan() => result,
             result = self.exchange_with_machines() => result,
+            result = self.inspect_periodically() => result,
         }
     }
 

@@ -8,6 +8,7 @@ mod app_activity;
 mod attribution;
 mod control;
 mod dashboard;
+mod findings;
 mod launch;
 mod limits;
 mod machines;
@@ -48,6 +49,7 @@ struct Supervisor {
     state: Mutex<State>,
     /// Starts at ready, on the coordinator.
     sampler: OnceLock<wildgate_report::Sampler>,
+    findings: findings::FindingState,
     stop_requested: Notify,
     phase: watch::Sender<LifecyclePhase>,
 }

@@ -67,7 +67,7 @@ pub(crate) struct NodeEnvironment {
     /// Added to a node's configuration at each start, so that the supervisor holds one copy.
     pub address_book: AddressBook,
     pub lock: &'static File,
-    pub records_observations: bool,
+    pub finding_settings: wildgate_findings::FindingSettings,
     /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
     pub status_changed: Notify,
 }
@@ -251,7 +251,7 @@ impl NodeTask {
             network_dir: data_dir.clone(),
             config,
             faults: self.directive.faults.clone(),
-            records_observations: self.environment.records_observations,
+            finding_settings: self.environment.finding_settings.clone(),
         };
         let mut channel = Channel::new(socket)?;
         // As in `converge_process`, the next read reports an early exit.

@@ -9,11 +9,8 @@ use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use futures::future::join_all;
-use reqwest::RequestBuilder;
 use serde::de::DeserializeOwned;
-use wildgate_api::{
-    CONTROL_TOKEN_HEADER, FORCED_DRAWS_PATH, ForcedDrawReceipt, Problem, ROUNDS_PATH, RoundReceipt, Status,
-};
+use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, Problem, ROUNDS_PATH, RoundReceipt, Status};
 use wildgate_control::ProcessState;
 use wildgate_types::Height;
 
@@ -60,15 +57,7 @@ impl Supervisor {
                 format!("the result is unknown, as the gateway did not answer: {error}"),
             )
         };
-        let settings = self.get_settings();
-        let request =
-            self.http.post(url + path).header(CONTROL_TOKEN_HEADER, &settings.control_token).body(body);
-        let request = self
-            .addresses
-            .get_http_access()
-            .write_token
-            .into_iter()
-            .fold(request, RequestBuilder::bearer_auth);
+        let request = self.create_node_request(url + path).body(body);
         let response = request.send().await.map_err(convert_error)?;
         if response.status().is_success() {
             return response.json().await.map_err(convert_error);

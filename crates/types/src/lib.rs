@@ -19,6 +19,7 @@ pub mod limits;
 mod log;
 pub mod merkle;
 mod message;
+pub mod names;
 mod signature;
 mod tuning;
 mod voting_keys;

@@ -6,6 +6,7 @@ import { Client } from "./client.js";
 import { type NetworkDescriptor, readDescriptor, readRunningDescriptor } from "./descriptor.js";
 import { ApiError, WildgateError } from "./errors.js";
 import type { Fault, FaultRecord } from "./faults.js";
+import type { Finding } from "./findings.js";
 import { checkGatewayAddress } from "./gateway-address.js";
 import { Endpoint, type RequestOptions } from "./http.js";
 import { encodeJson } from "./json.js";
@@ -170,6 +171,12 @@ export class Network {
     const path = sinceUnixMs === Infinity ? "/v1/faults" : "/v1/timeline";
     const { faults } = await this.#callControl<{ faults: FaultRecord[] }>("GET", path);
     return faults.filter((record) => (record.end_unix_ms ?? Infinity) >= sinceUnixMs);
+  }
+
+  /** The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix. */
+  async listFindings({ key }: { key?: string } = {}): Promise<Finding[]> {
+    const query = key === undefined ? "" : `?${new URLSearchParams({ key }).toString()}`;
+    return (await this.#callControl<{ findings: Finding[] }>("GET", `/v1/findings${query}`)).findings;
   }
 
   /** Releases the next round of a network with `beaconMode: "on_demand"`, and returns it. */

@@ -8,6 +8,7 @@ mod down;
 mod draw;
 mod export;
 mod fault;
+mod findings;
 mod heal;
 mod init;
 mod internal;
@@ -33,6 +34,8 @@ pub enum Command {
     Run(run::Arguments),
     /// Show the network's state
     Status(status::Arguments),
+    /// List the findings about the app so far; exit with 4 if there is one
+    Findings(findings::Arguments),
     /// Stop the network and keep its data
     Down(down::Arguments),
     /// Start a fault
@@ -91,6 +94,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Up(arguments) => block_on(up::run_up(arguments)),
         Command::Run(arguments) => block_on(run::run_with_network(arguments)),
         Command::Status(arguments) => block_on(status::run_status(arguments)),
+        Command::Findings(arguments) => block_on(findings::run_findings(arguments)),
         Command::Down(arguments) => block_on(down::run_down(arguments)),
         Command::Fault(arguments) => block_on(fault::run_fault(*arguments)),
         Command::Heal(arguments) => block_on(heal::run_heal(arguments)),

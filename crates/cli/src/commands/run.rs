@@ -9,12 +9,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_run};
-use wildgate_control::{
-    ConfirmedBlock, DataDir, LaunchOptions, LaunchedNetwork, NetworkSnapshot, StopSignals,
-};
-use wildgate_findings::ObservedRun;
-use wildgate_node::{get_unix_time_ms, raise_descriptor_limit, read_observations};
-use wildgate_report::{CheckKind, RunReport, Verdict};
+use wildgate_control::{ConfirmedBlock, DataDir, LaunchedNetwork, NetworkSnapshot, StopSignals};
+use wildgate_node::raise_descriptor_limit;
+use wildgate_report::{CheckKind, Interruption, RunReport, Verdict};
 use wildgate_types::Height;
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
@@ -25,9 +22,9 @@ use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
 /// After a stop signal, a CI runner waits only a few seconds before it sends SIGKILL.
 const INTERRUPTED_AUDIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// With `--fail-on-inconclusive`. The audit uses 1 and 2.
-const INCONCLUSIVE_EXIT_CODE: u8 = 3;
+pub(super) const INCONCLUSIVE_EXIT_CODE: u8 = 3;
 /// With `--fail-on-findings`.
-const FINDINGS_EXIT_CODE: u8 = 4;
+pub(super) const FINDINGS_EXIT_CODE: u8 = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -66,7 +63,7 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     let mut signals = StopSignals::new()?;
     let options = arguments.launch.create_options(arguments.data_dir.data_dir.clone());
     let mut network = tokio::select! {
-        result = LaunchedNetwork::start(LaunchOptions { records_observations: true, ..options }) => result?,
+        result = LaunchedNetwork::start(options) => result?,
         stop = signals.receive_signal() => return Ok(convert_signal(stop.signal.as_raw()).into()),
     };
     let descriptor = network.get_descriptor();
@@ -90,32 +87,26 @@ async fn run_and_audit(
     let start_height = initial_state.as_ref().map_or(Height(0), |state| state.committed_height);
     let initial_record_count =
         initial_state.and_then(|state| state.confirmed_block).map_or(0, |block| block.record_count);
-    let (command_exit_code, mut stop_signal) =
+    let (command_exit_code, interruption, mut stop_signal) =
         match run_user_command(&arguments.command, network, signals).await? {
-            CommandOutcome::Exited(exit_code) => (exit_code, None),
+            CommandOutcome::Exited(exit_code) => (exit_code, None, None),
             CommandOutcome::Interrupted(signal) => {
                 print_diagnostic(format_args!("wildgate: interrupted by signal {}", signal.as_raw()));
-                (convert_signal(signal.as_raw()), Some(signal))
+                (convert_signal(signal.as_raw()), Some(Interruption::Signal(signal.as_raw())), Some(signal))
             }
             CommandOutcome::NetworkStopped => {
                 print_diagnostic("wildgate: the network was stopped while the command ran");
-                (convert_signal(Signal::KILL.as_raw()), None)
+                (convert_signal(Signal::KILL.as_raw()), Some(Interruption::NetworkStopped), None)
             }
         };
-    let end_unix_ms = get_unix_time_ms();
     let snapshot = network.take_snapshot().await?;
-    let run = ObservedRun {
-        observations: Vec::new(),
-        faults: snapshot.timeline.faults.clone(),
-        fault_limit: snapshot.state.scenario.get_fault_limit().into(),
-        start_height,
-        end_unix_ms,
-    };
-    let audit = audit_network(network, run, snapshot.state.confirmed_block, signals, &mut stop_signal).await;
+    let audit =
+        audit_network(network, start_height, snapshot.state.confirmed_block, signals, &mut stop_signal).await;
     let exit_code = report_run(
         arguments,
         network.get_data_dir(),
         command_exit_code,
+        interruption,
         initial_record_count,
         &snapshot,
         &audit,
@@ -126,17 +117,14 @@ async fn run_and_audit(
 /// Has a timeout from the first stop signal on, which it records in `stop_signal`.
 async fn audit_network(
     network: &LaunchedNetwork,
-    mut run: ObservedRun,
+    start_height: Height,
     confirmed: Option<ConfirmedBlock>,
     signals: &mut StopSignals,
     stop_signal: &mut Option<Signal>,
 ) -> Result<AuditReport> {
     raise_descriptor_limit()?;
     let data_dir = network.get_data_dir().to_owned();
-    let audit_log = move || {
-        run.observations = read_observations(&DataDir::new(&data_dir)?.get_observation_dir())?;
-        audit_run(&data_dir, &run, confirmed)
-    };
+    let audit_log = move || audit_run(&data_dir, start_height, confirmed);
     let wait_for_timeout = async {
         if stop_signal.is_none() {
             *stop_signal = Some(signals.receive_signal().await.signal);
@@ -154,13 +142,15 @@ fn report_run(
     arguments: &Arguments,
     data_dir: &Path,
     command_exit_code: u8,
+    interruption: Option<Interruption>,
     initial_record_count: u64,
-    NetworkSnapshot { state, timeline }: &NetworkSnapshot,
+    NetworkSnapshot { state, timeline, findings }: &NetworkSnapshot,
     audit: &Result<AuditReport>,
 ) -> Result<u8> {
     let audit_exit_code = match audit {
         Ok(audit) => {
-            print_diagnostic(audit);
+            // The run knows more about the app than its log shows.
+            print_diagnostic(AuditReport { findings: Default::default(), ..audit.clone() });
             audit.get_exit_code()
         }
         Err(error) => {
@@ -174,6 +164,8 @@ fn report_run(
         is_resumed,
         report_directory,
         command_exit_code,
+        interruption,
+        findings,
         initial_record_count,
         fails_on_findings: arguments.fail_on_findings,
         state,
@@ -184,7 +176,7 @@ fn report_run(
     let is_inconclusive = report.checks.iter().any(|check| check.verdict != Verdict::Passed);
     let exit_code = match (command_exit_code, audit_exit_code) {
         (0, 0) if arguments.fail_on_inconclusive && is_inconclusive => INCONCLUSIVE_EXIT_CODE,
-        (0, 0) if arguments.fail_on_findings && !report.findings.is_empty() => FINDINGS_EXIT_CODE,
+        (0, 0) if arguments.fail_on_findings && report.findings.count_findings() > 0 => FINDINGS_EXIT_CODE,
         (0, _) => audit_exit_code,
         _ => command_exit_code,
     };
@@ -200,6 +192,17 @@ fn report_run(
     Ok(exit_code)
 }
 
+/// The reports list each fault's first 100 requests.
+fn print_selections(report: &RunReport) {
+    const MAX_PRINTED_REQUEST_COUNT: usize = 3;
+    for check in report.checks.iter().filter(|check| !check.requests.is_empty()) {
+        print_diagnostic(format_args!("fault {}: {}", check.name, check.detail));
+        for request in check.requests.iter().take(MAX_PRINTED_REQUEST_COUNT) {
+            print_diagnostic(format_args!("  {request}"));
+        }
+    }
+}
+
 /// Follows the audit's output, whose last line would otherwise read as the result of the run.
 fn print_verdict(report: &RunReport, exit_code: u8) {
     for check in &report.checks {
@@ -207,9 +210,19 @@ fn print_verdict(report: &RunReport, exit_code: u8) {
             print_diagnostic(format_args!("wildgate: {}: {}", check.name, check.detail));
         }
     }
-    if let count @ 1.. = report.findings.len() {
+    let finding_count = report.findings.count_findings();
+    if report.verdict != Verdict::Passed || finding_count > 0 {
+        print_selections(report);
+    }
+    if finding_count > 0 {
         let advice = if exit_code == 0 { "; the exit code is 0 without --fail-on-findings" } else { "" };
-        print_diagnostic(format_args!("wildgate: findings about the app: {count}, listed above{advice}"));
+        print_diagnostic(format_args!(
+            "{}wildgate: findings about the app: {finding_count}{advice}",
+            report.findings
+        ));
+    }
+    if report.verdict != Verdict::Passed {
+        print_diagnostic(format_args!("wildgate: {}", report.reason));
     }
     match (report.verdict, exit_code) {
         (Verdict::Passed, _) => print_diagnostic("wildgate: run passed"),

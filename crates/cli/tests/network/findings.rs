@@ -97,13 +97,13 @@ fn defective_app_gets_every_finding_in_every_report() {
         ["abandoned_write", [2], "lose_response"],
         ["repeated_draw_id", [3, 5], "withhold_round"],
         ["redraw", [3, 5], "withhold_round"],
-        ["bet_after_draw", [3, 4], "withhold_round"],
+        ["bet_after_draw", [3, 4], null],
     ]);
     assert_eq!((exit_code, summarize_findings(&report)), (4, expected), "{error_text}");
     for finding in report["findings"].as_array().unwrap() {
         let [name, detail] = ["name", "detail"].map(|field| finding[field].as_str().unwrap());
         assert!(
-            error_text.contains(name) && error_text.contains(detail) && junit.contains(name),
+            detail.split(". ").all(|sentence| error_text.contains(sentence)) && junit.contains(name),
             "{error_text}"
         );
     }
@@ -223,6 +223,7 @@ fn findings_fail_a_run_only_on_request_and_can_be_ignored() {
     let run = Run::start(TestNetwork::new(), "[findings]\nignore = ['unverified-read']", &[]);
     lose_write(&run.network, "a", &create_bet("a", 1));
     get_json(&format!("{}/public/1", run.network.read_descriptor().operators[0].url));
+    assert_eq!(run.network.run_command(&["findings"]).status.code(), Some(4));
     let result = run.finish();
     assert_eq!(
         (result.exit_code, summarize_findings(&result.report)),

@@ -7,11 +7,11 @@ mod validation;
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use wildgate_findings::FindingSettings;
 use wildgate_types::limits::{MAX_WRITER_COUNT, OPERATOR_COUNT};
 use wildgate_types::{BeaconMode, Parameters, Peer, Tuning, compute_fault_limit};
 
 use crate::fault::{Fault, FaultFields};
-use crate::finding::FindingSettings;
 use crate::input::{Name, TimeSpan};
 use crate::role::Role;
 

@@ -14,7 +14,13 @@ const MAX_SCHEDULED_FAULT_COUNT: usize = 1_000;
 impl Scenario {
     pub(crate) fn validate_fields(&self) -> Result<(), FieldError> {
         self.validate_parameters()?;
-        self.findings.validate_fields()?;
+        for pointer in &self.findings.scope {
+            check_field!(
+                pointer.starts_with('/'),
+                "findings.scope",
+                "has {pointer:?}; expected a JSON pointer into `data`, such as \"/hand_id\""
+            );
+        }
         for origin in &self.allowed_origins {
             // `Url::origin` is opaque for the schemes of app shells, such as `capacitor://localhost`.
             let is_origin = reqwest::Url::parse(origin).is_ok_and(|url| {

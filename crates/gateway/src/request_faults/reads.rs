@@ -12,7 +12,8 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tower_service::Service;
 use wildgate_api::Problem;
-use wildgate_node::{INTERNAL_USER_AGENT, RequestAction};
+use wildgate_findings::{INTERNAL_USER_AGENT, is_app_request};
+use wildgate_node::RequestAction;
 
 use super::RequestFaults;
 use super::selection::Selection;
@@ -53,9 +54,7 @@ fn find_route(path: &str) -> Option<&'static str> {
 }
 
 async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request, next: Next) -> Response {
-    let user_agent = request.headers().get(header::USER_AGENT).map_or(&[][..], |value| value.as_bytes());
-    let is_app_read =
-        request.method() == Method::GET && !user_agent.starts_with(INTERNAL_USER_AGENT.as_bytes());
+    let is_app_read = request.method() == Method::GET && is_app_request(request.headers());
     let has_faults = reads.faults.has_action(RequestAction::is_about_reads);
     // A stream may meet a fault that starts later.
     let route = find_route(request.uri().path())

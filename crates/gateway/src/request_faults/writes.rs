@@ -11,7 +11,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select};
 use tokio::sync::{SemaphorePermit, oneshot};
 use wildgate_api::Problem;
-use wildgate_node::{AppEvent, FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction};
+use wildgate_findings::Observation;
+use wildgate_node::{FaultId, LossMode, RECEIPT_TIMEOUT, RequestAction};
 use wildgate_server::create_connection_reset;
 
 use super::expiry::{DrawEvent, wait_for_draws};
@@ -19,7 +20,7 @@ use super::selection::Selection;
 use super::summary::RequestSummary;
 use super::{MAX_HELD_BYTES, RequestFaults};
 use crate::admission::{ParsedWrite, WriteAdmitter};
-use crate::app_observer::list_positions;
+use crate::app_observer::HoldFault;
 use crate::identity::ShortHash;
 use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
 
@@ -35,7 +36,7 @@ pub(super) type Hold = Shared<BoxFuture<'static, ()>>;
 
 #[derive(Clone, Copy)]
 pub(crate) struct LossWindow {
-    fault_id: FaultId,
+    pub fault_id: FaultId,
     mode: LossMode,
     end_time: Instant,
 }
@@ -72,8 +73,7 @@ impl Selections {
 
 /// What decides whether an attempt's answer is lost. It exists only while a fault selects writes.
 pub(crate) struct AttemptFaults {
-    /// The fault that may keep the client from its receipt.
-    pub fault_id: Option<FaultId>,
+    pub hold: Option<HoldFault>,
     key_hash: Option<ShortHash>,
     loss: Option<LossWindow>,
 }
@@ -102,8 +102,10 @@ impl RequestFaults {
             (selections?, request.list_draw_subjects())
         };
         let loss = selections.loss.as_ref().and_then(create_loss_window);
-        let fault_id =
-            selections.loss.as_ref().or(selections.hold.as_ref()).map(|selection| selection.fault_id);
+        let hold = selections.hold.as_ref().and_then(|selection| match selection.action {
+            RequestAction::HoldWrite { delay } => Some((selection.fault_id, delay)),
+            _ => None,
+        });
         let admission = if selections.is_empty() {
             self.admit_draws(admitter, write, &draw_subjects)?
         } else {
@@ -113,7 +115,7 @@ impl RequestFaults {
             let result = task.map(|result| result.expect("the runtime outlives its requests"));
             Admission::Deferred(result.boxed().shared())
         };
-        Ok((admission, Some(AttemptFaults { fault_id, key_hash, loss })))
+        Ok((admission, Some(AttemptFaults { hold, key_hash, loss })))
     }
 
     /// Fails if a fault refuses the attempt.
@@ -248,15 +250,16 @@ impl RequestFaults {
             self.operators.send_selection(selection).await;
         }
         drop(round_hold);
-        let mut fault_id = withholding.as_mut().map(Selection::confirm_request);
+        let fault_id = withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
         if let Some(selection) = &mut leak {
             self.operators.send_selection(selection).await;
-            fault_id.get_or_insert(selection.confirm_request());
+            selection.confirm_request();
         }
         if let Some(fault_id) = fault_id {
-            let event = AppEvent::RoundSelected { positions: list_positions(&saved.receipt), fault_id };
-            admitter.app_observer.recorder.record_event(event);
+            admitter
+                .app_observer
+                .record_observation(Observation::RoundWithheld { receipt: saved.receipt, fault_id });
         }
         for selection in [hold, expiry, withholding, leak, loss].into_iter().flatten() {
             selection.record_receipt(&saved.receipt);
@@ -271,7 +274,7 @@ impl RefusalWindow {
             format!("fault {} (refuse_write) refused this attempt, which is not saved", self.fault_id);
         let is_overload = self.status == StatusCode::TOO_MANY_REQUESTS.as_u16();
         let problem = if is_overload { create_overload(detail) } else { Problem::create_unavailable(detail) };
-        problem.with_retry_after(self.retry_after_s)
+        problem.with_retry_after(self.retry_after_s).with_fault(self.fault_id)
     }
 }
 

@@ -3,7 +3,9 @@
 use std::cmp::Reverse;
 
 use serde::Serialize;
+use wildgate_api::activity::SelectedRequest;
 pub use wildgate_control::Verdict;
+use wildgate_findings::FindingList;
 
 use crate::format::{format_count, format_seconds};
 use crate::history::FaultSummary;
@@ -17,6 +19,7 @@ pub enum CheckKind {
     Command,
     Process,
     Fault,
+    Finding,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -28,6 +31,12 @@ pub struct Check {
     /// A file that explains the verdict, relative to the report directory.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub log_file: Option<String>,
+    /// The run's reason if this is its most severe check, where that does not follow from `kind`. It has no period.
+    #[serde(skip)]
+    pub reason: Option<String>,
+    /// One line for each request that the fault selected.
+    #[serde(skip)]
+    pub requests: Vec<String>,
 }
 
 impl Check {
@@ -37,13 +46,64 @@ impl Check {
         verdict: Verdict,
         detail: impl Into<String>,
     ) -> Self {
-        Self { kind, name: name.into(), verdict, detail: detail.into(), log_file: None }
+        Self {
+            kind,
+            name: name.into(),
+            verdict,
+            detail: detail.into(),
+            log_file: None,
+            reason: None,
+            requests: Vec::new(),
+        }
+    }
+
+    #[must_use]
+    pub fn with_reason(self, reason: impl Into<String>) -> Self {
+        Self { reason: Some(reason.into()), ..self }
     }
 }
 
-pub(super) fn check_command(exit_code: i32) -> Check {
-    let verdict = if exit_code == 0 { Verdict::Passed } else { Verdict::Failed };
-    Check::new(CheckKind::Command, "exit code", verdict, format!("the command exited with code {exit_code}"))
+/// Why the command did not run to its own end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Interruption {
+    Signal(i32),
+    NetworkStopped,
+}
+
+pub(super) fn check_command(exit_code: i32, interruption: Option<Interruption>) -> Check {
+    let create_check = |verdict, detail: String| Check::new(CheckKind::Command, "exit code", verdict, detail);
+    match interruption {
+        Some(Interruption::Signal(signal)) => {
+            create_check(Verdict::Failed, format!("signal {signal} interrupted the command"))
+                .with_reason(format!("Signal {signal} interrupted the run before your command finished"))
+        }
+        Some(Interruption::NetworkStopped) => create_check(
+            Verdict::Failed,
+            "the command was killed, because the network was stopped".to_owned(),
+        )
+        .with_reason("The network was stopped before your command finished"),
+        None => {
+            let verdict = if exit_code == 0 { Verdict::Passed } else { Verdict::Failed };
+            create_check(verdict, format!("the command exited with code {exit_code}"))
+        }
+    }
+}
+
+pub(super) fn check_findings(findings: &FindingList) -> Option<Check> {
+    let count = format_count(Some(findings.unchecked_request_count).filter(|count| *count > 0)?, "request");
+    let detail =
+        format!("at least {count} could not be checked: a gateway did not answer, or too many were suspect");
+    let check = Check::new(CheckKind::Finding, "requests", Verdict::Inconclusive, detail);
+    Some(check.with_reason("The run could not check all requests for findings"))
+}
+
+fn describe_request((request, time_ms): (&SelectedRequest, &u64)) -> String {
+    let SelectedRequest { key, kind, idempotency_key, position, test, .. } = request;
+    let texts = [("test", test), ("key", key), ("kind", kind), ("Idempotency-Key", idempotency_key)];
+    let mut fields = vec![format!("at {}", format_seconds(*time_ms))];
+    fields.extend(texts.into_iter().filter_map(|(name, text)| Some(format!("{name} {:?}", text.as_ref()?))));
+    fields.extend(position.map(|position| format!("position {position}")));
+    fields.join(", ")
 }
 
 pub(super) fn check_fault(fault: &FaultSummary, duration_ms: u64) -> Option<Check> {
@@ -52,7 +112,10 @@ pub(super) fn check_fault(fault: &FaultSummary, duration_ms: u64) -> Option<Chec
         0 if fault.is_unmatched => (Verdict::Inconclusive, "selected no request".to_owned()),
         _ => (Verdict::Passed, format!("selected {}", format_count(request_count, "request"))),
     };
-    Some(Check::new(CheckKind::Fault, &fault.description, verdict, detail))
+    let check = Check::new(CheckKind::Fault, &fault.description, verdict, detail);
+    let requests =
+        fault.selected_requests.iter().zip(&fault.selection_times_ms).map(describe_request).collect();
+    Some(Check { requests, ..check.with_reason("A fault selected no request, so the run did not test it") })
 }
 
 /// A run that ended before a scheduled fault says nothing about that fault.
@@ -76,7 +139,7 @@ pub(crate) fn sort_by_severity(checks: &[Check]) -> Vec<&Check> {
     checks
 }
 
-pub(super) fn explain_verdict(checks: &[Check], finding_count: usize) -> String {
+pub(super) fn explain_verdict(checks: &[Check], finding_count: u64, fails_on_findings: bool) -> String {
     let has_kept_promises =
         checks.iter().all(|check| check.kind != CheckKind::Promise || check.verdict == Verdict::Passed);
     let most_severe = sort_by_severity(checks).into_iter().find(|check| check.verdict != Verdict::Passed);
@@ -88,14 +151,15 @@ pub(super) fn explain_verdict(checks: &[Check], finding_count: usize) -> String 
             "Your command failed; the network kept every promise".to_owned()
         }
         Some((CheckKind::Command, Verdict::Failed, _)) => "Your command failed".to_owned(),
-        Some((CheckKind::Command, ..)) => "Your command did not finish".to_owned(),
         Some((CheckKind::Process, _, name)) => format!("A process ended without a fault: {name}"),
-        Some((CheckKind::Fault, ..)) => "A fault never fired, so the run did not test it".to_owned(),
+        Some(_) => "A fault never fired, so the run did not test it".to_owned(),
     };
-    let findings = format!("The run has {} about your app.", format_count(finding_count as u64, "finding"));
+    let reason = most_severe.and_then(|check| check.reason.clone()).unwrap_or(reason);
+    let findings = format!("The run has {} about your app", format_count(finding_count, "finding"));
     match (finding_count, most_severe.map(|check| check.verdict)) {
         (0, _) => format!("{reason}."),
-        (_, Some(Verdict::Failed)) => format!("{reason}. {findings}"),
-        _ => format!("{findings} {reason}."),
+        (_, Some(Verdict::Failed)) => format!("{reason}. {findings}."),
+        _ if fails_on_findings => format!("{findings}, so --fail-on-findings fails it. {reason}."),
+        _ => format!("{findings}. {reason}."),
     }
 }

@@ -11,12 +11,13 @@ use anyhow::Context;
 use serde::Serialize;
 pub use wildgate_control::LateDraw;
 use wildgate_control::timeline::{OutageCause, Sample};
-use wildgate_control::{Finding, NetworkState, NodeState, Timeline};
+use wildgate_control::{NetworkState, NodeState, Timeline};
+use wildgate_findings::FindingList;
 use wildgate_types::Behavior;
 
 pub(crate) use self::checks::sort_by_severity;
-pub use self::checks::{Check, CheckKind, Verdict};
-use self::checks::{check_command, check_fault, explain_verdict};
+pub use self::checks::{Check, CheckKind, Interruption, Verdict};
+use self::checks::{check_command, check_fault, check_findings, explain_verdict};
 use crate::behaviors::count_actions;
 use crate::history::RunHistory;
 use crate::{html, junit};
@@ -36,10 +37,11 @@ pub struct RunInput {
     /// A shell command with the seed that was used.
     pub repeat_command: String,
     pub command_exit_code: i32,
+    pub interruption: Option<Interruption>,
     pub timeline: Timeline,
     /// Those besides the command's exit code and the scheduled faults.
     pub checks: Vec<Check>,
-    pub findings: Vec<Finding>,
+    pub findings: FindingList,
     pub fails_on_findings: bool,
     /// The length of the audited log, with the records of earlier launches; 0 if it is unknown.
     pub log_record_count: u64,
@@ -64,7 +66,8 @@ pub struct RunReport {
     pub duration_ms: u64,
     pub record_count: u64,
     pub checks: Vec<Check>,
-    pub findings: Vec<Finding>,
+    #[serde(flatten)]
+    pub findings: FindingList,
     #[serde(skip)]
     pub(crate) fails_on_findings: bool,
     pub hostile_validators: Vec<HostileValidator>,
@@ -105,15 +108,17 @@ impl RunReport {
         add_unsampled_records(&mut timeline, input.log_record_count);
         let history = RunHistory::new(timeline, 0, state.scenario.beacon_mode);
         let duration_ms = history.samples.last().map_or(0, |sample| sample.end_ms);
-        let mut checks = vec![check_command(command_exit_code)];
+        let mut checks = vec![check_command(command_exit_code, input.interruption)];
         checks.extend(input.checks);
         checks.extend(history.faults.iter().filter_map(|fault| check_fault(fault, duration_ms)));
-        let is_failed_by_findings = input.fails_on_findings && !input.findings.is_empty();
+        checks.extend(check_findings(&input.findings));
+        let finding_count = input.findings.count_findings();
+        let is_failed_by_findings = input.fails_on_findings && finding_count > 0;
         let least_verdict = if is_failed_by_findings { Verdict::Failed } else { Verdict::Passed };
         Self {
             format_version: REPORT_FORMAT_VERSION,
             verdict: checks.iter().map(|check| check.verdict).fold(least_verdict, Verdict::max),
-            reason: explain_verdict(&checks, input.findings.len()),
+            reason: explain_verdict(&checks, finding_count, input.fails_on_findings),
             repeat_command: input.repeat_command,
             command_exit_code,
             network_id: state.network_id.to_string(),

@@ -2,6 +2,7 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 use wildgate_control::timeline::Outage;
 use wildgate_control::{Effect, UnfiredFault};
+use wildgate_findings::{Finding, FindingName};
 
 use super::Verdict::{Failed, Inconclusive, Passed};
 use super::*;
@@ -24,13 +25,14 @@ fn create_input(command_exit_code: i32, promise_verdict: Verdict, has_fired: boo
     RunInput { command_exit_code, timeline, checks, ..Default::default() }
 }
 
-fn create_finding(text: &str) -> Finding {
-    Finding {
-        name: wildgate_control::FindingName::Redraw,
-        positions: vec![5, 9],
-        detail: text.to_owned(),
-        fault: Some(text.to_owned()),
+fn create_findings(text: &str, count: u64) -> FindingList {
+    let mut list = FindingList::default();
+    for index in 0..count {
+        let [fault, key, test] = [(); 3].map(|()| Some(text.to_owned()));
+        let finding = Finding::new(FindingName::Redraw, [5 + index, 9 + index], text);
+        list.add_finding(Finding { fault, key, test, records: vec![text.to_owned()], ..finding });
     }
+    list
 }
 
 /// The JSON, the XML and the HTML.
@@ -61,7 +63,7 @@ fn files_list_findings_hostile_actions_draws_and_unfired_faults() {
     state.validators[1].past_behaviors = vec![Behavior::Silent, Behavior::Censor];
     state.validators[1].report.counters.insert("behavior.censor".to_owned(), 4);
     let input = RunInput {
-        findings: vec![create_finding("a second draw")],
+        findings: create_findings("a second draw", 1),
         forced_draw_count: 2,
         late_draw_count: 1,
         late_draws: vec![LateDraw {
@@ -78,7 +80,7 @@ fn files_list_findings_hostile_actions_draws_and_unfired_faults() {
     );
     assert_eq!(report["findings"][0]["positions"], json!([5, 9]));
     for expected in
-        [r#"tests="4""#, r#"failures="1""#, r#"errors="1""#, "<skipped", "a second draw Provoked by"]
+        [r#"tests="4""#, r#"failures="1""#, r#"errors="1""#, "<skipped", "Provoked by a second draw"]
     {
         assert!(xml.contains(expected), "{expected} is not in {xml}");
     }
@@ -136,7 +138,7 @@ proptest! {
         let mut input = create_input(1, Failed, true);
         input.repeat_command = text.clone();
         input.checks.push(Check::new(CheckKind::Process, &text, Failed, &text));
-        input.findings.push(create_finding(&text));
+        input.findings = create_findings(&text, 2);
         let [json, xml, html] = write_and_read_files(&create_state(4), input);
         prop_assert_eq!(&serde_json::from_str::<Value>(&json)?["repeat_command"], &json!(text));
         let document = roxmltree::Document::parse(&xml)?;

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use wildgate_api::activity::{ActivityCursor, ActivityEvent, ActivityPage, WriteGroup};
 use wildgate_control::attribution::AttributionLog;
 use wildgate_control::timeline::{LeaderTurn, SlowWrite};
+use wildgate_node::get_unix_time_ms;
 use wildgate_types::View;
 
 use super::series::SampleSeries;
@@ -52,7 +53,14 @@ impl ActivityReader {
                 ActivityEvent::ViewEntered { time_ms, view, leader } => {
                     self.start_turn(turns, convert_time(time_ms), view, leader.0);
                 }
-                ActivityEvent::RequestSelected(event) => attribution.add_selection(*event),
+                ActivityEvent::RequestSelected(event) => {
+                    if event.request.position.is_none() {
+                        let age_ms = get_unix_time_ms().saturating_sub(event.request.time_unix_ms);
+                        let sample = series.find_sample(now_ms.saturating_sub(age_ms));
+                        *sample.selection_counts.entry(event.fault_id).or_default() += 1;
+                    }
+                    attribution.add_selection(*event);
+                }
             }
         }
         if let Some(turn) = self.find_current_turn(turns) {

@@ -19,7 +19,8 @@ use wildgate_api::activity::ACTIVITY_PATH;
 use wildgate_control::attribution::AttributionLog;
 use wildgate_control::timeline::{LeaderTurn, Outage};
 use wildgate_control::{NetworkState, ProcessState, Timeline};
-use wildgate_node::{INTERNAL_USER_AGENT, get_unix_time_ms};
+use wildgate_findings::INTERNAL_USER_AGENT;
+use wildgate_node::get_unix_time_ms;
 use wildgate_types::Height;
 
 use self::activity::ActivityReader;

@@ -14,6 +14,8 @@ fn merge_pair(first: Sample, next: Sample) -> Sample {
     let get_maximum = |a: Option<f64>, b| a.into_iter().chain(b).reduce(f64::max);
     let mut failed_write_counts = first.failed_write_counts;
     add_counts(&mut failed_write_counts, next.failed_write_counts);
+    let mut selection_counts = first.selection_counts;
+    add_counts(&mut selection_counts, next.selection_counts);
     Sample {
         start_ms: first.start_ms,
         end_ms: next.end_ms,
@@ -26,6 +28,7 @@ fn merge_pair(first: Sample, next: Sample) -> Sample {
         missing_beacon_height_count: first.missing_beacon_height_count + next.missing_beacon_height_count,
         receipt_count: first.receipt_count + next.receipt_count,
         failed_write_counts,
+        selection_counts,
         unanswered_write_count: first.unanswered_write_count + next.unanswered_write_count,
         slowest_write: first.slowest_write.max(next.slowest_write),
     }

@@ -49,7 +49,6 @@ pub(super) async fn get_draw(
     let (position, wait) = (Position(parse_integer("position", &position)?), query.parse_wait()?);
     reader.check_readable()?;
     let (draw, height) = load_draw(&reader, position).await?;
-    reader.source.observe_served_draws(std::slice::from_ref(&(position.0..position.0 + 1)));
     if draw.status == DrawStatus::Ready || wait.is_zero() {
         return reader.encode_response(&draw);
     }

@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::io::Write;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::extract::State;
 use axum::http::HeaderMap;
@@ -97,8 +98,10 @@ pub(super) async fn stream_records(
     }
     reader.check_readable()?;
     let scan = Scan { format: &STREAM_FORMAT, filter: query.parse_filter(), position, limit: usize::MAX };
+    let mut cursor = ScanCursor::new(reader, scan);
+    let extension = Extension(cursor.share_position());
     // The connection pulls each chunk, so a slow reader has no growing queue and delays nobody.
-    let events = stream::unfold(ScanCursor::new(reader, scan), async |mut cursor| {
+    let events = stream::unfold(cursor, async |mut cursor| {
         // An error ends the stream, and the client then resumes with `Last-Event-ID`.
         let chunk = cursor.wait_for_events().await;
         Some((chunk.inspect_err(|problem| tracing::debug!(%problem, "a record stream ends")).ok()?, cursor))
@@ -109,7 +112,7 @@ pub(super) async fn stream_records(
             .unwrap_or(Some(KEEP_ALIVE_COMMENT))?;
         Some((Ok::<_, Infallible>(chunk), events))
     });
-    Ok((EVENT_STREAM_HEADERS, Body::from_stream(chunks)).into_response())
+    Ok((EVENT_STREAM_HEADERS, extension, Body::from_stream(chunks)).into_response())
 }
 
 #[cfg(test)]

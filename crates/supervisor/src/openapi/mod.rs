@@ -11,6 +11,7 @@ use wildgate_api::{
 };
 use wildgate_control::attribution::TestResult;
 use wildgate_control::fault::FaultFields;
+use wildgate_findings::FindingList;
 
 /// Turns a union of constants into an `enum`, and any other union into a value of any type.
 fn flatten_union(schema: &mut Schema) {
@@ -117,6 +118,12 @@ impl DocumentBuilder {
     }
 
     fn add_test_control_routes(&mut self) {
+        let description = "Only the findings on this record key. A trailing `*` matches a prefix.";
+        let key =
+            json!({"name": "key", "in": "query", "description": description, "schema": {"type": "string"}});
+        let summary = "The findings about the app so far";
+        self.add_operation::<FindingList>("get", "/v1/findings", "list_findings", summary)["parameters"] =
+            json!([key]);
         let summary = "Releases the next round; it requires beacon_mode = \"on_demand\"";
         self.add_operation::<RoundReceipt>("post", ROUNDS_PATH, "advance_round", summary);
         let summary = "Chooses the outcome of the next draw on a key; it requires allow_forced_draws";

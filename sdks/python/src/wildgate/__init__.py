@@ -4,6 +4,7 @@ from wildgate.client import Client
 from wildgate.descriptor import NetworkDescriptor
 from wildgate.errors import ApiError, UnknownOutcomeError, WildgateError
 from wildgate.faults import Behavior, FaultOptions, FaultRecord, FaultType
+from wildgate.findings import Finding, FindingName
 from wildgate.model import (
     BeaconRound,
     Draw,
@@ -35,6 +36,8 @@ __all__ = [
     "FaultOptions",
     "FaultRecord",
     "FaultType",
+    "Finding",
+    "FindingName",
     "Genesis",
     "Height",
     "Network",

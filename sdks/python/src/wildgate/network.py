@@ -6,6 +6,7 @@ from contextlib import ExitStack, closing, contextmanager
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Literal, Self, TypedDict, Unpack, cast
+from urllib.parse import urlencode
 
 import urllib3
 
@@ -18,6 +19,7 @@ from wildgate.client import Client
 from wildgate.descriptor import NetworkDescriptor, read_descriptor, read_running_descriptor
 from wildgate.errors import ApiError, WildgateError
 from wildgate.faults import FaultOptions, FaultRecord, FaultType
+from wildgate.findings import Finding
 
 
 class NetworkOptions(TypedDict, total=False):
@@ -189,6 +191,11 @@ class Network:
             return list(self._call_control("GET", "/v1/faults")["faults"])
         records = self._call_control("GET", "/v1/timeline")["faults"]
         return [record for record in records if (record["end_unix_ms"] or since_unix_ms) >= since_unix_ms]
+
+    def list_findings(self, key: str | None = None) -> list[Finding]:
+        """The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix."""
+        query = "" if key is None else "?" + urlencode({"key": key})
+        return list(self._call_control("GET", f"/v1/findings{query}")["findings"])
 
     def advance_round(self) -> int:
         """Releases the next round of a network with `beacon_mode="on_demand"`, and returns it."""

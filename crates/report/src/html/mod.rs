@@ -1,10 +1,13 @@
 //! Renders a run as one HTML page, with no script and no external resource.
 
+mod app;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 use wildgate_control::timeline::{OutageCause, Sample};
 
+use self::app::{render_findings, render_selections};
 use crate::behaviors::describe_behavior;
 use crate::chart::render_chart;
 use crate::dashboard::THEME_CSS;
@@ -12,6 +15,7 @@ use crate::events::{TimelineEvent, describe_outage, list_events};
 use crate::format::{
     escape_forbidden_characters, format_count, format_latency, format_nodes, format_seconds,
 };
+use crate::history::{describe_failed_writes, is_gateway_outage};
 use crate::run_report::sort_by_severity;
 use crate::sampler::series::sum_samples;
 use crate::spikes::list_spikes;
@@ -20,7 +24,24 @@ use crate::{Check, RunReport, Verdict};
 /// The page leads with this many of the checks that did not pass; its table of checks has all.
 const MAX_LEADING_CHECK_COUNT: usize = 5;
 
-/// A section with a table, or nothing without rows. On a phone, each cell shows its column's name.
+/// On a phone, each cell shows its column's name.
+fn render_rows<const N: usize>(
+    column_names: [&str; N],
+    rows: impl IntoIterator<Item = [Markup; N]>,
+) -> Markup {
+    html! {
+        table.stacking {
+            thead { tr { @for name in column_names { th { (name) } } } }
+            tbody {
+                @for row in rows {
+                    tr { @for (name, cell) in column_names.iter().zip(row) { td data-label=(name) { (cell) } } }
+                }
+            }
+        }
+    }
+}
+
+/// A section with a table, or nothing without rows.
 fn render_table<const N: usize>(
     heading: &str,
     note: &str,
@@ -33,14 +54,7 @@ fn render_table<const N: usize>(
             section.panel aria-label=(heading) {
                 h2 { (heading) }
                 @if !note.is_empty() { p.note { (note) } }
-                table.stacking {
-                    thead { tr { @for name in column_names { th { (name) } } } }
-                    tbody {
-                        @for row in rows {
-                            tr { @for (name, cell) in column_names.iter().zip(row) { td data-label=(name) { (cell) } } }
-                        }
-                    }
-                }
+                (render_rows(column_names, rows))
             }
         }
     }
@@ -64,16 +78,21 @@ fn render_detail(check: &Check) -> Markup {
 
 /// What disturbed the app without failing a check.
 fn list_disruptions(report: &RunReport, total: &Sample) -> Vec<String> {
-    let outages =
-        report.history.outages.iter().filter(|outage| matches!(outage.cause, OutageCause::NoQuorum { .. }));
-    let no_quorum_ms: u64 = outages
-        .map(|outage| outage.end_ms.unwrap_or(report.duration_ms).saturating_sub(outage.start_ms))
-        .sum();
-    let write_count = total.failed_write_counts.values().sum::<u64>() + total.unanswered_write_count;
+    let describe_outage =
+        |subject: &str, is_counted| match report.history.measure_outage_ms(report.duration_ms, is_counted) {
+            0 => None,
+            duration_ms => Some(format!("{subject} for {}.", format_seconds(duration_ms))),
+        };
+    let attempt_count = total.failed_write_counts.values().sum::<u64>() + total.unanswered_write_count;
     let sentences = [
-        (no_quorum_ms > 0)
-            .then(|| format!("The network had no quorum for {}.", format_seconds(no_quorum_ms))),
-        (write_count > 0).then(|| format!("{} got no receipt.", format_count(write_count, "write"))),
+        describe_outage("The network had no quorum", |cause| matches!(cause, OutageCause::NoQuorum { .. })),
+        describe_outage("A gateway accepted no write", is_gateway_outage),
+        (attempt_count > 0).then(|| {
+            format!(
+                "{} to write ended without a receipt; a retry may have got it.",
+                format_count(attempt_count, "attempt")
+            )
+        }),
     ];
     sentences.into_iter().flatten().collect()
 }
@@ -97,29 +116,9 @@ fn render_reason(report: &RunReport, total: &Sample) -> Markup {
     }
 }
 
-fn format_positions(positions: &[u64]) -> String {
-    const MAX_SHOWN_COUNT: usize = 20;
-    let shown: Vec<_> = positions.iter().take(MAX_SHOWN_COUNT).map(u64::to_string).collect();
-    match positions.len() - shown.len() {
-        0 => shown.join(", "),
-        hidden_count => format!("{} and {hidden_count} more", shown.join(", ")),
-    }
-}
-
-fn render_findings(report: &RunReport) -> Markup {
-    let rows = report.findings.iter().map(|finding| {
-        [
-            html! { span.badge.warning { (finding.name) } },
-            render_text(&finding.detail),
-            render_text(format_positions(&finding.positions)),
-            render_text(finding.fault.as_deref().unwrap_or("no fault")),
-        ]
-    });
-    render_table("Findings about the app", "", ["Finding", "Detail", "Positions", "Provoked by"], rows)
-}
-
 fn render_figures(report: &RunReport, total: &Sample) -> Markup {
-    let failed_write_count: u64 = total.failed_write_counts.values().sum();
+    let failed_writes =
+        describe_failed_writes(total.failed_write_counts.values().sum(), &report.history.outages);
     let longest_wait = total.slowest_write.map_or("–".to_owned(), |write| format_latency(write.latency_ms));
     let figures = [
         ("Duration", format_seconds(report.duration_ms), false),
@@ -129,7 +128,7 @@ fn render_figures(report: &RunReport, total: &Sample) -> Markup {
             false,
         ),
         ("Records saved", report.record_count.to_string(), false),
-        ("Failed writes", failed_write_count.to_string(), failed_write_count > 0),
+        ("Failed writes", failed_writes.clone(), failed_writes != "0"),
         ("Longest wait", longest_wait, false),
         ("Views timed out", total.view_timeout_count.to_string(), false),
         ("Late draws", report.late_draw_count.to_string(), report.late_draw_count > 0),
@@ -163,14 +162,14 @@ fn render_failed_writes(total: &Sample) -> Markup {
     let rows = failures.chain([unanswered]).filter(|(_, count, _)| *count > 0);
     let rows = rows
         .map(|(outcome, count, meaning)| [render_word(outcome), render_word(count), render_text(meaning)]);
-    let note = "Each attempt counts. Requests to a gateway that is down cannot be counted.";
-    render_table("Writes without a receipt", note, ["Outcome", "Requests", "Meaning"], rows)
+    let note = "A write can have several attempts. Requests to a gateway that is down cannot be counted.";
+    render_table("Attempts without a receipt", note, ["Outcome", "Requests", "Meaning"], rows)
 }
 
 fn render_spikes(report: &RunReport, events: &[TimelineEvent]) -> Markup {
-    let rows = list_spikes(&report.history.samples, events).into_iter().map(|spike| {
+    let rows = list_spikes(&report.history, events).into_iter().map(|spike| {
         let causes = html! {
-            @for event in &spike.causes { p { (event.description) } }
+            @for cause in &spike.causes { p { (cause) } }
             @if spike.causes.is_empty() { span.muted { "No fault and no hostile leader. The machine may have been busy." } }
         };
         [render_word(format_seconds(spike.write.send_ms)), render_word(format_latency(spike.write.latency_ms)), causes]
@@ -262,6 +261,7 @@ fn render_body(report: &RunReport) -> Markup {
         section.panel aria-label="Timeline" { (render_chart(samples, &events, 0..report.duration_ms)) }
         (render_failed_writes(&total))
         (render_spikes(report, &events))
+        (render_selections(report))
         (render_checks(report))
         (render_late_draws(report))
         (render_outages(report))

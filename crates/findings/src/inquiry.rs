@@ -1,0 +1,158 @@
+//! What the supervisor asks a node, and the node's answer.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+use wildgate_api::Receipt;
+use wildgate_payload::{DecodedBatch, RecordFields, write_positioned_record};
+use wildgate_types::{Height, Position};
+
+use crate::finding::{MAX_POSITION_COUNT, MAX_RECORD_COUNT, cut_record};
+use crate::{FindingSettings, Observation, ReadFilter, compute_fingerprint};
+
+/// Every node takes an `Inquiry` by `POST` on this path, with the control token.
+pub const INQUIRY_PATH: &str = "/internal/inquiry";
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Inquiry {
+    /// The process that gave the last answer, and the number of its observations that have arrived.
+    pub acknowledged: Option<(u64, u64)>,
+    pub probes: Vec<ReadProbe>,
+    /// The records to describe. Only a gateway gets any.
+    pub receipts: Vec<Receipt>,
+    /// Only a gateway gets one.
+    pub copy_search: Option<CopySearch>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct InquiryAnswer {
+    /// Differs after a restart.
+    pub process_id: u64,
+    pub unix_ms: u64,
+    /// The process's observations so far, of which `observations` are the last.
+    pub observation_count: u64,
+    /// Each with the time at which it was made.
+    pub observations: Vec<(u64, Observation)>,
+    /// The observations that this process has had no memory for.
+    pub dropped_count: u64,
+    /// For each probe.
+    pub reads: Vec<ReadSummary>,
+    /// For each receipt; `None` if its records cannot be read now.
+    pub descriptions: Vec<Option<WriteDescription>>,
+    pub copies: Vec<RecordCopy>,
+    /// The search has covered the blocks up to this height.
+    pub searched_height: Height,
+    pub committed_height: Height,
+}
+
+/// Asks what the app has read of one write.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadProbe {
+    pub positions: Range<u64>,
+    pub filters: Vec<ReadFilter>,
+    /// When the write was sent.
+    pub start_unix_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReadSummary {
+    /// Whether any response had a record of the write.
+    pub is_served: bool,
+    /// The height of the log at the first such response to a reader that does not follow the log anyway.
+    pub lookup_height: Option<Height>,
+    /// When a page of draws first had it.
+    pub listed_unix_ms: Option<u64>,
+    /// The requests for the draw at the first position.
+    pub wait: Option<DrawWait>,
+}
+
+/// The app's requests for one draw by its position.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DrawWait {
+    pub first_unix_ms: u64,
+    /// The start of the latest sequence of requests with no long pause.
+    pub resumed_unix_ms: u64,
+    /// The end of the last request, or the present time if one is open.
+    pub last_unix_ms: u64,
+    /// A longer pause ends the sequence.
+    pub max_pause_ms: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CopySearch {
+    pub first_height: Height,
+    pub fingerprints: BTreeSet<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordCopy {
+    pub fingerprint: u64,
+    pub position: u64,
+    pub height: Height,
+}
+
+/// A write without its records of ignored kinds. `key` and `kind` are those of the first other one.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteDescription {
+    pub key: Option<String>,
+    pub kind: Option<String>,
+    pub idempotency_key: Option<String>,
+    pub records: Vec<String>,
+    /// The position and fingerprint of each of the first records.
+    pub fingerprints: Vec<(u64, u64)>,
+    /// The filters that one of the records passes, including the ignored records.
+    pub filters: Vec<ReadFilter>,
+}
+
+/// A committed batch.
+pub struct LocatedRecords<'a> {
+    pub first_position: Position,
+    pub height: Height,
+    pub records: &'a DecodedBatch,
+}
+
+impl LocatedRecords<'_> {
+    /// `receipt` must refer to records of this batch.
+    pub fn describe_write(&self, receipt: &Receipt, settings: &FindingSettings) -> WriteDescription {
+        let first_index = (receipt.first_position.0 - self.first_position.0) as usize;
+        let requests = self.records.list_requests();
+        let request = requests.get(requests.partition_point(|request| request.records.end <= first_index));
+        let mut description = WriteDescription {
+            idempotency_key: request.and_then(|request| request.idempotency_key.clone()),
+            ..WriteDescription::default()
+        };
+        let mut filters = BTreeSet::new();
+        let texts = self.records.list_range(first_index..first_index + receipt.record_count as usize);
+        for (position, text) in (receipt.first_position.0..).zip(texts) {
+            let Ok(fields) = RecordFields::parse_json(text) else { continue };
+            filters.extend(ReadFilter::list_matches(text, fields.draw.is_some()));
+            if settings.is_ignored_kind(&fields.kind) || description.fingerprints.len() == MAX_POSITION_COUNT
+            {
+                continue;
+            }
+            description.fingerprints.push((position, compute_fingerprint(text)));
+            if description.records.is_empty() {
+                (description.kind, description.key) = (Some(fields.kind.into()), fields.key.map(Into::into));
+            }
+            if description.records.len() < MAX_RECORD_COUNT {
+                description.records.push(format_record(Position(position), self.height, text));
+            }
+        }
+        WriteDescription { filters: Vec::from_iter(filters), ..description }
+    }
+
+    pub fn list_copies(&self, search: &CopySearch) -> impl Iterator<Item = RecordCopy> {
+        let copies = (self.first_position.0..).zip(self.records.list_records()).map(|(position, text)| {
+            RecordCopy { fingerprint: compute_fingerprint(text), position, height: self.height }
+        });
+        copies.filter(|copy| search.fingerprints.contains(&copy.fingerprint))
+    }
+}
+
+/// As `GET /v1/records` shows it, and cut for a finding.
+pub(crate) fn format_record(position: Position, height: Height, text: &[u8]) -> String {
+    let mut output = Vec::new();
+    write_positioned_record(&mut output, position, height, cut_record(text).as_bytes());
+    cut_record(&output)
+}

@@ -1,0 +1,235 @@
+//! `repeated_draw_id`, `redraw` and `bet_after_draw`: what the app saved in the scope of an earlier draw.
+
+use std::collections::BTreeMap;
+
+use wildgate_api::Receipt;
+use wildgate_types::{Height, Peer, Position};
+
+use super::faults::{FaultEffect, describe_fault, find_delaying_fault};
+use super::writes::LostWrites;
+use super::{Judgement, ListOptions, RECENT_AGE_MS, Subject};
+use crate::draw::{create_redraw_finding, create_repeated_id_finding};
+use crate::finding::MAX_POSITION_COUNT;
+use crate::{FaultId, Finding, FindingName, Observation, SavedDraw};
+
+const MAX_SUSPICION_COUNT: usize = 20_000;
+const MAX_WITHHELD_WRITE_COUNT: usize = 1 << 16;
+/// The time that an app has to begin waiting for a draw, after it has saved another one.
+const FIRST_WAIT_DELAY_MS: u64 = 1_200;
+
+enum Evidence {
+    RepeatedId { id: String },
+    Repetition { second: SavedDraw, has_equal_data: bool },
+    LateBets { positions: Vec<u64> },
+}
+
+/// A draw, and the first later record that may be a defect.
+struct Suspicion {
+    draw: SavedDraw,
+    first: Subject,
+    second: Subject,
+    /// Whether `draw` was overdue when `second` arrived.
+    is_overdue: bool,
+    /// Whether the app lacks the receipt of `draw`. It is kept, because a resolved write is forgotten.
+    is_receipt_lost: bool,
+    evidence: Evidence,
+}
+
+impl Suspicion {
+    /// Whether the app still wants the outcome of the first draw, so that the second has a purpose of its own.
+    fn judge_repetition(
+        &self,
+        has_equal_data: bool,
+        is_receipt_lost: bool,
+        is_final: bool,
+    ) -> Option<Judgement> {
+        let (arrival_ms, reads) = (self.second.start_unix_ms, self.first.reads.values());
+        let waits = reads.clone().filter_map(|summary| summary.wait);
+        let list_times = reads.filter_map(|summary| summary.listed_unix_ms);
+        let first_wait_ms = waits.clone().map(|wait| wait.first_unix_ms).min();
+        let mut later_waits = waits.clone().filter(|wait| wait.last_unix_ms > arrival_ms);
+        let is_still_awaited = later_waits.any(|wait| wait.resumed_unix_ms <= arrival_ms || !has_equal_data);
+        // Without the receipt, or after a wait, the app has had a reason to give up.
+        let had_reason = is_receipt_lost || first_wait_ms.is_some_and(|unix_ms| unix_ms <= arrival_ms);
+        let is_awaited_later = first_wait_ms.or(list_times.min()).is_some_and(|unix_ms| unix_ms > arrival_ms);
+        if is_still_awaited || (!had_reason && (is_awaited_later || !has_equal_data)) {
+            return Some(Judgement::Correct);
+        }
+        let Some(probed_unix_ms) = self.first.probed_unix_ms else {
+            return Some(self.first.judge_unprobed());
+        };
+        let resume_ms = waits.map(|wait| wait.last_unix_ms + wait.max_pause_ms).max();
+        let decision_ms = resume_ms.unwrap_or(self.second.observed_unix_ms + FIRST_WAIT_DELAY_MS);
+        (probed_unix_ms < decision_ms && !is_final).then_some(Judgement::Undecided)
+    }
+}
+
+#[derive(Default)]
+pub(super) struct SuspectDraws {
+    /// Several gateways report the draws of a third one. The position is the draw's for late bets, and else the later one.
+    suspicions: BTreeMap<(Position, FindingName), Suspicion>,
+    /// By first position: the end position, and the fault that withheld the write's rounds.
+    withheld_writes: BTreeMap<Position, (u64, FaultId)>,
+}
+
+impl SuspectDraws {
+    pub fn list_subjects(&self) -> impl Iterator<Item = &Subject> {
+        self.suspicions.values().flat_map(|suspicion| [&suspicion.first, &suspicion.second])
+    }
+
+    pub fn list_subjects_mut(&mut self) -> impl Iterator<Item = &mut Subject> {
+        self.suspicions.values_mut().flat_map(|suspicion| [&mut suspicion.first, &mut suspicion.second])
+    }
+
+    /// The draws whose reads are evidence.
+    pub fn list_awaited_subjects(&self) -> impl Iterator<Item = &Subject> {
+        let repetitions = self.suspicions.iter().filter(|((_, name), _)| *name == FindingName::Redraw);
+        repetitions.map(|(_, suspicion)| &suspicion.first)
+    }
+
+    /// Returns false if there is no memory for it.
+    pub fn add_observation(&mut self, gateway: Peer, observation: Observation, unix_ms: u64) -> bool {
+        let create_subject = |first_position, height: Height, start_unix_ms| {
+            Subject::new(gateway, Receipt { first_position, record_count: 1, height }, start_unix_ms, unix_ms)
+        };
+        let convert_draw = |draw: SavedDraw| create_subject(draw.position, draw.height, draw.arrival_unix_ms);
+        let (key, draw, second, is_overdue, evidence) = match observation {
+            Observation::RoundWithheld { receipt, fault_id } => {
+                self.add_withheld_write(&receipt, fault_id);
+                return true;
+            }
+            Observation::DrawIdRepeated { first, second, id, is_overdue } => {
+                let key = (second.position, FindingName::RepeatedDrawId);
+                (key, first, convert_draw(second), is_overdue, Evidence::RepeatedId { id })
+            }
+            Observation::DrawRepeated { first, second, has_equal_data } => {
+                let key = (second.position, FindingName::Redraw);
+                (key, first, convert_draw(second), true, Evidence::Repetition { second, has_equal_data })
+            }
+            Observation::BetAfterDraw { draw, position, height, unix_ms, is_overdue } => {
+                let (key, bet) =
+                    ((draw.position, FindingName::BetAfterDraw), create_subject(position, height, unix_ms));
+                if let Some(Evidence::LateBets { positions }) =
+                    self.suspicions.get_mut(&key).map(|known| &mut known.evidence)
+                {
+                    positions.extend((positions.len() < MAX_POSITION_COUNT).then_some(position.0));
+                    positions.sort_unstable();
+                    return true;
+                }
+                (key, draw, bet, is_overdue, Evidence::LateBets { positions: vec![position.0] })
+            }
+            _ => return true,
+        };
+        let has_space = self.suspicions.len() < MAX_SUSPICION_COUNT;
+        if has_space {
+            let suspicion = Suspicion {
+                draw,
+                first: convert_draw(draw),
+                second,
+                is_overdue,
+                is_receipt_lost: false,
+                evidence,
+            };
+            self.suspicions.entry(key).or_insert(suspicion);
+        }
+        has_space
+    }
+
+    fn add_withheld_write(&mut self, receipt: &Receipt, fault_id: FaultId) {
+        if self.withheld_writes.len() == MAX_WITHHELD_WRITE_COUNT {
+            self.withheld_writes.pop_first();
+        }
+        let end_position = receipt.first_position.0 + u64::from(receipt.record_count);
+        self.withheld_writes.insert(receipt.first_position, (end_position, fault_id));
+    }
+
+    /// Forgets the draws whose acquittal no later observation can change.
+    pub fn remove_acquitted(&mut self, writes: &LostWrites) {
+        self.suspicions.retain(|_, suspicion| {
+            let Evidence::Repetition { has_equal_data, .. } = suspicion.evidence else { return true };
+            // Until its attempt has ended, the first draw's receipt may still be lost.
+            let is_recent =
+                suspicion.first.probed_unix_ms < Some(suspicion.first.observed_unix_ms + RECENT_AGE_MS);
+            if is_recent {
+                suspicion.is_receipt_lost = writes.is_receipt_lost(suspicion.draw.position);
+            }
+            let is_receipt_lost = is_recent || suspicion.is_receipt_lost;
+            !matches!(
+                suspicion.judge_repetition(has_equal_data, is_receipt_lost, false),
+                Some(Judgement::Correct)
+            )
+        });
+    }
+
+    pub fn remove_undecided(&mut self, gateway: Peer) {
+        self.suspicions.retain(|_, suspicion| match suspicion.evidence {
+            Evidence::Repetition { has_equal_data, .. } if suspicion.first.gateway == gateway => {
+                suspicion.judge_repetition(has_equal_data, true, false).is_none()
+            }
+            _ => true,
+        });
+    }
+
+    /// Each with its record key.
+    pub fn judge_draws(
+        &self,
+        writes: &LostWrites,
+        options: &ListOptions,
+    ) -> impl Iterator<Item = (Option<String>, Judgement)> {
+        self.suspicions.values().map(|suspicion| {
+            (suspicion.second.get_key().map(str::to_owned), self.judge_suspicion(suspicion, writes, options))
+        })
+    }
+
+    fn judge_suspicion(
+        &self,
+        suspicion: &Suspicion,
+        writes: &LostWrites,
+        options: &ListOptions,
+    ) -> Judgement {
+        let Suspicion { draw, first, second, evidence, .. } = suspicion;
+        let mut fault = self.find_round_fault(suspicion, options);
+        let finding = match evidence {
+            Evidence::RepeatedId { id } => {
+                fault = writes.find_loss_fault(draw.position, options.faults).or(fault);
+                create_repeated_id_finding(draw.position, second.receipt.first_position, id)
+            }
+            Evidence::Repetition { second, has_equal_data } => {
+                let is_receipt_lost = suspicion.is_receipt_lost;
+                if let Some(judgement) =
+                    suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final)
+                {
+                    return judgement;
+                }
+                create_redraw_finding((draw.position, draw.round), (second.position, second.round))
+            }
+            Evidence::LateBets { positions } => {
+                let event = format!(
+                    "The bet at position {} was first sent after the draw at position {} on its key was saved, \
+                     while that draw was pending",
+                    positions[0], draw.position
+                );
+                Finding::new(
+                    FindingName::BetAfterDraw,
+                    [draw.position.0].into_iter().chain(positions.clone()),
+                    event,
+                )
+            }
+        };
+        Judgement::Defect(Box::new(second.describe_finding(Finding { fault, ..finding }, [first])))
+    }
+
+    /// A draw that is not overdue would be pending without any fault.
+    fn find_round_fault(&self, suspicion: &Suspicion, options: &ListOptions) -> Option<String> {
+        let draw = suspicion.is_overdue.then_some(suspicion.draw)?;
+        match self.withheld_writes.range(..=draw.position).next_back() {
+            Some((_, &(end_position, id))) if draw.position.0 < end_position => {
+                describe_fault(options.faults, id)
+            }
+            _ => {
+                let end_unix_ms = suspicion.second.start_unix_ms;
+                find_delaying_fault(options.faults, FaultEffect::DelaysRounds, draw.due_unix_ms, end_unix_ms)
+            }
+        }
+    }
+}

@@ -1,0 +1,339 @@
+//! The supervisor's part. It keeps each observation that may be a defect, and asks the nodes for the evidence.
+
+mod direct_reads;
+mod draws;
+mod faults;
+mod writes;
+
+use std::collections::{BTreeMap, HashMap};
+
+use wildgate_api::Receipt;
+use wildgate_types::names::matches_pattern;
+use wildgate_types::{Height, Peer};
+
+use self::direct_reads::DirectReads;
+pub(crate) use self::direct_reads::ReadTarget;
+use self::draws::SuspectDraws;
+pub use self::faults::{FaultEffect, FaultSpan};
+use self::writes::LostWrites;
+use crate::finding::MAX_RECORD_COUNT;
+use crate::observer::MAX_ANSWERED_COUNT;
+use crate::observer::readers::READER_RETENTION_MS;
+use crate::{
+    FaultId, Finding, FindingList, FindingSettings, Inquiry, InquiryAnswer, Observation, ReadProbe,
+    ReadSummary, WriteDescription,
+};
+
+/// The fingerprints and filters of the descriptions in memory. A finding takes about five.
+const MAX_DESCRIBED_ENTRY_COUNT: usize = 200_000;
+/// Of one inquiry.
+const MAX_RECEIPT_COUNT: usize = 2_000;
+const MAX_EVIDENCE_DELAY_MS: u64 = 5_000;
+const MAX_STORM_COUNT: usize = 10_000;
+/// Older evidence is probed only as often as the nodes' retention of readers requires.
+const RECENT_AGE_MS: u64 = READER_RETENTION_MS * 3 / 4;
+
+/// Selects the findings of a list.
+#[derive(Clone, Copy)]
+pub struct ListOptions<'a> {
+    /// A record key, or a prefix that ends with `*`.
+    pub key: Option<&'a str>,
+    /// The app has exited, so that no further request can explain what it did.
+    pub is_final: bool,
+    pub faults: &'a [FaultSpan],
+}
+
+impl ListOptions<'_> {
+    fn matches_key(&self, key: Option<&str>) -> bool {
+        self.key.is_none_or(|pattern| key.is_some_and(|key| matches_pattern(pattern, key)))
+    }
+}
+
+/// What the evidence says about an observation.
+enum Judgement {
+    Correct,
+    /// The app's next request may still explain it.
+    Undecided,
+    Defect(Box<Finding>),
+    /// Its evidence is not collected. It was observed on this gateway at this time.
+    Unchecked(Peer, u64),
+}
+
+/// A write that the nodes are asked about.
+struct Subject {
+    gateway: Peer,
+    receipt: Receipt,
+    /// On the gateway's clock.
+    start_unix_ms: u64,
+    observed_unix_ms: u64,
+    description: Option<WriteDescription>,
+    /// The nodes that have served it.
+    reads: BTreeMap<Peer, ReadSummary>,
+    /// The time on the gateway's clock up to which `reads` is complete.
+    probed_unix_ms: Option<u64>,
+}
+
+impl Subject {
+    fn new(gateway: Peer, receipt: Receipt, start_unix_ms: u64, observed_unix_ms: u64) -> Self {
+        let (description, reads, probed_unix_ms) = Default::default();
+        Self { gateway, receipt, start_unix_ms, observed_unix_ms, description, reads, probed_unix_ms }
+    }
+
+    fn get_key(&self) -> Option<&str> {
+        self.description.as_ref()?.key.as_deref()
+    }
+
+    fn judge_unprobed(&self) -> Judgement {
+        Judgement::Unchecked(self.gateway, self.observed_unix_ms)
+    }
+
+    fn count_entries(&self) -> usize {
+        self.description
+            .iter()
+            .map(|description| description.fingerprints.len() + description.filters.len())
+            .sum()
+    }
+
+    fn create_probe(&self) -> Option<ReadProbe> {
+        let Receipt { first_position, record_count, .. } = self.receipt;
+        Some(ReadProbe {
+            positions: first_position.0..first_position.0 + u64::from(record_count),
+            filters: self.description.as_ref()?.filters.clone(),
+            start_unix_ms: self.start_unix_ms,
+        })
+    }
+
+    fn add_reads(&mut self, node: Peer, summary: ReadSummary, unix_ms: u64) {
+        if node == self.gateway {
+            self.probed_unix_ms = Some(unix_ms);
+        }
+        if summary == ReadSummary::default() {
+            return;
+        }
+        let known = self.reads.entry(node).or_default();
+        // A reader can turn out to follow the log. But later on, the node has only forgotten it.
+        if unix_ms < self.observed_unix_ms + RECENT_AGE_MS || known.lookup_height.is_none() {
+            known.lookup_height = summary.lookup_height;
+        }
+        known.is_served |= summary.is_served;
+        known.listed_unix_ms = known.listed_unix_ms.or(summary.listed_unix_ms);
+        known.wait = summary.wait.or(known.wait);
+    }
+
+    /// Adds this write's fields, and then the records of `others`.
+    fn describe_finding<'a>(
+        &'a self,
+        finding: Finding,
+        others: impl IntoIterator<Item = &'a Self>,
+    ) -> Finding {
+        let description = self.description.clone().unwrap_or_default();
+        let mut subjects = Vec::from_iter(others.into_iter().chain([self]));
+        subjects.sort_by_key(|subject| subject.receipt.first_position);
+        let records =
+            subjects.into_iter().flat_map(|subject| &subject.description).flat_map(|other| &other.records);
+        Finding {
+            key: description.key,
+            kind: description.kind,
+            idempotency_key: description.idempotency_key,
+            time_unix_ms: Some(self.start_unix_ms),
+            records: records.take(MAX_RECORD_COUNT).cloned().collect(),
+            ..finding
+        }
+    }
+}
+
+/// What the last answer of a node said about it.
+#[derive(Clone, Copy, Default)]
+struct NodeProgress {
+    process_id: u64,
+    observation_count: u64,
+    dropped_count: u64,
+    unix_ms: u64,
+    committed_height: Height,
+}
+
+/// What an answer says about the use of a further inquiry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InquiryProgress {
+    /// It had observations or descriptions, about which the next inquiry asks.
+    pub has_news: bool,
+    /// It reached a limit of its size.
+    pub has_backlog: bool,
+}
+
+pub struct Inspector {
+    settings: FindingSettings,
+    /// The most validators that can lie.
+    fault_limit: usize,
+    nodes: BTreeMap<Peer, NodeProgress>,
+    writes: LostWrites,
+    draws: SuspectDraws,
+    direct_reads: DirectReads,
+    storms: Vec<(Finding, Option<FaultId>)>,
+    /// The observations that a node or this has had no memory for.
+    dropped_count: u64,
+}
+
+fn measure_progress(inquiry: &Inquiry, answer: &InquiryAnswer) -> InquiryProgress {
+    let described_count = answer.descriptions.iter().flatten().count();
+    let is_search_cut = (inquiry.copy_search.as_ref()).is_some_and(|search| {
+        (search.first_height..answer.committed_height).contains(&answer.searched_height)
+    });
+    InquiryProgress {
+        has_news: described_count > 0 || !answer.observations.is_empty(),
+        has_backlog: is_search_cut
+            || described_count == MAX_RECEIPT_COUNT
+            || answer.observations.len() == MAX_ANSWERED_COUNT,
+    }
+}
+
+impl Inspector {
+    pub fn new(settings: FindingSettings, fault_limit: usize) -> Self {
+        let (nodes, writes, draws, direct_reads, storms, dropped_count) = Default::default();
+        Self { settings, fault_limit, nodes, writes, draws, direct_reads, storms, dropped_count }
+    }
+
+    fn list_subjects(&self) -> impl Iterator<Item = &Subject> {
+        self.writes.list_subjects().chain(self.draws.list_subjects())
+    }
+
+    fn list_subjects_mut(&mut self) -> impl Iterator<Item = &mut Subject> {
+        self.writes.list_subjects_mut().chain(self.draws.list_subjects_mut())
+    }
+
+    fn get_time(&self, node: Peer) -> u64 {
+        self.nodes.get(&node).map_or(0, |progress| progress.unix_ms)
+    }
+
+    /// The same for all nodes. Call with `includes_old` at least every 30 s, or a node may forget a read.
+    pub fn list_probes(&self, includes_old: bool) -> Vec<ReadProbe> {
+        let is_due = |subject: &&Subject| {
+            includes_old
+                || subject.probed_unix_ms.is_none()
+                || self.get_time(subject.gateway) < subject.observed_unix_ms + RECENT_AGE_MS
+        };
+        let subjects = self.writes.list_subjects().chain(self.draws.list_awaited_subjects());
+        subjects.filter(is_due).filter_map(Subject::create_probe).collect()
+    }
+
+    /// `reads_log` must be set for one gateway, which then describes the writes and searches for their copies.
+    pub fn create_inquiry(&self, node: Peer, probes: Vec<ReadProbe>, reads_log: bool) -> Inquiry {
+        let progress = self.nodes.get(&node);
+        let acknowledged = progress.map(|progress| (progress.process_id, progress.observation_count));
+        let mut inquiry = Inquiry { acknowledged, probes, ..Inquiry::default() };
+        if reads_log {
+            inquiry.receipts.extend(self.list_undescribed_receipts().take(MAX_RECEIPT_COUNT));
+            inquiry.copy_search = self.writes.create_copy_search();
+        }
+        inquiry
+    }
+
+    fn list_undescribed_receipts(&self) -> impl Iterator<Item = Receipt> {
+        let entry_count: usize = self.list_subjects().map(Subject::count_entries).sum();
+        let subjects = self.list_subjects().take_while(move |_| entry_count < MAX_DESCRIBED_ENTRY_COUNT);
+        subjects.filter(|subject| subject.description.is_none()).map(|subject| subject.receipt)
+    }
+
+    pub fn apply_answer(&mut self, node: Peer, inquiry: &Inquiry, answer: InquiryAnswer) -> InquiryProgress {
+        let InquiryAnswer { process_id, observation_count, dropped_count, unix_ms, committed_height, .. } =
+            answer;
+        let progress =
+            NodeProgress { process_id, observation_count, dropped_count, unix_ms, committed_height };
+        let previous =
+            self.nodes.insert(node, progress).unwrap_or(NodeProgress { dropped_count: 0, ..progress });
+        let is_restarted = previous.process_id != process_id;
+        let new_dropped_count = dropped_count - if is_restarted { 0 } else { previous.dropped_count };
+        self.dropped_count += new_dropped_count;
+        if is_restarted || new_dropped_count > 0 {
+            // The answer to a retry, or a read, may be among what is lost.
+            self.writes.remove_undecided(node);
+            self.draws.remove_undecided(node);
+        }
+        let inquiry_progress = measure_progress(inquiry, &answer);
+        self.apply_evidence(node, inquiry, &answer);
+        for (unix_ms, observation) in answer.observations {
+            self.add_observation(node, observation, unix_ms);
+        }
+        self.writes.advance_time(node, &progress);
+        self.draws.remove_acquitted(&self.writes);
+        inquiry_progress
+    }
+
+    fn apply_evidence(&mut self, node: Peer, inquiry: &Inquiry, answer: &InquiryAnswer) {
+        let probed = inquiry.probes.iter().map(|probe| (probe.positions.start, probe.positions.end));
+        let reads: HashMap<_, _> = probed.zip(&answer.reads).collect();
+        let descriptions = inquiry.receipts.iter().zip(&answer.descriptions);
+        let get_range = |receipt: &Receipt| {
+            (receipt.first_position.0, receipt.first_position.0 + u64::from(receipt.record_count))
+        };
+        let descriptions: HashMap<_, _> = descriptions
+            .filter_map(|(receipt, description)| Some((get_range(receipt), description.as_ref()?)))
+            .collect();
+        for subject in self.list_subjects_mut() {
+            let range = get_range(&subject.receipt);
+            if let Some(summary) = reads.get(&range) {
+                subject.add_reads(node, **summary, answer.unix_ms);
+            }
+            if let Some(description) = descriptions.get(&range) {
+                subject.description = Some((*description).clone());
+            }
+        }
+        if let Some(search) = &inquiry.copy_search {
+            self.writes.add_copies(search, &answer.copies, answer.searched_height);
+        }
+    }
+
+    fn add_observation(&mut self, node: Peer, observation: Observation, unix_ms: u64) {
+        let is_stored = match observation {
+            Observation::ReceiptLost { .. }
+            | Observation::RetryWithheld { .. }
+            | Observation::RetryLost { .. }
+            | Observation::RetryAnswered { .. } => self.writes.add_observation(node, &observation, unix_ms),
+            Observation::RoundWithheld { .. }
+            | Observation::DrawIdRepeated { .. }
+            | Observation::DrawRepeated { .. }
+            | Observation::BetAfterDraw { .. } => self.draws.add_observation(node, observation, unix_ms),
+            Observation::RetryStorm { finding, fault_id } => {
+                let has_space = self.storms.len() < MAX_STORM_COUNT;
+                self.storms.extend(has_space.then_some((*finding, fault_id)));
+                has_space
+            }
+            Observation::DirectRead { target } => {
+                self.direct_reads.add_read(node, target, unix_ms);
+                true
+            }
+        };
+        self.dropped_count += u64::from(!is_stored);
+    }
+
+    /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key.
+    pub fn list_findings(&self, options: &ListOptions, unix_ms: u64) -> (FindingList, bool) {
+        let storms = self.storms.iter().map(|(finding, fault_id)| {
+            let fault = fault_id.and_then(|id| faults::describe_fault(options.faults, id));
+            (finding.key.clone(), Judgement::Defect(Box::new(Finding { fault, ..finding.clone() })))
+        });
+        let judgements = (self.writes.judge_writes(options))
+            .chain(self.draws.judge_draws(&self.writes, options))
+            .chain(self.direct_reads.judge_reads(self.fault_limit, &self.settings, options, unix_ms))
+            .chain(storms);
+        let mut list = FindingList { unchecked_request_count: self.dropped_count, ..FindingList::default() };
+        let mut has_undecided = false;
+        for (key, judgement) in judgements {
+            let is_match = options.matches_key(key.as_deref());
+            match judgement {
+                Judgement::Defect(finding) if is_match && !self.settings.ignore.contains(&finding.name) => {
+                    list.add_finding(*finding)
+                }
+                Judgement::Undecided => has_undecided |= is_match,
+                // Its key may be unknown. The latest observations wait for the next inquiries.
+                Judgement::Unchecked(gateway, unix_ms)
+                    if self.get_time(gateway) > unix_ms + MAX_EVIDENCE_DELAY_MS =>
+                {
+                    list.unchecked_request_count += u64::from(is_match || key.is_none());
+                }
+                _ => {}
+            }
+        }
+        (list, has_undecided)
+    }
+}

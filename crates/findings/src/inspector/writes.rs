@@ -1,0 +1,323 @@
+//! `duplicate_write` and `abandoned_write`: what the app did about a saved write whose receipt it never got.
+
+use std::collections::{BTreeMap, HashMap};
+
+use wildgate_api::Receipt;
+use wildgate_types::{Height, Peer, Position};
+
+use super::faults::{FaultEffect, FaultSpan, describe_fault, find_delaying_fault};
+use super::{Judgement, ListOptions, NodeProgress, Subject};
+use crate::recent_map::RecentMap;
+use crate::{Attempt, CopySearch, Finding, FindingName, LossCause, Observation, RecordCopy};
+
+const MAX_LOST_WRITE_COUNT: usize = 1 << 19;
+/// A client that leaves sooner than this was cancelled, and did not time out.
+const MIN_TIMEOUT_MS: u64 = 1_000;
+/// The app may still retry for this long after an attempt, or for three times its longest pause between attempts.
+const MIN_RETRY_WAIT_MS: u64 = 1_200;
+/// Equal records that are saved later than this after the last attempt are no retry.
+const COPY_PERIOD_MS: u64 = 60_000;
+
+/// The attempts after the first with one idempotency key on one gateway.
+#[derive(Clone, Copy, Default)]
+struct Retries {
+    is_answered: bool,
+    open_count: u32,
+    first_start_unix_ms: Option<u64>,
+    last_end_unix_ms: u64,
+    last_end_height: Height,
+    max_pause_ms: u64,
+}
+
+impl Retries {
+    fn add_attempt(&mut self, attempt: &Attempt) {
+        if self.first_start_unix_ms.is_some() {
+            self.max_pause_ms =
+                self.max_pause_ms.max(attempt.start_unix_ms.saturating_sub(self.last_end_unix_ms));
+        }
+        self.first_start_unix_ms.get_or_insert(attempt.start_unix_ms);
+        self.last_end_unix_ms = self.last_end_unix_ms.max(attempt.end_unix_ms);
+        self.last_end_height = self.last_end_height.max(attempt.end_height);
+    }
+}
+
+/// A saved write that no retry under its key has resolved.
+struct LostWrite {
+    subject: Subject,
+    attempt: Attempt,
+    cause: LossCause,
+    retries: Retries,
+    /// By index in the description's fingerprints, the first copy that was saved after the first attempt had ended.
+    copies: BTreeMap<usize, RecordCopy>,
+    searched_height: Height,
+    /// The height at the end of `COPY_PERIOD_MS`, once that has passed.
+    last_copy_height: Option<Height>,
+}
+
+impl LostWrite {
+    fn list_fingerprints(&self) -> &[(u64, u64)] {
+        self.subject.description.as_ref().map_or(&[], |description| &description.fingerprints)
+    }
+
+    fn is_searching(&self) -> bool {
+        self.copies.len() < self.list_fingerprints().len()
+            && self.last_copy_height.is_none_or(|height| self.searched_height < height)
+    }
+
+    fn get_last_activity_ms(&self) -> u64 {
+        self.subject.observed_unix_ms.max(self.retries.last_end_unix_ms)
+    }
+
+    /// Whether the nodes have seen no attempt for longer than the app waits between attempts.
+    fn has_stopped_retrying(&self) -> bool {
+        let first_pause_ms =
+            self.retries.first_start_unix_ms.unwrap_or(0).saturating_sub(self.attempt.end_unix_ms);
+        self.has_no_attempt_for(MIN_RETRY_WAIT_MS.max(3 * first_pause_ms.max(self.retries.max_pause_ms)))
+    }
+
+    fn has_no_attempt_for(&self, wait_ms: u64) -> bool {
+        self.retries.open_count == 0
+            && self.subject.probed_unix_ms >= Some(self.get_last_activity_ms() + wait_ms)
+    }
+
+    /// Whether the copies followed the last attempt, instead of being saved while the app was retrying.
+    fn is_replaced(&self) -> bool {
+        self.retries.open_count == 0
+            && self.is_duplicated()
+            && self.copies.values().all(|copy| copy.height > self.retries.last_end_height)
+    }
+
+    /// An app that shuts down, or cancels a task, leaves its requests in flight.
+    fn is_cancelled(&self) -> bool {
+        self.cause == LossCause::Disconnect
+            && self.attempt.end_unix_ms < self.attempt.start_unix_ms + MIN_TIMEOUT_MS
+    }
+
+    /// Whether every record was saved again, in any grouping, before the app looked one of them up.
+    fn is_duplicated(&self) -> bool {
+        let lookup_height = self.subject.reads.values().filter_map(|summary| summary.lookup_height).min();
+        !self.copies.is_empty()
+            && self.copies.len() == self.list_fingerprints().len()
+            && self.copies.values().all(|copy| lookup_height.is_none_or(|height| copy.height <= height))
+    }
+
+    fn judge_write(&self, options: &ListOptions) -> Judgement {
+        if self.subject.probed_unix_ms.is_none() {
+            return if self.retries.open_count > 0 {
+                Judgement::Correct
+            } else {
+                self.subject.judge_unprobed()
+            };
+        }
+        let is_duplicated = self.is_duplicated();
+        let is_resolved = self.is_cancelled() || self.subject.reads.values().any(|summary| summary.is_served);
+        if self.list_fingerprints().is_empty() || (is_resolved && !is_duplicated) {
+            return Judgement::Correct;
+        }
+        let is_replaced =
+            self.is_replaced() && (options.is_final || self.has_no_attempt_for(MIN_RETRY_WAIT_MS));
+        if !is_replaced && !self.has_stopped_retrying() {
+            return Judgement::Undecided;
+        }
+        let subject = self.describe_loss();
+        let finding = if let Some(copy) = self.copies.values().next().filter(|_| is_duplicated) {
+            let event =
+                format!("{subject}, and the app saved the same records again at position {}", copy.position);
+            // Alternating keeps both in a truncated list.
+            let pairs = self.list_fingerprints().iter().zip(self.copies.values());
+            let positions = pairs.flat_map(|((position, _), copy)| [*position, copy.position]);
+            let mut finding = Finding::new(FindingName::DuplicateWrite, positions, event);
+            finding.positions.sort_unstable();
+            finding
+        } else {
+            let event = format!("{subject}, and the app never got its receipt by a retry or read it back");
+            let positions = self.list_fingerprints().iter().map(|(position, _)| *position);
+            Finding::new(FindingName::AbandonedWrite, positions, event)
+        };
+        let finding = Finding { fault: self.find_fault(options.faults), ..finding };
+        Judgement::Defect(Box::new(self.subject.describe_finding(finding, [])))
+    }
+
+    fn find_fault(&self, faults: &[FaultSpan]) -> Option<String> {
+        let Attempt { start_unix_ms, end_unix_ms, .. } = self.attempt;
+        match self.cause {
+            LossCause::Fault(id) => describe_fault(faults, id),
+            _ if self.is_cancelled() => None,
+            _ => find_delaying_fault(faults, FaultEffect::DelaysCommits, start_unix_ms, end_unix_ms),
+        }
+    }
+
+    fn describe_loss(&self) -> String {
+        let Receipt { first_position, record_count, .. } = self.subject.receipt;
+        let positions = match record_count {
+            1 => format!("position {first_position}"),
+            _ => format!("positions {first_position} to {}", first_position.0 + u64::from(record_count) - 1),
+        };
+        let cause = match self.cause {
+            LossCause::Fault(_) => "a fault kept its receipt from the app",
+            LossCause::GatewayTimeout => "it was answered with 504",
+            LossCause::Disconnect => "its client stopped waiting",
+        };
+        format!("The write at {positions} was saved although {cause}")
+    }
+
+    /// `copies` is by fingerprint, and in position order.
+    fn add_copies(&mut self, copies: &HashMap<u64, Vec<RecordCopy>>, searched_height: Height) {
+        let Receipt { first_position, record_count, .. } = self.subject.receipt;
+        let own_positions = first_position.0..first_position.0 + u64::from(record_count);
+        for index in 0..self.list_fingerprints().len() {
+            let candidates = copies.get(&self.list_fingerprints()[index].1).map_or(&[][..], Vec::as_slice);
+            let candidates =
+                &candidates[candidates.partition_point(|copy| copy.height <= self.searched_height)..];
+            let is_unused = |copy: &&RecordCopy| {
+                !own_positions.contains(&copy.position) && !self.copies.values().any(|used| used == *copy)
+            };
+            if let Some(copy) = candidates.iter().find(is_unused) {
+                self.copies.entry(index).or_insert(*copy);
+            }
+        }
+        self.searched_height = self.searched_height.max(searched_height);
+    }
+}
+
+#[derive(Default)]
+pub(super) struct LostWrites {
+    by_position: BTreeMap<Position, LostWrite>,
+    /// The keys of the writes in `by_position`.
+    positions: HashMap<(Peer, u64), Position>,
+    /// The retries of other keys. One can end before the first attempt does.
+    early_retries: RecentMap<(Peer, u64), Retries, { 1 << 17 }>,
+}
+
+impl LostWrites {
+    pub fn list_subjects(&self) -> impl Iterator<Item = &Subject> {
+        self.by_position.values().map(|write| &write.subject)
+    }
+
+    pub fn list_subjects_mut(&mut self) -> impl Iterator<Item = &mut Subject> {
+        self.by_position.values_mut().map(|write| &mut write.subject)
+    }
+
+    fn get_retries(&mut self, key: (Peer, u64)) -> &mut Retries {
+        match self.positions.get(&key).and_then(|position| self.by_position.get_mut(position)) {
+            Some(write) => &mut write.retries,
+            None => self.early_retries.get_or_insert(key, Retries::default),
+        }
+    }
+
+    /// Returns false if there is no memory for it.
+    pub fn add_observation(&mut self, gateway: Peer, observation: &Observation, unix_ms: u64) -> bool {
+        match *observation {
+            Observation::ReceiptLost { attempt, receipt, cause } => {
+                let key = attempt.key_hash.map(|key_hash| (gateway, key_hash));
+                let retries =
+                    key.and_then(|key| self.early_retries.get_value(&key)).copied().unwrap_or_default();
+                if retries.is_answered || self.by_position.len() >= MAX_LOST_WRITE_COUNT {
+                    return retries.is_answered;
+                }
+                let subject = Subject::new(gateway, receipt, attempt.start_unix_ms, unix_ms);
+                let (copies, searched_height, last_copy_height) = (BTreeMap::new(), attempt.end_height, None);
+                let write =
+                    LostWrite { subject, attempt, cause, retries, copies, searched_height, last_copy_height };
+                self.by_position.insert(receipt.first_position, write);
+                self.positions.extend(key.map(|key| (key, receipt.first_position)));
+            }
+            Observation::RetryWithheld { key_hash } => self.get_retries((gateway, key_hash)).open_count += 1,
+            Observation::RetryLost {
+                attempt: attempt @ Attempt { key_hash: Some(key_hash), .. },
+                was_withheld,
+            } => {
+                let retries = self.get_retries((gateway, key_hash));
+                retries.open_count = retries.open_count.saturating_sub(was_withheld.into());
+                retries.add_attempt(&attempt);
+            }
+            Observation::RetryAnswered { key_hash } => match self.positions.remove(&(gateway, key_hash)) {
+                Some(position) => _ = self.by_position.remove(&position),
+                None => self.get_retries((gateway, key_hash)).is_answered = true,
+            },
+            _ => {}
+        }
+        true
+    }
+
+    fn remove_writes(&mut self, mut is_removed: impl FnMut(&mut LostWrite) -> bool) {
+        for (_, write) in self.by_position.extract_if(.., |_, write| is_removed(write)) {
+            if let Some(key_hash) = write.attempt.key_hash {
+                self.positions.remove(&(write.subject.gateway, key_hash));
+            }
+        }
+    }
+
+    /// A duplicate is kept: its copy is in the log.
+    pub fn remove_undecided(&mut self, gateway: Peer) {
+        self.remove_writes(|write| {
+            write.subject.gateway == gateway && !write.has_stopped_retrying() && !write.is_replaced()
+        });
+    }
+
+    /// Ends the searches that are due, and forgets the writes that can no longer give a finding.
+    pub fn advance_time(&mut self, gateway: Peer, progress: &NodeProgress) {
+        self.remove_writes(|write| {
+            if write.subject.gateway == gateway
+                && progress.unix_ms > write.get_last_activity_ms() + COPY_PERIOD_MS
+            {
+                write.last_copy_height.get_or_insert(progress.committed_height);
+            }
+            let is_ignored = write.subject.description.is_some() && write.list_fingerprints().is_empty();
+            let options = ListOptions { key: None, is_final: false, faults: &[] };
+            let is_closed =
+                write.last_copy_height.is_some() && !write.is_searching() && write.retries.open_count == 0;
+            is_ignored || (is_closed && matches!(write.judge_write(&options), Judgement::Correct))
+        });
+    }
+
+    pub fn create_copy_search(&self) -> Option<CopySearch> {
+        let writes = || self.by_position.values().filter(|write| write.is_searching());
+        Some(CopySearch {
+            first_height: writes().map(|write| write.searched_height).min()?.get_next(),
+            fingerprints: writes()
+                .flat_map(LostWrite::list_fingerprints)
+                .map(|(_, fingerprint)| *fingerprint)
+                .collect(),
+        })
+    }
+
+    pub fn add_copies(&mut self, search: &CopySearch, copies: &[RecordCopy], searched_height: Height) {
+        let mut by_fingerprint = HashMap::<u64, Vec<RecordCopy>>::new();
+        for copy in copies {
+            by_fingerprint.entry(copy.fingerprint).or_default().push(*copy);
+        }
+        // A write that was described since the inquiry was not part of its search.
+        let was_searched = |write: &&mut LostWrite| {
+            write.is_searching()
+                && write.searched_height.get_next() >= search.first_height
+                && write
+                    .list_fingerprints()
+                    .iter()
+                    .all(|(_, fingerprint)| search.fingerprints.contains(fingerprint))
+        };
+        for write in self.by_position.values_mut().filter(was_searched) {
+            write.add_copies(&by_fingerprint, searched_height);
+        }
+    }
+
+    /// Each with its record key.
+    pub fn judge_writes(&self, options: &ListOptions) -> impl Iterator<Item = (Option<String>, Judgement)> {
+        self.by_position
+            .values()
+            .map(|write| (write.subject.get_key().map(str::to_owned), write.judge_write(options)))
+    }
+
+    fn find_write(&self, position: Position) -> Option<&LostWrite> {
+        let (first_position, write) = self.by_position.range(..=position).next_back()?;
+        (position.0 < first_position.0 + u64::from(write.subject.receipt.record_count)).then_some(write)
+    }
+
+    pub fn is_receipt_lost(&self, position: Position) -> bool {
+        self.find_write(position).is_some()
+    }
+
+    pub fn find_loss_fault(&self, position: Position, faults: &[FaultSpan]) -> Option<String> {
+        self.find_write(position)?.find_fault(faults)
+    }
+}

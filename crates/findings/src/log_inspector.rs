@@ -1,0 +1,117 @@
+//! `repeated_draw_id` and `redraw` from a log alone, for an audit.
+
+use std::collections::{BTreeSet, HashMap};
+
+use wildgate_payload::RecordFields;
+use wildgate_types::{Height, Position, Round};
+
+use crate::draw::{
+    DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope, create_redraw_finding, create_repeated_id_finding,
+};
+use crate::inquiry::format_record;
+use crate::{Finding, FindingList, FindingSettings};
+
+/// Rounds that arrive together are committed newest first.
+const MAX_REORDER_HEIGHT_COUNT: u64 = 4;
+
+pub struct LoggedDraw<'a> {
+    pub position: Position,
+    pub height: Height,
+    /// The canonical text.
+    pub text: &'a [u8],
+    /// The height from which the draw is ready; `None` if it is pending at the end of the log.
+    pub ready_height: Option<Height>,
+    /// The latest round that was due when the draw was written; `None` if rounds do not follow a clock.
+    pub due_round: Option<Round>,
+}
+
+#[derive(Clone, Copy)]
+struct PendingDraw {
+    summary: DrawSummary,
+    position: Position,
+    ready_height: Height,
+}
+
+/// Takes the draws of a log in position order.
+#[derive(Default)]
+pub struct LogInspector {
+    settings: FindingSettings,
+    /// The draws up to this height are skipped.
+    start_height: Height,
+    /// By `DrawSummary::id_hash`.
+    first_positions: HashMap<u64, Position>,
+    pending: HashMap<Scope, Vec<PendingDraw>>,
+    ready_heights: BTreeSet<(Height, Scope)>,
+    list: FindingList,
+}
+
+impl LogInspector {
+    pub fn new(settings: FindingSettings, start_height: Height) -> Self {
+        Self { settings, start_height, ..Self::default() }
+    }
+
+    pub fn inspect_draw(&mut self, draw: &LoggedDraw) {
+        if draw.height <= self.start_height {
+            return;
+        }
+        let Some((summary, id)) = DrawSummary::parse_record(draw.text, &self.settings) else { return };
+        let first_position = *self.first_positions.entry(summary.id_hash).or_insert(draw.position);
+        if first_position != draw.position {
+            self.add_finding(create_repeated_id_finding(first_position, draw.position, &id), draw);
+        }
+        let Some(scope) = summary.scope else { return };
+        self.remove_ready_draws(draw.height);
+        let ready_height = draw.ready_height.unwrap_or(Height(u64::MAX));
+        let second = PendingDraw { summary, position: draw.position, ready_height };
+        self.ready_heights.insert((ready_height, scope));
+        let pending = self.pending.entry(scope).or_default();
+        let first = pending.iter().find(|first| is_redraw(first, &second, draw.due_round)).copied();
+        if pending.len() < MAX_SCOPE_DRAW_COUNT {
+            pending.push(second);
+        }
+        if let Some(first) = first {
+            let draws = [first, second].map(|draw| (draw.position, draw.summary.round));
+            self.add_finding(create_redraw_finding(draws[0], draws[1]), draw);
+        }
+    }
+
+    pub fn list_findings(self) -> FindingList {
+        self.list
+    }
+
+    /// The log is read once, so the finding quotes only the later draw.
+    fn add_finding(&mut self, mut finding: Finding, draw: &LoggedDraw) {
+        if let Ok(fields) = RecordFields::parse_json(draw.text)
+            && !self.settings.ignore.contains(&finding.name)
+        {
+            (finding.kind, finding.key) = (Some(fields.kind.into()), fields.key.map(Into::into));
+            finding.records.push(format_record(draw.position, draw.height, draw.text));
+            self.list.add_finding(finding);
+        }
+    }
+
+    fn remove_ready_draws(&mut self, height: Height) {
+        while let Some(&(ready_height, scope)) = self.ready_heights.first()
+            && ready_height <= height
+        {
+            self.ready_heights.pop_first();
+            let draws = self.pending.entry(scope).or_default();
+            draws.retain(|draw| draw.ready_height > height);
+            if draws.is_empty() {
+                self.pending.remove(&scope);
+            }
+        }
+    }
+}
+
+/// `first` is pending when `second` is saved. A log does not show that the app stopped waiting, so the two must
+/// have equal `data`. A round that is due is pending for a few heights even on a healthy network.
+fn is_redraw(first: &PendingDraw, second: &PendingDraw, due_round: Option<Round>) -> bool {
+    let is_overtaken = first.ready_height.0.saturating_sub(second.ready_height.0) > MAX_REORDER_HEIGHT_COUNT;
+    let is_overdue = due_round.map_or(is_overtaken, |due_round| {
+        due_round > first.summary.round || (due_round == first.summary.round && is_overtaken)
+    });
+    is_overdue
+        && second.summary.is_repetition_of(&first.summary)
+        && second.summary.data_hash == first.summary.data_hash
+}

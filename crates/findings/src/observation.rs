@@ -1,0 +1,97 @@
+//! The requests that a node reports because they may be a defect, or may explain one.
+
+use serde::{Deserialize, Serialize};
+use wildgate_api::Receipt;
+use wildgate_types::{Height, Position, Round};
+
+use crate::Finding;
+
+pub type FaultId = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Observation {
+    /// The first attempt of a saved write ended without its receipt.
+    ReceiptLost {
+        attempt: Attempt,
+        receipt: Receipt,
+        cause: LossCause,
+    },
+    /// A fault keeps the receipt from a retry, which stays open until its `RetryLost`.
+    RetryWithheld {
+        key_hash: u64,
+    },
+    RetryLost {
+        attempt: Attempt,
+        was_withheld: bool,
+    },
+    /// A later request with this idempotency key learned that the key's write is saved.
+    RetryAnswered {
+        key_hash: u64,
+    },
+    /// A fault withholds the rounds of the draws in this write.
+    RoundWithheld {
+        receipt: Receipt,
+        fault_id: FaultId,
+    },
+    /// `second` has the id and scope of `first`. `is_overdue` refers to `first`, at the arrival of `second`.
+    DrawIdRepeated {
+        first: SavedDraw,
+        second: SavedDraw,
+        id: String,
+        is_overdue: bool,
+    },
+    /// `second` arrived while `first`, of the same scope, kind and parameters, was pending and overdue.
+    DrawRepeated {
+        first: SavedDraw,
+        second: SavedDraw,
+        has_equal_data: bool,
+    },
+    /// The bet first arrived at `unix_ms`, after `draw` was saved and while it was pending.
+    BetAfterDraw {
+        draw: SavedDraw,
+        position: Position,
+        height: Height,
+        unix_ms: u64,
+        is_overdue: bool,
+    },
+    /// The finding needs no further evidence.
+    RetryStorm {
+        finding: Box<Finding>,
+        fault_id: Option<FaultId>,
+    },
+    /// A validator or operator answered a `GET` of this path and query.
+    DirectRead {
+        target: String,
+    },
+}
+
+/// One request to write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// The fingerprint of its idempotency key.
+    pub key_hash: Option<u64>,
+    pub start_unix_ms: u64,
+    pub end_unix_ms: u64,
+    /// The height of the log at its end.
+    pub end_height: Height,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LossCause {
+    /// The fault lost the response, or held the write until its attempt had ended.
+    Fault(FaultId),
+    /// The gateway answered 504.
+    GatewayTimeout,
+    /// The client closed its connection.
+    Disconnect,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedDraw {
+    pub position: Position,
+    pub height: Height,
+    pub round: Round,
+    pub arrival_unix_ms: u64,
+    /// From this time on the draw is saved, and its round is due.
+    pub due_unix_ms: u64,
+}

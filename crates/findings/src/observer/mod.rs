@@ -1,0 +1,138 @@
+//! A node's part. It keeps state only for pending draws, recent refusals and recent readers, each with a limit.
+
+mod draws;
+pub(crate) mod readers;
+mod refusals;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, RandomState};
+
+use http::{HeaderMap, header};
+use parking_lot::Mutex;
+use wildgate_payload::LabelFilter;
+use wildgate_types::Height;
+
+use self::draws::DrawTable;
+pub use self::draws::{DrawContext, NotableRecords};
+use self::readers::ReaderTable;
+pub use self::readers::{ReadCursor, ReadFilter};
+use self::refusals::RefusalTable;
+use crate::inspector::ReadTarget;
+use crate::{FindingSettings, Inquiry, InquiryAnswer, Observation};
+
+/// The `User-Agent` of Wildgate's own clients.
+pub const INTERNAL_USER_AGENT: &str = "wildgate-internal";
+/// The observations between two inquiries. It exceeds the writes that can wait for a receipt at one time.
+const MAX_QUEUED_COUNT: usize = 1 << 20;
+pub(crate) const MAX_ANSWERED_COUNT: usize = 1 << 16;
+/// The distinct reads of one resource that a validator or operator reports.
+const MAX_TARGET_COUNT: usize = 256;
+const MAX_TARGET_BYTES: usize = 2_048;
+
+/// Whether a request is the app's. Those of the dashboard, the timeline, the audit and other nodes are not: they are
+/// no evidence, and no fault selects them.
+pub fn is_app_request(headers: &HeaderMap) -> bool {
+    headers.get(header::USER_AGENT).is_none_or(|value| value != INTERNAL_USER_AGENT)
+}
+
+/// A time, on the node's clock and in its log.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Moment {
+    pub unix_ms: u64,
+    pub height: Height,
+}
+
+#[derive(Default)]
+struct ObservationQueue {
+    /// Each with its time.
+    observations: VecDeque<(u64, Observation)>,
+    acknowledged_count: u64,
+    dropped_count: u64,
+}
+
+pub struct NodeObserver {
+    settings: FindingSettings,
+    bet_filters: Vec<LabelFilter>,
+    process_id: u64,
+    queue: Mutex<ObservationQueue>,
+    draws: Mutex<DrawTable>,
+    refusals: Mutex<RefusalTable>,
+    readers: Mutex<ReaderTable>,
+    /// By resource.
+    direct_reads: Mutex<BTreeMap<String, BTreeSet<String>>>,
+}
+
+impl Default for NodeObserver {
+    fn default() -> Self {
+        Self::new(FindingSettings::default())
+    }
+}
+
+impl NodeObserver {
+    pub fn new(settings: FindingSettings) -> Self {
+        let bet_kinds = settings.bet_kinds.iter().filter(|kind| !settings.is_ignored_kind(kind));
+        Self {
+            bet_filters: bet_kinds.map(|kind| LabelFilter::new(Some(kind), None)).collect(),
+            settings,
+            process_id: RandomState::new().hash_one(0),
+            queue: Mutex::default(),
+            draws: Mutex::default(),
+            refusals: Mutex::default(),
+            readers: Mutex::default(),
+            direct_reads: Mutex::default(),
+        }
+    }
+
+    pub fn get_settings(&self) -> &FindingSettings {
+        &self.settings
+    }
+
+    pub fn record_observation(&self, observation: Observation, unix_ms: u64) {
+        let mut queue = self.queue.lock();
+        if queue.observations.len() < MAX_QUEUED_COUNT {
+            queue.observations.push_back((unix_ms, observation));
+        } else {
+            queue.dropped_count += 1;
+        }
+    }
+
+    /// This validator or operator has answered the app's `GET` of `target`. Returns whether that is a new observation.
+    pub fn observe_direct_read(&self, target: &str, unix_ms: u64) -> bool {
+        let target = &target[..target.floor_char_boundary(MAX_TARGET_BYTES)];
+        let mut direct_reads = self.direct_reads.lock();
+        let targets = direct_reads.entry(ReadTarget::parse_target(target).resource.to_owned()).or_default();
+        let is_new = targets.len() < MAX_TARGET_COUNT && targets.insert(target.to_owned());
+        if is_new {
+            self.record_observation(Observation::DirectRead { target: target.to_owned() }, unix_ms);
+        }
+        is_new
+    }
+
+    /// The caller adds the parts that need the log.
+    pub fn answer_inquiry(&self, inquiry: &Inquiry, now: Moment) -> InquiryAnswer {
+        let reads = self.readers.lock().answer_probes(&inquiry.probes, now.unix_ms);
+        let mut queue = self.queue.lock();
+        if let Some((_, count)) =
+            inquiry.acknowledged.filter(|(process_id, _)| *process_id == self.process_id)
+        {
+            let removed_count =
+                (count.saturating_sub(queue.acknowledged_count) as usize).min(queue.observations.len());
+            queue.observations.drain(..removed_count);
+            queue.observations.shrink_to(1 << 10);
+            queue.acknowledged_count += removed_count as u64;
+        }
+        let observations = Vec::from_iter(queue.observations.iter().take(MAX_ANSWERED_COUNT).cloned());
+        // The answer is complete only up to the first observation that it omits.
+        let omitted = queue.observations.get(MAX_ANSWERED_COUNT);
+        InquiryAnswer {
+            process_id: self.process_id,
+            unix_ms: omitted.map_or(now.unix_ms, |(unix_ms, _)| *unix_ms),
+            observation_count: queue.acknowledged_count + observations.len() as u64,
+            observations,
+            dropped_count: queue.dropped_count,
+            reads,
+            committed_height: now.height,
+            ..InquiryAnswer::default()
+        }
+    }
+}

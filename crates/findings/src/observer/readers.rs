@@ -1,0 +1,326 @@
+//! What the app has read recently, and whether it looked a record up or only follows the log.
+//!
+//! A stream, or a loop that polls pages, gets every record whatever the writer knows. So it shows that the app has
+//! seen a record, but not that the code which saved the record again had seen it.
+
+use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use rangemap::RangeSet;
+use serde::{Deserialize, Serialize};
+use wildgate_payload::{LabelFilter, read_labels};
+use wildgate_types::Height;
+
+use super::{Moment, NodeObserver};
+use crate::recent_map::RecentMap;
+use crate::{DrawWait, ReadProbe, ReadSummary, compute_fingerprint};
+
+/// Longer than an attempt can wait, because a reader can get a record before its writer's attempt ends.
+pub(crate) const READER_RETENTION_MS: u64 = 60_000;
+const MAX_FILTER_COUNT: usize = 1 << 15;
+/// Of one filter.
+const MAX_PAGE_READER_COUNT: usize = 256;
+const MAX_SERVED_RANGE_COUNT: usize = 1 << 12;
+/// Of one reader.
+const MAX_PASS_COUNT: usize = 32;
+/// A request that follows the log's last entries sooner than this only asks for the empty page that ends a pagination.
+const MIN_POLL_INTERVAL_MS: u64 = 20;
+/// A reader with this many polls that no write with an unknown outcome explains follows the log.
+const FOLLOWER_POLL_COUNT: u64 = 3;
+/// An app that asks for a draw again within this time, or within twice its longest pause, still waits for it.
+const MIN_DRAW_PAUSE_MS: u64 = 2_000;
+/// The first positions of a write that are compared with the reads by position.
+const MAX_PROBED_POSITION_COUNT: usize = 1_000;
+
+/// A hash of a read's `key` and `kind`. Its lowest bit is set for a read of draws.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ReadFilter(u64);
+
+impl ReadFilter {
+    pub fn new(filter: &LabelFilter, is_draws: bool) -> Self {
+        Self::hash_labels(filter.list_labels(), is_draws)
+    }
+
+    fn hash_labels<'a>(labels: impl IntoIterator<Item = &'a [u8]>, is_draws: bool) -> Self {
+        Self(
+            labels.into_iter().fold(0, |hash, label| hash ^ compute_fingerprint(label)) << 1
+                | u64::from(is_draws),
+        )
+    }
+
+    /// The filters that the record with the canonical text `record` passes.
+    pub(crate) fn list_matches(record: &[u8], is_draw: bool) -> impl Iterator<Item = Self> {
+        let [kind, key] = read_labels(record);
+        [[None, None], [kind, None], [None, key], [kind, key]].into_iter().flat_map(move |labels| {
+            [false, is_draw].map(|is_draws| Self::hash_labels(labels.into_iter().flatten(), is_draws))
+        })
+    }
+
+    fn is_for_draws(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// An extension of a response, which has the matching entries from `start` up to the cursor's position.
+#[derive(Clone)]
+pub enum ReadCursor {
+    /// `entry_end` follows the last entry, and equals `positions.start` if there is none.
+    Page { filter: ReadFilter, positions: Range<u64>, entry_end: u64, is_at_end: bool },
+    /// The stream holds `position` and advances it.
+    Stream { filter: ReadFilter, start: u64, position: Arc<AtomicU64> },
+}
+
+/// Consecutive requests up to the log's end.
+#[derive(Clone, Copy)]
+struct Pass {
+    start: Moment,
+    end_position: u64,
+    is_unexplained_poll: bool,
+}
+
+/// Requests of which each continues where the last ended, or starts over.
+struct PageReader {
+    start_position: u64,
+    /// The `from` of a request that continues.
+    next_positions: Range<u64>,
+    /// The end of the last entry of any page.
+    entry_end: u64,
+    /// Never empty.
+    passes: VecDeque<Pass>,
+    unexplained_poll_count: u64,
+    /// Whether a poll has continued from a later position than the first request, so that the reader never starts over.
+    has_cursor: bool,
+    /// These three describe the last page.
+    is_at_end: bool,
+    was_empty: bool,
+    last_unix_ms: u64,
+}
+
+impl PageReader {
+    fn find_pass_index(&self, positions: &Range<u64>) -> Option<usize> {
+        let index = self.passes.iter().position(|pass| pass.end_position > positions.start);
+        index.filter(|_| self.start_position < positions.end)
+    }
+
+    fn get_end_position(&self) -> u64 {
+        self.passes.back().map_or(self.start_position, |pass| pass.end_position)
+    }
+
+    fn add_page(&mut self, positions: &Range<u64>, entry_end: u64, is_at_end: bool, now: Moment) {
+        let is_restart = !self.next_positions.contains(&positions.start);
+        let is_poll =
+            self.is_at_end && (self.was_empty || now.unix_ms >= self.last_unix_ms + MIN_POLL_INTERVAL_MS);
+        let end_position = self.get_end_position().max(positions.end);
+        if is_poll || is_restart || self.passes.is_empty() {
+            // An app that reads its state again before each write gets its last write.
+            let is_unexplained_poll = is_poll && (!is_restart || entry_end <= self.entry_end);
+            self.unexplained_poll_count += u64::from(is_unexplained_poll);
+            self.has_cursor |= is_poll && positions.start > self.start_position;
+            if self.passes.len() == MAX_PASS_COUNT {
+                self.passes.pop_front();
+            }
+            self.passes.push_back(Pass { start: now, end_position, is_unexplained_poll });
+        } else if let Some(pass) = self.passes.back_mut() {
+            pass.end_position = end_position;
+        }
+        self.was_empty = entry_end == positions.start;
+        if !self.was_empty {
+            self.entry_end = self.entry_end.max(entry_end);
+        }
+        self.next_positions = entry_end..positions.end + 1;
+        (self.is_at_end, self.last_unix_ms) = (is_at_end, now.unix_ms);
+    }
+
+    /// The polls from a write's start until one has its record may be a search for that record.
+    fn explain_polls(&mut self, probe: &ReadProbe) {
+        let Some(index) = self.find_pass_index(&probe.positions) else { return };
+        for pass in self.passes.range_mut(..=index).filter(|pass| pass.start.unix_ms >= probe.start_unix_ms) {
+            self.unexplained_poll_count -= u64::from(std::mem::take(&mut pass.is_unexplained_poll));
+        }
+    }
+}
+
+#[derive(Default)]
+struct FilterReaders {
+    /// The most recent last.
+    page_readers: Vec<PageReader>,
+    /// Each with its start.
+    streams: Vec<(u64, Arc<AtomicU64>)>,
+    /// What closed streams and forgotten page readers got.
+    served: RangeSet<u64>,
+    last_unix_ms: u64,
+}
+
+impl FilterReaders {
+    fn add_served(&mut self, positions: Range<u64>) {
+        if !positions.is_empty() {
+            self.served.insert(positions);
+        }
+        if let Some(first) = self.served.first().filter(|_| self.served.len() > MAX_SERVED_RANGE_COUNT) {
+            self.served.remove(first.clone());
+        }
+    }
+
+    fn take_page_reader(&mut self, from: u64) -> PageReader {
+        let readers = &self.page_readers;
+        let index = readers.iter().rposition(|reader| reader.next_positions.contains(&from));
+        let index = index.or_else(|| {
+            readers.iter().rposition(|reader| reader.start_position == from && !reader.has_cursor)
+        });
+        if let Some(index) = index {
+            return self.page_readers.remove(index);
+        }
+        if readers.len() == MAX_PAGE_READER_COUNT {
+            let oldest = self.page_readers.remove(0);
+            self.add_served(oldest.start_position..oldest.get_end_position());
+        }
+        PageReader {
+            start_position: from,
+            next_positions: from..from + 1,
+            entry_end: from,
+            passes: VecDeque::with_capacity(1),
+            unexplained_poll_count: 0,
+            has_cursor: false,
+            is_at_end: false,
+            was_empty: false,
+            last_unix_ms: 0,
+        }
+    }
+
+    /// Returns whether any reader is left.
+    fn remove_expired(&mut self, unix_ms: u64) -> bool {
+        if !self.streams.is_empty() {
+            self.last_unix_ms = unix_ms;
+        }
+        let closed =
+            Vec::from_iter(self.streams.extract_if(.., |(_, position)| Arc::strong_count(position) == 1));
+        for (start, position) in closed {
+            self.add_served(start..position.load(Ordering::Relaxed));
+        }
+        self.page_readers.retain(|reader| reader.last_unix_ms + READER_RETENTION_MS > unix_ms);
+        self.last_unix_ms + READER_RETENTION_MS > unix_ms
+    }
+
+    fn add_reads(&self, probe: &ReadProbe, is_for_draws: bool, summary: &mut ReadSummary) {
+        let positions = &probe.positions;
+        let has_record = |(start, position): &(u64, Arc<AtomicU64>)| {
+            *start < positions.end && position.load(Ordering::Relaxed) > positions.start.max(*start)
+        };
+        summary.is_served |= self.served.overlaps(positions) || self.streams.iter().any(has_record);
+        for reader in &self.page_readers {
+            let Some(index) = reader.find_pass_index(positions) else { continue };
+            let Moment { unix_ms, height } = reader.passes[index].start;
+            summary.is_served = true;
+            if reader.unexplained_poll_count < FOLLOWER_POLL_COUNT {
+                summary.lookup_height = summary.lookup_height.into_iter().chain([height]).min();
+            }
+            if is_for_draws {
+                summary.listed_unix_ms = summary.listed_unix_ms.into_iter().chain([unix_ms]).min();
+            }
+        }
+    }
+}
+
+#[derive(Default)]
+pub(super) struct ReaderTable {
+    by_filter: HashMap<ReadFilter, FilterReaders>,
+    /// By position, the height at the first read of its draw or its proof.
+    lookups: RecentMap<u64, Height, { 1 << 15 }>,
+    /// By position, with the number of open requests.
+    draw_waits: RecentMap<u64, (DrawWait, u32), { 1 << 15 }>,
+}
+
+impl ReaderTable {
+    fn get_readers(&mut self, filter: ReadFilter, unix_ms: u64) -> &mut FilterReaders {
+        if self.by_filter.len() >= MAX_FILTER_COUNT && self.by_filter.len() == self.by_filter.capacity() {
+            let mut times = Vec::from_iter(self.by_filter.values().map(|readers| readers.last_unix_ms));
+            let median_unix_ms = *times.select_nth_unstable(self.by_filter.len() / 2).1;
+            self.by_filter
+                .retain(|_, readers| readers.last_unix_ms > median_unix_ms || !readers.streams.is_empty());
+        }
+        let readers = self.by_filter.entry(filter).or_default();
+        readers.last_unix_ms = unix_ms;
+        readers
+    }
+
+    pub fn answer_probes(&mut self, probes: &[ReadProbe], unix_ms: u64) -> Vec<ReadSummary> {
+        self.by_filter.retain(|_, readers| readers.remove_expired(unix_ms));
+        for probe in probes {
+            for filter in &probe.filters {
+                let readers =
+                    self.by_filter.get_mut(filter).into_iter().flat_map(|readers| &mut readers.page_readers);
+                readers.for_each(|reader| reader.explain_polls(probe));
+            }
+        }
+        probes.iter().map(|probe| self.summarize_reads(probe, unix_ms)).collect()
+    }
+
+    fn summarize_reads(&self, probe: &ReadProbe, unix_ms: u64) -> ReadSummary {
+        let positions = probe.positions.clone().take(MAX_PROBED_POSITION_COUNT);
+        let lookup_height = positions.filter_map(|position| self.lookups.get_value(&position).copied()).min();
+        let wait = self.draw_waits.get_value(&probe.positions.start).map(|&(wait, open_count)| DrawWait {
+            last_unix_ms: if open_count > 0 { unix_ms } else { wait.last_unix_ms },
+            ..wait
+        });
+        let mut summary =
+            ReadSummary { is_served: lookup_height.is_some(), lookup_height, listed_unix_ms: None, wait };
+        for filter in &probe.filters {
+            if let Some(readers) = self.by_filter.get(filter) {
+                readers.add_reads(probe, filter.is_for_draws(), &mut summary);
+            }
+        }
+        summary
+    }
+}
+
+impl NodeObserver {
+    pub fn observe_read(&self, cursor: ReadCursor, now: Moment) {
+        let mut table = self.readers.lock();
+        match cursor {
+            ReadCursor::Stream { filter, start, position } => {
+                table.get_readers(filter, now.unix_ms).streams.push((start, position));
+            }
+            ReadCursor::Page { filter, positions, entry_end, is_at_end } if positions.end < u64::MAX => {
+                let readers = table.get_readers(filter, now.unix_ms);
+                let mut reader = readers.take_page_reader(positions.start);
+                reader.add_page(&positions, entry_end, is_at_end, now);
+                readers.page_readers.push(reader);
+            }
+            // No log is that long.
+            ReadCursor::Page { .. } => {}
+        }
+    }
+
+    /// The app has asked for the draw or the proof at `position`, which is in the log.
+    pub fn observe_lookup(&self, position: u64, height: Height) {
+        self.readers.lock().lookups.get_or_insert(position, || height);
+    }
+
+    /// A request for the draw at `position` has arrived. `end_draw_wait` must follow.
+    pub fn start_draw_wait(&self, position: u64, unix_ms: u64) {
+        let new_wait = DrawWait {
+            first_unix_ms: unix_ms,
+            resumed_unix_ms: unix_ms,
+            last_unix_ms: unix_ms,
+            max_pause_ms: MIN_DRAW_PAUSE_MS,
+        };
+        let mut table = self.readers.lock();
+        let (wait, open_count) = table.draw_waits.get_or_insert(position, || (new_wait, 0));
+        let pause_ms = if *open_count > 0 { 0 } else { unix_ms.saturating_sub(wait.last_unix_ms) };
+        if pause_ms > wait.max_pause_ms {
+            wait.resumed_unix_ms = unix_ms;
+        }
+        wait.max_pause_ms = wait.max_pause_ms.max(2 * pause_ms);
+        *open_count += 1;
+    }
+
+    pub fn end_draw_wait(&self, position: u64, unix_ms: u64) {
+        let mut table = self.readers.lock();
+        if let Some(&entry) = table.draw_waits.get_value(&position) {
+            let (wait, open_count) = table.draw_waits.get_or_insert(position, || entry);
+            (wait.last_unix_ms, *open_count) = (unix_ms, open_count.saturating_sub(1));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! A map that keeps its most recently used entries.
+
+use std::collections::HashMap;
+use std::hash::Hash;
+
+/// Holds at least the `CAPACITY` entries that were written last, and at most twice as many.
+pub(crate) struct RecentMap<Key, Value, const CAPACITY: usize> {
+    newer: HashMap<Key, Value>,
+    older: HashMap<Key, Value>,
+}
+
+impl<Key, Value, const CAPACITY: usize> Default for RecentMap<Key, Value, CAPACITY> {
+    fn default() -> Self {
+        Self { newer: HashMap::new(), older: HashMap::new() }
+    }
+}
+
+impl<Key: Hash + Eq, Value, const CAPACITY: usize> RecentMap<Key, Value, CAPACITY> {
+    pub fn get_value(&self, key: &Key) -> Option<&Value> {
+        self.newer.get(key).or_else(|| self.older.get(key))
+    }
+
+    pub fn get_or_insert(&mut self, key: Key, create_value: impl FnOnce() -> Value) -> &mut Value {
+        let older_value = self.older.remove(&key);
+        if self.newer.len() >= CAPACITY && !self.newer.contains_key(&key) {
+            std::mem::swap(&mut self.newer, &mut self.older);
+            self.newer.clear();
+        }
+        self.newer.entry(key).or_insert_with(|| older_value.unwrap_or_else(create_value))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn entry_in_use_outlives_any_number_of_others() {
+        let mut map = RecentMap::<u32, u32, 4>::default();
+        for key in 1..=100 {
+            map.get_or_insert(key, || 0);
+            *map.get_or_insert(0, || 0) += 1;
+            assert!(map.newer.len() + map.older.len() <= 8);
+        }
+        assert_eq!([0, 1, 98].map(|key| map.get_value(&key).copied()), [Some(100), None, Some(0)]);
+    }
+}

@@ -1,0 +1,68 @@
+//! The `[findings]` table of a scenario.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Deserializer, Serialize};
+use wildgate_payload::RecordFields;
+
+use crate::{FindingName, compute_fingerprint};
+
+/// Adapts the findings to an app's records.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct FindingSettings {
+    /// The findings that are not reported
+    pub ignore: Vec<FindingName>,
+    /// The record kinds that give no finding, such as heartbeats
+    pub ignore_kinds: Vec<String>,
+    /// The record kinds that are bets
+    pub bet_kinds: Vec<String>,
+    /// One or more JSON pointers into `data`, such as "/hand_id". Records with one key belong together only if they have the same value at the first pointer that each has
+    #[serde(deserialize_with = "deserialize_pointers")]
+    #[schemars(with = "Pointers")]
+    pub scope: Vec<String>,
+}
+
+#[derive(Deserialize, JsonSchema)]
+#[serde(untagged, expecting = "expected a JSON pointer, or a list of them")]
+enum Pointers {
+    Single(Option<String>),
+    List(Vec<String>),
+}
+
+fn deserialize_pointers<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<String>, D::Error> {
+    Ok(match Pointers::deserialize(deserializer)? {
+        Pointers::Single(pointer) => Vec::from_iter(pointer),
+        Pointers::List(pointers) => pointers,
+    })
+}
+
+impl Default for FindingSettings {
+    fn default() -> Self {
+        Self {
+            ignore: Vec::new(),
+            ignore_kinds: Vec::new(),
+            bet_kinds: vec!["bet".to_owned()],
+            scope: Vec::new(),
+        }
+    }
+}
+
+impl FindingSettings {
+    pub fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(crate) fn is_ignored_kind(&self, kind: &str) -> bool {
+        self.ignore_kinds.iter().any(|ignored| ignored == kind)
+    }
+
+    /// A hash of the value at the first pointer of `scope` that the record has.
+    pub(crate) fn hash_scope_value(&self, fields: &RecordFields) -> Option<u64> {
+        if self.scope.is_empty() {
+            return None;
+        }
+        let data: serde_json::Value = serde_json::from_str(fields.data.get()).ok()?;
+        let value = self.scope.iter().find_map(|pointer| data.pointer(pointer))?;
+        Some(compute_fingerprint(value.to_string().as_bytes()))
+    }
+}

@@ -1,0 +1,207 @@
+use serde_json::{Value, json};
+use wildgate_findings::FindingName::*;
+use wildgate_findings::{FaultEffect, FaultSpan, Observation};
+use wildgate_types::Round;
+
+use crate::network::*;
+
+/// Its round is due at 3 s.
+fn save_first_draw() -> Network {
+    let mut network = Network::new();
+    network.save_record(create_draw("a", 2));
+    network
+}
+
+fn change_field(mut record: Value, pointer: &str, value: Value) -> Value {
+    *record.pointer_mut(pointer).unwrap() = value;
+    record
+}
+
+#[test]
+fn draw_id_is_repeated_only_within_one_key() {
+    let mut network = save_first_draw();
+    network.save_record(change_field(create_draw("a", 3), "/key", json!("u")));
+    network.save_record(create_draw("a", 3));
+    assert_eq!(network.exit_app(), [(RepeatedDrawId, vec![0, 2])]);
+    assert_eq!(network.list_findings(None, true).0.findings[0].records.len(), 2);
+}
+
+#[test]
+fn redraw_needs_an_overdue_draw_of_the_same_shape() {
+    let is_redraw = |wait_ms, is_ready, second: Value| {
+        let mut network = save_first_draw();
+        network.wait_for_draw(0, wait_ms);
+        network.ready_rounds.extend(Some(2).filter(|_| is_ready));
+        network.save_record(second);
+        network.exit_app() == [(Redraw, vec![0, 1])]
+    };
+    let second = create_draw("b", 6);
+    assert!(is_redraw(10_000, false, second.clone()));
+    assert!(is_redraw(10_000, false, change_field(second.clone(), "/data", json!({"attempt": 2}))));
+    assert!(!is_redraw(10_000, true, second.clone()), "the first was ready");
+    assert!(!is_redraw(4_000, false, second.clone()), "the first had the usual lag");
+    assert!(!is_redraw(10_000, false, change_field(second, "/draw/count", json!(3))));
+}
+
+#[test]
+fn concurrent_on_demand_draws_are_no_redraw() {
+    for (pause_ms, expected) in [(1_100, vec![]), (2_000, vec![(Redraw, vec![0, 1])])] {
+        let mut network = Network::with_on_demand_rounds();
+        network.save_record(create_draw("a", 1));
+        network.advance_time(pause_ms);
+        network.save_record(create_draw("b", 2));
+        assert_eq!(network.finish_app(), expected);
+    }
+}
+
+#[test]
+fn draw_that_the_app_goes_on_waiting_for_is_not_redrawn() {
+    for data in [json!({}), json!({"box": 2})] {
+        for (wait_ms, pause_ms) in [(10_000, 0), (0, 500), (0, 4_000)] {
+            let mut network = save_first_draw();
+            for request_index in 0..24 {
+                network.wait_for_draw(0, wait_ms);
+                if request_index == 20 {
+                    network.save_record(change_field(create_draw("b", 100), "/data", data.clone()));
+                }
+                network.advance_time(pause_ms);
+                assert_eq!(summarize_list(network.list_findings(None, false).0), []);
+            }
+            network.advance_time(300_000);
+            assert_eq!(network.exit_app(), []);
+        }
+    }
+}
+
+#[test]
+fn later_reader_hides_no_redraw() {
+    let mut network = save_first_draw();
+    network.wait_for_draw(0, 10_000);
+    network.save_record(create_draw("b", 6));
+    network.read_page(GATEWAY, None, 0, true);
+    network.wait_for_draw(1, 5_000);
+    network.wait_for_draw(0, 10);
+    assert_eq!(network.finish_app(), [(Redraw, vec![0, 1])]);
+}
+
+#[test]
+fn draws_that_the_app_awaits_together_are_no_redraw() {
+    let reads: [fn(&mut Network); 2] =
+        [|network| network.wait_for_draw(0, 10), |network| _ = network.read_page(GATEWAY, None, 0, true)];
+    for (read_draw, is_receipt_lost) in reads.into_iter().flat_map(|read| [(read, false), (read, true)]) {
+        let mut network = Network::new();
+        network.lose_records("first", &[create_draw("a", 2)]);
+        if !is_receipt_lost {
+            network.answer_retry("first");
+        }
+        network.advance_time(10_000);
+        network.save_record(create_draw("b", 6));
+        network.read_back(0);
+        network.advance_time(100_000);
+        read_draw(&mut network);
+        assert_eq!(network.finish_app(), Vec::from_iter(is_receipt_lost.then(|| (Redraw, vec![0, 1]))));
+    }
+}
+
+#[test]
+fn draws_with_different_data_that_nobody_awaits_are_no_redraw() {
+    let mut network = save_first_draw();
+    network.advance_time(10_000);
+    network.read_page(GATEWAY, None, 0, true);
+    network.save_record(change_field(create_draw("b", 6), "/data", json!({"box": 2})));
+    assert_eq!(network.finish_app(), []);
+}
+
+#[test]
+fn draw_is_not_pending_once_the_gateway_has_served_its_round() {
+    for (round, expected) in [(2, vec![]), (1, vec![(Redraw, vec![0, 2]), (BetAfterDraw, vec![0, 1])])] {
+        let mut network = save_first_draw();
+        network.advance_time(10_000);
+        network.get_observer(GATEWAY).observe_served_round(Round(round));
+        network.save_record(create_bet("t", 1));
+        network.save_record(create_draw("b", 6));
+        assert_eq!(network.finish_app(), expected);
+    }
+}
+
+#[test]
+fn bet_is_late_only_if_it_was_first_sent_after_the_draw_was_saved() {
+    let mut network = Network::new();
+    let (regrouped, late) = (create_bet("t", 1), create_bet("t", 3));
+    network.get_observer(GATEWAY).observe_deferral(&[parse_record(&regrouped)], 0);
+    network.get_observer(GATEWAY).observe_refusal(Some("refused"), b"", 1, None, 0);
+    network.save_record(create_draw("a", 2));
+    network.get_observer(GATEWAY).observe_deferral(&[parse_record(&late)], 10);
+    network.save_record(regrouped);
+    network.save_records("refused", &[create_bet("t", 2)]);
+    network.save_records("late", &[create_bet("u", 3), late, create_bet("t", 4)]);
+    network.ready_rounds.insert(2);
+    network.save_record(create_bet("t", 5));
+    assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, 4, 5])]);
+}
+
+#[test]
+fn ticket_of_a_scheduled_lottery_is_late_only_once_its_round_is_due() {
+    for round in [5, 1_000] {
+        let mut network = Network::new();
+        network.save_record(create_draw("weekly", round));
+        network.save_record(create_bet("t", 1));
+        network.unix_ms = (round - 1) * 3_000 - 10;
+        network.save_record(create_bet("t", 2));
+        assert_eq!(network.exit_app(), []);
+        network.save_record(create_bet("t", 3));
+        assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, 3])]);
+    }
+}
+
+#[test]
+fn fault_provokes_a_late_bet_only_if_it_kept_the_draw_pending() {
+    let list_faults = |pause_ms, is_withheld, stall_times| {
+        let mut network = Network::new();
+        let effect = Some(FaultEffect::DelaysRounds);
+        network.faults.push(FaultSpan { id: 2, description: "stall".into(), effect, times: stall_times });
+        let receipt = network.save_record(create_draw("a", 2));
+        if is_withheld {
+            network.observe(Observation::RoundWithheld { receipt, fault_id: FAULT_ID });
+        }
+        network.advance_time(pause_ms);
+        network.save_record(create_bet("t", 1));
+        network.list_faults()
+    };
+    assert_eq!(list_faults(10_000, true, 0..=20_000), [Some("selecting".into())]);
+    assert_eq!(list_faults(10_000, false, 0..=20_000), [Some("stall".into())]);
+    assert_eq!(list_faults(10_000, false, 0..=2_000), [None]);
+    assert_eq!(list_faults(0, true, 0..=20_000), [None]);
+}
+
+#[test]
+fn settings_narrow_the_findings() {
+    let list_findings = |settings| {
+        let mut network = Network::with_settings(settings);
+        network.save_record(change_field(create_draw("a", 2), "/data", json!({"hand": "a"})));
+        network.wait_for_draw(0, 10_000);
+        let bets = [json!({"hand": "a"}), json!({"hand": "b"}), json!({"game": {"id": "a"}})];
+        network.save_records("bets", &bets.map(|data| create_bet("t", data)));
+        network.save_record(change_field(create_draw("b", 6), "/data", json!({"hand": "b"})));
+        network.finish_app()
+    };
+    assert_eq!(list_findings(json!({})), [(Redraw, vec![0, 4]), (BetAfterDraw, vec![0, 1, 2, 3])]);
+    assert_eq!(list_findings(json!({"scope": "/hand"})), [(BetAfterDraw, vec![0, 1])]);
+    assert_eq!(list_findings(json!({"scope": ["/hand", "/game/id"]})), [(BetAfterDraw, vec![0, 1, 3])]);
+    assert_eq!(list_findings(json!({"scope": null, "ignore_kinds": ["bet"]})), [(Redraw, vec![0, 4])]);
+    assert_eq!(list_findings(json!({"ignore_kinds": ["spin"]})), []);
+    assert_eq!(list_findings(json!({"bet_kinds": ["wager"], "ignore": ["Redraw"]})), []);
+}
+
+#[test]
+fn pending_draw_outlives_any_number_of_ready_ones() {
+    let mut network = save_first_draw();
+    network.ready_rounds.insert(3);
+    for block_index in 0..40 {
+        let create_other =
+            |index| change_field(create_draw("a", 3), "/key", json!(format!("{block_index}/{index}")));
+        network.save_records("others", &Vec::from_iter((0..500).map(create_other)));
+    }
+    network.save_record(create_bet("t", 1));
+    assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, 20_001])]);
+}

@@ -1,0 +1,7 @@
+//! Each rule reports its defect, and stays silent for the correct apps that resemble it.
+
+mod draws;
+mod log;
+mod network;
+mod reads;
+mod writes;

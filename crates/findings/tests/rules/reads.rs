@@ -1,0 +1,41 @@
+use wildgate_findings::FindingName::UnverifiedRead;
+use wildgate_types::{OperatorIndex, Peer, ValidatorIndex};
+
+use crate::network::*;
+
+fn read_directly(get_node: fn(u8) -> Peer, reads: &[(u8, &str)]) -> Network {
+    let network = Network::new();
+    for (index, target) in reads {
+        network.get_observer(get_node(*index)).observe_direct_read(target, 0);
+    }
+    network
+}
+
+fn read_validators(reads: &[(u8, &str)]) -> Network {
+    read_directly(|index| Peer::Validator(ValidatorIndex(index.into())), reads)
+}
+
+#[test]
+fn direct_read_is_verified_by_enough_other_nodes_or_by_a_proof() {
+    let (page, finding) = ("/v1/records?limit=5&from=7", [(UnverifiedRead, vec![7])]);
+    assert_eq!(read_validators(&[(0, page), (1, "/v1/records?to=9&from=7")]).exit_app(), finding);
+    assert_eq!(read_validators(&[(0, page), (1, page)]).exit_app(), []);
+    assert_eq!(read_validators(&[(0, page), (0, "/v1/proofs/7")]).exit_app(), []);
+    let read_operators =
+        |reads| read_directly(|index| Peer::Operator(OperatorIndex(index)), reads).exit_app();
+    assert_eq!(read_operators(&[(0, "/public/3")]), [(UnverifiedRead, vec![])]);
+    assert_eq!(read_operators(&[(0, "/public/3"), (2, "/public/3")]), []);
+}
+
+#[test]
+fn comparison_of_another_resource_or_key_hides_no_direct_read() {
+    for compared in ["/v1/heights", "/v1/records?key=other"] {
+        let mut network = read_validators(&[(0, "/v1/records?key=table%2F1"), (0, compared), (1, compared)]);
+        assert_eq!(network.list_findings(Some("table/1"), false), (Default::default(), true));
+        network.advance_time(2_000);
+        assert_eq!(
+            summarize_list(network.list_findings(Some("table/1"), false).0),
+            [(UnverifiedRead, vec![0])]
+        );
+    }
+}

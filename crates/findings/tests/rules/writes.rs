@@ -1,0 +1,297 @@
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use wildgate_findings::FindingName::*;
+use wildgate_findings::{FaultEffect, FaultSpan, LossCause, Observation};
+use wildgate_types::{Peer, ValidatorIndex};
+
+use crate::network::*;
+
+fn create_bets(amounts: &[u32]) -> Vec<Value> {
+    amounts.iter().map(|amount| create_bet("t", *amount)).collect()
+}
+
+fn lose_first_bets(amounts: &[u32]) -> Network {
+    let mut network = Network::new();
+    network.lose_records("first", &create_bets(amounts));
+    network
+}
+
+#[test]
+fn lost_write_is_resolved_by_a_retry_or_by_a_read_of_that_write() {
+    let list_findings = |resolve: &dyn Fn(&mut Network)| {
+        let mut network = lose_first_bets(&[1, 2]);
+        network.save_record(create_bet("u", 3));
+        resolve(&mut network);
+        network.finish_app()
+    };
+    let (abandoned, validator) = ([(AbandonedWrite, vec![0, 1])], Peer::Validator(ValidatorIndex(2)));
+    assert_eq!(list_findings(&|network| network.answer_retry("first")), []);
+    assert_eq!(list_findings(&|network| network.answer_retry("other")), abandoned);
+    for node in [GATEWAY, OTHER_GATEWAY, validator] {
+        assert_eq!(list_findings(&|network| _ = network.read_page(node, None, 1, false)), []);
+        assert_eq!(list_findings(&|network| _ = network.read_page(node, Some("t"), 0, false)), []);
+        assert_eq!(list_findings(&|network| _ = network.read_page(node, None, 2, false)), abandoned);
+        assert_eq!(list_findings(&|network| _ = network.read_page(node, Some("u"), 0, false)), abandoned);
+        assert_eq!(list_findings(&|network| _ = network.read_page(node, None, 0, true)), abandoned);
+    }
+    // Keys are scoped to a gateway.
+    let answer = Observation::RetryAnswered { key_hash: hash_key("first") };
+    assert_eq!(
+        list_findings(&|network| network.get_observer(OTHER_GATEWAY).record_observation(answer.clone(), 0)),
+        abandoned
+    );
+}
+
+#[test]
+fn late_retry_or_read_withdraws_the_finding() {
+    let resolutions: [fn(&Network); 2] =
+        [|network| network.answer_retry("first"), |network| network.read_back(0)];
+    for resolve in resolutions {
+        let mut network = lose_first_bets(&[1]);
+        network.advance_time(300_000);
+        assert_eq!(network.exit_app(), [(AbandonedWrite, vec![0])]);
+        resolve(&network);
+        network.advance_time(300_000);
+        assert_eq!(network.exit_app(), []);
+    }
+}
+
+#[test]
+fn write_that_is_still_being_retried_is_not_abandoned() {
+    let mut network = lose_first_bets(&[1]);
+    for pause_ms in [1_000, 2_000, 4_000, 8_000] {
+        network.advance_time(pause_ms);
+        assert_eq!(network.exit_app(), []);
+        network.observe(Observation::RetryLost {
+            attempt: network.create_attempt("first", 0),
+            was_withheld: false,
+        });
+    }
+    network.observe(Observation::RetryWithheld { key_hash: hash_key("first") });
+    network.advance_time(29_000);
+    assert_eq!(network.exit_app(), []);
+    network.observe(Observation::RetryLost {
+        attempt: network.create_attempt("first", 29_000),
+        was_withheld: true,
+    });
+    network.advance_time(25_000);
+    assert_eq!(network.exit_app(), [(AbandonedWrite, vec![0])]);
+}
+
+#[test]
+fn retry_that_is_answered_before_the_first_attempt_ends_resolves_it() {
+    let mut network = Network::new();
+    network.answer_retry("first");
+    network.advance_time(20_000);
+    network.lose_records("first", &create_bets(&[1]));
+    assert_eq!(network.finish_app(), []);
+}
+
+#[test]
+fn timeout_is_abandoned_and_names_only_a_fault_that_caused_it() {
+    let list_faults = |wait_ms, effect, times| {
+        let mut network = Network::new();
+        network.faults.push(FaultSpan { id: 2, description: "other".into(), effect, times });
+        network.advance_time(10_000);
+        let attempt = network.create_attempt("first", wait_ms);
+        let receipt = network.save_records("first", &create_bets(&[1]));
+        network.observe(Observation::ReceiptLost { attempt, receipt, cause: LossCause::Disconnect });
+        network.list_faults()
+    };
+    assert_eq!(list_faults(5_000, Some(FaultEffect::DelaysCommits), 4_000..=11_000), [Some("other".into())]);
+    assert_eq!(list_faults(5_000, Some(FaultEffect::DelaysCommits), 9_900..=11_000), [None]);
+    assert_eq!(list_faults(5_000, Some(FaultEffect::DelaysRounds), 0..=11_000), [None]);
+    assert_eq!(list_faults(5_000, None, 0..=11_000), [None]);
+    assert_eq!(list_faults(50, None, 0..=0), [], "the request was cancelled");
+}
+
+#[test]
+fn duplicate_needs_every_record_again_before_a_lookup() {
+    let list_findings = |lost: &[u32], copies: &[u32]| {
+        let mut network = lose_first_bets(lost);
+        network.save_records("second", &create_bets(copies));
+        network.read_back(0);
+        network.exit_app()
+    };
+    assert_eq!(list_findings(&[1, 2], &[2, 9, 1]), [(DuplicateWrite, vec![0, 1, 2, 4])]);
+    assert_eq!(list_findings(&[1, 2], &[1]), []);
+    assert_eq!(list_findings(&[1, 1], &[1]), []);
+
+    let mut network = Network::new();
+    network.save_record(create_bet("t", 1));
+    network.lose_records("first", &create_bets(&[1]));
+    network.read_back(1);
+    network.save_record(create_bet("t", 1));
+    network.advance_time(300_000);
+    assert_eq!(network.exit_app(), []);
+}
+
+#[test]
+fn duplicate_can_overtake_its_held_original() {
+    let mut network = Network::new();
+    let attempt = network.create_attempt("held", 0);
+    network.save_record(create_bet("t", 1));
+    let receipt = network.save_records("held", &create_bets(&[1]));
+    network.observe(Observation::ReceiptLost { attempt, receipt, cause: LossCause::Fault(FAULT_ID) });
+    assert_eq!(network.exit_app(), [(DuplicateWrite, vec![0, 1])]);
+}
+
+#[test]
+fn stream_resolves_a_write_and_hides_no_duplicate() {
+    for key in [None, Some("t")] {
+        let mut network = Network::new();
+        network.open_stream(key);
+        network.lose_records("first", &create_bets(&[1]));
+        network.lose_records("confirmed by the stream", &create_bets(&[2]));
+        network.advance_time(1_000);
+        network.save_record(create_bet("t", 1));
+        network.close_streams();
+        assert_eq!(network.finish_app(), [(DuplicateWrite, vec![0, 2])]);
+    }
+}
+
+#[test]
+fn polling_consumer_hides_no_duplicate_and_a_lookup_beside_it_counts() {
+    for (key, has_cursor) in [(None, true), (Some("t"), true), (Some("t"), false)] {
+        for (interval_ms, has_lookup) in [(0, false), (200, false), (1_000, false), (200, has_cursor)] {
+            let (mut network, mut position) = (Network::new(), 0);
+            let mut poll_log = |network: &mut Network, poll_count| {
+                for _ in 0..poll_count {
+                    let entry_end = network.read_page(GATEWAY, key, position, false);
+                    position = if has_cursor { entry_end } else { 0 };
+                    network.advance_time(interval_ms);
+                }
+            };
+            network.save_record(create_bet("t", 0));
+            poll_log(&mut network, 4);
+            network.advance_time(1);
+            network.lose_records("first", &create_bets(&[1]));
+            poll_log(&mut network, 1);
+            if has_lookup {
+                network.read_page(GATEWAY, key, 0, false);
+            }
+            network.save_record(create_bet("t", 1));
+            poll_log(&mut network, 3);
+            let expected = if has_lookup { vec![] } else { vec![(DuplicateWrite, vec![1, 2])] };
+            assert_eq!(network.exit_app(), expected, "{key:?} {has_cursor} {interval_ms}");
+        }
+    }
+}
+
+#[test]
+fn findings_outlive_their_gateway_and_a_crash_invents_none() {
+    let mut network = lose_first_bets(&[1]);
+    network.advance_time(3_000);
+    network.lose_records("answered before the crash", &create_bets(&[2]));
+    network.advance_time(1_000);
+    network.answer_retry("answered before the crash");
+    network.restart_gateway();
+    assert_eq!(network.finish_app(), [(AbandonedWrite, vec![0])]);
+}
+
+#[test]
+fn finding_has_its_request_and_is_selected_by_key() {
+    let mut network = Network::with_settings(json!({"ignore_kinds": ["heartbeat"]}));
+    let heartbeat = json!({"kind": "heartbeat", "key": "house", "data": 0});
+    network.lose_records("only ignored", std::slice::from_ref(&heartbeat));
+    let mut records = vec![heartbeat, create_bet("table/1", "é".repeat(600))];
+    records.extend(create_bets(&[1, 2, 3]));
+    network.lose_records("first", &records);
+    assert_eq!(network.list_findings(Some("table/*"), false), (Default::default(), true));
+    assert_eq!(network.list_findings(Some("table/"), false), (Default::default(), false));
+    network.advance_time(1_200);
+    let findings = network.list_findings(None, false).0.findings;
+    assert_eq!(network.list_findings(Some("table/1"), false).0.findings, findings);
+    let [finding] = &findings[..] else { panic!("{findings:?}") };
+    let labels =
+        [&finding.key, &finding.kind, &finding.idempotency_key, &finding.fault].map(Option::as_deref);
+    assert_eq!(labels, ["table/1", "bet", "first", "selecting"].map(Some));
+    assert_eq!((&finding.positions[..], finding.time_unix_ms), (&[2, 3, 4, 5][..], Some(10)));
+    assert!((999..=1_000).contains(&finding.records[0].len()) && finding.records.len() == 3);
+    assert_eq!(finding.records[1], r#"{"position":3,"height":2,"kind":"bet","key":"t","data":1}"#);
+}
+
+#[test]
+fn list_counts_the_findings_beyond_its_limit() {
+    let mut network = Network::new();
+    for index in 0..311 {
+        network.lose_records(&format!("first {index}"), &create_bets(&[index]));
+        network.save_record(create_bet("t", index));
+    }
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!((list.findings.len(), list.finding_counts), (100, [(DuplicateWrite, 311)].into()));
+}
+
+#[test]
+fn exhausted_memory_keeps_the_earlier_findings_and_counts_the_unchecked_requests() {
+    let mut network = lose_first_bets(&[1]);
+    network.advance_time(2_000);
+    for _ in 0..(1 << 20) + 5 {
+        network.observe(Observation::RetryAnswered { key_hash: 0 });
+    }
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!((list.unchecked_request_count, summarize_list(list)), (5, vec![(AbandonedWrite, vec![0])]));
+}
+
+#[test]
+fn storm_needs_eight_repeats_of_one_key_within_retry_after() {
+    let list_names = |attempt_count: u64, interval_ms: u64, retry_after_s, key_count: u64| {
+        let mut network = Network::new();
+        let body = json!({"records": [create_bet("t", 1)]}).to_string();
+        for index in 0..attempt_count {
+            let (observer, key) = (network.get_observer(GATEWAY), (index % key_count).to_string());
+            observer.observe_refusal(
+                Some(&key),
+                body.as_bytes(),
+                retry_after_s,
+                Some(FAULT_ID),
+                index * interval_ms,
+            );
+        }
+        let findings = network.list_findings(Some("t"), false).0.findings;
+        Vec::from_iter(findings.into_iter().map(|finding| (finding.name, finding.fault)))
+    };
+    let storm = [(RetryStorm, Some("selecting".into()))];
+    assert_eq!(list_names(9, 100, 1, 1), storm);
+    assert_eq!(list_names(5_000, 1, 1, 1), storm);
+    assert_eq!(list_names(8, 1, 1, 1), []);
+    assert_eq!(list_names(100, 250, 1, 1), []);
+    assert_eq!(list_names(100, 1, 0, 1), []);
+    assert_eq!(list_names(100, 1, 1, 100), [], "equal writes of different clients");
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(48))]
+
+    /// The amounts are few, so most writes equal an earlier one.
+    #[test]
+    fn app_that_resolves_each_write_has_no_finding(
+        writes in prop::collection::vec((prop::collection::vec(0u32..2, 1..3), 0..5, 0..700u64), 0..30),
+        has_stream: bool,
+    ) {
+        let (mut network, mut cursor) = (Network::new(), 0);
+        if has_stream {
+            network.open_stream(None);
+        }
+        for (index, (amounts, resolution, pause_ms)) in writes.into_iter().enumerate() {
+            let (key, start, bets) = (index.to_string(), network.count_records(), create_bets(&amounts));
+            if resolution == 0 {
+                network.save_records(&key, &bets);
+                continue;
+            }
+            network.lose_records(&key, &bets);
+            network.advance_time(pause_ms);
+            match resolution {
+                1 => network.read_back(start),
+                2 => _ = network.read_page(GATEWAY, Some("t"), 0, false),
+                3 => cursor = network.read_page(OTHER_GATEWAY, None, cursor, false),
+                _ => {
+                    network.save_record(bets[0].clone());
+                    network.answer_retry(&key);
+                }
+            }
+            prop_assert_eq!(summarize_list(network.list_findings(None, false).0), []);
+        }
+        prop_assert_eq!(network.finish_app(), []);
+    }
+}

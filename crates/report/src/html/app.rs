@@ -1,0 +1,96 @@
+//! The sections about the app's requests: its findings, and the requests that faults selected.
+
+use maud::{Markup, html};
+use wildgate_findings::Finding;
+
+use super::{render_rows, render_text, render_word};
+use crate::RunReport;
+use crate::format::{format_count, format_seconds};
+use crate::history::FaultSummary;
+
+const MAX_SHOWN_POSITION_COUNT: usize = 20;
+/// A group with more findings is collapsed.
+const MAX_EXPANDED_FINDING_COUNT: u64 = 5;
+
+fn format_positions(positions: &[u64]) -> String {
+    let shown: Vec<_> = positions.iter().take(MAX_SHOWN_POSITION_COUNT).map(u64::to_string).collect();
+    match positions.len() - shown.len() {
+        0 => shown.join(", "),
+        hidden_count => format!("{} and {hidden_count} more", shown.join(", ")),
+    }
+}
+
+fn render_optional(value: Option<impl maud::Render>) -> Markup {
+    value.map_or_else(|| render_text("–"), render_text)
+}
+
+fn render_omission(listed_count: usize, total_count: u64) -> Markup {
+    html! { @if (listed_count as u64) < total_count { p.note { "These are the first " (listed_count) " of " (total_count) "." } } }
+}
+
+fn render_finding(finding: &Finding) -> [Markup; 5] {
+    [
+        render_optional(finding.test.as_ref()),
+        render_optional(finding.key.as_ref()),
+        html! {
+            p { (finding.get_event()) }
+            @if let Some(key) = &finding.idempotency_key { p.muted { "Idempotency-Key: " (key) } }
+            @for record in &finding.records { pre { (record) } }
+        },
+        render_text(format_positions(&finding.positions)),
+        render_text(finding.fault.as_deref().unwrap_or("no fault")),
+    ]
+}
+
+pub(super) fn render_findings(report: &RunReport) -> Markup {
+    const HEADING: &str = "Findings about the app";
+    html! {
+        @if report.findings.count_findings() > 0 {
+            section.panel aria-label=(HEADING) {
+                h2 { (HEADING) }
+                @for (name, count, findings) in report.findings.list_groups() {
+                    details open[count <= MAX_EXPANDED_FINDING_COUNT] {
+                        summary { span.badge.warning { (name) } " " (format_count(count, "finding")) ". " (name.describe_fix()) }
+                        (render_rows(["Test", "Key", "Detail", "Positions", "Provoked by"], findings.iter().copied().map(render_finding)))
+                        (render_omission(findings.len(), count))
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn render_requests(fault: &FaultSummary) -> Markup {
+    let rows = fault.selected_requests.iter().zip(&fault.selection_times_ms).map(|(request, time_ms)| {
+        [
+            render_word(format_seconds(*time_ms)),
+            render_optional(request.test.as_ref()),
+            render_optional(request.key.as_ref()),
+            render_optional(request.kind.as_ref()),
+            render_optional(request.idempotency_key.as_ref()),
+            render_optional(request.position),
+        ]
+    });
+    render_rows(["Time", "Test", "Key", "Kind", "Idempotency-Key", "Position"], rows)
+}
+
+pub(super) fn render_selections(report: &RunReport) -> Markup {
+    const HEADING: &str = "Requests that faults selected";
+    let faults =
+        Vec::from_iter(report.history.faults.iter().filter(|fault| !fault.selected_requests.is_empty()));
+    html! {
+        @if !faults.is_empty() {
+            section.panel aria-label=(HEADING) {
+                h2 { (HEADING) }
+                @for fault in faults {
+                    @let count = fault.request_count.unwrap_or(0);
+                    details {
+                        summary { (fault.description) ": " (format_count(count, "request")) }
+                        (render_requests(fault))
+                        (render_omission(fault.selected_requests.len(), count))
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,109 @@
+//! Answers the supervisor's inquiries about the app's requests. A gateway adds the evidence that is in its log.
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::routing::post;
+use axum::{Json, Router};
+use wildgate_api::Receipt;
+use wildgate_findings::{
+    CopySearch, FindingSettings, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, WriteDescription,
+};
+use wildgate_node::HttpAccess;
+use wildgate_payload::DecodedBatch;
+use wildgate_types::{Height, Position};
+
+use crate::app_reads::{ObservedNode, ReadObserver};
+use crate::{LogSource, require_control_token};
+
+const MAX_INQUIRY_BYTES: usize = 64 << 20;
+/// One search ends with the block that brings it to either count. The next inquiry continues it.
+const MAX_SEARCHED_RECORD_COUNT: usize = 200_000;
+const MAX_COPY_COUNT: usize = 20_000;
+
+pub(crate) fn build_inquiry_router(observer: Arc<ReadObserver>, access: &HttpAccess) -> Router {
+    let Some(control_token) = &access.control_token else { return Router::new() };
+    let route = post(answer_inquiry).layer(DefaultBodyLimit::max(MAX_INQUIRY_BYTES));
+    require_control_token(Router::new().route(INQUIRY_PATH, route).with_state(observer), control_token)
+}
+
+async fn answer_inquiry(
+    State(state): State<Arc<ReadObserver>>,
+    Json(inquiry): Json<Inquiry>,
+) -> Json<InquiryAnswer> {
+    let observer = state.recorder.observer.clone();
+    let mut answer = observer.answer_inquiry(&inquiry, state.get_moment());
+    let ObservedNode::Gateway { source, runtime, .. } = &state.node else { return Json(answer) };
+    if inquiry.receipts.is_empty() && inquiry.copy_search.is_none() {
+        return Json(answer);
+    }
+    let mut reader = BlockReader { source: source.clone(), height: None, batches: Vec::new() };
+    let add_evidence = async move {
+        for receipt in &inquiry.receipts {
+            answer.descriptions.push(reader.describe_write(receipt, observer.get_settings()).await);
+        }
+        if let Some(search) = &inquiry.copy_search {
+            reader.search_copies(search, &mut answer).await;
+        }
+        answer
+    };
+    Json(runtime.spawn(add_evidence).await.expect("the runtime outlives its requests"))
+}
+
+/// Keeps the batches of the last block that it has read, each with its first position.
+struct BlockReader {
+    source: Arc<dyn LogSource>,
+    height: Option<Height>,
+    batches: Vec<(Position, Arc<DecodedBatch>)>,
+}
+
+impl BlockReader {
+    /// `None` if the node lacks the block, or cannot fetch its records.
+    async fn load_block(&mut self, height: Height) -> Option<impl Iterator<Item = LocatedRecords<'_>>> {
+        if self.height.take() != Some(height) {
+            self.batches.clear();
+            let block = self.source.read_block(height)?;
+            for (batch_index, (first_position, header)) in block.locate_headers().enumerate() {
+                if header.record_count > 0 {
+                    self.batches.push((
+                        first_position,
+                        self.source.load_batch(height, batch_index, header).await.ok()?,
+                    ));
+                }
+            }
+            // Readers share this thread.
+            tokio::task::yield_now().await;
+        }
+        self.height = Some(height);
+        Some(self.batches.iter().map(move |(first_position, records)| LocatedRecords {
+            first_position: *first_position,
+            height,
+            records,
+        }))
+    }
+
+    async fn describe_write(
+        &mut self,
+        receipt: &Receipt,
+        settings: &FindingSettings,
+    ) -> Option<WriteDescription> {
+        let batches = self.load_block(receipt.height).await?;
+        let batch = batches.take_while(|batch| batch.first_position <= receipt.first_position).last()?;
+        Some(batch.describe_write(receipt, settings))
+    }
+
+    async fn search_copies(&mut self, search: &CopySearch, answer: &mut InquiryAnswer) {
+        let mut record_count = 0;
+        for height in (search.first_height.0..=answer.committed_height.0).map(Height) {
+            let Some(batches) = self.load_block(height).await else { return };
+            for batch in batches {
+                record_count += batch.records.count_records();
+                answer.copies.extend(batch.list_copies(search));
+            }
+            answer.searched_height = height;
+            if record_count >= MAX_SEARCHED_RECORD_COUNT || answer.copies.len() >= MAX_COPY_COUNT {
+                return;
+            }
+        }
+    }
+}

@@ -1,0 +1,246 @@
+//! Sends the inspector's inquiries to the nodes, and serves its findings.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use axum::Json;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, State};
+use axum::http::StatusCode;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use reqwest::RequestBuilder;
+use serde::Deserialize;
+use tokio::time::{Instant, sleep};
+use wildgate_api::{CONTROL_TOKEN_HEADER, Problem};
+use wildgate_control::{Effect, FaultRecord, NodeState, ProcessState, Role, Scenario};
+use wildgate_findings::{
+    FaultEffect, FaultSpan, FindingList, INQUIRY_PATH, Inquiry, InquiryAnswer, InquiryProgress, Inspector,
+    ListOptions,
+};
+use wildgate_node::{DIRECT_READ_COUNTER, get_unix_time_ms};
+use wildgate_types::Peer;
+
+use crate::Supervisor;
+use crate::control::SupervisorExtractor;
+
+const INSPECTION_INTERVAL: Duration = Duration::from_secs(1);
+/// Every so many inspections also cover the old observations.
+const FULL_INSPECTION_PERIOD: u64 = 20;
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(5);
+/// An observation takes one inquiry to arrive, one for its records, and one for its reads and copies.
+const MIN_INQUIRY_COUNT: usize = 3;
+/// Further inquiries work off a backlog, for at most this long.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a request waits for the observations that the app's next request may explain.
+const DECISION_TIMEOUT: Duration = Duration::from_millis(2_500);
+/// A gateway that does not answer must not delay a stop.
+const STOP_TIMEOUT: Duration = Duration::from_millis(200);
+const DECISION_INTERVAL: Duration = Duration::from_millis(200);
+
+pub(crate) struct FindingState {
+    inspector: Mutex<Inspector>,
+    /// Held during an inspection. It has the `DIRECT_READ_COUNTER` of each node at its last answer.
+    direct_read_counts: tokio::sync::Mutex<BTreeMap<Peer, u64>>,
+    /// The ready gateways that did not answer the last inspection.
+    silent_gateway_count: AtomicUsize,
+}
+
+impl FindingState {
+    pub fn new(scenario: &Scenario) -> Self {
+        let inspector = Inspector::new(scenario.findings.clone(), scenario.get_fault_limit().into());
+        Self {
+            inspector: Mutex::new(inspector),
+            direct_read_counts: Default::default(),
+            silent_gateway_count: 0.into(),
+        }
+    }
+}
+
+/// Faults that the network tolerates delay nothing by themselves.
+fn classify_fault(record: &FaultRecord, fault_limit: usize) -> Option<FaultEffect> {
+    let exceeds_limit = record.targets.len() > fault_limit;
+    match record.fault.effect {
+        Effect::Crash { .. } | Effect::Pause | Effect::Partition { .. } | Effect::Delay(_)
+            if exceeds_limit =>
+        {
+            Some(FaultEffect::DelaysCommits)
+        }
+        Effect::BeaconStall { .. } | Effect::BeaconDelay(_) | Effect::BeaconEquivocation { .. }
+            if record.targets.len() > 1 =>
+        {
+            Some(FaultEffect::DelaysRounds)
+        }
+        Effect::BeaconDrift { offset, drift_ms_per_s }
+            if record.targets.len() > 1 && (offset.milliseconds > 0 || drift_ms_per_s > 0.0) =>
+        {
+            Some(FaultEffect::DelaysRounds)
+        }
+        _ => None,
+    }
+}
+
+fn is_ready_gateway(node: &NodeState) -> bool {
+    node.role == Role::Gateway && node.report.is_ready
+}
+
+fn count_direct_reads(node: &NodeState) -> u64 {
+    node.report.counters.get(DIRECT_READ_COUNTER).copied().unwrap_or(0)
+}
+
+impl Supervisor {
+    /// Never returns. Only a coordinator has a sampler.
+    pub(crate) async fn inspect_periodically(&self) -> anyhow::Result<()> {
+        for inspection_index in 0_u64.. {
+            sleep(INSPECTION_INTERVAL).await;
+            if self.sampler.get().is_some() {
+                self.inspect_nodes(inspection_index.is_multiple_of(FULL_INSPECTION_PERIOD)).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Collects the evidence about everything that the nodes have observed before the call.
+    pub(crate) async fn inspect_nodes(&self, includes_old: bool) {
+        let mut direct_read_counts = self.findings.direct_read_counts.lock().await;
+        let state = self.get_network_state();
+        let mut nodes = Vec::from_iter(state.list_nodes().filter(|node| {
+            node.process == ProcessState::Running
+                && (node.role == Role::Gateway || count_direct_reads(node) > 0)
+        }));
+        let count_gateways =
+            |nodes: &[&NodeState]| nodes.iter().filter(|node| is_ready_gateway(node)).count();
+        let (gateway_count, deadline) = (count_gateways(&nodes), Instant::now() + BACKLOG_TIMEOUT);
+        for inquiry_index in 1.. {
+            let progress = self.send_inquiries(&mut nodes, &mut direct_read_counts, includes_old).await;
+            let is_due = progress.has_backlog && Instant::now() < deadline;
+            if !(is_due || progress.has_news && inquiry_index < MIN_INQUIRY_COUNT) {
+                break;
+            }
+        }
+        self.findings.silent_gateway_count.store(gateway_count - count_gateways(&nodes), Ordering::Relaxed);
+    }
+
+    /// Removes the nodes that do not answer from `nodes`.
+    async fn send_inquiries(
+        &self,
+        nodes: &mut Vec<&NodeState>,
+        direct_read_counts: &mut BTreeMap<Peer, u64>,
+        includes_old: bool,
+    ) -> InquiryProgress {
+        let probes = self.findings.inspector.lock().list_probes(includes_old);
+        let log_reader = nodes.iter().position(|node| is_ready_gateway(node));
+        let ask_node = async |(index, node): (usize, &&NodeState)| {
+            let identity = node.role.to_identity(node.index);
+            let has_news = node.role == Role::Gateway
+                || direct_read_counts.get(&identity) != Some(&count_direct_reads(node))
+                || (node.role == Role::Validator && !probes.is_empty());
+            if !has_news {
+                return None;
+            }
+            let inquiry = self.findings.inspector.lock().create_inquiry(
+                identity,
+                probes.clone(),
+                log_reader == Some(index),
+            );
+            Some(self.send_inquiry(&node.url, &inquiry).await.map(|answer| (inquiry, answer)))
+        };
+        let mut results = join_all(nodes.iter().enumerate().map(ask_node)).await.into_iter();
+        let (mut inspector, mut progress) = (self.findings.inspector.lock(), InquiryProgress::default());
+        nodes.retain(|node| {
+            let identity = node.role.to_identity(node.index);
+            let Some(result) = results.next().flatten() else { return true };
+            let result = result.map(|(inquiry, answer)| {
+                direct_read_counts.insert(identity, count_direct_reads(node));
+                let InquiryProgress { has_news, has_backlog } =
+                    inspector.apply_answer(identity, &inquiry, answer);
+                progress.has_news |= has_news;
+                progress.has_backlog |= has_backlog;
+            });
+            result.inspect_err(|error| tracing::debug!(%identity, %error, "an inquiry has failed")).is_ok()
+        });
+        progress
+    }
+
+    async fn send_inquiry(&self, url: &str, inquiry: &Inquiry) -> reqwest::Result<InquiryAnswer> {
+        let request = self.create_node_request(format!("{url}{INQUIRY_PATH}")).timeout(INQUIRY_TIMEOUT);
+        request.json(inquiry).send().await?.error_for_status()?.json().await
+    }
+
+    /// A `POST` to a route of a node that requires the control token.
+    pub(crate) fn create_node_request(&self, url: String) -> RequestBuilder {
+        let settings = self.get_settings();
+        let request = self.http.post(url).header(CONTROL_TOKEN_HEADER, &settings.control_token);
+        self.addresses.get_http_access().write_token.into_iter().fold(request, RequestBuilder::bearer_auth)
+    }
+
+    /// From the evidence that is collected. Also returns whether a further finding may follow from it soon.
+    pub(crate) fn list_findings(&self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {
+        let fault_limit = self.get_settings().scenario.get_fault_limit().into();
+        let convert_fault = |record: &FaultRecord| FaultSpan {
+            id: record.id,
+            description: record.to_string(),
+            effect: classify_fault(record, fault_limit),
+            times: record.start_unix_ms..=record.end_unix_ms.unwrap_or(u64::MAX),
+        };
+        let faults = Vec::from_iter(self.state.lock().fault_log.iter().map(convert_fault));
+        let options = ListOptions { key, is_final, faults: &faults };
+        let (mut list, has_undecided) =
+            self.findings.inspector.lock().list_findings(&options, get_unix_time_ms());
+        // Each may have at least one.
+        list.unchecked_request_count += self.findings.silent_gateway_count.load(Ordering::Relaxed) as u64;
+        if let Some(sampler) = self.sampler.get() {
+            for finding in &mut list.findings {
+                let request = finding.key.as_deref().zip(finding.time_unix_ms);
+                finding.test = request.and_then(|(key, unix_ms)| {
+                    sampler.access_attribution(|log| log.find_test(key, unix_ms).map(str::to_owned))
+                });
+            }
+        }
+        (list, has_undecided)
+    }
+
+    /// The findings of a network that stops. They are also kept next to its logs.
+    pub(crate) async fn close_findings(&self) -> FindingList {
+        if self.sampler.get().is_none() {
+            return FindingList::default();
+        }
+        let _ = tokio::time::timeout(STOP_TIMEOUT, self.inspect_nodes(true)).await;
+        let (data_dir, (list, _)) = (&self.environment.data_dir, self.list_findings(None, true));
+        let result = std::fs::create_dir(data_dir.get_observation_dir())
+            .and_then(|()| std::fs::write(data_dir.get_findings_path(), serde_json::to_vec_pretty(&list)?));
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot write {}", data_dir.get_findings_path().display());
+        }
+        list
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct FindingQuery {
+    key: Option<String>,
+    #[serde(default, rename = "final")]
+    is_final: bool,
+}
+
+pub(crate) async fn get_findings(
+    State(supervisor): SupervisorExtractor,
+    query: Result<Query<FindingQuery>, QueryRejection>,
+) -> Result<Json<FindingList>, Problem> {
+    let Query(FindingQuery { key, is_final }) =
+        query.map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
+    let deadline = Instant::now() + DECISION_TIMEOUT;
+    loop {
+        // A task of its own, so that a client that leaves cancels no inquiry.
+        let inspecting = Arc::clone(&supervisor);
+        let _ = tokio::spawn(async move { inspecting.inspect_nodes(true).await }).await;
+        let (list, has_undecided) = supervisor.list_findings(key.as_deref(), is_final);
+        if is_final || !has_undecided || Instant::now() >= deadline {
+            return Ok(Json(list));
+        }
+        sleep(DECISION_INTERVAL).await;
+    }
+}
