@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::future::join_all;
@@ -15,18 +16,18 @@ use wildgate_types::{Committee, View};
 
 use crate::chain::read_schedule;
 
+const READ_TIMEOUT: Duration = Duration::from_secs(5);
 /// The timeline's resolution. It may not show a restart that takes less.
 const RESTART_RESOLUTION_MS: u64 = 1_000;
 
 /// The views that ended with a timeout certificate, each with its span in Unix milliseconds.
 pub(crate) type ViewSpans = BTreeMap<View, Range<u64>>;
 
-/// Asks every validator that was never hostile, since a single one can miss the end of an epoch.
+/// Asks every validator that was never hostile, since a single one can miss the end of an epoch. `None` if none answers.
 pub(crate) async fn read_timed_out_views(
     state: &NetworkState,
     load_unix_ms: Range<u64>,
-) -> Result<ViewSpans> {
-    const READ_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
+) -> Result<Option<ViewSpans>> {
     let http = reqwest::Client::builder().no_proxy().timeout(READ_TIMEOUT).build()?;
     let read_entries = async |url: &str| -> reqwest::Result<Vec<TimedOutViews>> {
         http.get(format!("{url}{TIMED_OUT_VIEWS_PATH}")).send().await?.json().await
@@ -34,10 +35,10 @@ pub(crate) async fn read_timed_out_views(
     // A fault may have stopped a validator. A certificate takes a quorum, so others have seen it.
     let validators = state.validators.iter().filter(|node| node.past_behaviors.is_empty());
     let answers = join_all(validators.map(|node| read_entries(&node.url))).await;
-    anyhow::ensure!(answers.iter().any(Result::is_ok), "no honest validator answers {TIMED_OUT_VIEWS_PATH}");
+    let has_answer = answers.iter().any(Result::is_ok);
     let mut spans = merge_entries(answers.into_iter().flatten().flatten());
     spans.retain(|_, span| load_unix_ms.contains(&span.end));
-    Ok(spans)
+    Ok(has_answer.then_some(spans))
 }
 
 /// The validator that left a view first gives its span.

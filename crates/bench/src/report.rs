@@ -50,9 +50,10 @@ pub struct BenchReport {
     pub blocks_per_s: f64,
     /// Of all validators together.
     pub cpu_ms_per_block: f64,
-    pub timeout_certificate_count: u64,
+    /// Null if no honest validator answered after the load.
+    pub timeout_certificate_count: Option<u64>,
     /// Those for views whose leader was neither hostile nor under a fault.
-    pub honest_timeout_certificates: u64,
+    pub honest_timeout_certificates: Option<u64>,
     pub chain: ChainSummary,
     pub hostile_turn_share: f64,
     /// The faults that started since launch; each repeat counts.
@@ -76,6 +77,10 @@ pub(crate) fn is_behind_schedule(schedule_lag: &LatencySummary, latency: &Latenc
     // An infinite latency does not excuse a lag of seconds.
     const MAX_TOLERATED_LAG_MS: f64 = 1_000.0;
     schedule_lag.p99_ms > (latency.p99_ms * MIN_LATENCY_SHARE).clamp(MIN_LAG_MS, MAX_TOLERATED_LAG_MS)
+}
+
+fn format_count(count: Option<u64>) -> String {
+    count.map_or("none".to_owned(), |count| count.to_string())
 }
 
 fn format_seconds(seconds: Option<f64>) -> String {
@@ -144,14 +149,7 @@ impl BenchReport {
 
     fn list_network_rows(&self) -> [(&str, String); 7] {
         let Self { cores, gateway_cores, generator_cores, memory_mib, disk_mib, machine_count, .. } = self;
-        let Self {
-            blocks_per_s,
-            cpu_ms_per_block,
-            timeout_certificate_count,
-            read_records_per_s,
-            audit_s,
-            ..
-        } = self;
+        let Self { blocks_per_s, cpu_ms_per_block, read_records_per_s, audit_s, .. } = self;
         let ChainSummary {
             block_count,
             turn_count,
@@ -164,6 +162,7 @@ impl BenchReport {
         let behaviors: Vec<_> = (self.counters.iter())
             .filter_map(|(name, count)| Some(format!("{} {count}", name.strip_prefix("behavior.")?)))
             .collect();
+        let timeout_certificate_count = format_count(self.timeout_certificate_count);
         let (first_record_s, stop_s) = (format_seconds(self.first_record_s), format_seconds(self.stop_s));
         [
             (
@@ -217,7 +216,7 @@ impl BenchReport {
             ("stop_s", format_seconds(self.stop_s)),
             ("blocks_per_s", format!("{:.1}", self.blocks_per_s)),
             ("cpu_ms_per_block", format!("{:.1}", self.cpu_ms_per_block)),
-            ("timeout_certificates", self.timeout_certificate_count.to_string()),
+            ("timeout_certificates", format_count(self.timeout_certificate_count)),
             ("hostile_turn_share", format!("{:.2}", self.hostile_turn_share)),
             ("draw_p99_ms", format!("{:.1}", self.draw_latency.p99_ms)),
             ("faults_started", self.started_fault_count.to_string()),
@@ -225,7 +224,7 @@ impl BenchReport {
             ("schedule_lag_p99_ms", format!("{:.1}", self.schedule_lag.p99_ms)),
             ("gateway_cores", format!("{:.3}", self.gateway_cores)),
             ("generator_cores", format!("{:.3}", self.generator_cores)),
-            ("honest_timeout_certificates", self.honest_timeout_certificates.to_string()),
+            ("honest_timeout_certificates", format_count(self.honest_timeout_certificates)),
         ]
     }
 }

@@ -163,9 +163,12 @@ async fn build_report(
         summarize_chain(network.get_client(), committee, measurement.heights, &hostile_validators).await?;
     let timed_out_views =
         read_timed_out_views(&measurement.end_state, measurement.load_unix_ms.clone()).await?;
-    let honest_timeout_certificates =
-        count_honest_timeouts(network.get_client(), committee, &timed_out_views, &measurement.timeline)
-            .await?;
+    let honest_timeout_certificates = match &timed_out_views {
+        Some(views) => {
+            Some(count_honest_timeouts(network.get_client(), committee, views, &measurement.timeline).await?)
+        }
+        None => None,
+    };
     let (statistics, options) = (load.statistics.lock(), &load.options);
     let Measurement { cpu, scheduled_cpu, .. } = measurement;
     let latency = statistics.total.summarize_samples();
@@ -213,7 +216,7 @@ async fn build_report(
         disk_mib: measurement.disk_mib,
         blocks_per_s: chain.block_count as f64 / cpu.elapsed_s,
         cpu_ms_per_block: cpu.validators_s * 1e3 / chain.block_count.max(1) as f64,
-        timeout_certificate_count: timed_out_views.len() as u64,
+        timeout_certificate_count: timed_out_views.map(|views| views.len() as u64),
         honest_timeout_certificates,
         hostile_turn_share: chain.hostile_turn_count as f64 / chain.turn_count.max(1) as f64,
         chain,

@@ -76,6 +76,21 @@ fn bench_counts_a_deposed_leader_as_honest_unless_a_fault_covers_it() {
 }
 
 #[test]
+fn clients_that_time_out_retry_and_every_record_is_saved_once() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let options =
+        "--rate 200 --duration 4s --window 1s --clients 10 --workload random --request-timeout 200ms";
+    let (bench, _progress) = start_bench(&network, options);
+    wait_until("the load has begun", || network.get_json("/v1/status")["record_count"].as_u64() > Some(1));
+    network.start_fault(json!({"type": "pause", "validators": [0, 1], "duration": "1s"}));
+
+    let report: Value = serde_json::from_str(&expect_success(bench.wait_with_output().unwrap())).unwrap();
+    assert!(report["retry_count"].as_u64() > Some(100), "{report}");
+    assert_eq!(report["window_records_per_s"].as_array().unwrap().len(), 4, "{report}");
+    assert_eq!(network.get_json("/v1/status")["record_count"], 801);
+}
+
+#[test]
 fn bench_fails_if_a_process_exits_after_the_last_receipt() {
     let network = TestNetwork::start(&["--validators", "4"]);
     // The run waits for its draws after the load, and they stay pending until the stall ends.
