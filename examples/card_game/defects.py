@@ -6,6 +6,8 @@ from collections.abc import Iterable
 from contextlib import closing, suppress
 from typing import cast
 
+import urllib3
+
 from house import Hand, House
 from rules import SUIT_COUNT
 from wildgate import Client, Height, Record, SavedRecord, UnknownOutcomeError
@@ -18,6 +20,15 @@ POLL_INTERVAL_S = 0.2
 def submit_with_timeout(house: House, record: Record) -> None:
     with closing(Client(house.network.read_descriptor()["gateway_url"], timeout_s=BET_TIMEOUT_S)) as client:
         client.submit_records([record])
+
+
+class NoKeyHouse(House):
+    """Lets its HTTP library repeat a failed request, with no idempotency key, so the bet can be saved twice."""
+
+    def save_bet(self, record: Record) -> bool:
+        url = self.network.read_descriptor()["gateway_url"] + "/v1/records"
+        retries = urllib3.Retry(total=20, allowed_methods=["POST"], status_forcelist=[429, 503, 504])
+        return urllib3.request("POST", url, json={"records": [record]}, retries=retries, timeout=60).status == 200
 
 
 class NewKeyHouse(House):
@@ -86,6 +97,7 @@ class OneValidatorHouse(House):
 
 
 DEFECTS: dict[str, type[House]] = {
+    "no_key": NoKeyHouse,
     "new_key": NewKeyHouse,
     "abandoned_bet": AbandonedBetHouse,
     "redraw": RedrawHouse,

@@ -21,8 +21,9 @@ jobs:
           WILDGATE_WHEEL: ${{ vars.WILDGATE_WHEEL }}
         run: pip install pytest "${WILDGATE_WHEEL:?set this repository variable to the URL or path of the wheel}"
       # Exits with 4 on a finding about the app, and with 3 if a fault met no request.
-      - name: Test against 33 hostile validators, lost responses and withheld rounds
-        run: wildgate run --scenario app-hostile --fail-on-findings --fail-on-inconclusive --report-dir wildgate-report -- pytest
+      # For tests that may take minutes, add a step with `--scenario app-hostile`, which has long waits.
+      - name: Test against 33 hostile validators, lost responses and late draws
+        run: wildgate run --scenario app-suite --fail-on-findings --fail-on-inconclusive --report-dir wildgate-report -- pytest
       - uses: actions/upload-artifact@v6
         if: always()
         with:

@@ -7,7 +7,8 @@ hostile-network:
     - pip install pytest "${WILDGATE_WHEEL:?set this variable to the URL or path of the wheel}"
   script:
     # Exits with 4 on a finding about the app, and with 3 if a fault met no request.
-    - wildgate run --scenario app-hostile --fail-on-findings --fail-on-inconclusive --report-dir wildgate-report -- pytest
+    # For tests that may take minutes, add a job with `--scenario app-hostile`, which has long waits.
+    - wildgate run --scenario app-suite --fail-on-findings --fail-on-inconclusive --report-dir wildgate-report -- pytest
   artifacts:
     when: always
     paths: [wildgate-report]

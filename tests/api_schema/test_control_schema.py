@@ -12,6 +12,7 @@ from wildgate import Network
 
 REQUEST_BODIES = {
     "start_fault": {"type": "Delay", "validators": [0], "delay": "1ms", "jitter": None},
+    "report_test": {"name": "pays out", "keys": ["table/*"], "duration_ms": 1000, "is_failed": True},
     "force_draw": {"key": "a", "outcome": [1]},
 }
 SCENARIO = """

@@ -269,6 +269,16 @@ test("the form's defaults are valid for every type of fault", async () => {
   }
 });
 
+test("a fault lists the requests that it selected, also after its end", async () => {
+  await injectFault("refuse_write", { key: "<b>*", count: "1" });
+  await client.submitRecords([{ kind: "bet", key: "<b>7</b>", data: 1 }], { idempotencyKey: "bet-7" });
+  await page.mouse.move(0, 0);
+  const row = faultRows.filter({ hasText: "refuse_write" }).filter({ hasText: "ended" });
+  await row.getByText("1 request").click();
+  await network.reportTest("pays out", ["<b>7</b>"], 60_000);
+  await row.getByText('kind "bet", key "<b>7</b>", idempotency_key "bet-7", test "pays out"').waitFor();
+});
+
 test("the page has no errors and loads nothing from another origin", () => {
   assert.deepEqual(pageErrors, []);
   assert.deepEqual([...requestedOrigins], [descriptor.control_url]);

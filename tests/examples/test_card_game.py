@@ -1,20 +1,15 @@
-"""Runs the example games' tests as a pipeline would. WILDGATE_TEST_SEEDS=20 checks 20 seeds, not one."""
+"""The example games' long tests under `app-hostile`: they pass, and expose each seeded defect."""
 
-import json
 import os
-import subprocess
 import sys
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from dataclasses import dataclass
 from pathlib import Path
-from xml.etree import ElementTree
 
 import pytest
 
-EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples"
-SEEDS = range(1, int(os.environ.get("WILDGATE_TEST_SEEDS", "1")) + 1)
-VALIDATOR_COUNT = os.environ.get("WILDGATE_TEST_VALIDATORS", "7")
+from game_runs import PASSED, RESULTS_NAME, SEEDS, Result, run_tests
+
 # A run mostly waits for its faults.
 PARALLEL_RUN_COUNT = int(os.environ.get("WILDGATE_TEST_JOBS", "9"))
 
@@ -30,27 +25,10 @@ DEFECTS: dict[str, tuple[set[str], str]] = {
 }
 
 
-@dataclass(frozen=True)
-class Result:
-    exit_code: int
-    verdict: str
-    finding_names: set[str]
-    failure_text: str
-
-
 def run_game(report_directory: Path, scenario: str, seed: int, *pytest_arguments: str) -> Result:
-    results_path = report_directory / "pytest.xml"
-    command = [os.environ.get("WILDGATE_BINARY") or "wildgate", "run", "--scenario", scenario, "--seed", str(seed)]
-    command += ["--validators", VALIDATOR_COUNT, "--fail-on-findings", "--report-dir", str(report_directory), "--"]
-    command += [sys.executable, "-m", "pytest", "-vv", "-p", "no:cacheprovider", f"--junit-xml={results_path}"]
-    command += [f"--basetemp={report_directory / 'temporary'}", *pytest_arguments]
-    with (report_directory / "output.log").open("wb") as output:
-        exit_code = subprocess.run(command, cwd=EXAMPLE_DIRECTORY, stdout=output, stderr=output, check=False).returncode
-    report = json.loads((report_directory / "report.json").read_bytes())
-    assert {check["verdict"] for check in report["checks"] if check["kind"] == "promise"} == {"passed"}
-    failures = (result for case in ElementTree.parse(results_path).iter("testcase") for result in case)
-    finding_names = {finding["name"] for finding in report["findings"]}
-    return Result(exit_code, report["verdict"], finding_names, "".join(result.attrib["message"] for result in failures))
+    command = [sys.executable, "-m", "pytest", "-vv", "-p", "no:cacheprovider"]
+    command += [f"--junit-xml={report_directory / RESULTS_NAME}", f"--basetemp={report_directory / 'temporary'}"]
+    return run_tests(report_directory, scenario, seed, [*command, *pytest_arguments], {})
 
 
 @pytest.fixture(scope="module")
@@ -72,13 +50,28 @@ def test_app_hostile_fails_only_the_defective_games(
 ) -> None:
     result = results[name, seed].result()
     if name not in DEFECTS:
-        assert result == Result(0, "passed", set(), "")
+        assert result == PASSED
         return
     finding_names, failure_text = DEFECTS[name]
-    assert result.exit_code == (1 if result.failure_text else 4)
+    assert result.exit_code == (1 if result.failures else 4)
     assert result.finding_names == finding_names
-    assert failure_text in result.failure_text
+    assert failure_text in "".join(result.failures.values())
 
 
-def test_defect_of_the_tutorial_passes_on_a_healthy_network(tmp_path: Path) -> None:
-    assert run_game(tmp_path, "healthy", 1, "card_game", "--defect=new_key") == Result(0, "passed", set(), "")
+@pytest.mark.parametrize(
+    ("scenario", "arguments"),
+    [("healthy", ["card_game", "--defect=no_key"]), ("app-suite", ["card_game"]), ("app-suite", ["hole_cards"])],
+)
+def test_tutorial_passes_without_its_defect_or_without_faults(
+    tmp_path: Path, scenario: str, arguments: list[str]
+) -> None:
+    assert run_game(tmp_path, scenario, 1, *arguments) == PASSED
+
+
+def test_app_suite_exposes_the_defect_of_the_tutorial(tmp_path: Path) -> None:
+    result = run_game(tmp_path, "app-suite", 1, "card_game", "--defect=no_key")
+    assert (result.exit_code, result.finding_names) == (1, {"duplicate_write"})
+    assert "the settled stakes" in result.failures["test_hand_is_settled_fairly"]
+    section = (tmp_path / "output.log").read_text().partition("- wildgate network -")[2].partition("\n=")[0]
+    assert 'lose_response (reset, once per kind, count 8, per key): kind "bet"' in section
+    assert "finding duplicate_write" in section

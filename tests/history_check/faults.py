@@ -30,6 +30,11 @@ LONE_REQUEST_FAULTS: list[Any] = [
     {"type": "refuse_write", "key": SELECTED_KEY},
     {"type": "hold_write", "key": SELECTED_KEY},
     {"type": "break_stream", "after_events": 50},
+    {"type": "expire_round"},
+    {"type": "expire_round", "mode": "late"},
+    {"type": "refuse_read"},
+    {"type": "shorten_page", "limit": 3},
+    {"type": "split_event"},
 ]
 # Long enough for a new draw to become ready otherwise.
 MIN_WITHHOLDING_DURATION_S = 5.0
@@ -42,6 +47,13 @@ MIXED_REQUEST_FAULTS: list[Any] = [
     {"type": "break_stream", "after_events": 100, "probability": 0.5},
     {"type": "withhold_round", "delay": "3s", "probability": 0.5},
     {"type": "leak_round", "probability": 0.5},
+    {"type": "expire_round", "mode": "late", "probability": 0.5},
+    {"type": "refuse_write", "retry_window": "500ms", "per_key": True, "count": 2},
+    {"type": "expire_round", "per_key": True, "count": 1},
+    {"type": "refuse_read", "probability": 0.3},
+    {"type": "shorten_page", "limit": 7, "probability": 0.5},
+    {"type": "break_stream", "after_events": 100, "wait_for_event": True},
+    {"type": "split_event"},
 ]
 
 

@@ -104,7 +104,8 @@ class FinalLog:
         new_entries: dict[int, Any] = {}
         for holder in [block, *(batch["header"] for batch in block["batches"])]:
             entry_count = len(holder["beacon_entries"])
-            require(entry_count <= 1, "beacon", f"height {get_height(block)} has a list of {entry_count} entries")
+            detail = f"height {get_height(block)} has a list of {entry_count} entries"
+            require(entry_count <= (1 if holder is block else 16), "beacon", detail)
             for entry in holder["beacon_entries"]:
                 if entry["round"] in self.beacon.rounds or entry["round"] in new_entries:
                     require(holder is not block, "beacon", f"round {entry['round']} is proposed twice")

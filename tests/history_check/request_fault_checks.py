@@ -2,11 +2,14 @@
 
 from typing import Any
 
+from final_log import FinalLog
 from violation import require
 from write_checks import SavedRequest
 
+SELECTABLE_READ_TYPES = ("page", "draws", "heights", "status")
 
-def check_request_fault(interval: Any, saved_requests: list[SavedRequest], reads: list[Any]) -> None:
+
+def check_request_fault(interval: Any, saved_requests: list[SavedRequest], reads: list[Any], log: FinalLog) -> None:
     (fault,), start, end = interval["faults"], interval["start"], interval["end"]
     require(interval["request_count"], "faults", f"fault {fault} selected no request")
     new_requests = [request for request in saved_requests if request.first_attempt_time > start]
@@ -24,3 +27,29 @@ def check_request_fault(interval: Any, saved_requests: list[SavedRequest], reads
         )
         positions = [draw["position"] for draw in draws if draw["outcome"] and draw["position"] in withheld_positions]
         require(not positions, "faults", f"the draws at positions {positions} were ready under fault {fault}")
+    if fault["type"] == "expire_round":
+        check_expired_draws(fault, [request for request in new_requests if request.receipt_time <= end], log)
+    gateway_reads = [
+        read
+        for read in reads
+        if read["type"] in SELECTABLE_READ_TYPES
+        and read["node"].startswith("gateways/")
+        and start < read["start"]
+        and read["end"] <= end
+    ]
+    if fault["type"] == "refuse_read":
+        require(not gateway_reads, "faults", f"{len(gateway_reads)} reads succeeded under fault {fault}")
+    if fault["type"] == "shorten_page":
+        entry_count = max(map(count_entries, gateway_reads), default=0)
+        require(entry_count <= fault["limit"], "faults", f"a page has {entry_count} entries under fault {fault}")
+
+
+def check_expired_draws(fault: Any, requests: list[SavedRequest], log: FinalLog) -> None:
+    positions = [request.timely_draw_position for request in requests if request.timely_draw_position is not None]
+    if fault.get("mode") == "late":
+        positions = [position for position in positions if not log.draws[position]["late"]]
+    require(not positions, "faults", f"the draws at positions {positions} were saved in time under fault {fault}")
+
+
+def count_entries(read: Any) -> int:
+    return int(read["record_count"]) if read["type"] == "page" else len(read["body"].get(read["type"], []))

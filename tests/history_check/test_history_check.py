@@ -55,7 +55,7 @@ def test_history_under_faults_keeps_every_promise(output_directories: dict[str, 
     routes = ("page", "stream", "status", "heights", "draws", "drand", "proof")
     assert {f"{role} {route}" for role in ("gateways", "validators") for route in routes} <= counts["reads"].keys()
     assert {0, 200, 400, 422, 429, 503, 504} <= counts["write_statuses"].keys()
-    assert len(counts["faults"]) == 17
+    assert len(counts["faults"]) == 21
     assert counts["draw_count"] > 0
 
 
@@ -121,6 +121,10 @@ def find_lone_fault(events: list[Any], fault_type: str) -> Any:
     return find_event(events, "faults", lambda event: [fault["type"] for fault in event["faults"]] == [fault_type])
 
 
+def extend_fault(events: list[Any], fault: Any) -> None:
+    find_event(events, "faults", lambda event: event["faults"] == [fault]).update(end=math.inf)
+
+
 def lose_unsaved_write(events: list[Any]) -> None:
     refused = find_event(events, "write", lambda event: event["status"] == 400)
     refused.update(status=504, response="fault 1 (lose_response) lost the answer")
@@ -151,6 +155,10 @@ HISTORY_EDITS: dict[str, tuple[str, Edit]] = {
     "idle_fault": ("faults", lambda events: find_lone_fault(events, "leak_round").update(request_count=0)),
     "receipt_under_hold": ("faults", lambda events: find_lone_fault(events, "hold_write").update(end=math.inf)),
     "withheld_draw_ready": ("faults", lambda events: find_lone_fault(events, "withhold_round").update(end=math.inf)),
+    "draw_after_expiry": ("faults", lambda events: extend_fault(events, {"type": "expire_round"})),
+    "timely_expired_draw": ("faults", lambda events: extend_fault(events, {"type": "expire_round", "mode": "late"})),
+    "read_under_refusal": ("faults", lambda events: extend_fault(events, {"type": "refuse_read"})),
+    "long_page": ("faults", lambda events: extend_fault(events, {"type": "shorten_page", "limit": 3})),
     "stall": ("live", lambda events: find_event(events, "faults", lambda e: e["expects_progress"]).update(end=0)),
 }
 

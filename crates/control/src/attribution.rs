@@ -22,10 +22,14 @@ const TEST_OVERHEAD_BYTES: usize = 128;
 #[serde(deny_unknown_fields)]
 pub struct TestResult {
     pub name: String,
-    /// The record keys that the test has used. A trailing `*` matches a prefix.
+    /// The record keys that the test has used. A trailing `*` matches a prefix. Without any, the answer covers all
+    /// requests during the test, and none is named after it.
     pub keys: Vec<String>,
     /// The time since the test started. Unlike a start time, it does not depend on the caller's clock.
     pub duration_ms: u64,
+    /// Asks for `diagnostics`.
+    #[serde(default)]
+    pub is_failed: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +43,12 @@ impl TestRun {
     /// Whether a request on `key` at `time_unix_ms` is this test's, unless a later test has that key too.
     pub(crate) fn has_request(&self, key: &str, time_unix_ms: u64) -> bool {
         self.start_unix_ms <= time_unix_ms && self.keys.iter().any(|pattern| matches_pattern(pattern, key))
+    }
+
+    /// Like `has_request`, but a test without keys may have sent any request.
+    pub fn may_have_request(&self, key: Option<&str>, time_unix_ms: u64) -> bool {
+        let is_possible = self.keys.is_empty() && self.start_unix_ms <= time_unix_ms;
+        is_possible || key.is_some_and(|key| self.has_request(key, time_unix_ms))
     }
 
     fn count_bytes(&self) -> usize {
@@ -78,16 +88,17 @@ impl AttributionLog {
     /// Names `test` in its requests, and returns the first of them for each fault.
     pub fn add_test(&mut self, test: TestRun) -> BTreeMap<FaultId, Vec<SelectedRequest>> {
         let is_own = |SelectionEvent { request, .. }: &SelectionEvent| {
-            request.key.as_ref().is_some_and(|key| test.has_request(key, request.time_unix_ms))
+            test.may_have_request(request.key.as_deref(), request.time_unix_ms)
         };
+        let name = (!test.keys.is_empty()).then_some(&test.name);
         for event in self.first_selections.values_mut().flatten().filter(|event| is_own(event)) {
-            event.request.test.get_or_insert_with(|| test.name.clone());
+            event.request.test = event.request.test.take().or(name.cloned());
         }
         let mut own_requests = BTreeMap::<_, Vec<_>>::new();
         for event in self.recent_selections.iter().filter(|event| is_own(event)) {
             let requests = own_requests.entry(event.fault_id).or_default();
             if requests.len() < MAX_SELECTED_REQUEST_COUNT {
-                requests.push(SelectedRequest { test: Some(test.name.clone()), ..event.request.clone() });
+                requests.push(SelectedRequest { test: name.cloned(), ..event.request.clone() });
             }
         }
         self.test_bytes += test.count_bytes();

@@ -1,4 +1,4 @@
-// Injects and heals faults, and lists the active and the scheduled ones.
+// Injects and heals faults, and lists the started and the scheduled ones.
 
 import {
   createElement,
@@ -68,20 +68,40 @@ function createFaultRow(description, timeText, control) {
   );
 }
 
-function describeEnd({ remaining_ms: remainingMs, has_duration: hasDuration, hasEnded }) {
+function describeEnd({ remaining_ms: remainingMs, has_duration: hasDuration, has_ended: hasEnded }) {
   if (hasEnded) return "ended";
   if (remainingMs !== null) return `${formatWait(remainingMs)} left`;
   return hasDuration ? "timed by the app" : "until healed";
 }
 
-function createActiveRow(fault) {
-  const { id, description, request_count: requestCount } = fault;
+function describeRequest({ time_unix_ms: timeUnixMs, kind, key, idempotency_key, position, test }) {
+  const fields = Object.entries({ kind, key, idempotency_key, position, test }).filter(
+    ([, value]) => value != null,
+  );
+  const text = fields.map(([name, value]) => `${name} ${JSON.stringify(value)}`).join(", ");
+  return `${new Date(timeUnixMs).toLocaleTimeString()} ${text || "a read without a filter"}`;
+}
+
+/** The description of a fault that has selected requests opens their list. */
+function createDescription({ id, description, request_count: requestCount, selected_requests: requests }) {
   const text =
     requestCount === null ? description : `${description}: ${formatCount(requestCount, "request")}`;
+  if (requests.length === 0) return text;
+  const elementId = `fault-requests-${id}`;
+  return createElement(
+    "details",
+    { id: elementId, open: Boolean(document.getElementById(elementId)?.open) },
+    createElement("summary", {}, text),
+    createElement("ol", {}, ...requests.map((request) => createElement("li", {}, describeRequest(request)))),
+  );
+}
+
+function createStartedRow(fault) {
+  const { id, description } = fault;
   return createFaultRow(
-    text,
+    createDescription(fault),
     describeEnd(fault),
-    createElement("button", { value: id, title: description, disabled: Boolean(fault.hasEnded) }, "Heal"),
+    createElement("button", { value: id, title: description, disabled: Boolean(fault.has_ended) }, "Heal"),
   );
 }
 
@@ -94,17 +114,17 @@ function createScheduledRow({ description, wait_ms: waitMs }) {
  * The newest fault is first. Under the pointer every row keeps its index, even if its fault has ended, so that a
  * click cannot reach another fault. While a request is in progress, clicks are ignored and rows may move.
  */
-function orderFaults(activeFaults) {
-  if (!getElement("fault-list").matches(":hover:not([aria-busy=true] *)")) return activeFaults.toReversed();
-  const faults = new Map(listedFaults.map((fault) => [fault.id, { ...fault, hasEnded: true }]));
-  for (const fault of activeFaults) faults.set(fault.id, fault);
+function orderFaults(startedFaults) {
+  if (!getElement("fault-list").matches(":hover:not([aria-busy=true] *)")) return startedFaults.toReversed();
+  const faults = new Map(listedFaults.map((fault) => [fault.id, { ...fault, has_ended: true }]));
+  for (const fault of startedFaults) faults.set(fault.id, fault);
   return [...faults.values()];
 }
 
 export async function renderFaults(snapshot) {
   latestSnapshot = snapshot;
-  listedFaults = orderFaults(snapshot.active_faults);
-  const rows = [...listedFaults.map(createActiveRow), ...snapshot.upcoming_faults.map(createScheduledRow)];
+  listedFaults = orderFaults(snapshot.faults);
+  const rows = [...listedFaults.map(createStartedRow), ...snapshot.upcoming_faults.map(createScheduledRow)];
   updateChildren(getElement("fault-list"), rows);
   await loadFaultForm(snapshot.behaviors);
 }

@@ -51,6 +51,7 @@ const CHART_WINDOW_MS: u64 = 120_000;
 const MIN_CHART_WINDOW_MS: u64 = 30_000;
 /// The headline figures cover this many samples.
 const RECENT_SAMPLE_COUNT: usize = 3;
+const ENDED_FAULT_COUNT: usize = 20;
 
 /// `GET /` and `/assets/*`. They hold no data, so they need no token.
 pub fn create_asset_router() -> Router {
@@ -95,7 +96,7 @@ fn describe_nodes(nodes: &[NodeState], faults: &[FaultRecord]) -> Vec<Value> {
     nodes.iter().map(describe_node).collect()
 }
 
-fn describe_active_fault(record: &FaultRecord, now_unix_ms: u64) -> Value {
+fn describe_fault(record: &FaultRecord, now_unix_ms: u64) -> Value {
     let duration = record.fault.duration.filter(|_| record.fault.duration_from == DurationOrigin::Start);
     let end_unix_ms =
         duration.map(|duration| record.start_unix_ms + duration.to_duration().as_millis() as u64);
@@ -103,9 +104,21 @@ fn describe_active_fault(record: &FaultRecord, now_unix_ms: u64) -> Value {
         "id": record.id,
         "description": record.to_string(),
         "request_count": record.request_count,
+        "selected_requests": record.selected_requests,
+        "has_ended": record.end_unix_ms.is_some(),
         "has_duration": record.fault.duration.is_some(),
         "remaining_ms": end_unix_ms.map(|end_unix_ms| end_unix_ms.saturating_sub(now_unix_ms)),
     })
+}
+
+/// The latest ended faults that have selected a request, and then the faults in force.
+fn describe_faults(records: &[FaultRecord], now_unix_ms: u64) -> Vec<Value> {
+    let (ended, active): (Vec<_>, Vec<_>) = records
+        .iter()
+        .filter(|record| record.end_unix_ms.is_none() || !record.selected_requests.is_empty())
+        .partition(|record| record.end_unix_ms.is_some());
+    let listed = ended[ended.len().saturating_sub(ENDED_FAULT_COUNT)..].iter().chain(&active);
+    listed.map(|record| describe_fault(record, now_unix_ms)).collect()
 }
 
 fn describe_upcoming_fault(UpcomingFault { fault, start_ms }: &UpcomingFault, now_ms: u64) -> Value {
@@ -133,6 +146,7 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
     let failed_write_text = describe_failed_writes(failed_write_count, &timeline.outages);
     let upcoming_faults: Vec<_> =
         timeline.upcoming_faults.iter().map(|upcoming| describe_upcoming_fault(upcoming, now_ms)).collect();
+    let faults = describe_faults(&timeline.faults, now_unix_ms);
     let history = RunHistory::new(timeline, window_ms.start, state.scenario.beacon_mode);
     json!({
         "network_id": state.network_id,
@@ -149,7 +163,7 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
         "validators": describe_nodes(&state.validators, &state.faults),
         "operators": describe_nodes(&state.operators, &state.faults),
         "gateways": describe_nodes(&state.gateways, &state.faults),
-        "active_faults": Vec::from_iter(state.faults.iter().map(|record| describe_active_fault(record, now_unix_ms))),
+        "faults": faults,
         "upcoming_faults": upcoming_faults,
         "behaviors": BTreeMap::from_iter(Behavior::VARIANTS.iter().map(|name| (name, describe_behavior(*name)))),
         "chart_html": render_chart(&history.samples, &list_events(&history, now_ms), window_ms).into_string(),

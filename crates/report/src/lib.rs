@@ -18,6 +18,7 @@ mod junit;
 mod run_report;
 mod sampler;
 mod spikes;
+mod test_diagnostics;
 
 pub use dashboard::{create_asset_router, describe_fault_types, render_snapshot};
 pub use gateway_proxy::forward_read;
@@ -25,3 +26,4 @@ pub use run_report::{
     Check, CheckKind, HostileValidator, Interruption, LateDraw, RunInput, RunReport, Verdict,
 };
 pub use sampler::Sampler;
+pub use test_diagnostics::describe_test;

@@ -147,7 +147,7 @@ impl Network {
 
     /// The faults in force, and those that ended at or after `since_unix_ms`.
     pub async fn list_faults(&self, since_unix_ms: Option<u64>) -> Result<Vec<FaultRecord>, Error> {
-        let Some(since_unix_ms) = since_unix_ms else { return Ok(self.control.get_state().await?.faults) };
+        let since_unix_ms = since_unix_ms.unwrap_or(u64::MAX);
         let mut faults = self.control.get_timeline().await?.faults;
         faults.retain(|record| record.end_unix_ms.is_none_or(|end_unix_ms| end_unix_ms >= since_unix_ms));
         Ok(faults)

@@ -1,5 +1,6 @@
 //! The routes that say which requests the faults have selected.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Json;
@@ -9,14 +10,18 @@ use axum::http::StatusCode;
 use serde_json::{Value, json};
 use wildgate_api::Problem;
 use wildgate_control::attribution::{TestResult, TestRun};
-use wildgate_control::fault::FaultRecord;
+use wildgate_control::fault::{Effect, FaultRecord};
+use wildgate_findings::Finding;
 use wildgate_node::get_unix_time_ms;
+use wildgate_report::describe_test;
 
 use crate::Supervisor;
 use crate::control::SupervisorExtractor;
 
 /// After this time, the answer lacks the last second's requests of a gateway that has not answered.
 const POLL_TIMEOUT: Duration = Duration::from_secs(2);
+/// Covers the time that the report of a test takes to arrive, by which its start would seem later.
+const START_MARGIN_MS: u64 = 250;
 
 impl Supervisor {
     pub(crate) fn add_selected_requests(&self, mut records: Vec<FaultRecord>) -> Vec<FaultRecord> {
@@ -34,6 +39,20 @@ impl Supervisor {
             let _ = tokio::time::timeout(POLL_TIMEOUT, sampler.spawn_poll()).await;
         }
     }
+
+    async fn list_test_findings(self: &Arc<Self>, test: &TestRun) -> Vec<Finding> {
+        let keys = test.keys.iter().map(|key| Some(key.as_str())).chain(test.keys.is_empty().then_some(None));
+        let lists = self.wait_for_findings(&Vec::from_iter(keys), false).await;
+        let mut findings = Vec::new();
+        for finding in lists.into_iter().flat_map(|list| list.findings) {
+            let is_own =
+                test.may_have_request(finding.key.as_deref(), finding.time_unix_ms.unwrap_or(u64::MAX));
+            if is_own && !findings.contains(&finding) {
+                findings.push(finding);
+            }
+        }
+        findings
+    }
 }
 
 pub(crate) async fn list_faults(State(supervisor): SupervisorExtractor) -> Json<Value> {
@@ -42,26 +61,39 @@ pub(crate) async fn list_faults(State(supervisor): SupervisorExtractor) -> Json<
     Json(json!({"faults": supervisor.add_selected_requests(records)}))
 }
 
-/// Answers with the faults that selected the test's requests, and the faults on nodes during the test.
+/// Answers with the faults that the test may have met, each with only the test's requests.
 pub(crate) async fn report_test(
     State(supervisor): SupervisorExtractor,
     body: Bytes,
 ) -> Result<Json<Value>, Problem> {
-    let Json(TestResult { name, keys, duration_ms }) = Json::from_bytes(&body)
+    let Json(TestResult { name, keys, duration_ms, is_failed }) = Json::from_bytes(&body)
         .map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
-    let start_unix_ms = get_unix_time_ms().saturating_sub(duration_ms);
+    let start_unix_ms = get_unix_time_ms().saturating_sub(duration_ms.saturating_add(START_MARGIN_MS));
+    let test = TestRun { name, keys, start_unix_ms };
     supervisor.poll_selections().await;
-    let mut own_requests = supervisor
-        .get_sampler()?
-        .access_attribution(|log| log.add_test(TestRun { name, keys, start_unix_ms }));
+    let mut own_requests = supervisor.get_sampler()?.access_attribution(|log| log.add_test(test.clone()));
     let select_record = |record: &FaultRecord| {
-        let selected_requests = match record.request_count {
-            Some(_) => own_requests.remove(&record.id)?,
-            None if record.end_unix_ms.is_some_and(|end_unix_ms| end_unix_ms < start_unix_ms) => return None,
-            None => Vec::new(),
-        };
-        Some(FaultRecord { selected_requests, ..record.clone() })
+        let selected_requests = own_requests.remove(&record.id).unwrap_or_default();
+        (!selected_requests.is_empty() || is_relevant(record, &test))
+            .then(|| FaultRecord { selected_requests, ..record.clone() })
     };
     let records: Vec<_> = supervisor.state.lock().fault_log.iter().filter_map(select_record).collect();
-    Ok(Json(json!({"faults": records})))
+    let mut diagnostics = None;
+    if is_failed {
+        let findings = supervisor.list_test_findings(&test).await;
+        diagnostics = Some(describe_test(&supervisor.get_settings().scenario, &test, &records, &findings));
+    }
+    Ok(Json(json!({"faults": records, "diagnostics": diagnostics})))
+}
+
+/// Whether a fault that selected none of the test's requests may still explain its result.
+fn is_relevant(record: &FaultRecord, test: &TestRun) -> bool {
+    let is_for_test = match &record.fault.effect {
+        Effect::Request { filter, .. } => {
+            !record.is_from_scenario
+                && filter.key.as_ref().is_none_or(|key| test.may_have_request(Some(key), u64::MAX))
+        }
+        _ => true,
+    };
+    is_for_test && record.end_unix_ms.is_none_or(|end_unix_ms| end_unix_ms >= test.start_unix_ms)
 }

@@ -202,6 +202,26 @@ impl Supervisor {
         (list, has_undecided)
     }
 
+    /// The findings on each of `keys`, once none is undecided or `DECISION_TIMEOUT` has passed.
+    pub(crate) async fn wait_for_findings(
+        self: &Arc<Self>,
+        keys: &[Option<&str>],
+        is_final: bool,
+    ) -> Vec<FindingList> {
+        let deadline = Instant::now() + DECISION_TIMEOUT;
+        loop {
+            // A task of its own, so that a client that leaves cancels no inquiry.
+            let inspecting = Arc::clone(self);
+            let _ = tokio::spawn(async move { inspecting.inspect_nodes(true).await }).await;
+            let (lists, undecided): (Vec<_>, Vec<_>) =
+                keys.iter().map(|key| self.list_findings(*key, is_final)).unzip();
+            if is_final || !undecided.contains(&true) || Instant::now() >= deadline {
+                return lists;
+            }
+            sleep(DECISION_INTERVAL).await;
+        }
+    }
+
     /// The findings of a network that stops. They are also kept next to its logs.
     pub(crate) async fn close_findings(&self) -> FindingList {
         if self.sampler.get().is_none() {
@@ -232,15 +252,5 @@ pub(crate) async fn get_findings(
 ) -> Result<Json<FindingList>, Problem> {
     let Query(FindingQuery { key, is_final }) =
         query.map_err(|rejection| Problem::new(StatusCode::BAD_REQUEST, rejection.body_text()))?;
-    let deadline = Instant::now() + DECISION_TIMEOUT;
-    loop {
-        // A task of its own, so that a client that leaves cancels no inquiry.
-        let inspecting = Arc::clone(&supervisor);
-        let _ = tokio::spawn(async move { inspecting.inspect_nodes(true).await }).await;
-        let (list, has_undecided) = supervisor.list_findings(key.as_deref(), is_final);
-        if is_final || !has_undecided || Instant::now() >= deadline {
-            return Ok(Json(list));
-        }
-        sleep(DECISION_INTERVAL).await;
-    }
+    Ok(Json(supervisor.wait_for_findings(&[key.as_deref()], is_final).await.swap_remove(0)))
 }

@@ -118,7 +118,10 @@ def test_draw_changes_its_round_only_after_a_refusal() -> None:
 
 
 def test_draw_with_only_refused_attempts_is_not_an_unknown_result() -> None:
-    with serve_responses(create_status(3), ROUND_DUE, timeout_s=2) as (client, _), pytest.MonkeyPatch.context() as patch:
+    with (
+        serve_responses(create_status(3), ROUND_DUE, timeout_s=2) as (client, _),
+        pytest.MonkeyPatch.context() as patch,
+    ):
         patch.setattr("wildgate._writer.FIRST_RETRY_DELAY_S", 1)
         with pytest.raises(TimeoutError, match="was not saved") as raised:
             client.submit_draw(BET, "hand-1", {"type": "shuffle", "size": 2, "count": 1})

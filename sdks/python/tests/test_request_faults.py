@@ -1,7 +1,6 @@
 """The SDK is a correct app: no fault that selects requests makes it lose, repeat or change a write."""
 
 import itertools
-import time
 
 import pytest
 
@@ -18,6 +17,9 @@ from wildgate import FaultOptions, FaultType, Network, Record
         ("hold_write", {"delay": "5500ms"}),
         ("withhold_round", {"delay": "1s"}),
         ("leak_round", {}),
+        ("expire_round", {}),
+        ("expire_round", {"mode": "late"}),
+        ("refuse_read", {}),
     ],
 )
 def test_draw_is_saved_once(
@@ -35,11 +37,8 @@ def test_draw_is_saved_once(
         {"kind": "deal", "key": key, "data": 1}, key, {"type": "shuffle", "size": 2, "count": 1}
     )
     assert [draw["position"] for draw in client.read_draws(key=key)] == [position]
-    # The gateway reports the count with a delay.
-    deadline = time.monotonic() + 30
-    while [record["request_count"] for record in wildgate_network.list_faults(0) if record["id"] == fault_id] != [1]:
-        assert time.monotonic() < deadline
-        time.sleep(0.05)
+    [record] = [record for record in wildgate_network.list_faults(0) if record["id"] == fault_id]
+    assert (record["request_count"], [request["key"] for request in record["selected_requests"]]) == (1, [key])
 
 
 def test_broken_stream_has_no_gap_or_repeat(wildgate_network: Network) -> None:
@@ -48,3 +47,58 @@ def test_broken_stream_has_no_gap_or_repeat(wildgate_network: Network) -> None:
     position = client.submit_records(records)["first_position"]
     with wildgate_network.inject_fault("break_stream", after_events=2):
         assert [record["data"] for record in itertools.islice(client.follow_records(position), 7)] == list(range(7))
+
+
+@pytest.mark.wildgate(scenario="app-suite", validators=4)
+def test_app_suite_loses_and_repeats_nothing(wildgate_fresh_network: Network) -> None:
+    client = wildgate_fresh_network.client
+    bet: Record = {"kind": "bet", "key": "a", "data": "Zoë"}
+    client.submit_records([bet, bet])
+    position = client.submit_draw({**bet, "kind": "deal"}, "1", {"type": "shuffle", "size": 2, "count": 1})
+    assert client.wait_for_draw(position)["late"]
+    records = list(client.read_records(key="a"))
+    assert [(record["position"], record["data"]) for record in records] == [(0, "Zoë"), (1, "Zoë"), (2, "Zoë")]
+    assert list(itertools.islice(client.follow_records(key="a"), 3)) == records
+    heights = [entry["height"] for entry in client.read_heights()]
+    assert heights == list(range(max(len(heights), 5)))
+    assert 0 not in [record["request_count"] for record in wildgate_fresh_network.list_faults()]
+
+
+def test_failed_test_shows_only_its_own_requests(
+    wildgate_network: Network, pytester: pytest.Pytester, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    descriptor = wildgate_network.read_descriptor()
+    monkeypatch.setenv("WILDGATE_URL", descriptor["gateway_url"])
+    monkeypatch.setenv("WILDGATE_DATA_DIR", str(wildgate_network.data_dir))
+    pytester.makepyfile(
+        test_shop="""
+        import os, urllib3, wildgate
+
+        URL = os.environ["WILDGATE_URL"]
+
+        def post_record(key):
+            body = {"records": [{"kind": "sale", "key": key, "data": 1}]}
+            return urllib3.request("POST", f"{URL}/v1/records", json=body)
+
+        def test_with_client():
+            post_record("other")
+            wildgate.Client(URL).submit_records([{"kind": "sale", "key": "own", "data": 1}])
+            assert False
+
+        def test_with_key(wildgate_key):
+            assert post_record(f"{wildgate_key}/1").status == 504
+
+        def test_without_known_keys():
+            assert post_record("unknown").status == 200
+    """
+    )
+    with wildgate_network.inject_fault("lose_response", mode="504", kind="sale"):
+        result = pytester.runpytest_subprocess("--tb=short")
+    result.assert_outcomes(passed=1, failed=2)
+    result.stdout.fnmatch_lines(
+        ["*requests of the test:", '  +0 ms lose_response (504*key "own"*saved at position*'], consecutive=True
+    )
+    result.stdout.fnmatch_lines(["*during the test, whose keys are unknown:", '*key "unknown"*'])
+    requests = wildgate_network.list_faults(0)[-1]["selected_requests"]
+    tests = [request.get("test") for request in requests]
+    assert tests == [None, "test_shop.py::test_with_client", "test_shop.py::test_with_key", None]

@@ -10,7 +10,7 @@ import { createParser } from "eventsource-parser";
 
 import { TimeoutError } from "./errors.js";
 import { Endpoint } from "./http.js";
-import { encodeJson, parseJson } from "./json.js";
+import { parseJson } from "./json.js";
 import type {
   BeaconRound,
   Draw,
@@ -25,7 +25,8 @@ import type {
   Status,
 } from "./model.js";
 import { Deadline, DEFAULT_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, retryRequest } from "./retry.js";
-import { type DrawOptions, splitBatches, type WriteOptions, Writer } from "./writer.js";
+import { noteKey } from "./test-keys.js";
+import { type DrawOptions, encodeRecord, splitBatches, type WriteOptions, Writer } from "./writer.js";
 
 const PAGE_LIMIT = 10_000;
 /** Below the timeout of an attempt. */
@@ -49,6 +50,7 @@ export interface RecordFilter {
 }
 
 function formatFilter({ key, kind }: RecordFilter): string {
+  noteKey(key);
   const formatParameter = (name: string, value?: string) =>
     value === undefined ? "" : `&${name}=${encodeURIComponent(value)}`;
   return formatParameter("key", key) + formatParameter("kind", kind);
@@ -96,7 +98,7 @@ export class Client {
 
   /** Saves `records` at consecutive positions, all or none, exactly once. */
   async submitRecords(records: LogRecord[], options: WriteOptions = {}): Promise<Receipt> {
-    return this.#writer.submitRequest(records.map(encodeJson), options, new Deadline(this.timeoutMs));
+    return this.#writer.submitRequest(records.map(encodeRecord), options, new Deadline(this.timeoutMs));
   }
 
   /** Saves any number of records in order, in requests of up to 4 MiB. */

@@ -57,7 +57,12 @@ export type Fault = { duration?: string } & (
   | { type: "beacon_drift"; operators: number[]; offset?: string; drift_ms_per_s?: number }
   | { type: "beacon_equivocation"; operators: number[]; colluding?: boolean }
   | ({ type: "lose_response"; mode?: "reset" | "504" | "hang"; retry_window?: string } & WriteSelector)
-  | ({ type: "refuse_write"; status?: 429 | 503; retry_after?: string; retry_window?: string } & WriteSelector)
+  | ({
+      type: "refuse_write";
+      status?: 429 | 503;
+      retry_after?: string;
+      retry_window?: string;
+    } & WriteSelector)
   | ({ type: "hold_write"; delay?: string } & WriteSelector)
   | ({ type: "withhold_round"; delay?: string } & RequestSelector)
   | ({ type: "expire_round"; mode?: "refuse" | "late" } & RequestSelector)

@@ -8,5 +8,5 @@ export type * from "./findings.js";
 export type * from "./model.js";
 export { Network, type NetworkOptions } from "./network.js";
 export { verifyProof } from "./proof.js";
-export { runWithDiagnostics, runWithFreshNetwork } from "./testing.js";
+export { runWithDiagnostics, runWithFreshNetwork, TestTracker } from "./testing.js";
 export type { DrawOptions, WriteOptions } from "./writer.js";

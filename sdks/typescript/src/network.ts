@@ -179,6 +179,20 @@ export class Network {
     return (await this.#callControl<{ findings: Finding[] }>("GET", `/v1/findings${query}`)).findings;
   }
 
+  /**
+   * Names a test that has ended beside the requests and findings on its `keys`, where `*` ends a prefix. For a failed
+   * test, returns the seed and its faults and findings. `TestTracker` calls this.
+   */
+  async reportTest(
+    name: string,
+    keys: string[],
+    durationMs: number,
+    { isFailed = false } = {},
+  ): Promise<string | null> {
+    const body = { name, keys, duration_ms: Math.round(durationMs), is_failed: isFailed };
+    return (await this.#callControl<{ diagnostics: string | null }>("POST", "/v1/tests", body)).diagnostics;
+  }
+
   /** Releases the next round of a network with `beaconMode: "on_demand"`, and returns it. */
   async advanceRound(): Promise<number> {
     return (await this.#callControl<{ round: number }>("POST", "/v1/rounds")).round;

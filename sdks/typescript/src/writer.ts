@@ -8,6 +8,7 @@ import type { Endpoint } from "./http.js";
 import { encodeJson } from "./json.js";
 import type { DrawParameters, LogRecord, Receipt, SavedRecord, Status } from "./model.js";
 import { type Deadline, FIRST_RETRY_DELAY_MS, isOutcomeUnknown, retryRequest } from "./retry.js";
+import { noteKey } from "./test-keys.js";
 
 const MAX_BATCH_BYTES = 4 << 20;
 
@@ -29,11 +30,16 @@ export interface DrawOptions {
   round?: number;
 }
 
+export function encodeRecord(record: LogRecord): string {
+  noteKey(record?.key);
+  return encodeJson(record);
+}
+
 export function* splitBatches(records: Iterable<LogRecord>): Generator<string[]> {
   let batch: string[] = [];
   let byteCount = 0;
   for (const record of records) {
-    const encoded = encodeJson(record);
+    const encoded = encodeRecord(record);
     const recordBytes = Buffer.byteLength(encoded);
     if (batch.length > 0 && byteCount + recordBytes > MAX_BATCH_BYTES) {
       yield batch;
@@ -107,7 +113,7 @@ export class Writer {
       const startMs = performance.now();
       const round =
         earlierRound ?? (await this.#endpoint.getJson<Status>("/v1/status", deadline)).next_draw_round;
-      const encoded = encodeJson({ ...record, draw: { id: drawId, round, ...parameters } });
+      const encoded = encodeRecord({ ...record, draw: { id: drawId, round, ...parameters } });
       try {
         const writeOptions = { idempotencyKey, allowLate: earlierRound !== undefined };
         return (await this.submitRequest([encoded], writeOptions, deadline, round)).first_position;
@@ -120,7 +126,10 @@ export class Writer {
           // the gateway answers the next attempt with its receipt.
           earlierRound = await this.#readDrawRound(error.receipt.first_position, deadline);
           if (earlierRound === undefined || earlierRound === round) throw error;
-        } else if (deadline.getRemainingMs() <= 2 * Math.max(FIRST_RETRY_DELAY_MS, performance.now() - startMs)) {
+        } else if (
+          deadline.getRemainingMs() <=
+          2 * Math.max(FIRST_RETRY_DELAY_MS, performance.now() - startMs)
+        ) {
           // A further attempt could reach the deadline in flight, with an unknown outcome.
           if (error.code !== "round_due") throw new UnknownOutcomeError(idempotencyKey, error, earlierRound);
           const message = `draw "${drawId}" was not saved, as each attempt was refused: ${error.message}`;

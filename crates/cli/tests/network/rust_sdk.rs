@@ -214,6 +214,8 @@ async fn no_fault_that_selects_requests_loses_or_repeats_a_draw() {
         json!({"type": "hold_write", "delay": "5500ms"}),
         json!({"type": "withhold_round", "delay": "1s"}),
         json!({"type": "leak_round"}),
+        json!({"type": "expire_round"}),
+        json!({"type": "expire_round", "mode": "late"}),
     ];
     let submit_draw = async |(index, mut fault): (usize, serde_json::Value)| {
         let key = format!("fault/{index}");
@@ -239,6 +241,33 @@ async fn no_fault_that_selects_requests_loses_or_repeats_a_draw() {
     for position in 0..positions.len() as u64 {
         assert_eq!(stream.read_record().await.unwrap().position, Position(position));
     }
+    network.stop().await.unwrap();
+}
+
+#[tokio::test]
+async fn app_suite_loses_and_repeats_nothing() {
+    let _permit = acquire_permit();
+    let options =
+        NetworkOptions { scenario: Some("app-suite".into()), validators: Some(4), ..Default::default() };
+    let executable = Some(env!("CARGO_BIN_EXE_wildgate").into());
+    let network = Network::launch(LaunchOptions { network: options, executable, ..LaunchOptions::default() })
+        .await
+        .unwrap();
+    let client = network.get_client();
+    let create_record = |kind| Record::new(kind, &"Zoë").unwrap().with_key("a");
+    client.submit_records(&[create_record("bet"), create_record("bet")]).await.unwrap();
+    let position =
+        client.request_draw(create_record("deal"), "1", DrawKind::Shuffle { size: 2 }, 1).await.unwrap();
+    assert!(client.wait_for_draw(position, TIMEOUT).await.unwrap().late);
+    let mut stream = client.follow_records(Position(0));
+    for position in 0..3 {
+        assert_eq!(stream.read_record().await.unwrap().position, Position(position));
+    }
+    assert_eq!(client.read_records(Position(0), 100).await.unwrap().len(), 1);
+    let faults = network.list_faults(None).await.unwrap();
+    assert!(
+        faults.iter().all(|record| record.request_count.is_none() || !record.selected_requests.is_empty())
+    );
     network.stop().await.unwrap();
 }
 

@@ -165,6 +165,11 @@ fn expired_round_refuses_its_draw_or_makes_it_late() {
         assert_eq!(attempt_write(&network, "a", &draw), 422);
         assert_eq!(is_late(save_record(&network, "a", &create_draw(&network, "a", "1"))), true);
         assert_eq!(is_late(save_record(&network, "b", &create_draw(&network, "b", "2"))), false);
+
+        network.start_fault(json!({"type": "expire_round", "mode": "late"}));
+        network.start_fault(json!({"type": "withhold_round"}));
+        let position = save_record(&network, "c", &create_draw(&network, "c", "3"));
+        assert_eq!(network.get_json(&format!("/v1/draws/{position}?wait=1s"))["status"], "pending");
     }
 }
 

@@ -8,10 +8,15 @@ use super::{Disk, Effect, Fault, Mode, Selector};
 use crate::input::TimeSpan;
 
 impl Fault {
-    /// A phrase such as `crash (wipe) on validators 3, 7`.
-    pub fn describe_on(&self, selector: &Selector) -> String {
+    /// A phrase such as `crash (wipe)`.
+    pub fn describe_effect(&self) -> String {
         let details = list_details(&self.effect);
         let details = if details.is_empty() { String::new() } else { format!(" ({})", details.join(", ")) };
+        format!("{}{details}", self.get_type())
+    }
+
+    /// A phrase such as `crash (wipe) on validators 3, 7`.
+    pub fn describe_on(&self, selector: &Selector) -> String {
         let role = self.get_target_role();
         let targets = match selector {
             Selector::Indexes(indexes) => {
@@ -21,7 +26,7 @@ impl Fault {
             Selector::Leader => "the leader".into(),
             Selector::All => format!("all {role}s"),
         };
-        format!("{}{details} on {targets}", self.get_type())
+        format!("{} on {targets}", self.describe_effect())
     }
 }
 

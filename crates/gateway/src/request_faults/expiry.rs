@@ -32,6 +32,7 @@ impl RequestFaults {
         admitter: &WriteAdmitter,
         write: &mut ParsedWrite,
         selection: &mut Selection,
+        withholding: Option<&Selection>,
     ) {
         let (RequestAction::ExpireRound { mode }, Some(&round)) =
             (selection.action, selection.rounds.first())
@@ -53,6 +54,10 @@ impl RequestFaults {
         };
         let make_due = async {
             tokio::time::sleep(CLOSURE_DELAY).await;
+            // Only overload can still refuse a late draw, and its round would be released before its admission.
+            if let Some(withholding) = withholding.filter(|_| mode == ExpiryMode::Late) {
+                self.operators.send_selection(withholding).await;
+            }
             let is_near = admitter.client.close_round(round).is_ok() || is_due(admitter, round, MAX_WAIT);
             while is_near && !admitter.chain_index.wait_until(is_expired, POLL_INTERVAL).await {}
         };

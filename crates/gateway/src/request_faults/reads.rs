@@ -108,7 +108,7 @@ fn replace_limit(uri: &Uri, limit: u64) -> Option<Uri> {
 }
 
 impl ReadFaults {
-    /// The URI of the shorter page, or `None` if it would have every entry that `uri` asks for.
+    /// The URI of the shorter page, unless `uri` is invalid or asks for no more. It counts only if further entries exist.
     async fn shorten_page(
         &self,
         mut selection: Selection,
@@ -120,7 +120,9 @@ impl ReadFaults {
             return None;
         }
         let entries = self.read_page::<serde::de::IgnoredAny>(replace_limit(&uri, limit + 1)?).await?;
-        (entries.len() as u64 > limit).then(|| selection.confirm_request())?;
+        if entries.len() as u64 > limit {
+            selection.confirm_request();
+        }
         replace_limit(&uri, limit)
     }
 

@@ -14,10 +14,10 @@ use super::RequestFaults;
 use super::selection::{RequestSelector, derive_fraction, is_match};
 use super::summary::RequestSummary;
 
-/// Lets the client read one piece before the next arrives.
-const PIECE_INTERVAL: Duration = Duration::from_millis(10);
+/// Lets a busy client read one piece before the next arrives.
+const PIECE_INTERVAL: Duration = Duration::from_millis(50);
 /// Only this many pieces of a chunk wait, so that a stream with a backlog keeps its throughput.
-const MAX_PAUSE_COUNT: usize = 6;
+const MAX_PAUSE_COUNT: usize = 4;
 
 pub(super) fn wrap_stream(body: Body, faults: &RequestFaults, request: RequestSummary<'static>) -> Body {
     let mut stream = FaultyStream {

@@ -228,7 +228,7 @@ impl RequestFaults {
                     .subjects
                     .iter()
                     .for_each(|subject| _ = self.draw_events.send(DrawEvent::Expired(*subject)));
-                self.expire_round(&admitter, &mut write, selection).await;
+                self.expire_round(&admitter, &mut write, selection, withholding.as_ref()).await;
             }
             drop(permit);
             // On demand the draw's commit would release its round, so that stays open until the operators withhold it.

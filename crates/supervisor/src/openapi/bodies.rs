@@ -34,6 +34,15 @@ pub(super) struct FaultListBody {
 }
 
 #[derive(JsonSchema)]
+#[schemars(rename = "TestReport")]
+pub(super) struct TestReportBody {
+    /// Each has only the test's requests as its `selected_requests`.
+    faults: Vec<FaultRecordBody>,
+    /// For a failed test: the seed, its faults and its findings, as text.
+    diagnostics: Option<String>,
+}
+
+#[derive(JsonSchema)]
 #[schemars(rename = "FaultRecord")]
 struct FaultRecordBody {
     id: i64,

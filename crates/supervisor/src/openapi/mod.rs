@@ -129,7 +129,7 @@ impl DocumentBuilder {
         let summary = "Chooses the outcome of the next draw on a key; it requires allow_forced_draws";
         self.add_post::<ForcedDrawRequest, ForcedDrawReceipt>(FORCED_DRAWS_PATH, "force_draw", summary);
         let summary = "Names the test that has used some record keys, and lists the faults that it has met";
-        self.add_post::<TestResult, bodies::FaultListBody>("/v1/tests", "report_test", summary);
+        self.add_post::<TestResult, bodies::TestReportBody>("/v1/tests", "report_test", summary);
     }
 }
 

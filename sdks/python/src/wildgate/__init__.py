@@ -3,7 +3,7 @@
 from wildgate.client import Client
 from wildgate.descriptor import NetworkDescriptor
 from wildgate.errors import ApiError, UnknownOutcomeError, WildgateError
-from wildgate.faults import Behavior, FaultOptions, FaultRecord, FaultType
+from wildgate.faults import Behavior, FaultOptions, FaultRecord, FaultType, SelectedRequest
 from wildgate.findings import Finding, FindingName
 from wildgate.model import (
     BeaconRound,
@@ -48,6 +48,7 @@ __all__ = [
     "Receipt",
     "Record",
     "SavedRecord",
+    "SelectedRequest",
     "Status",
     "UnknownOutcomeError",
     "VerifiedRecord",

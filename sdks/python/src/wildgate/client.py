@@ -14,6 +14,7 @@ from wildgate._events import read_event_data
 from wildgate._http import Endpoint
 from wildgate._json import encode_json, parse_json
 from wildgate._retry import DEFAULT_TIMEOUT_S, FIRST_RETRY_DELAY_S, Deadline, retry_request
+from wildgate._test_keys import note_key, note_record_keys
 from wildgate._writer import Writer, select_idempotency_key, split_batches
 from wildgate.model import (
     BeaconRound,
@@ -79,13 +80,14 @@ class Client:
         Pass `allow_late` if another client has already sent these records, with a draw, and got no result.
         """
         key = select_idempotency_key(idempotency_key)
-        return self._writer.submit_request(list(map(encode_json, records)), key, Deadline(self.timeout_s), allow_late)
+        encoded = list(map(encode_json, note_record_keys(records)))
+        return self._writer.submit_request(encoded, key, Deadline(self.timeout_s), allow_late)
 
     def submit_in_batches(self, records: Iterable[Record]) -> list[Receipt]:
         """Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts."""
         return [
             self._writer.submit_request(batch, select_idempotency_key(None), Deadline(self.timeout_s), False)
-            for batch in split_batches(records)
+            for batch in split_batches(note_record_keys(records))
         ]
 
     def submit_draw(
@@ -104,9 +106,11 @@ class Client:
         was lost, and is saved as `late` if that round is due.
         """
         key = select_idempotency_key(idempotency_key)
+        note_key(record.get("key"))
         return self._writer.submit_draw(record, draw_id, parameters, key, round, Deadline(self.timeout_s))
 
     def _read_pages(self, name: str, index_field: str, start: int, **filters: str | None) -> Iterator[Any]:
+        note_key(filters.get("key"))
         while (page := self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters)))[name]:
             start = page.get("next_position", page[name][-1][index_field] + 1)
             yield from page[name]
@@ -128,6 +132,7 @@ class Client:
         self, from_position: int = 0, *, key: str | None = None, kind: str | None = None
     ) -> Iterator[SavedRecord]:
         """Yields records without end. After a lost connection it resumes with no gap and no repeat."""
+        note_key(key)
         while True:
             response = self._open_stream(format_path("/v1/records/stream", from_=from_position, key=key, kind=kind))
             # A stream may end inside a character.

@@ -1,7 +1,7 @@
 """Starts, attaches or connects to a network, and controls its faults."""
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from http import HTTPStatus
 from pathlib import Path
@@ -196,6 +196,14 @@ class Network:
         """The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix."""
         query = "" if key is None else "?" + urlencode({"key": key})
         return list(self._call_control("GET", f"/v1/findings{query}")["findings"])
+
+    def report_test(self, name: str, keys: Iterable[str], duration_s: float, *, is_failed: bool = False) -> str | None:
+        """Names a test that has ended beside the requests and findings on its `keys`, where `*` ends a prefix.
+
+        For a failed test, returns the seed and its faults and findings. The pytest plugin calls this.
+        """
+        body = {"name": name, "keys": list(keys), "duration_ms": round(duration_s * 1000), "is_failed": is_failed}
+        return cast(str | None, self._call_control("POST", "/v1/tests", body)["diagnostics"])
 
     def advance_round(self) -> int:
         """Releases the next round of a network with `beacon_mode="on_demand"`, and returns it."""

@@ -5,15 +5,19 @@ Every pytest run in the environment imports this module, so it calls only what p
 
 from __future__ import annotations
 
-import json
+import hashlib
+import re
+import time
 from collections.abc import Generator, Iterator
+from contextlib import nullcontext
 from typing import Any
 
 import pytest
 
+from wildgate._test_keys import KeySet, active_key_sets, note_key
 from wildgate.client import Client
 from wildgate.errors import WildgateError
-from wildgate.network import Network, has_enclosing_network
+from wildgate.network import Network, has_enclosing_network, is_inside_run
 
 NETWORK_OPTIONS: dict[str, dict[str, Any]] = {
     "scenario": {"metavar": "SCENARIO", "help": "scenario file or preset"},
@@ -23,6 +27,8 @@ NETWORK_OPTIONS: dict[str, dict[str, Any]] = {
     "beacon_mode": {"metavar": "MODE", "help": "periodic, or on_demand for fast and repeatable draws"},
     "allow_forced_draws": {"action": "store_true", "help": "permit Network.force_draw"},
 }
+MAX_NAME_LENGTH = 60
+MAX_NODE_ID_LENGTH = 500
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -68,26 +74,46 @@ def wildgate_fresh_network(request: pytest.FixtureRequest) -> Iterator[Network]:
         yield network
 
 
-def describe_network(network: Network, since_unix_ms: float) -> Iterator[str]:
-    try:
-        descriptor = network.read_descriptor()
-        yield f"seed {descriptor['seed']}, {len(descriptor['validators'])} validators"
-        for record in network.list_faults(since_unix_ms):
-            state = "in force" if record["end_unix_ms"] is None else "ended during the test"
-            yield f"fault {state}: {json.dumps({**record['fault'], 'targets': record['targets']})}"
-    except WildgateError as error:
-        yield f"the faults are unknown: {error}"
+@pytest.fixture
+def wildgate_key(request: pytest.FixtureRequest, wildgate_network: Network) -> str:
+    """A record key for this test alone, the same in every run. Any key that starts with it is also the test's."""
+    name = re.sub(r"\W+", "_", request.node.name, flags=re.ASCII)[:MAX_NAME_LENGTH].rstrip("_")
+    key = f"{name}-{hashlib.sha256(request.node.nodeid.encode()).hexdigest()[:8]}"
+    note_key(f"{key}*")
+    return key
 
 
 @pytest.hookimpl(hookwrapper=True)
-def pytest_runtest_makereport(item: pytest.Item, call: pytest.CallInfo[None]) -> Generator[None, Any, None]:
-    """Shows each network's seed and faults with a failure, so that it can be explained and repeated."""
+def pytest_runtest_protocol(item: pytest.Item) -> Iterator[None]:
+    vars(item)["_wildgate_start_time"] = time.monotonic()
+    active_key_sets.append(KeySet())
+    yield
+    active_key_sets.pop()
+
+
+def report_to_network(network: Network | None, item: pytest.Item, is_failed: bool) -> str | None:
+    """`None` stands for the network of the enclosing `wildgate run`."""
+    keys = list(active_key_sets[-1].keys)
+    try:
+        with nullcontext(network) if network else Network.attach() as target:
+            duration_s = time.monotonic() - vars(item)["_wildgate_start_time"]
+            return target.report_test(item.nodeid[:MAX_NODE_ID_LENGTH], keys, duration_s, is_failed=is_failed)
+    except (WildgateError, ValueError) as error:
+        return f"the faults are unknown: {error}"
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
+    """Reports the test's keys to its networks, and shows the seed, its faults and its findings with a failure."""
     outcome = yield
-    if outcome.excinfo:
+    if outcome.excinfo or not active_key_sets:
         return
     report = outcome.get_result()
-    start_unix_ms = vars(item).setdefault("_wildgate_start_unix_ms", call.start * 1000)
-    if report.failed and report.when != "teardown":
-        fixture_values = (getattr(item, "funcargs", None) or {}).values()
-        for network in {value for value in fixture_values if isinstance(value, Network)}:
-            report.sections.append(("wildgate network", "\n".join(describe_network(network, start_unix_ms))))
+    if report.when == "teardown" or not (report.failed or (report.when == "call" and active_key_sets[-1].keys)):
+        return
+    fixture_values = (getattr(item, "funcargs", None) or {}).values()
+    networks: list[Network | None] = list({value for value in fixture_values if isinstance(value, Network)})
+    for network in networks or ([None] if is_inside_run() else []):
+        diagnostics = report_to_network(network, item, report.failed)
+        if report.failed:
+            report.sections.append(("wildgate network", diagnostics))
