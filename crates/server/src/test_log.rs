@@ -22,7 +22,7 @@ pub(crate) struct TestLog {
     pub load_count: AtomicUsize,
     /// If set, the log has an exact index of labels, with pages of this size.
     pub index_page_batch_count: Mutex<Option<usize>>,
-    /// A load at this height fails.
+    /// A load at this height fails after a minute.
     pub damaged_height: Mutex<Option<Height>>,
 }
 
@@ -92,7 +92,9 @@ impl LogSource for TestLog {
         Box::pin(async move {
             self.load_count.fetch_add(1, Ordering::Relaxed);
             tokio::task::yield_now().await;
-            if *self.damaged_height.lock() == Some(height) {
+            let is_damaged = *self.damaged_height.lock() == Some(height);
+            if is_damaged {
+                tokio::time::sleep(std::time::Duration::from_secs(60)).await;
                 return Err(Problem::create_unavailable("damaged"));
             }
             let payload = &self.blocks.lock()[height.0 as usize - 1].1;

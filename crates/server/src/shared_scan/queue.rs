@@ -6,7 +6,7 @@ use std::ops::Range;
 use wildgate_types::Position;
 
 use super::Subscriber;
-use crate::scan::Scan;
+use crate::reader::ReadState;
 
 const MIN_PURGE_INTERVAL: usize = 256;
 
@@ -60,12 +60,15 @@ impl ScanQueue {
             .map(|(&position, _)| position)
     }
 
-    pub fn list_scans(&self, position: Position) -> impl Iterator<Item = &Scan> {
-        self.groups
-            .get(&position)
-            .into_iter()
-            .flat_map(|group| &group.subscribers)
-            .map(|subscriber| &subscriber.scan)
+    pub fn list_positions(&self, positions: Range<Position>) -> impl Iterator<Item = Position> {
+        self.groups.range(positions).map(|(&position, _)| position)
+    }
+
+    /// Whether a scan that waits at `position` may have a match in that batch.
+    pub fn has_candidate(&self, reader: &ReadState, position: Position) -> bool {
+        let mut subscribers = self.groups.get(&position).into_iter().flat_map(|group| &group.subscribers);
+        subscribers
+            .any(|subscriber| reader.source.find_candidate(position, &subscriber.scan.filter) == position)
     }
 
     /// Removes the subscribers at `positions`, and returns those whose client has not left.

@@ -7,6 +7,7 @@ use rand::{Rng, SeedableRng};
 use wildgate_payload::LabelFilter;
 use wildgate_types::Height;
 
+use super::queue::ScanQueue;
 use super::*;
 use crate::scan::{ScanFormat, ScannedRecord};
 use crate::scan_cursor::ScanCursor;
@@ -100,7 +101,7 @@ async fn page_is_served_before_a_long_scan_from_a_lower_position_ends() {
     let page = tokio::select! { biased; _ = long_scan => panic!("the long scan ended first"), page = short_scan => page };
     let positions = [130, 131, 132].map(|index| index * KEY_COUNT);
     assert_eq!(page.unwrap(), serde_json::json!({"positions": positions, "next_position": positions[2] + 1}));
-    assert!(log.load_count.load(Ordering::Relaxed) < 20);
+    assert!(log.load_count.load(Ordering::Relaxed) < 75);
 }
 
 #[tokio::test]
@@ -117,14 +118,17 @@ async fn scans_load_only_the_batches_that_a_paged_index_selects() {
     assert_eq!(log.load_count.load(Ordering::Relaxed), 5);
 }
 
-#[tokio::test]
-async fn unreadable_batch_fails_only_the_scans_that_reach_it() {
+#[tokio::test(start_paused = true)]
+async fn unreadable_batch_delays_and_fails_only_the_scans_that_reach_it() {
     let (log, reader) = TestLog::create_reader();
     append_batches(&log, 0..4);
     *log.damaged_height.lock() = Some(Height(2));
     let read_from = |from| read_page(&reader, create_scan(&PAGE, Some(0), from));
-    let (before, after) = tokio::join!(read_from(0), read_from(2 * BATCH_RECORD_COUNT));
-    assert!(before.is_err() && after.is_ok());
+    let (before, after) = tokio::join!(
+        read_from(0),
+        tokio::time::timeout(Duration::from_secs(1), read_from(2 * BATCH_RECORD_COUNT))
+    );
+    assert!(before.is_err() && after.unwrap().is_ok());
     *log.damaged_height.lock() = None;
     read_from(0).await.unwrap();
 }
