@@ -89,7 +89,7 @@ pub fn configure_heap(identity: Peer) {
         ],
         // By default the trim threshold rises for good to twice the largest freed buffer. Fixing it also
         // fixes the mmap threshold, which gets the maximum that it would otherwise rise to.
-        Peer::Producer(_) => &[(libc::M_TRIM_THRESHOLD, 16 << 20), (libc::M_MMAP_THRESHOLD, 32 << 20)],
+        Peer::Producer(_) => &[(libc::M_TRIM_THRESHOLD, 4 << 20), (libc::M_MMAP_THRESHOLD, 32 << 20)],
         Peer::Operator(_) => &[],
     };
     for &(parameter, value) in parameters {

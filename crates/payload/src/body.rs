@@ -25,7 +25,8 @@ pub fn parse_request_body(body: &[u8]) -> Result<Vec<Record>, RecordError> {
             if sink.is_in_array { name_record(sink.ends.len()) } else { "request body".to_owned() };
         return Err(RecordError::Malformed(format!("{location}: {error}")));
     }
-    let mut text = Bytes::from(sink.text);
+    // Without spare capacity, the text of a single record needs no allocation for a reference count.
+    let mut text = Bytes::from(sink.text.into_boxed_slice());
     let mut start = 0;
     let mut records = Vec::with_capacity(sink.ends.len());
     for (index, (end, draw_round)) in sink.ends.into_iter().enumerate() {
