@@ -11,6 +11,7 @@ use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Peer, ValidatorIndex};
 
 use crate::connection::configure_socket;
+use crate::dial_window::run_in_slot;
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::handshake::confirm_handshake;
@@ -34,9 +35,6 @@ const STOPPED_PEER_BACKOFF_DIVISOR: u32 = 8;
 const MAX_STOPPED_PEER_BACKOFF: Duration = Duration::from_secs(2);
 /// A leader without an operator's values costs nothing, as producers submit them too.
 const MAX_OPERATOR_BACKOFF: Duration = Duration::from_secs(4);
-/// A validator dials this many peers at once, and then one per `MESH_DIAL_INTERVAL`.
-const MESH_BURST_COUNT: usize = 64;
-const MESH_DIAL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Above this many sockets on one machine, which is 200 validators on a single machine or 40 each of
 /// 1,000, validators connect only on demand: the full mesh would take too much socket memory.
@@ -66,33 +64,33 @@ pub(crate) fn find_address(addresses: &AddressBook, identity: Peer, peer: Peer) 
     node.map(|node| node.peer.clone())
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DialPriority {
+    /// A validator's first dial to a peer waits for its `DialWindow`.
+    Normal,
+    /// For a proposal. No peer that is slow to answer may delay a leader's other dials.
+    Urgent,
+}
+
 /// Starts to dial an unconnected link, unless that is under way.
-pub(crate) fn ensure_dialer(endpoint: &Arc<Endpoint>, link: &Link) {
+pub(crate) fn ensure_dialer(endpoint: &Arc<Endpoint>, link: &Link, priority: DialPriority) {
     if link.claim_dialer() {
-        endpoint.spawn_task(dial_until_connected(endpoint.clone(), link.peer));
+        endpoint.spawn_task(dial_until_connected(endpoint.clone(), link.peer, priority));
     }
 }
 
-/// A validator paces its mesh: if all handshakes of a large network ran at once, most would time out.
-pub(crate) fn start_initial_dialers(endpoint: &Arc<Endpoint>) {
-    let mut peers: Vec<_> = list_initial_links(endpoint).into_iter().map(|link| link.peer).collect();
-    let is_validator = matches!(endpoint.credentials.identity, Peer::Validator(_));
-    let later_peers =
-        peers.split_off(if is_validator { peers.len().min(MESH_BURST_COUNT) } else { peers.len() });
-    peers.iter().for_each(|peer| ensure_dialer(endpoint, &endpoint.links[*peer]));
-    let task_endpoint = endpoint.clone();
-    endpoint.spawn_task(async move {
-        for peer in later_peers {
-            sleep(MESH_DIAL_INTERVAL).await;
-            ensure_dialer(&task_endpoint, &task_endpoint.links[peer]);
-        }
-    });
+/// Dials in the order of a ring that starts at this node, so that two validators seldom dial each other at once.
+pub(crate) fn ensure_dialers(endpoint: &Arc<Endpoint>, mut links: Vec<&Link>, priority: DialPriority) {
+    if priority == DialPriority::Urgent {
+        endpoint.dial_window.release_waiters();
+    }
+    links.sort_by_key(|link| link.peer < endpoint.credentials.identity);
+    links.into_iter().for_each(|link| ensure_dialer(endpoint, link, priority));
 }
 
 /// The peers that a node connects to ahead of need. Each pair of validators is listed on one side.
 ///
-/// A leader that had to open its connections first would miss its first deadline, and the timeouts
-/// would then need new connections too.
+/// Otherwise the first block of each new leader would wait for its handshakes.
 pub(crate) fn list_initial_links(endpoint: &Endpoint) -> Vec<&Link> {
     let Peer::Validator(own_index) = endpoint.credentials.identity else {
         return endpoint.links.iter().collect();
@@ -112,10 +110,17 @@ fn list_mesh_peers(
     (1..=peer_count).map(move |offset| ValidatorIndex(((own_index + offset) % validator_count) as u16))
 }
 
-async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
+async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer, priority: DialPriority) {
     let link = &endpoint.links[peer];
     let Some(address) = &link.address else { return };
     let is_validator = matches!(endpoint.credentials.identity, Peer::Validator(_));
+    let mut slot = None;
+    if is_validator && priority == DialPriority::Normal && !link.is_down() {
+        slot = endpoint.dial_window.acquire_slot().await;
+        if !endpoint.has_mesh && link.release_unused_dialer() {
+            return;
+        }
+    }
     let start_time = Instant::now();
     let get_max_backoff = |error: &ConnectionError| match (endpoint.credentials.identity, peer) {
         (Peer::Operator(_), Peer::Validator(_)) => MAX_OPERATOR_BACKOFF,
@@ -135,7 +140,7 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer) {
         if is_validator && backoff >= MAX_BACKOFF {
             let _ = timeout(IDLE_BACKOFF, link.demand.notified()).await;
         }
-        match dial_peer(&endpoint, link, address).await {
+        match run_in_slot(slot.take(), Box::pin(dial_peer(&endpoint, link, address))).await {
             // The poller releases the claim when it adds the connection.
             Ok(Some(connection)) => return endpoint.send_notice(connection).await,
             Ok(None) => backoff = MIN_BACKOFF,

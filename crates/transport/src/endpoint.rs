@@ -7,6 +7,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use wildgate_node::NodeFaults;
 
+use crate::dial_window::DialWindow;
 use crate::error::ConnectionError;
 use crate::handshake::Credentials;
 use crate::link::{Direction, Link};
@@ -18,6 +19,7 @@ pub(crate) struct Endpoint {
     pub links: LinkTable,
     /// Whether validators connect to each other ahead of need.
     pub has_mesh: bool,
+    pub dial_window: DialWindow,
     /// The origin of the rate limits' clock.
     pub start_time: Instant,
     pub faults: watch::Receiver<NodeFaults>,

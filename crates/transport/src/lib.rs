@@ -11,6 +11,7 @@
 
 mod async_poller;
 mod connection;
+mod dial_window;
 mod dialer;
 mod endpoint;
 mod error;
@@ -42,6 +43,8 @@ use wildgate_node::{AddressBook, NodeFaults};
 use wildgate_types::{Committee, Message, NodeKeys, Peer};
 
 pub use crate::async_poller::AsyncPoller;
+use crate::dial_window::DialWindow;
+use crate::dialer::DialPriority;
 use crate::endpoint::Endpoint;
 pub use crate::event::{EventReceiver, TransportEvent};
 use crate::handshake::Credentials;
@@ -95,6 +98,7 @@ impl Transport {
         let endpoint = Arc::new(Endpoint {
             links: LinkTable::new(&committee, identity, create_link),
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
+            dial_window: DialWindow::new(committee.get_validator_count()),
             credentials: Credentials { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0) },
             start_time: Instant::now(),
             faults,
@@ -109,7 +113,7 @@ impl Transport {
             let listener = tokio::net::TcpListener::from_std(listener)?;
             endpoint.spawn_task(listener::accept_connections(endpoint.clone(), listener));
         }
-        dialer::start_initial_dialers(&endpoint);
+        dialer::ensure_dialers(&endpoint, dialer::list_initial_links(&endpoint), DialPriority::Normal);
         endpoint.spawn_task(link_faults::watch_fault_changes(endpoint.clone()));
         let guard = Arc::new(endpoint.shutdown.clone().drop_guard());
         let poller = Poller::new(endpoint.clone(), poll, notice_receiver);
@@ -125,7 +129,7 @@ impl Transport {
     pub fn multicast(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {
         let endpoint = &self.endpoint;
         let (frame, now) = (framing::encode_frame(message), Instant::now());
-        let (mut message_count, mut dropped_count) = (0, 0);
+        let (mut message_count, mut dropped_count, mut unconnected) = (0, 0, Vec::new());
         // Faults cannot change during this borrow, so `watch_fault_changes` sees each frame that they delay.
         let faults = &endpoint.faults.borrow().links;
         for link in peers.into_iter().filter_map(|peer| endpoint.links.get(peer)) {
@@ -135,7 +139,15 @@ impl Transport {
                 link.send_frame(frame.clone(), now, sample_delay(faults.delay))
             };
             *if is_queued { &mut message_count } else { &mut dropped_count } += 1;
-            poller::serve_link(endpoint, link, need);
+            match need {
+                LinkNeed::Dialer => unconnected.push(link),
+                _ => poller::serve_link(endpoint, link, need),
+            }
+        }
+        if !unconnected.is_empty() {
+            let is_proposal = matches!(message, Message::Proposal(_));
+            let priority = if is_proposal { DialPriority::Urgent } else { DialPriority::Normal };
+            dialer::ensure_dialers(endpoint, unconnected, priority);
         }
         self.traffic.lock().record_frames(message, &frame, message_count, dropped_count);
     }

@@ -212,6 +212,16 @@ impl Link {
         is_needed
     }
 
+    /// Returns `true` if no frame waits any more; the dial task must then end.
+    pub fn release_unused_dialer(&self) -> bool {
+        let mut state = self.state.lock();
+        if state.connections.is_empty() {
+            state.outbox.rewind_queue(Instant::now());
+        }
+        state.has_dialer = !state.outbox.is_empty();
+        !state.has_dialer
+    }
+
     /// Returns `true` if the link is connected; the dial task must then end.
     pub fn release_dialer(&self) -> bool {
         let mut state = self.state.lock();

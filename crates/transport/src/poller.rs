@@ -16,7 +16,7 @@ use tokio::sync::mpsc;
 use wildgate_types::{Message, Peer};
 
 use crate::connection::{ReadCounts, Reader};
-use crate::dialer::ensure_dialer;
+use crate::dialer::{DialPriority, ensure_dialer};
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::event::TransportEvent;
@@ -111,7 +111,7 @@ fn decode_token(Token(index): Token) -> (usize, Direction) {
 pub(crate) fn serve_link(endpoint: &Arc<Endpoint>, link: &Link, need: LinkNeed) {
     match need {
         LinkNeed::Nothing => {}
-        LinkNeed::Dialer => ensure_dialer(endpoint, link),
+        LinkNeed::Dialer => ensure_dialer(endpoint, link, DialPriority::Normal),
         LinkNeed::ReleaseTimer => ensure_release_timer(endpoint, link),
     }
 }
@@ -330,7 +330,7 @@ impl Poller {
         self.slots[token.0].reader = None;
         let event = link.remove_connection(direction);
         serve_link(&self.endpoint, link, link.flush_connections());
-        ensure_dialer(&self.endpoint, link);
+        ensure_dialer(&self.endpoint, link, DialPriority::Normal);
         event
     }
 }

@@ -369,3 +369,15 @@ async fn reconnections_of_one_peer_are_slowed() {
     }
     assert!(start_time.elapsed() >= Duration::from_secs(1));
 }
+
+#[tokio::test]
+async fn dials_wait_for_the_window_and_silent_peers_do_not_keep_it() {
+    // Among 1,000 validators, a window has 8 slots of 250 ms. The first 16 peers accept and never answer.
+    let listeners = (0..=17).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    let network = Network { committee: create_committee(0, 1_000), listeners };
+    let last_peer = Peer::Validator(ValidatorIndex(17));
+    let (_last, start_time) = (network.start_node(last_peer), Instant::now());
+    let mut first = network.start_node(FIRST);
+    first.wait_for_event(TransportEvent::Connected(last_peer)).await;
+    assert!(start_time.elapsed() >= Duration::from_millis(500));
+}
