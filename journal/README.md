@@ -25,6 +25,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [fsync-method](fsync-method.md): How a vote is made durable
 - [allocator](allocator.md): The allocator and the release profile
 - [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
+- [peer-rate-limits](peer-rate-limits.md): Bounding what one peer can cost a node
 
 ## Storage and recovery
 
