@@ -64,7 +64,8 @@ fn main() -> ExitCode {
     #[cfg(all(target_env = "gnu", target_feature = "crt-static"))]
     restrict_name_lookups();
     report_thread_failures_as_errors();
-    commands::run_command(Cli::parse().command).unwrap_or_else(|error| {
+    let command = commands::parse_node_command().unwrap_or_else(|| Cli::parse().command);
+    commands::run_command(command).unwrap_or_else(|error| {
         if output::is_broken_pipe(&error) {
             return ExitCode::SUCCESS;
         }

@@ -88,7 +88,7 @@ impl Reader {
         self.decoder.pop_message()
     }
 
-    /// Reads once. `buffer` is scratch space that all connections share, so that an idle one owns none.
+    /// Reads once. `buffer` is scratch space.
     pub fn read_socket(&mut self, buffer: &mut [u8]) -> Result<ReadCounts, ConnectionError> {
         match self.socket.as_ref().read(buffer) {
             Ok(0) => Err(ConnectionError::Closed),

@@ -26,6 +26,7 @@ mod noise;
 mod outbox;
 mod poller;
 mod rate_limit;
+mod read_buffer;
 mod round_trip;
 mod traffic;
 

@@ -25,12 +25,11 @@ use crate::link::{Connection, Direction, Link, LinkNeed};
 use crate::link_faults::ensure_release_timer;
 use crate::outbox::Writer;
 use crate::rate_limit::{PeerBudget, RateLimits};
+use crate::read_buffer::ReadBuffer;
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Also the most that one pass handles.
 pub(crate) const MAX_QUEUED_NOTICE_COUNT: usize = 32;
-/// A turn is at most one read of this size.
-const READ_BUFFER_BYTES: usize = 128 << 10;
 /// Lets a late validator take several proposals in one turn, and vote for them after one sync.
 const MAX_TURN_MESSAGE_COUNT: usize = 4;
 const DIRECTIONS: [Direction; 2] = [Direction::Dialed, Direction::Accepted];
@@ -89,7 +88,7 @@ pub struct Poller {
     /// The turns that are left in this pass.
     turn_count: usize,
     turn: Turn,
-    buffer: Box<[u8]>,
+    buffer: ReadBuffer,
     limits: RateLimits,
     /// By link.
     budgets: Vec<PeerBudget>,
@@ -135,7 +134,7 @@ impl Poller {
             ready: VecDeque::new(),
             turn_count: 0,
             turn: Turn::default(),
-            buffer: vec![0; READ_BUFFER_BYTES].into(),
+            buffer: ReadBuffer::default(),
         }
     }
 
@@ -257,7 +256,9 @@ impl Poller {
             if std::mem::replace(&mut self.turn.has_read, true) {
                 break;
             }
-            let ReadCounts { byte_count, chunk_count } = reader.read_socket(&mut self.buffer)?;
+            let ReadCounts { byte_count, chunk_count } =
+                reader.read_socket(self.buffer.get_bytes(self.now))?;
+            self.buffer.record_read(self.now, byte_count);
             self.limits.charge_work(budget, peer, self.now, 1 + chunk_count, byte_count);
         }
         Ok(None)

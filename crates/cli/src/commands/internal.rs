@@ -12,7 +12,7 @@ pub struct LogArguments {
     log_level: LevelFilter,
 }
 
-#[derive(clap::Args)]
+#[derive(clap::Parser)]
 pub struct NodeArguments {
     /// Identifies the process in `ps`; the configuration comes from the supervisor
     label: Vec<String>,

@@ -80,6 +80,12 @@ pub enum Command {
     Node(internal::NodeArguments),
 }
 
+/// Parses a node's command line by itself. The parser of all commands would leave 300 KiB of stack resident in each node.
+pub fn parse_node_command() -> Option<Command> {
+    let is_node = std::env::args_os().nth(1)? == wildgate_node::NODE_COMMAND;
+    is_node.then(|| Command::Node(clap::Parser::parse_from(std::env::args_os().skip(1))))
+}
+
 pub fn run_command(command: Command) -> Result<ExitCode> {
     if rustix::process::getpid().is_init() {
         let is_detached = matches!(&command, Command::Up(arguments) if arguments.detach);
