@@ -10,6 +10,10 @@ use ark_ff::{BigInt, BigInteger, Field, Fp256, MontBackend, MontConfig, PrimeFie
 pub type Limbs = [u64; 4];
 pub type Fq = Fp256<MontBackend<FqConfig, 4>>;
 
+/// `(p - 3) / 4`, which has 252 bits.
+pub const INVERSE_ROOT_EXPONENT: BigInt<4> =
+    FqConfig::MODULUS.divide_by_2_round_down().divide_by_2_round_down();
+
 pub struct FqConfig;
 
 pub const fn convert_fq(element: PortableFq) -> Fq {
@@ -56,6 +60,11 @@ impl MontConfig<4> for FqConfig {
     #[inline(never)]
     fn square_in_place(element: &mut Fq) {
         *element = multiply_elements(element, element);
+    }
+
+    #[inline(never)]
+    fn inverse(element: &Fq) -> Option<Fq> {
+        crate::inversion::invert_element(element)
     }
 
     #[inline(never)]
@@ -108,14 +117,12 @@ pub fn compute_inverse_roots(elements: &[Fq]) -> Vec<Fq> {
 /// if its factor is `None`.
 #[inline(always)]
 pub fn raise_to_inverse_root<T: Copy>(element: T, multiply: impl Fn(&mut T, Option<&T>)) -> T {
-    const EXPONENT: Limbs = FqConfig::MODULUS.divide_by_2_round_down().divide_by_2_round_down().0;
-    let get_window = |index: usize| (EXPONENT[index / 16] >> (index % 16 * 4) & 15) as usize;
+    let get_window = |index: usize| (INVERSE_ROOT_EXPONENT.0[index / 16] >> (index % 16 * 4) & 15) as usize;
     let mut powers = [element; 16];
     for index in 2..powers.len() {
         powers[index] = powers[index - 1];
         multiply(&mut powers[index], Some(&element));
     }
-    // The exponent has 252 bits.
     let mut power = powers[get_window(62)];
     for window in (0..62).rev().map(get_window) {
         (0..4).for_each(|_| multiply(&mut power, None));

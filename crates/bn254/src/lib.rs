@@ -10,6 +10,7 @@ mod curve;
 mod encoding;
 mod field;
 mod hashing;
+mod inversion;
 mod multiplication;
 mod secret_key;
 #[cfg(test)]

@@ -5,7 +5,7 @@ use ark_ec::AffineRepr;
 use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 
 use crate::curve::{CUBE_ROOT, G1Affine, G1Projective};
-use crate::field::Fq;
+use crate::field::{Fq, compute_inverse_root};
 #[cfg(target_arch = "x86_64")]
 use crate::vector::VectorUnit;
 
@@ -41,9 +41,28 @@ impl RecodedScalar {
     pub fn multiply_point(&self, point: G1Affine) -> G1Projective {
         #[cfg(target_arch = "x86_64")]
         if let Some(unit) = VectorUnit::detect_support() {
-            return unit.multiply_point(&self.0, point);
+            return unit.multiply_point(&self.0, point, None).0;
         }
         self.multiply_portably(point)
+    }
+
+    /// The product, and `1 / (z * y)` for its `z` and for the root `y` of `y_squared` that is itself a square.
+    pub fn multiply_and_invert(&self, point: G1Affine, y_squared: Fq) -> (G1Projective, Fq) {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(unit) = VectorUnit::detect_support() {
+            let (product, inverse_root) = unit.multiply_point(&self.0, point, Some(y_squared));
+            return (
+                product,
+                inverse_root.zip(product.z.inverse()).map_or(Fq::ZERO, |(root, inverse)| root * inverse),
+            );
+        }
+        self.multiply_and_invert_portably(point, y_squared)
+    }
+
+    /// One exponentiation gives both the square root and the inverse.
+    pub fn multiply_and_invert_portably(&self, point: G1Affine, y_squared: Fq) -> (G1Projective, Fq) {
+        let product = self.multiply_portably(point);
+        (product, compute_inverse_root(y_squared * product.z.square().square()) * product.z)
     }
 
     pub fn multiply_portably(&self, point: G1Affine) -> G1Projective {

@@ -6,7 +6,6 @@ use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, Field, PrimeField};
 
 use crate::curve::{G1Affine, G2Affine};
-use crate::field::compute_inverse_root;
 use crate::hashing::HashedMessage;
 use crate::multiplication::RecodedScalar;
 use crate::{PublicKey, Signature};
@@ -31,11 +30,11 @@ impl SigningKey {
     }
 
     /// Multiplies the image of the hashed point `(x, y)` under the scaling by `y`, which needs only `y^2`. One
-    /// exponentiation then gives both the square root and the inverse that undo the scalings.
+    /// factor then undoes that scaling and the product's `z`.
     pub fn sign_message(&self, message: &[u8], dst: &[u8]) -> Signature {
         let HashedMessage { x, y_squared } = HashedMessage::new(message, dst);
-        let product = self.digits.multiply_point(G1Affine::new_unchecked(x * y_squared, y_squared.square()));
-        let inverse = compute_inverse_root(y_squared * product.z.square().square()) * product.z;
+        let image = G1Affine::new_unchecked(x * y_squared, y_squared.square());
+        let (product, inverse) = self.digits.multiply_and_invert(image, y_squared);
         let square = inverse.square();
         Signature(G1Affine::new_unchecked(product.x * square, product.y * square * inverse))
     }

@@ -43,6 +43,7 @@ proptest! {
         prop_assert_eq!(Fq::sum_of_products(&[w, x], &[y, z]), convert_fq(a * c + b * d));
         prop_assert_eq!(sum_portable_products(&[w, x], &[y, z]), w * y + x * z);
         prop_assert_eq!(sum_portable_products(&[w], &[x]), w * x);
+        prop_assert_eq!(w.inverse(), a.inverse().map(convert_fq));
         prop_assert_eq!(is_square(w), a.legendre().is_qr());
     }
 
@@ -59,6 +60,8 @@ proptest! {
         let signature = key.sign_message(&message, DST);
         let digits = RecodedScalar::with_window(ark_bn254::g1::Config::scalar_decomposition(scalar).into(), WINDOW_BITS);
         prop_assert_eq!(digits.multiply_portably(point), signature.0);
+        let (product, inverse) = digits.multiply_and_invert_portably(point, point.y.square());
+        prop_assert_eq!(inverse * product.z * point.y, Fq::ONE);
         prop_assert!(y.legendre().is_qr());
         prop_assert_eq!((signature.0.x, signature.0.y), (convert_fq(expected.x), convert_fq(expected.y)));
         prop_assert_eq!(Signature::decode_bytes(&signature.encode_bytes()), Some(signature));

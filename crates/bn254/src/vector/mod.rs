@@ -32,10 +32,16 @@ impl VectorUnit {
         unsafe { lanes::compute_inverse_roots(elements) }
     }
 
-    /// `digits` are those of both halves of a scalar, least significant first, and each is -1, 0 or 1.
-    pub fn multiply_point(self, digits: &[[i8; 2]], point: G1Affine) -> G1Projective {
+    /// `digits` are those of both halves of a scalar, least significant first, and each is -1, 0 or 1. The
+    /// inverse root of `radicand` comes at no further cost, if the scalar has full length.
+    pub fn multiply_point(
+        self,
+        digits: &[[i8; 2]],
+        point: G1Affine,
+        radicand: Option<Fq>,
+    ) -> (G1Projective, Option<Fq>) {
         // SAFETY: as above.
-        unsafe { multiplication::multiply_point(digits, point) }
+        unsafe { multiplication::multiply_point(digits, point, radicand) }
     }
 
     /// The product of the pairings. No point may be the identity.

@@ -2,25 +2,32 @@
 //! and Batina (2016) in homogeneous coordinates.
 //!
 //! The doublings form one chain, so the lanes hold the products within one doubling. The multiples that the digits
-//! select are independent, so their additions take a lane each.
+//! select are independent, so their additions take a lane each. Three lanes of the chain would be idle, and compute a
+//! square root instead.
 
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::{AdditiveGroup, BigInteger, Field};
 
 use super::lanes::{LANE_COUNT, Lanes, WideSum, sum_products};
 use crate::curve::{CUBE_ROOT, G1Affine, G1Projective};
-use crate::field::Fq;
+use crate::field::{Fq, INVERSE_ROOT_EXPONENT};
 
 /// The lanes of the point that is doubled. `W` is `3b * Z`, which takes the product by `b` out of the chain.
 const X: i64 = 0;
 const Y: i64 = 1;
 const Z: i64 = 3;
 const W: i64 = 4;
+/// The lanes of the exponentiation, from the least significant bit up: the repeated square, the result so far, and 1.
+const SQUARE: i64 = 5;
+const POWER: i64 = 6;
+const ONE: i64 = 7;
 
 /// With `s = Y^2` and `t = 3b * Z^2`, the double is `(2XY (s - 3t), (s + t)(s - 3t) + 8st, 8s YZ)`. Each coordinate
-/// is normalized and below `3p`, so `s`, `t` and the other first products are below `1.2p`.
+/// is normalized and below `3p`, so `s`, `t` and the other first products are below `1.2p`. Each of the two
+/// products also takes one of `exponent_bits`.
 #[inline]
 #[target_feature(enable = "avx512ifma,avx512dq")]
-fn double_point(point: Lanes) -> Lanes {
+fn double_point(point: Lanes, exponent_bits: [bool; 2]) -> Lanes {
+    let factors = exponent_bits.map(|bit| if bit { SQUARE } else { ONE });
     let multiply_lazily = |left: Lanes, right: Lanes| {
         let mut product = WideSum::new();
         product.add_product(&left, &right);
@@ -28,14 +35,17 @@ fn double_point(point: Lanes) -> Lanes {
     };
     // XY, s, t, YZ, YW.
     let first = multiply_lazily(
-        point.permute_lanes([X, Y, W, Y, Y, 0, 0, 0]),
-        point.permute_lanes([Y, Y, Z, Z, W, 0, 0, 0]),
+        point.permute_lanes([X, Y, W, Y, Y, SQUARE, POWER, ONE]),
+        point.permute_lanes([Y, Y, Z, Z, W, SQUARE, factors[0], ONE]),
     );
     let (s, t) = (first.permute_lanes([1; _]), first.permute_lanes([2; _]));
     let difference = s.add_lanes(Lanes::get_modulus().scale_all(4)).subtract_lanes(t.scale_all(3));
-    let left = difference.select_lanes(s.scale_all(8), [0, 1, 10, 11, 12, 5, 6, 7]);
-    let right =
-        first.add_lanes(first.permute_lanes([0, 2, 0, 0, 0, 0, 0, 0]).scale_lanes([1, 1, 0, 0, 0, 0, 0, 0]));
+    let left = difference
+        .select_lanes(s.scale_all(8), [0, 1, 10, 11, 12, 5, 6, 7])
+        .select_lanes(first, [0, 1, 2, 3, 4, 8 + SQUARE, 8 + POWER, 8 + ONE]);
+    let right = first
+        .permute_lanes([0, 1, 2, 3, 4, SQUARE, factors[1], ONE])
+        .add_lanes(first.permute_lanes([0, 2, 0, 0, 0, 0, 0, 0]).scale_lanes([1, 1, 0, 0, 0, 0, 0, 0]));
     let second = multiply_lazily(left.normalize_limbs(), right.normalize_limbs());
     second.add_lanes(second.permute_lanes([2; _]).scale_lanes([0, 1, 0, 0, 0, 0, 0, 0])).normalize_limbs()
 }
@@ -137,17 +147,27 @@ impl Accumulator {
     }
 }
 
-/// `point` may be on any curve that is isomorphic to G1.
+/// `point` may be on any curve that is isomorphic to G1. Also returns the inverse root of `radicand`.
 #[target_feature(enable = "avx512ifma,avx512dq")]
-pub fn multiply_point(digits: &[[i8; 2]], point: G1Affine) -> G1Projective {
+pub fn multiply_point(
+    digits: &[[i8; 2]],
+    point: G1Affine,
+    radicand: Option<Fq>,
+) -> (G1Projective, Option<Fq>) {
     let b = point.y.square() - point.x.square() * point.x;
-    let mut accumulator = Accumulator::new(b.double() + b);
-    let mut multiple = Lanes::from_elements(&[point.x, point.y, Fq::ZERO, Fq::ONE, b.double() + b]);
-    for pair in digits {
-        for (half, &digit) in pair.iter().enumerate().filter(|(_, digit)| **digit != 0) {
+    let (triple_b, base) = (b.double() + b, radicand.unwrap_or_default());
+    let mut accumulator = Accumulator::new(triple_b);
+    let mut multiple =
+        Lanes::from_elements(&[point.x, point.y, Fq::ZERO, Fq::ONE, triple_b, base, Fq::ONE, Fq::ONE]);
+    let min_doubling_count = radicand.map_or(0, |_| INVERSE_ROOT_EXPONENT.num_bits().div_ceil(2) as usize);
+    for index in 0..digits.len().max(min_doubling_count) {
+        for (half, &digit) in
+            digits.get(index).into_iter().flatten().enumerate().filter(|(_, digit)| **digit != 0)
+        {
             accumulator.insert_multiple(&multiple, half, digit);
         }
-        multiple = double_point(multiple);
+        multiple =
+            double_point(multiple, [0, 1].map(|offset| INVERSE_ROOT_EXPONENT.get_bit(2 * index + offset)));
     }
-    accumulator.sum_lanes()
+    (accumulator.sum_lanes(), radicand.map(|_| multiple.extract_element(POWER as usize)))
 }
