@@ -106,9 +106,9 @@ test("a lost quorum shows its failed writes, and its stall at the time when the 
   assert.equal(await findFigure(page, "Failed writes").innerText(), "2");
   assert.match(
     await findSection(page, "Reason").innerText(),
-    /no quorum for [\d.]+ s\.\s+2 writes got no receipt/,
+    /no quorum for [\d.]+ s\.\s+2 attempts to write ended without a receipt/,
   );
-  assert.match(await findSection(page, "Writes without a receipt").innerText(), /disconnected\s+2/);
+  assert.match(await findSection(page, "Attempts without a receipt").innerText(), /disconnected\s+2/);
   assert.match(
     await findSection(page, "Outages and restarts").innerText(),
     /no quorum: 2 of the 3[^]*validators 0-1 restarting/,
@@ -171,6 +171,9 @@ test("findings follow the reason, with the fault that provoked them", async () =
   assert.match(reason, /^The run has 1 finding about your app[^]*--fail-on-findings/);
   assert.match(findings, /duplicate_write[^]*0, 1\s+lose_response/);
   assert.match(await findSection(page, "Checks").innerText(), /selected 1 request/);
+  const selections = findSection(page, "Requests that faults selected");
+  await selections.getByText(/lose_response.*: 1 request/).click();
+  assert.match(await selections.locator("tbody").innerText(), /bet[^]*0$/);
   await assertLayoutFits(page);
 });
 

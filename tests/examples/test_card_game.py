@@ -1,6 +1,7 @@
 """The example games' long tests under `app-hostile`: they pass, and expose each seeded defect."""
 
 import os
+import shutil
 import sys
 from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -12,6 +13,8 @@ from game_runs import PASSED, RESULTS_NAME, SEEDS, Result, run_tests
 
 # A run mostly waits for its faults.
 PARALLEL_RUN_COUNT = int(os.environ.get("WILDGATE_TEST_JOBS", "9"))
+# The records per second beside the game, with a stream consumer and the dashboard. 0 is a run without any of them.
+TRAFFIC_RATES = [int(rate) for rate in os.environ.get("WILDGATE_TEST_TRAFFIC", "0,200").split(",")]
 
 # The findings of each defect, and a part of the test's own failure message if it always fails.
 DEFECTS: dict[str, tuple[set[str], str]] = {
@@ -25,19 +28,26 @@ DEFECTS: dict[str, tuple[set[str], str]] = {
 }
 
 
-def run_game(report_directory: Path, scenario: str, seed: int, *pytest_arguments: str) -> Result:
-    command = [sys.executable, "-m", "pytest", "-vv", "-p", "no:cacheprovider"]
+def run_game(report_directory: Path, scenario: str, seed: int, *pytest_arguments: str, traffic_rate: int = 0) -> Result:
+    wrapper = [sys.executable, str(Path(__file__).with_name("other_traffic.py")), str(traffic_rate)]
+    command = [*(wrapper if traffic_rate else []), sys.executable, "-m", "pytest", "-vv", "-p", "no:cacheprovider"]
     command += [f"--junit-xml={report_directory / RESULTS_NAME}", f"--basetemp={report_directory / 'temporary'}"]
-    return run_tests(report_directory, scenario, seed, [*command, *pytest_arguments], {})
+    result = run_tests(report_directory, scenario, seed, [*command, *pytest_arguments], {})
+    # It has the export, with the other traffic.
+    shutil.rmtree(report_directory / "temporary", ignore_errors=True)
+    return result
 
 
 @pytest.fixture(scope="module")
-def results(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[tuple[str, int], Future[Result]]]:
+def results(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[tuple[str, int, int], Future[Result]]]:
     arguments = {defect: ["card_game/test_house.py", f"--defect={defect}"] for defect in DEFECTS}
     arguments |= {"card_game": ["card_game"], "hole_cards": ["hole_cards"]}
     with ThreadPoolExecutor(PARALLEL_RUN_COUNT) as executor:
         yield {
-            (name, seed): executor.submit(run_game, tmp_path_factory.mktemp(name), "app-hostile", seed, *words)
+            (name, seed, rate): executor.submit(
+                run_game, tmp_path_factory.mktemp(name), "app-hostile", seed, *words, traffic_rate=rate
+            )
+            for rate in TRAFFIC_RATES
             for seed in SEEDS
             for name, words in arguments.items()
         }
@@ -45,10 +55,11 @@ def results(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[tuple[str
 
 @pytest.mark.parametrize("name", ["card_game", "hole_cards", *DEFECTS])
 @pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("traffic_rate", TRAFFIC_RATES)
 def test_app_hostile_fails_only_the_defective_games(
-    results: dict[tuple[str, int], Future[Result]], name: str, seed: int
+    results: dict[tuple[str, int, int], Future[Result]], name: str, seed: int, traffic_rate: int
 ) -> None:
-    result = results[name, seed].result()
+    result = results[name, seed, traffic_rate].result()
     if name not in DEFECTS:
         assert result == PASSED
         return

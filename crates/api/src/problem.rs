@@ -91,6 +91,10 @@ impl IntoResponse for Problem {
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
         }
+        // For the layers that count refused reads.
+        if status == StatusCode::SERVICE_UNAVAILABLE {
+            response.extensions_mut().insert(self);
+        }
         response
     }
 }

@@ -74,6 +74,8 @@ pub struct NetworkSnapshot {
     pub state: NetworkState,
     pub timeline: Timeline,
     pub findings: FindingList,
+    /// Whether this is the last state of a network that was stopped.
+    pub is_stopped: bool,
 }
 
 /// A running network. Dropping the handle stops it in the background.
@@ -175,7 +177,9 @@ impl LaunchedNetwork {
             control.get_timeline(),
             control.list_final_findings()
         ) {
-            Ok((state, timeline, findings)) => return Ok(NetworkSnapshot { state, timeline, findings }),
+            Ok((state, timeline, findings)) => {
+                return Ok(NetworkSnapshot { state, timeline, findings, is_stopped: false });
+            }
             Err(error) => error,
         };
         let _ = tokio::time::timeout(EXIT_TIMEOUT, self.wait_for_exit()).await;

@@ -26,8 +26,8 @@ pub use crate::inspector::{FaultEffect, FaultSpan, InquiryProgress, Inspector, L
 pub use crate::log_inspector::{LogInspector, LoggedDraw};
 pub use crate::observation::{Attempt, FaultId, LossCause, Observation, SavedDraw};
 pub use crate::observer::{
-    DrawContext, INTERNAL_USER_AGENT, Moment, NodeObserver, NotableRecords, ReadCursor, ReadFilter,
-    is_app_request,
+    DrawContext, INTERNAL_USER_AGENT, Moment, NodeObserver, NotableRecords, ReadCursor, ReadFilter, Refusal,
+    RefusedRequest, is_app_request,
 };
 pub use crate::settings::FindingSettings;
 

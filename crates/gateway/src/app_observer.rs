@@ -6,11 +6,12 @@ use std::time::Duration;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_beacon::RoundPolicy;
 use wildgate_findings::{
-    Attempt, DrawContext, FaultId, LossCause, NotableRecords, Observation, SavedDraw, compute_fingerprint,
+    Attempt, DrawContext, FaultId, LossCause, NotableRecords, Observation, RefusedRequest, SavedDraw,
+    compute_fingerprint,
 };
 use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_payload::Record;
-use wildgate_server::{ChainIndex, Readiness};
+use wildgate_server::{ChainIndex, Readiness, describe_refusal};
 use wildgate_types::{Height, History, Position};
 
 use crate::state::Gateway;
@@ -102,14 +103,10 @@ impl AppObserver {
     }
 
     pub fn observe_refusal(&self, key: Option<&str>, body: &[u8], problem: &Problem) {
-        if let Some(retry_after_s) = problem.get_retry_after_s() {
-            self.recorder.observer.observe_refusal(
-                key,
-                body,
-                retry_after_s,
-                problem.fault_id,
-                get_unix_time_ms(),
-            );
+        if let Some(refusal) = describe_refusal(problem) {
+            self.recorder
+                .observer
+                .observe_refusal(RefusedRequest::Write { idempotency_key: key, body }, refusal);
         }
         self.observe_key_conflict(key.map(hash_key), problem);
     }

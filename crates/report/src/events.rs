@@ -225,9 +225,10 @@ pub(crate) fn list_events(history: &RunHistory, now_ms: u64) -> Vec<TimelineEven
 #[cfg(test)]
 mod tests {
     use wildgate_control::{Effect, Timeline};
+    use wildgate_node::RequestAction;
 
     use super::*;
-    use crate::fixtures::{create_fault, create_timeline};
+    use crate::fixtures::{create_fault, create_request_fault, create_timeline};
 
     fn list_missing_spans(timeline: Timeline) -> Vec<(u64, u64)> {
         let events = list_beacon_events(&RunHistory::new(timeline, 0, BeaconMode::Periodic));
@@ -246,5 +247,23 @@ mod tests {
         assert_eq!(list_missing_spans(timeline.clone()), [(3_000, 5_000)]);
         timeline.faults.push(create_fault(Effect::BeaconStall { release_backlog: true }, 0..3, 0));
         assert_eq!(list_missing_spans(timeline), [(0, 2_000), (3_000, 5_000)]);
+    }
+
+    #[test]
+    fn request_fault_is_drawn_when_it_fired() {
+        let list_spans = |times_unix_ms: &[u64], unlisted_count| {
+            let mut timeline = create_timeline(9);
+            let action = RequestAction::HoldWrite { delay: Some(std::time::Duration::from_millis(500)) };
+            let mut record = create_request_fault(action, times_unix_ms);
+            record.request_count = Some(times_unix_ms.len() as u64 + unlisted_count);
+            timeline.samples[6].selection_counts.insert(record.id, unlisted_count);
+            timeline.faults.push(record);
+            let events = list_events(&RunHistory::new(timeline, 0, BeaconMode::Periodic), 9_000);
+            let holds = events.into_iter().filter(|event| event.lane == "hold_write");
+            Vec::from_iter(holds.map(|event| (event.span_ms.start, event.span_ms.end)))
+        };
+        assert_eq!(list_spans(&[], 0), []);
+        assert_eq!(list_spans(&[1_000, 1_200, 4_000], 0), [(1_000, 1_700), (4_000, 4_500)]);
+        assert_eq!(list_spans(&[1_000], 7), [(1_000, 1_500), (6_000, 7_500)]);
     }
 }

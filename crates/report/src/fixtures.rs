@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use wildgate_api::activity::SelectedRequest;
 use wildgate_control::timeline::Sample;
 use wildgate_control::{
     Effect, Fault, FaultRecord, NetworkState, NodeState, ProcessState, Role, Selector, Timeline,
 };
-use wildgate_node::NodeReport;
+use wildgate_node::{NodeReport, RequestAction};
 use wildgate_types::Tuning;
 
 fn create_nodes(role: Role, count: u16) -> Vec<NodeState> {
@@ -58,6 +59,16 @@ pub(crate) fn create_fault(effect: Effect, targets: Range<u16>, start_unix_ms: u
         request_count: None,
         selected_requests: Vec::new(),
         is_from_scenario: true,
+    }
+}
+
+/// In force from the start, with a selected request at each of `times_unix_ms`.
+pub(crate) fn create_request_fault(action: RequestAction, times_unix_ms: &[u64]) -> FaultRecord {
+    let create_request = |&time_unix_ms| SelectedRequest { time_unix_ms, ..Default::default() };
+    FaultRecord {
+        request_count: Some(times_unix_ms.len() as u64),
+        selected_requests: times_unix_ms.iter().map(create_request).collect(),
+        ..create_fault(Effect::Request { action, filter: Default::default(), is_optional: true }, 0..1, 0)
     }
 }
 

@@ -70,13 +70,16 @@ pub(crate) fn list_spikes<'a>(history: &'a RunHistory, events: &'a [TimelineEven
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use wildgate_control::Effect;
     use wildgate_control::timeline::LeaderTurn;
+    use wildgate_node::{LossMode, RequestAction};
     use wildgate_types::Behavior;
 
     use super::*;
     use crate::events::list_events;
-    use crate::fixtures::{create_fault, create_timeline};
+    use crate::fixtures::{create_fault, create_request_fault, create_timeline};
 
     #[test]
     fn spike_names_the_hostile_leader_and_not_the_beacon_fault() {
@@ -107,5 +110,24 @@ mod tests {
             spikes,
             [(1_500, vec!["validator 5 (stall_leader) was deposed in view 0.0"]), (400, vec![])]
         );
+    }
+
+    #[test]
+    fn spike_names_only_the_request_fault_that_delayed_its_write() {
+        let mut timeline = create_timeline(9);
+        timeline.samples[0].latency_p50_ms = Some(60.0);
+        timeline.samples[2].slowest_write = Some(SlowWrite { latency_ms: 1_060, send_ms: 2_500 });
+        let hold = |delay_ms| RequestAction::HoldWrite { delay: Some(Duration::from_millis(delay_ms)) };
+        let loss = RequestAction::LoseResponse { mode: LossMode::Reset, retry_window: Duration::ZERO };
+        timeline.faults = vec![
+            create_request_fault(hold(2_000), &[]),
+            create_request_fault(hold(3_000), &[1_000]),
+            create_request_fault(hold(10), &[2_500]),
+            create_request_fault(loss, &[2_500]),
+            create_request_fault(hold(1_000), &[2_510]),
+        ];
+        let history = RunHistory::new(timeline, 0, Default::default());
+        let events = list_events(&history, 9_000);
+        assert_eq!(list_spikes(&history, &events)[0].causes, [&history.faults[4].description]);
     }
 }

@@ -1,5 +1,6 @@
 //! Passes the app's reads to the node's observer.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use axum::Router;
@@ -8,7 +9,8 @@ use axum::http::Method;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use tokio::runtime::Handle;
-use wildgate_findings::{Moment, NodeObserver, ReadCursor, is_app_request};
+use wildgate_api::Problem;
+use wildgate_findings::{Moment, NodeObserver, ReadCursor, Refusal, RefusedRequest, is_app_request};
 use wildgate_node::{AppRecorder, HttpAccess, get_unix_time_ms};
 use wildgate_types::{Height, Round};
 
@@ -66,6 +68,16 @@ pub fn observe_app_reads(
         .merge(build_inquiry_router(observer, access))
 }
 
+/// `None` unless `problem` has `Retry-After`. Call it in the request's handler: each connection is one task.
+pub fn describe_refusal(problem: &Problem) -> Option<Refusal> {
+    Some(Refusal {
+        retry_after_s: problem.get_retry_after_s()?,
+        fault_id: problem.fault_id,
+        connection_id: BuildHasherDefault::<DefaultHasher>::default().hash_one(tokio::task::try_id()?),
+        unix_ms: get_unix_time_ms(),
+    })
+}
+
 /// An open request for a draw. It is dropped when the client leaves.
 struct DrawRequest<'a> {
     observer: &'a NodeObserver,
@@ -88,8 +100,9 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         state.recorder.record_beacon_use();
     }
     let is_content = round.is_some() || LOG_PATH_PREFIXES.iter().any(|prefix| path.starts_with(prefix));
-    let is_direct = is_content && !matches!(state.node, ObservedNode::Gateway { .. });
-    let target = is_direct.then(|| request.uri().to_string());
+    let is_gateway = matches!(state.node, ObservedNode::Gateway { .. });
+    // A copy, because the URI would pin the connection's read buffer while the handler waits.
+    let target = (is_content || path == "/v1/status").then(|| request.uri().to_string());
     let draw_request = state.parse_position(path, "/v1/draws/").map(|position| {
         observer.start_draw_wait(position, get_unix_time_ms());
         DrawRequest { observer, position }
@@ -99,6 +112,10 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
 
     let mut response = next.run(request).await;
     if !response.status().is_success() {
+        let refusal = response.extensions().get::<Problem>().and_then(describe_refusal);
+        if let Some((target, refusal)) = target.as_deref().zip(refusal).filter(|_| is_gateway) {
+            observer.observe_refusal(RefusedRequest::Read { target }, refusal);
+        }
         return response;
     }
     if let Some(cursor) = response.extensions_mut().remove::<ReadCursor>() {
@@ -110,7 +127,7 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     if let Some(Some(round)) = round {
         observer.observe_served_round(round);
     }
-    if let Some(target) = target {
+    if let Some(target) = target.filter(|_| is_content && !is_gateway) {
         state.recorder.record_direct_read(&target);
     }
     response

@@ -31,7 +31,7 @@ mod source;
 mod test_log;
 mod view_history;
 
-pub use app_reads::{ObservedNode, observe_app_reads};
+pub use app_reads::{ObservedNode, describe_refusal, observe_app_reads};
 pub use connection::create_connection_reset;
 pub use drand::{RoundSource, build_drand_router};
 pub use guard::{check_bearer_token, require_control_token};

@@ -113,6 +113,7 @@ pub async fn run_supervisor() -> Result<()> {
         state: supervisor.get_network_state(),
         timeline: supervisor.get_timeline(),
         findings,
+        is_stopped: true,
     });
     tokio::join!(launcher.end_owned_process(), supervisor.stop_nodes(request.is_temporary));
     if request.is_temporary {

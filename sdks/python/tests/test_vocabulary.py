@@ -5,7 +5,7 @@ import re
 from pathlib import Path
 from typing import Any, get_args
 
-from wildgate import Behavior, FaultOptions, FaultType
+from wildgate import Behavior, FaultOptions, FaultType, FindingName
 from wildgate._process import run_command
 
 SCENARIO_ONLY_FIELDS = {"at", "every", "duration_from"}
@@ -26,3 +26,10 @@ def test_python_and_typescript_have_every_fault_type_field_and_behavior() -> Non
     assert {"type", *FaultOptions.__annotations__} == fields
     typescript = (Path(__file__).parents[2] / "typescript/src/faults.ts").read_text()
     assert set(re.findall(r"\w+", typescript)) >= fault_types | behaviors | fields
+
+
+def test_python_and_typescript_have_every_finding_name() -> None:
+    names = list_names(json.loads(run_command("schema"))["$defs"]["FindingName"])
+    assert set(get_args(FindingName)) == names
+    typescript = (Path(__file__).parents[2] / "typescript/src/findings.ts").read_text()
+    assert set(re.findall(r'"(\w+)"', typescript)) == names

@@ -121,3 +121,16 @@ test("a failure with a fresh network shows its seed and faults", async () => {
     /wrong payout\n.*seed 12, 4 validators\nfault in force: .*beacon_stall.*\nfault ended .*pause/;
   await assert.rejects(result, { name: "AssertionError", message, stack: message });
 });
+
+test("findings are listed by key", async () => {
+  await runWithFreshNetwork({ validators: 4 }, async (network) => {
+    await fetch(`${network.readDescriptor().validators[0]?.url}/v1/records?key=table%2F1%262`);
+    const findings = await network.listFindings({ key: "table/1&*" });
+    assert.deepEqual(
+      findings.map(({ name, key }) => [name, key]),
+      [["unverified_read", "table/1&2"]],
+    );
+    assert.deepEqual(await network.listFindings(), findings);
+    assert.deepEqual(await network.listFindings({ key: "table/1" }), []);
+  });
+});

@@ -102,6 +102,11 @@ async fn run_and_audit(
     let snapshot = network.take_snapshot().await?;
     let audit =
         audit_network(network, start_height, snapshot.state.confirmed_block, signals, &mut stop_signal).await;
+    // The command's exit can be noticed before the signal or the stop that caused it.
+    let fatal_signal =
+        stop_signal.map(Signal::as_raw).filter(|signal| convert_signal(*signal) == command_exit_code);
+    let interruption = (interruption.or(fatal_signal.map(Interruption::Signal)))
+        .or((snapshot.is_stopped && command_exit_code != 0).then_some(Interruption::NetworkStopped));
     let exit_code = report_run(
         arguments,
         network.get_data_dir(),
@@ -144,7 +149,7 @@ fn report_run(
     command_exit_code: u8,
     interruption: Option<Interruption>,
     initial_record_count: u64,
-    NetworkSnapshot { state, timeline, findings }: &NetworkSnapshot,
+    NetworkSnapshot { state, timeline, findings, .. }: &NetworkSnapshot,
     audit: &Result<AuditReport>,
 ) -> Result<u8> {
     let audit_exit_code = match audit {

@@ -56,7 +56,7 @@ impl Run {
 }
 
 /// The name, the positions and the fault's type of each finding in `report`.
-fn summarize_findings(report: &Value) -> Value {
+pub fn summarize_findings(report: &Value) -> Value {
     let summarize = |finding: &Value| {
         json!([
             finding["name"],
@@ -67,7 +67,7 @@ fn summarize_findings(report: &Value) -> Value {
     report["findings"].as_array().unwrap().iter().map(summarize).collect()
 }
 
-fn lose_write(network: &TestNetwork, idempotency_key: &str, record: &Value) {
+pub fn lose_write(network: &TestNetwork, idempotency_key: &str, record: &Value) {
     network.start_fault(json!({"type": "lose_response", "count": 1}));
     assert_eq!(attempt_write(network, idempotency_key, record), 0);
 }
@@ -100,6 +100,8 @@ fn defective_app_gets_every_finding_in_every_report() {
         ["bet_after_draw", [3, 4], null],
     ]);
     assert_eq!((exit_code, summarize_findings(&report)), (4, expected), "{error_text}");
+    assert!(error_text.contains("6 findings about your app, so --fail-on-findings fails it"), "{error_text}");
+    assert!(error_text.contains(r#"Idempotency-Key "abandoned", position 2"#), "{error_text}");
     for finding in report["findings"].as_array().unwrap() {
         let [name, detail] = ["name", "detail"].map(|field| finding[field].as_str().unwrap());
         assert!(
@@ -215,6 +217,16 @@ fn bets_that_a_fault_moves_behind_the_draw_are_not_late() {
     save_record(network, "held", &create_bet("a", 2));
     save_record(network, "refused", &create_bet("a", 1));
     assert_eq!(count_records(network), 4);
+    assert_eq!(summarize_findings(&run.finish().report), json!([]));
+}
+
+#[test]
+fn write_that_is_being_retried_at_the_exit_is_not_abandoned() {
+    let run = Run::start(TestNetwork::new(), "faults = [{type = 'lose_response', retry_window = '1h'}]", &[]);
+    for _ in 0..4 {
+        std::thread::sleep(Duration::from_millis(700));
+        assert_eq!(attempt_write(&run.network, "a", &create_bet("a", 1)), 0);
+    }
     assert_eq!(summarize_findings(&run.finish().report), json!([]));
 }
 

@@ -16,6 +16,7 @@ mod findings;
 mod gateways;
 mod harness;
 mod lifecycle;
+mod live_findings;
 mod load;
 mod machines;
 mod process_limit;

@@ -55,7 +55,10 @@ fn scheduled_fault_that_never_fired_makes_the_run_inconclusive() {
     let log = String::from_utf8_lossy(&output.stderr).into_owned();
     assert!(log.lines().last().unwrap().contains("run inconclusive") && !log.contains("token"), "{log}");
     expect_success(output);
-    assert_eq!(report["verdict"], "inconclusive");
+    assert_eq!(
+        ["verdict", "reason"].map(|name| &report[name]),
+        ["inconclusive", "Your command exited with 0, but saved no record."]
+    );
     assert!(
         std::fs::read_to_string(directory.path().join("report/junit.xml")).unwrap().contains("never fired")
     );

@@ -47,6 +47,7 @@ fn interrupted_run_writes_its_reports() {
         assert_eq!(run.wait().unwrap().code(), Some(128 + signal.as_raw()));
         let report = read_report(directory.path());
         assert_eq!(report["verdict"], "failed");
+        assert!(report["reason"].as_str().unwrap().contains("before your command finished"), "{report}");
         assert_eq!(report["command_exit_code"], 128 + signal.as_raw());
     }
 }
@@ -58,7 +59,11 @@ fn run_whose_network_is_stopped_fails_and_writes_its_reports() {
     expect_success(create_command(&["status"]).env("WILDGATE_DATA_DIR", &data_dir).output().unwrap());
     expect_success(create_command(&["down"]).env("WILDGATE_DATA_DIR", &data_dir).output().unwrap());
     assert!(!run.wait().unwrap().success());
-    assert_eq!(read_report(directory.path())["verdict"], "failed");
+    let report = read_report(directory.path());
+    assert_eq!(
+        ["verdict", "reason"].map(|name| &report[name]),
+        ["failed", "The network was stopped before your command finished."]
+    );
 }
 
 #[test]

@@ -301,3 +301,17 @@ async fn a_forced_draw_on_demand_has_a_proof() {
     assert!(verify_proof(&proof, &genesis).is_err());
     network.stop().await.unwrap();
 }
+
+#[tokio::test]
+async fn findings_are_listed_by_key() {
+    let _permit = acquire_permit();
+    let network = start_network().await;
+    let validator = Client::new(&network.get_descriptor().validators[0].url).unwrap();
+    let filter = RecordFilter { key: Some("table/1 & 2"), ..RecordFilter::default() };
+    validator.select_records(filter).read_records(Position(0), 1).await.unwrap();
+    for (key, count) in [(None, 1), (Some("table/1 & *"), 1), (Some("table/1"), 0)] {
+        let names =
+            Vec::from_iter(network.list_findings(key).await.unwrap().into_iter().map(|finding| finding.name));
+        assert_eq!(names, vec![wildgate_sdk::FindingName::UnverifiedRead; count]);
+    }
+}

@@ -34,6 +34,11 @@ impl<'a> ReadTarget<'a> {
         parameters.find(|(other, _)| other == name).map(|(_, value)| value.into_owned())
     }
 
+    /// Sets the `key` and the `kind` of `finding`.
+    pub fn add_filter(&self, finding: Finding) -> Finding {
+        Finding { key: self.find_parameter("key"), kind: self.find_parameter("kind"), ..finding }
+    }
+
     /// The first position that a read of records or draws asks for.
     fn parse_position(&self) -> Option<u64> {
         match (self.resource, self.path.strip_prefix("/v1/draws/")) {
@@ -131,10 +136,6 @@ fn create_finding(reads: &[DirectRead]) -> Finding {
     };
     let event = format!("The app read {target} from {node}, which may lie{others}");
     let target = ReadTarget::parse_target(target);
-    Finding {
-        key: target.find_parameter("key"),
-        kind: target.find_parameter("kind"),
-        time_unix_ms: Some(unix_ms),
-        ..Finding::new(FindingName::UnverifiedRead, target.parse_position(), event)
-    }
+    let finding = Finding::new(FindingName::UnverifiedRead, target.parse_position(), event);
+    target.add_filter(Finding { time_unix_ms: Some(unix_ms), ..finding })
 }

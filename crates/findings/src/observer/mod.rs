@@ -17,6 +17,7 @@ pub use self::draws::{DrawContext, NotableRecords};
 use self::readers::ReaderTable;
 pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
+pub use self::refusals::{Refusal, RefusedRequest};
 use crate::inspector::ReadTarget;
 use crate::{FindingSettings, Inquiry, InquiryAnswer, Observation};
 

@@ -110,8 +110,8 @@ impl PageReader {
 
     fn add_page(&mut self, positions: &Range<u64>, entry_end: u64, is_at_end: bool, now: Moment) {
         let is_restart = !self.next_positions.contains(&positions.start);
-        let is_poll =
-            self.is_at_end && (self.was_empty || now.unix_ms >= self.last_unix_ms + MIN_POLL_INTERVAL_MS);
+        let is_poll = self.is_at_end
+            && (is_restart || self.was_empty || now.unix_ms >= self.last_unix_ms + MIN_POLL_INTERVAL_MS);
         let end_position = self.get_end_position().max(positions.end);
         if is_poll || is_restart || self.passes.is_empty() {
             // An app that reads its state again before each write gets its last write.

@@ -1,71 +1,110 @@
-//! `retry_storm`: how often the app repeats a refused write before it may.
+//! `retry_storm`: how often the app repeats a refused request before it may.
 
 use wildgate_payload::{RecordFields, parse_request_body};
 
 use super::NodeObserver;
 use crate::finding::{MAX_RECORD_COUNT, cut_record};
+use crate::inspector::ReadTarget;
 use crate::recent_map::RecentMap;
 use crate::{FaultId, Finding, FindingName, Observation, compute_fingerprint};
 
-/// A backoff that doubles from 10 ms and ignores `Retry-After` stays below this in one second.
-const STORM_REPEAT_COUNT: u32 = 8;
+/// Of one idempotency key. A backoff that doubles from 10 ms and ignores `Retry-After` stays below it in one second.
+const KEY_REPEAT_COUNT: u32 = 8;
+/// Of equal requests on one connection. It is higher, because the tasks of an app share their connections.
+const CONNECTION_REPEAT_COUNT: u32 = 50;
 
-struct Refusal {
-    unix_ms: u64,
-    /// The end of its `Retry-After`.
-    retry_unix_ms: u64,
+#[derive(Clone, Copy)]
+pub enum RefusedRequest<'a> {
+    Write {
+        idempotency_key: Option<&'a str>,
+        body: &'a [u8],
+    },
+    /// With its path and query.
+    Read {
+        target: &'a str,
+    },
+}
+
+/// A 429 or 503.
+#[derive(Clone, Copy)]
+pub struct Refusal {
+    pub retry_after_s: u32,
+    /// The fault that caused it.
+    pub fault_id: Option<FaultId>,
+    pub connection_id: u64,
+    pub unix_ms: u64,
+}
+
+/// A refusal, and the attempts within its `Retry-After`.
+struct RetryPeriod {
+    first: Refusal,
     repeat_count: u32,
     is_reported: bool,
 }
 
-/// By the fingerprint of the idempotency key, which is all that tells a retry from another client's equal request.
+/// Only an idempotency key or a connection tells a retry from another client's equal request.
 #[derive(Default)]
-pub(super) struct RefusalTable(RecentMap<u64, Refusal, { 1 << 15 }>);
+pub(super) struct RefusalTable(RecentMap<u64, RetryPeriod, { 1 << 14 }>);
+
+impl RefusalTable {
+    /// Returns the period's first refusal when the request's repeats reach `storm_count` for the first time.
+    fn count_attempt(&mut self, request_hash: u64, refusal: Refusal, storm_count: u32) -> Option<Refusal> {
+        let first = Refusal { retry_after_s: 0, ..refusal };
+        let period =
+            self.0.get_or_insert(request_hash, || RetryPeriod { first, repeat_count: 0, is_reported: false });
+        if refusal.unix_ms >= period.first.unix_ms + u64::from(period.first.retry_after_s) * 1_000 {
+            (period.first, period.repeat_count) = (refusal, 0);
+            return None;
+        }
+        period.repeat_count += 1;
+        (period.repeat_count == storm_count && !std::mem::replace(&mut period.is_reported, true))
+            .then_some(period.first)
+    }
+}
 
 impl NodeObserver {
-    /// An attempt with `body` got 429 or 503 and `retry_after_s`, because of `fault_id` if that is set.
-    pub fn observe_refusal(
-        &self,
-        idempotency_key: Option<&str>,
-        body: &[u8],
-        retry_after_s: u32,
-        fault_id: Option<FaultId>,
-        unix_ms: u64,
-    ) {
-        let key_hash = idempotency_key.map(|key| compute_fingerprint(key.as_bytes()));
-        self.draws.lock().add_deferral(key_hash.unwrap_or_else(|| compute_fingerprint(body)), unix_ms);
-        let Some(key_hash) = key_hash else { return };
-        let mut refusals = self.refusals.lock();
-        let refusal = refusals.0.get_or_insert(key_hash, || Refusal {
-            unix_ms,
-            retry_unix_ms: 0,
-            repeat_count: 0,
-            is_reported: false,
-        });
-        if unix_ms >= refusal.retry_unix_ms {
-            (refusal.unix_ms, refusal.repeat_count) = (unix_ms, 0);
-            refusal.retry_unix_ms = unix_ms + u64::from(retry_after_s) * 1_000;
-            return;
-        }
-        refusal.repeat_count += 1;
-        if refusal.repeat_count < STORM_REPEAT_COUNT || std::mem::replace(&mut refusal.is_reported, true) {
-            return;
-        }
-        let event = format!(
-            "The app repeated a refused write {STORM_REPEAT_COUNT} times in {} ms, although Retry-After was {} s",
-            unix_ms.saturating_sub(refusal.unix_ms),
-            (refusal.retry_unix_ms - refusal.unix_ms) / 1_000
-        );
-        let finding = Finding {
-            idempotency_key: idempotency_key.map(str::to_owned),
-            time_unix_ms: Some(refusal.unix_ms),
-            ..Finding::new(FindingName::RetryStorm, [], event)
+    pub fn observe_refusal(&self, request: RefusedRequest, refusal: Refusal) {
+        let (content, is_keyed) = match request {
+            RefusedRequest::Write { idempotency_key: Some(key), .. } => (key.as_bytes(), true),
+            RefusedRequest::Write { idempotency_key: None, body } => (body, false),
+            RefusedRequest::Read { target } => (target.as_bytes(), false),
         };
-        drop(refusals);
-        if let Some(finding) = self.add_records(finding, body) {
+        let content_hash = compute_fingerprint(content);
+        if let RefusedRequest::Write { .. } = request {
+            self.draws.lock().add_deferral(content_hash, refusal.unix_ms);
+        }
+        let (request_hash, storm_count) = match is_keyed {
+            true => (content_hash, KEY_REPEAT_COUNT),
+            false => (content_hash ^ refusal.connection_id, CONNECTION_REPEAT_COUNT),
+        };
+        let Some(first) = self.refusals.lock().count_attempt(request_hash, refusal, storm_count) else {
+            return;
+        };
+        let create_finding = |subject: &str| {
+            let event = format!(
+                "The app repeated {subject} {storm_count} times in {} ms, although it was refused with a Retry-After of {} s",
+                refusal.unix_ms.saturating_sub(first.unix_ms),
+                first.retry_after_s
+            );
+            Finding { time_unix_ms: Some(first.unix_ms), ..Finding::new(FindingName::RetryStorm, [], event) }
+        };
+        let finding = match request {
+            RefusedRequest::Write { idempotency_key, body } => {
+                let idempotency_key = idempotency_key.map(str::to_owned);
+                self.add_records(Finding { idempotency_key, ..create_finding("a write") }, body)
+            }
+            RefusedRequest::Read { target } => {
+                let finding = ReadTarget::parse_target(target)
+                    .add_filter(create_finding(&format!("the read {target}")));
+                Some(finding).filter(|finding| {
+                    !finding.kind.as_ref().is_some_and(|kind| self.settings.is_ignored_kind(kind))
+                })
+            }
+        };
+        if let Some(finding) = finding.map(Box::new) {
             self.record_observation(
-                Observation::RetryStorm { finding: Box::new(finding), fault_id },
-                unix_ms,
+                Observation::RetryStorm { finding, fault_id: first.fault_id },
+                refusal.unix_ms,
             );
         }
     }

@@ -1,6 +1,6 @@
 use serde_json::{Value, json};
 use wildgate_findings::FindingName::*;
-use wildgate_findings::{FaultEffect, FaultSpan, Observation};
+use wildgate_findings::{FaultEffect, FaultSpan, Observation, Refusal, RefusedRequest};
 use wildgate_types::Round;
 
 use crate::network::*;
@@ -129,7 +129,10 @@ fn bet_is_late_only_if_it_was_first_sent_after_the_draw_was_saved() {
     let mut network = Network::new();
     let (regrouped, late) = (create_bet("t", 1), create_bet("t", 3));
     network.get_observer(GATEWAY).observe_deferral(&[parse_record(&regrouped)], 0);
-    network.get_observer(GATEWAY).observe_refusal(Some("refused"), b"", 1, None, 0);
+    let refusal = Refusal { retry_after_s: 1, fault_id: None, connection_id: 0, unix_ms: 0 };
+    network
+        .get_observer(GATEWAY)
+        .observe_refusal(RefusedRequest::Write { idempotency_key: Some("refused"), body: b"" }, refusal);
     network.save_record(create_draw("a", 2));
     network.get_observer(GATEWAY).observe_deferral(&[parse_record(&late)], 10);
     network.save_record(regrouped);

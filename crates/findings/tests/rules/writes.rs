@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use wildgate_findings::FindingName::*;
-use wildgate_findings::{FaultEffect, FaultSpan, LossCause, Observation};
+use wildgate_findings::{FaultEffect, FaultSpan, LossCause, Observation, Refusal, RefusedRequest};
 use wildgate_types::{Peer, ValidatorIndex};
 
 use crate::network::*;
@@ -233,31 +233,38 @@ fn exhausted_memory_keeps_the_earlier_findings_and_counts_the_unchecked_requests
     assert_eq!((list.unchecked_request_count, summarize_list(list)), (5, vec![(AbandonedWrite, vec![0])]));
 }
 
+/// Attempt `index` has the idempotency key `index % key_count`, and the connection `index % connection_count`.
+fn list_storms(
+    attempt_count: u64,
+    interval_ms: u64,
+    retry_after_s: u32,
+    key_count: u64,
+    connection_count: u64,
+) -> usize {
+    let mut network = Network::new();
+    let body = json!({"records": [create_bet("t", 1)]}).to_string();
+    for index in 0..attempt_count {
+        let key = index.checked_rem(key_count).map(|key| key.to_string());
+        let request = RefusedRequest::Write { idempotency_key: key.as_deref(), body: body.as_bytes() };
+        let (connection_id, unix_ms) = (index % connection_count, index * interval_ms);
+        let refusal = Refusal { retry_after_s, fault_id: Some(FAULT_ID), connection_id, unix_ms };
+        network.get_observer(GATEWAY).observe_refusal(request, refusal);
+    }
+    let findings = network.list_findings(Some("t"), false).0.findings;
+    assert!(findings.iter().all(|finding| finding.name == RetryStorm && finding.fault.is_some()));
+    findings.len()
+}
+
 #[test]
-fn storm_needs_eight_repeats_of_one_key_within_retry_after() {
-    let list_names = |attempt_count: u64, interval_ms: u64, retry_after_s, key_count: u64| {
-        let mut network = Network::new();
-        let body = json!({"records": [create_bet("t", 1)]}).to_string();
-        for index in 0..attempt_count {
-            let (observer, key) = (network.get_observer(GATEWAY), (index % key_count).to_string());
-            observer.observe_refusal(
-                Some(&key),
-                body.as_bytes(),
-                retry_after_s,
-                Some(FAULT_ID),
-                index * interval_ms,
-            );
-        }
-        let findings = network.list_findings(Some("t"), false).0.findings;
-        Vec::from_iter(findings.into_iter().map(|finding| (finding.name, finding.fault)))
-    };
-    let storm = [(RetryStorm, Some("selecting".into()))];
-    assert_eq!(list_names(9, 100, 1, 1), storm);
-    assert_eq!(list_names(5_000, 1, 1, 1), storm);
-    assert_eq!(list_names(8, 1, 1, 1), []);
-    assert_eq!(list_names(100, 250, 1, 1), []);
-    assert_eq!(list_names(100, 1, 0, 1), []);
-    assert_eq!(list_names(100, 1, 1, 100), [], "equal writes of different clients");
+fn storm_needs_many_repeats_of_one_client_within_retry_after() {
+    assert_eq!(list_storms(9, 100, 1, 1, 9), 1);
+    assert_eq!(list_storms(5_000, 1, 1, 1, 1), 1);
+    assert_eq!(list_storms(51, 1, 1, 0, 1), 1);
+    assert_eq!(list_storms(8, 1, 1, 1, 1), 0);
+    assert_eq!(list_storms(100, 250, 1, 1, 1), 0);
+    assert_eq!(list_storms(100, 1, 0, 1, 1), 0);
+    assert_eq!(list_storms(100, 1, 1, 100, 1), 0, "equal writes with different keys");
+    assert_eq!(list_storms(100, 1, 1, 0, 100), 0, "equal writes of different clients");
 }
 
 proptest! {

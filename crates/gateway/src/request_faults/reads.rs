@@ -94,8 +94,9 @@ fn refuse_read(mut selection: Selection) -> Response {
     let RequestAction::RefuseRead { retry_after_s } = selection.action else {
         unreachable!("a refusal is selected")
     };
-    let detail = format!("fault {} (refuse_read) refused this read", selection.confirm_request());
-    Problem::create_unavailable(detail).with_retry_after(retry_after_s).into_response()
+    let fault_id = selection.confirm_request();
+    let detail = format!("fault {fault_id} (refuse_read) refused this read");
+    Problem::create_unavailable(detail).with_retry_after(retry_after_s).with_fault(fault_id).into_response()
 }
 
 fn replace_limit(uri: &Uri, limit: u64) -> Option<Uri> {

@@ -134,7 +134,9 @@ fn render_event(axis: &TimeAxis, event: &TimelineEvent) -> Markup {
 
 fn render_lanes(axis: &TimeAxis, events: &[TimelineEvent]) -> Markup {
     let mut lanes = BTreeMap::<_, Vec<_>>::new();
-    events.iter().for_each(|event| lanes.entry((event.kind, &event.lane)).or_default().push(event));
+    for event in events.iter().filter(|event| event.span_ms.end >= axis.0.start) {
+        lanes.entry((event.kind, &event.lane)).or_default().push(event);
+    }
     let legend = [("warning", "leader deposed"), ("muted", "leader kept its turn"), ("fault", "fault")];
     html! {
         (render_heading("Events", legend.into_iter()))

@@ -77,11 +77,10 @@ pub(super) fn check_command(exit_code: i32, interruption: Option<Interruption>) 
             create_check(Verdict::Failed, format!("signal {signal} interrupted the command"))
                 .with_reason(format!("Signal {signal} interrupted the run before your command finished"))
         }
-        Some(Interruption::NetworkStopped) => create_check(
-            Verdict::Failed,
-            "the command was killed, because the network was stopped".to_owned(),
-        )
-        .with_reason("The network was stopped before your command finished"),
+        Some(Interruption::NetworkStopped) => {
+            create_check(Verdict::Failed, "the network was stopped while the command ran".to_owned())
+                .with_reason("The network was stopped before your command finished")
+        }
         None => {
             let verdict = if exit_code == 0 { Verdict::Passed } else { Verdict::Failed };
             create_check(verdict, format!("the command exited with code {exit_code}"))

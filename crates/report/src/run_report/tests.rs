@@ -3,10 +3,11 @@ use serde_json::{Value, json};
 use wildgate_control::timeline::Outage;
 use wildgate_control::{Effect, UnfiredFault};
 use wildgate_findings::{Finding, FindingName};
+use wildgate_node::RequestAction;
 
 use super::Verdict::{Failed, Inconclusive, Passed};
 use super::*;
-use crate::fixtures::{create_fault, create_state, create_timeline};
+use crate::fixtures::{create_fault, create_request_fault, create_state, create_timeline};
 
 fn create_input(command_exit_code: i32, promise_verdict: Verdict, has_fired: bool) -> RunInput {
     let mut timeline = create_timeline(4);
@@ -126,6 +127,66 @@ fn records_that_no_gateway_reported_are_counted_and_earlier_ones_are_not() {
     input.timeline.outages.push(Outage { cause, start_ms: 1_500, end_ms: None });
     let report = RunReport::new(&create_state(4), input);
     assert_eq!((report.record_count, report.history.samples[1].record_count), (8, 3));
+}
+
+#[test]
+fn reason_states_why_the_run_did_not_pass() {
+    let passed = create_input(0, Passed, true);
+    let interrupted =
+        RunInput { interruption: Some(Interruption::Signal(15)), ..create_input(143, Inconclusive, false) };
+    let unchecked = FindingList { unchecked_request_count: 3, ..FindingList::default() };
+    for (input, verdict, reason) in [
+        (interrupted, Failed, "Signal 15 interrupted the run before your command finished."),
+        (
+            RunInput { findings: unchecked, ..passed.clone() },
+            Inconclusive,
+            "The run could not check all requests",
+        ),
+        (
+            RunInput { findings: create_findings("a", 311), fails_on_findings: true, ..passed },
+            Failed,
+            "The run has 311 findings about your app, so --fail-on-findings fails it.",
+        ),
+    ] {
+        let report = RunReport::new(&create_state(4), input);
+        assert!(report.verdict == verdict && report.reason.starts_with(reason), "{}", report.reason);
+    }
+}
+
+#[test]
+fn files_group_findings_and_name_the_tests_of_selected_requests() {
+    let mut input =
+        RunInput { findings: create_findings("test_refund", 311), ..create_input(0, Passed, true) };
+    let mut record = create_request_fault(RequestAction::LeakRound, &[1_500]);
+    record.selected_requests[0].test = Some("test_payout".into());
+    input.timeline.faults.push(record);
+    let [json, xml, html] = write_and_read_files(&create_state(4), input);
+    let report: Value = serde_json::from_str(&json).unwrap();
+    assert_eq!(
+        (&report["finding_counts"], &report["findings"][99]["test"]),
+        (&json!({"redraw": 311}), &json!("test_refund"))
+    );
+    assert_eq!([xml.matches("wildgate.finding").count(), html.matches(">redraw<").count()], [1, 1]);
+    for text in [xml, html] {
+        for expected in ["311 findings", "test_refund", "test_payout"] {
+            assert!(text.contains(expected), "{expected} is not in {text}");
+        }
+    }
+}
+
+#[test]
+fn page_counts_attempts_and_claims_no_count_for_a_gateway_that_was_down() {
+    let render_page = |failed_count, has_outage: bool| {
+        let mut input = create_input(0, Passed, true);
+        input.timeline.samples[0].failed_write_counts.insert("504".into(), failed_count);
+        let cause = OutageCause::GatewayUnavailable { indexes: [0].into() };
+        input.timeline.outages.extend(has_outage.then_some(Outage { cause, start_ms: 1_000, end_ms: None }));
+        html::render_report(&RunReport::new(&create_state(4), input))
+    };
+    assert!(render_page(49, false).contains("49 attempts to write ended without a receipt"));
+    assert!(render_page(49, true).contains(">at least 49<"));
+    let page = render_page(0, true);
+    assert!(page.contains(">unknown<") && page.contains("A gateway accepted no write for 3 s."), "{page}");
 }
 
 proptest! {
