@@ -1,9 +1,10 @@
 //! Restores this validator's missing shards: from a gateway's copy, or else from the shards of its peers.
 //!
-//! The validator votes once the first pass has ended, or has met a height that cannot be restored:
-//! abstaining for that height would restore nothing and could cost the quorum.
+//! The first pass ends early at a height that cannot be restored. The validator votes after that pass, or after
+//! `MAX_VOTE_DELAY` of it: no vote depends on an old shard, so a longer abstention could only cost the quorum.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -17,6 +18,9 @@ use wildgate_types::{Block, BlockData, Height, History, LogRecord, Shard};
 use crate::Validator;
 use crate::offload::run_computation;
 use crate::requests::DriverRequest;
+
+/// Covers the repair after a restart. That of a wiped log grows with the log (journal/long-runs.md).
+const MAX_VOTE_DELAY: Duration = Duration::from_secs(1);
 
 /// Lets the peers commit the block too, and lets one request cover several missed blocks.
 const MIN_PASS_DELAY: Duration = Duration::from_millis(500);
@@ -35,6 +39,7 @@ const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
 pub(crate) struct RepairControl {
     start: Notify,
     demand: Notify,
+    is_first_pass_over: AtomicBool,
 }
 
 impl RepairControl {
@@ -47,16 +52,36 @@ impl RepairControl {
     pub fn request_repair(&self) {
         self.demand.notify_one();
     }
+
+    /// Until then the validator counts toward the limit on those without their state.
+    pub fn is_first_pass_over(&self) -> bool {
+        self.is_first_pass_over.load(Ordering::Relaxed)
+    }
+}
+
+fn finish_first_pass(validator: &Validator) {
+    if !validator.repair.is_first_pass_over.swap(true, Ordering::Relaxed) {
+        validator.send_request(DriverRequest::FinishRepair);
+        validator.status.send_modify(|_| {});
+    }
+}
+
+async fn limit_vote_delay(validator: Arc<Validator>) {
+    sleep(MAX_VOTE_DELAY).await;
+    if !validator.repair.is_first_pass_over() {
+        validator.send_request(DriverRequest::FinishRepair);
+    }
 }
 
 pub(crate) async fn run_repair(validator: Arc<Validator>) -> Result<(), StorageError> {
     let control = &validator.repair;
     control.start.notified().await;
+    tokio::spawn(limit_vote_delay(validator.clone()));
     let validator_count = validator.committee.get_validator_count();
     let (mut delay, spread) = (MIN_PASS_DELAY, SPREAD_PER_VALIDATOR * validator_count as u32);
     loop {
         let is_complete = repair_missing_heights(&validator).await?;
-        validator.send_request(DriverRequest::FinishRepair);
+        finish_first_pass(&validator);
         delay = if is_complete { MIN_PASS_DELAY } else { MAX_PASS_DELAY.min(delay * 2) };
         while validator.reader.count_missing_heights() == 0 {
             control.demand.notified().await;
@@ -86,7 +111,7 @@ async fn repair_missing_heights(validator: &Validator) -> Result<bool, StorageEr
                     if std::mem::replace(&mut is_complete, false) {
                         tracing::warn!("cannot repair shards yet: {error}");
                     }
-                    validator.send_request(DriverRequest::FinishRepair);
+                    finish_first_pass(validator);
                 }
             }
         }

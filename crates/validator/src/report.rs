@@ -93,9 +93,14 @@ fn build_report(validator: &Validator) -> Option<NodeReport> {
     let counters = validator.list_counters();
     let status = (*validator.status.borrow())?;
     let pending = status.describe_pending();
+    let background_work = if status.is_recovering {
+        Some("recovering voting state".to_owned())
+    } else {
+        (!validator.repair.is_first_pass_over()).then(|| Phase::Repairing.to_string())
+    };
     Some(NodeReport {
         is_ready: pending.is_none(),
-        pending: pending.or_else(|| status.is_recovering.then(|| "recovering voting state".to_owned())),
+        pending: pending.or(background_work),
         committed_height: validator.chain_index.get_committed_height(),
         view: status.view,
         leader: Some(status.leader),
