@@ -18,6 +18,7 @@ mod local_log;
 mod maintenance;
 mod payloads;
 mod read_runtime;
+mod repair_pacer;
 mod request_faults;
 mod shard_server;
 mod skipped_rounds;

@@ -1,9 +1,8 @@
 //! Serves validators from the local log, on one thread of low priority: their lost shards, and payloads for
 //! their readers.
-//!
-//! That thread also paces the repairs: however many validators wait for it, they get at most one core.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::Context as _;
 use parking_lot::{Condvar, Mutex};
@@ -13,26 +12,47 @@ use wildgate_node::{ThreadPriority, lower_thread_priority};
 use wildgate_payload::SingleShardEncoder;
 use wildgate_types::{Message, Peer, StoredPayload};
 
+use crate::repair_pacer::RepairPacer;
 use crate::state::Gateway;
 
 const MAX_UNSENT_RESPONSE_COUNT: usize = 2;
 
 #[derive(Default)]
+struct Queues {
+    repairs: RequestQueue<CopyRequest>,
+    reads: RequestQueue<CopyRequest>,
+    is_repair_next: bool,
+}
+
+#[derive(Default)]
 struct SharedRequests {
-    queue: Mutex<RequestQueue<CopyRequest>>,
+    queues: Mutex<Queues>,
     arrival: Condvar,
 }
 
 impl SharedRequests {
     fn push_request(&self, request: CopyRequest) {
-        self.queue.lock().push_request(request);
+        let Queues { repairs, reads, .. } = &mut *self.queues.lock();
+        let queue = if matches!(request, CopyRequest::Shards(_)) { repairs } else { reads };
+        queue.push_request(request);
         self.arrival.notify_one();
     }
 
-    fn wait_for_request(&self) -> Option<CopyRequest> {
-        let mut queue = self.queue.lock();
-        self.arrival.wait_while(&mut queue, |queue| queue.is_empty());
-        queue.pop_request()
+    /// Reads and repairs take turns, but no repair is served before `repair_time`.
+    fn wait_for_request(&self, repair_time: Instant) -> CopyRequest {
+        let mut queues = self.queues.lock();
+        loop {
+            let is_repair = !queues.repairs.is_empty()
+                && (queues.is_repair_next || queues.reads.is_empty())
+                && repair_time <= Instant::now();
+            queues.is_repair_next = !is_repair;
+            let queue = if is_repair { &mut queues.repairs } else { &mut queues.reads };
+            match queue.pop_request() {
+                Some(request) => return request,
+                None if queues.repairs.is_empty() => self.arrival.wait(&mut queues),
+                None => _ = self.arrival.wait_until(&mut queues, repair_time),
+            }
+        }
     }
 }
 
@@ -42,8 +62,16 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     let (thread_gateway, thread_requests) = (gateway.clone(), requests.clone());
     std::thread::Builder::new().name("gateway-shards".to_owned()).spawn(move || {
         lower_thread_priority(ThreadPriority::Repair);
-        while let Some(request) = thread_requests.wait_for_request() {
+        let mut pacer = RepairPacer::new(Instant::now());
+        loop {
+            let request = thread_requests.wait_for_request(pacer.next_time);
+            let start_time = Instant::now();
             let response = build_response(&thread_gateway, &request);
+            if matches!(request, CopyRequest::Shards(_)) {
+                let queued_count = thread_requests.queues.lock().repairs.count_requests();
+                let record_count = thread_gateway.chain_index.get_record_count();
+                pacer.record_response(Instant::now(), start_time.elapsed(), record_count, queued_count);
+            }
             if response_sender.blocking_send((request.get_peer(), response)).is_err() {
                 break;
             }

@@ -16,6 +16,8 @@ use crate::producer_requests::ProducerRequests;
 
 /// The shards of one response total about this much, unless they are of a single block.
 const MAX_GROUP_SHARD_BYTES: usize = 256 << 10;
+/// Bounds the producer's time for one response, for which the other validators' requests wait.
+const MAX_GROUP_PAYLOAD_BYTES: usize = 2 << 20;
 /// The producer encodes one group while the validator stores another.
 const MAX_PIPELINE_GROUP_COUNT: usize = 2;
 
@@ -46,7 +48,8 @@ impl OwnShardFetcher {
     /// Yields the committed `blocks` in groups, and consumes them lazily.
     pub fn stream_groups(&self, blocks: impl Iterator<Item = Block>) -> impl Stream<Item = OwnShards> {
         let data_shard_count = usize::from(self.committee.get_parameters().data_shards);
-        let groups = stream::iter(split_groups(blocks, MAX_GROUP_SHARD_BYTES * data_shard_count));
+        let max_payload_bytes = MAX_GROUP_PAYLOAD_BYTES.min(MAX_GROUP_SHARD_BYTES * data_shard_count);
+        let groups = stream::iter(split_groups(blocks, max_payload_bytes));
         groups.map(|blocks| self.fetch_group(blocks)).buffered(MAX_PIPELINE_GROUP_COUNT)
     }
 

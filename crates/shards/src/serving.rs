@@ -108,6 +108,10 @@ impl<Request: PeerRequest> RequestQueue<Request> {
         self.queues.is_empty()
     }
 
+    pub fn count_requests(&self) -> usize {
+        self.queues.values().map(VecDeque::len).sum()
+    }
+
     /// Drops the request if its peer has too many queued; the peer then asks another node.
     pub fn push_request(&mut self, mut request: Request) {
         request.truncate_request();
