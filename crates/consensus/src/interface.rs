@@ -67,7 +67,7 @@ pub enum Phase {
     Querying,
     #[strum(to_string = "fetching blocks")]
     CatchingUp,
-    /// The driver repairs the shards of the committed blocks, then sends `Input::ShardsRepaired`.
+    /// The driver repairs the shards of the committed blocks, for a limited time, then sends `Input::ShardsRepaired`.
     #[strum(to_string = "repairing shards")]
     Repairing,
     /// The validator answers reads, and votes unless it is recovering from lost voting state.
