@@ -326,3 +326,27 @@ fn a_first_start_in_a_ready_network_catches_up_before_it_answers() {
     check_first_answers(&network, &[get_validator(&network, 0)], 1);
     assert_eq!(get_counter(&network, 0, "voting_state_losses"), 0);
 }
+
+#[test]
+fn a_validator_answers_during_a_long_repair_and_is_pending_until_its_end() {
+    const BATCH_COUNT: u64 = 24;
+    let network = TestNetwork::start_scenario("validators = 4\ndata_shards = 1");
+    let crash_id = network.start_fault(json!({"type": "crash", "validators": [0]}));
+    // Each batch needs a request of its own, and each request is delayed.
+    let create_record = |_| {
+        let data: String = (0..2_000).map(|_| format!("{:016x}", rand::random::<u64>())).collect();
+        json!({"kind": "result", "data": data})
+    };
+    for index in 0..BATCH_COUNT {
+        network.submit_records(&index.to_string(), (0..10).map(create_record).collect());
+    }
+    let delay_id = network.start_fault(json!({"type": "delay", "validators": [0], "delay": "1s"}));
+    network.end_fault(crash_id);
+    wait_until("validator 0 is ready", || get_validator(&network, 0).report.is_ready);
+    let validator = get_validator(&network, 0);
+    assert_eq!(validator.report.pending.as_deref(), Some("repairing shards"));
+    assert_eq!(read_first_record_count(&validator), 10 * BATCH_COUNT);
+    network.end_fault(delay_id);
+    network.wait_until_settled();
+    assert!(get_counter(&network, 0, "heights_repaired") >= BATCH_COUNT);
+}
