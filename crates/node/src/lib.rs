@@ -25,7 +25,7 @@ use wildgate_types::{
 };
 
 pub use node_process::{NODE_COMMAND, run_node};
-pub use priority::{ThreadPriority, lower_thread_priority};
+pub use priority::{ThreadPriority, lower_thread_priority, run_at_low_priority};
 pub use process_limits::{pin_to_cores, raise_descriptor_limit, reserve_descriptor_table};
 
 pub use crate::app_recorder::AppRecorder;

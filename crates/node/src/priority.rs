@@ -1,5 +1,7 @@
 //! The scheduling priority of threads. On Linux each thread has its own nice value.
 
+use std::{io, thread};
+
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 #[derive(Clone, Copy, Debug)]
@@ -27,6 +29,19 @@ pub fn lower_thread_priority(priority: ThreadPriority) {
     // The priority affects only latency, so a sandbox that forbids the call must not stop the node.
     let _ = getpriority_process(Some(getpid()))
         .and_then(|main_value| setpriority_process(None, main_value + increment));
+}
+
+/// Blocks the caller while `work` runs on spare CPU time. At the normal priority, the bulk work of several
+/// nodes that start together times out honest leaders. See `journal/long-runs.md`.
+pub fn run_at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    let run_work = || {
+        lower_thread_priority(ThreadPriority::Background);
+        work()
+    };
+    thread::scope(|scope| {
+        let handle = thread::Builder::new().name("background".to_owned()).spawn_scoped(scope, run_work)?;
+        Ok(handle.join().expect("a panic ends the process"))
+    })
 }
 
 /// Keeps the calling thread, and those that it starts, from preempting the running one when they wake. Otherwise

@@ -223,6 +223,10 @@ impl<Reply> Producer<Reply> {
             {
                 self.handle_progress(now, sender, progress);
             }
+            // It can neither lead nor answer a poll.
+            (Peer::Validator(sender), Message::Recovering { .. }) => {
+                self.poller.penalize_validator(now.elapsed, sender);
+            }
             (Peer::Validator(sender), Message::ProbeReply { probe_id, view, signature }) => {
                 self.monitor.insert_share(sender, view, signature);
                 self.monitor.record_probe_reply(now.elapsed, sender, probe_id);

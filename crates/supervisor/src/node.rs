@@ -18,7 +18,9 @@ use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{DataDir, describe_exit, open_log, remove_directory};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
 use wildgate_node::role::Role;
-use wildgate_node::{AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER};
+use wildgate_node::{
+    AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority,
+};
 
 use crate::sockets::{Listeners, close_connections};
 
@@ -165,7 +167,8 @@ impl NodeTask {
             }
             _ => remove_directory(&path),
         };
-        tokio::task::spawn_blocking(change_disk).await?
+        // Freeing a long log's pages would otherwise take the cores from the validators that vote.
+        tokio::task::spawn_blocking(|| run_at_low_priority(change_disk)).await??
     }
 
     async fn handle_event(&mut self, event: Result<NodeEvent>) -> Result<()> {

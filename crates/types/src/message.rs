@@ -38,6 +38,7 @@ pub enum Message {
     /// Also the reply to a proposal below the sender's lock, with the blocks that the leader may lack.
     SyncResponse(SyncResponse),
     /// Asks the leader of `view` not to idle, because the sender abstains until a later view.
+    /// Asks a producer to skip the sender as leader for a while, because it is syncing a long chain.
     Recovering {
         view: View,
     },

@@ -11,19 +11,18 @@ use wildgate_adversary::Participant;
 use wildgate_consensus::{
     ChainState, Envelope, GroupCommit, Input, Now, Output, Phase, ReplicaConfig, Restored,
 };
-use wildgate_node::{NodeConfig, NodeFaults, get_unix_time_ms};
+use wildgate_node::{NodeConfig, NodeFaults, get_unix_time_ms, run_at_low_priority};
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::LogReader;
 use wildgate_transport::{Poller, TransportEvent};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
-    BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, SyncResponse, ValidatorIndex,
-    VoteSigner, WriterMacKey,
+    BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, ProducerId, SyncResponse,
+    ValidatorIndex, VoteSigner, WriterMacKey,
 };
 
 use crate::Validator;
 use crate::events::EventRecorder;
-use crate::offload::run_at_low_priority;
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
 
@@ -208,6 +207,7 @@ impl Driver {
                 return Ok(());
             }
             TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {
+                self.announce_bulk_sync();
                 return run_at_low_priority(|| self.handle_input(Input::Message(peer, message)))?;
             }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
@@ -215,6 +215,15 @@ impl Driver {
             TransportEvent::Disconnected(peer) => Input::Disconnected(peer),
         };
         self.handle_input(input)
+    }
+
+    /// This validator cannot know its turns yet, so each would cost the producers a timeout.
+    #[cold]
+    fn announce_bulk_sync(&self) {
+        let Validator { committee, transport, .. } = &*self.validator;
+        let producers = (0..committee.get_genesis().writers.len() as u16).map(ProducerId).map(Peer::Producer);
+        let recipients: Vec<_> = producers.filter(|&producer| transport.is_connected(producer)).collect();
+        transport.multicast(recipients, &Message::Recovering { view: self.participant.get_view() });
     }
 
     /// Whether `message` is a full segment for a validator that is starting. No vote waits for that work.

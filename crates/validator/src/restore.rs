@@ -4,11 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use wildgate_consensus::ChainState;
+use wildgate_node::run_at_low_priority;
 use wildgate_server::ChainIndex;
 use wildgate_storage::{LOG_FILE_NAME, Log, StorageError};
 use wildgate_types::Committee;
-
-use crate::offload::run_at_low_priority;
 
 /// About 20 ms of work. A shorter replay is not worth the stack and allocator arena of a thread.
 const MAX_INLINE_LOG_BYTES: u64 = 8 << 20;
