@@ -115,8 +115,12 @@ fn backlog_extends_the_deadline_by_a_base_timeout_per_mebibyte() {
 }
 
 #[test]
-fn leader_that_disconnects_resigns_or_lies_is_deposed_at_once_and_a_follower_that_does_is_not() {
-    let faults: [fn(&mut Fixture, u16); 3] = [
+fn leader_that_disconnects_syncs_resigns_or_lies_is_deposed_at_once_and_a_follower_that_does_is_not() {
+    let faults: [fn(&mut Fixture, u16); 4] = [
+        |fixture, index| {
+            let message = Message::Recovering { view: Default::default() };
+            fixture.producer.handle_message(fixture.now, ValidatorIndex(index).into(), message);
+        },
         |fixture, index| fixture.producer.handle_disconnected(ValidatorIndex(index)),
         Fixture::deliver_timeout,
         |fixture, index| {
