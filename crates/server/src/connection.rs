@@ -65,27 +65,31 @@ pub(crate) fn check_reset(response: Response) -> Result<Response, ConnectionEnd>
 }
 
 /// Returns when the connection ends, for whatever reason. A `POST` to `plain_path` may bypass hyper, so `answer`
-/// must not stream its response.
+/// must not stream its response. If `should_move` holds after a response, it returns the idle stream instead.
 pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
     stream: std::net::TcpStream,
     admission: ConnectionAdmission,
     plain_path: Option<&str>,
     answer: impl Fn(Request<Body>) -> Answer,
-) {
+    should_move: impl Fn() -> bool,
+) -> Option<std::net::TcpStream> {
     // The first request has usually arrived. Waiting for the poller to say so would queue it a second time.
     let input =
         READ_BUFFER.with_borrow_mut(|buffer| (&stream).read(buffer).map(|count| buffer[..count].to_vec()));
-    let Ok(stream) = TcpStream::from_std(stream) else { return };
+    let stream = TcpStream::from_std(stream).ok()?;
     let timer = pin!(sleep(IDLE_TIMEOUT));
     let mut connection = Connection { stream, input: input.unwrap_or_default(), timer, is_configured: false };
     let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
     loop {
         match connection.serve_request(admission, plain_path, &answer).await {
+            Ok(()) if connection.input.is_empty() && should_move() => {
+                return connection.stream.into_std().ok();
+            }
             Ok(()) => {}
-            Err(ConnectionEnd::Closed) => return,
+            Err(ConnectionEnd::Closed) => return None,
             Err(ConnectionEnd::Reset) => {
                 let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
-                return;
+                return None;
             }
         }
     }

@@ -29,6 +29,7 @@ mod signer_counts;
 mod source;
 #[cfg(test)]
 mod test_log;
+mod thread_pool;
 mod view_history;
 
 pub use app_reads::{ObservedNode, describe_refusal, observe_app_reads};

@@ -6,15 +6,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::lazy;
 use rustix::net::{SocketFlags, accept_with};
 use socket2::SockRef;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::connection::{ConnectionAdmission, configure_socket};
+use crate::thread_pool::ThreadPool;
 
 /// The connections beyond the limit that are being told so. Further ones wait in the kernel's backlog.
 const MAX_REFUSAL_COUNT: usize = 16;
@@ -25,14 +25,30 @@ const MAX_UNSTARTED_COUNT: usize = 64;
 /// After an error such as EMFILE, which would recur at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Runs `serve` for each connection, on each of `runtimes` in turn.
+/// A connection's thread, and how it chooses the next one.
+#[derive(Clone)]
+pub(crate) struct Placement {
+    pool: Arc<ThreadPool>,
+    connection_index: usize,
+    thread_index: usize,
+}
+
+impl Placement {
+    pub fn should_move(&self) -> bool {
+        self.pool.update_active_count();
+        self.pool.select_thread(self.connection_index) != self.thread_index
+    }
+}
+
+/// Runs `serve` for each connection, on each of `runtimes` in turn. If that returns the stream, it runs again on the
+/// thread that `ThreadPool` selects.
 ///
 /// The calling task only accepts, so on a runtime of its own it never queues behind the connections.
-pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'static>(
+pub(crate) async fn accept_connections<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
     listener: TcpListener,
     max_connection_count: usize,
     runtimes: &[Handle],
-    serve: impl Fn(TcpStream, ConnectionAdmission) -> Task,
+    serve: impl Fn(TcpStream, ConnectionAdmission, Placement) -> Task + Clone + Send + 'static,
 ) -> io::Result<()> {
     listener.set_nonblocking(true)?;
     // Connections inherit the options, which saves three system calls each.
@@ -45,23 +61,52 @@ pub(crate) async fn accept_connections<Task: Future<Output = ()> + Send + 'stati
     let listener = unsafe { AsyncFd::register_with_interest(listener, Interest::READABLE) }?;
     let [connections, refusals, unstarted] = [max_connection_count, MAX_REFUSAL_COUNT, MAX_UNSTARTED_COUNT]
         .map(|count| Arc::new(Semaphore::new(count)));
-    for runtime in runtimes.iter().cycle() {
+    let pool = Arc::new(ThreadPool::new(runtimes.to_vec()));
+    for connection_index in 0.. {
         if unstarted.available_permits() == 0 {
             // Waiting for one permit would wake this task for each connection.
             drop(unstarted.acquire_many(MAX_UNSTARTED_COUNT as u32 / 2).await);
         }
         let stream = accept_stream(&listener).await;
+        // Every thread gets new connections, because one does not move while it streams a response.
+        let placement = Placement {
+            pool: pool.clone(),
+            connection_index,
+            thread_index: connection_index % runtimes.len(),
+        };
         if let Ok(permit) = connections.clone().try_acquire_owned() {
-            let (start_permit, task) =
-                (unstarted.clone().try_acquire_owned(), serve(stream, ConnectionAdmission::Accepted));
-            runtime.spawn(lazy(|_| drop(start_permit)).then(|()| task).map(|()| drop(permit)));
+            spawn_connection(
+                stream,
+                placement,
+                permit,
+                unstarted.clone().try_acquire_owned().ok(),
+                serve.clone(),
+            );
         } else {
             let permit = refusals.clone().acquire_owned().await;
-            let refusal = tokio::time::timeout(REFUSAL_TIMEOUT, serve(stream, ConnectionAdmission::Refused));
+            let refusal =
+                tokio::time::timeout(REFUSAL_TIMEOUT, serve(stream, ConnectionAdmission::Refused, placement));
             tokio::spawn(refusal.map(|_| drop(permit)));
         }
     }
     Ok(())
+}
+
+fn spawn_connection<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
+    stream: TcpStream,
+    mut placement: Placement,
+    permit: OwnedSemaphorePermit,
+    start_permit: Option<OwnedSemaphorePermit>,
+    serve: impl Fn(TcpStream, ConnectionAdmission, Placement) -> Task + Send + 'static,
+) {
+    placement.pool.runtimes[placement.thread_index].clone().spawn(async move {
+        drop(start_permit);
+        let Some(stream) = serve(stream, ConnectionAdmission::Accepted, placement.clone()).await else {
+            return drop(permit);
+        };
+        placement.thread_index = placement.pool.select_thread(placement.connection_index);
+        spawn_connection(stream, placement, permit, None, serve);
+    });
 }
 
 /// The stream is non-blocking, and not registered with a runtime yet.
@@ -82,9 +127,9 @@ async fn accept_stream(listener: &AsyncFd<TcpListener>) -> TcpStream {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering};
-
     use super::*;
+
+    const TIMEOUT: Duration = Duration::from_secs(60);
 
     #[tokio::test]
     async fn accepts_only_as_fast_as_the_serving_thread_starts_connections() {
@@ -93,17 +138,13 @@ mod tests {
         let connect = |_| TcpStream::connect(listener.local_addr().unwrap()).unwrap();
         let _clients: Vec<_> = (0..CLIENT_COUNT).map(connect).collect();
         let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
-        let (runtimes, accepted_count) = ([runtime.handle().clone()], AtomicUsize::new(0));
-        let serve = |_, _| {
-            accepted_count.fetch_add(1, Ordering::Relaxed);
-            std::future::pending()
-        };
+        let (runtimes, metrics) = ([runtime.handle().clone()], runtime.metrics());
         let expect_count = async |expected| {
-            while accepted_count.load(Ordering::Relaxed) < expected {
+            while metrics.num_alive_tasks() < expected {
                 tokio::time::sleep(Duration::from_millis(1)).await;
             }
             tokio::time::sleep(Duration::from_millis(50)).await;
-            assert_eq!(accepted_count.load(Ordering::Relaxed), expected);
+            assert_eq!(metrics.num_alive_tasks(), expected);
         };
         let check_counts = async {
             expect_count(MAX_UNSTARTED_COUNT).await;
@@ -111,8 +152,8 @@ mod tests {
             expect_count(CLIENT_COUNT).await;
         };
         tokio::select! {
-            result = accept_connections(listener, 1_000, &runtimes, serve) => panic!("{result:?}"),
-            result = tokio::time::timeout(Duration::from_secs(60), check_counts) => result.unwrap(),
+            result = accept_connections(listener, 1_000, &runtimes, |_, _, _| std::future::pending()) => panic!("{result:?}"),
+            result = tokio::time::timeout(TIMEOUT, check_counts) => result.unwrap(),
         }
     }
 }

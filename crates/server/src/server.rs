@@ -20,7 +20,7 @@ use wildgate_api::{PROBLEM_CONTENT_TYPE, Problem};
 use wildgate_node::HttpAccess;
 
 use crate::connection::{ConnectionAdmission, serve_connection};
-use crate::listener::accept_connections;
+use crate::listener::{Placement, accept_connections};
 use crate::{event_source, guard};
 
 const MAX_REJECTION_BYTES: usize = 16 << 10;
@@ -71,11 +71,11 @@ async fn serve_routes<Answer: Future<Output = Response> + Send + 'static>(
         cors: build_cors_layer(),
         write_route,
     });
-    let serve_stream = |stream, admission| {
+    let serve_stream = move |stream, admission, placement: Placement| {
         let server = server.clone();
         async move {
             let answer = |request| server.dispatch_request(request, admission);
-            serve_connection(stream, admission, plain_path, answer).await;
+            serve_connection(stream, admission, plain_path, answer, || placement.should_move()).await
         }
     };
     accept_connections(listener, access.max_connection_count, runtimes, serve_stream).await

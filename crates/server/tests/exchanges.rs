@@ -11,7 +11,7 @@ use axum::http::Request;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
 use proptest::prelude::*;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use wildgate_node::HttpAccess;
 use wildgate_server::{WriteRoute, create_connection_reset, serve_with_writes};
 
@@ -22,12 +22,15 @@ struct TestServer {
     address: SocketAddr,
     /// For each write with the body `wait`, a channel that closes when its handler is dropped.
     waiting_writes: mpsc::Receiver<mpsc::Receiver<()>>,
-    _runtime: Runtime,
+    _runtimes: [Runtime; 2],
 }
 
-/// A write is answered with its query and its body.
+/// A write is answered with its query and its body, or with its thread's name if the body is `thread`.
 fn start_server() -> TestServer {
-    let (listener, runtime) = (TcpListener::bind("127.0.0.1:0").unwrap(), Runtime::new().unwrap());
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let runtimes = ["first", "second"].map(|name| {
+        Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build().unwrap()
+    });
     let (address, (waiting_sender, waiting_writes)) = (listener.local_addr().unwrap(), mpsc::channel());
     let handler = move |request: Request<Body>| {
         let waiting_sender = waiting_sender.clone();
@@ -38,6 +41,9 @@ fn start_server() -> TestServer {
                 let (_guard, receiver) = mpsc::channel();
                 waiting_sender.send(receiver).unwrap();
                 std::future::pending::<()>().await;
+            }
+            if body == "thread" {
+                return std::thread::current().name().unwrap().to_owned().into_response();
             }
             tokio::task::yield_now().await;
             if body == "reset" {
@@ -51,12 +57,12 @@ fn start_server() -> TestServer {
         .route("/small", get(async || "read"))
         .route("/large", get(async || "r".repeat(LARGE_RESPONSE_BYTES)))
         .route("/ignore", post(async || "ignored"));
-    let runtimes = [runtime.handle().clone()];
-    runtime.spawn(async move {
+    let handles = runtimes.each_ref().map(|runtime| runtime.handle().clone());
+    runtimes[0].spawn(async move {
         let route = WriteRoute { path: "/write", handler };
-        serve_with_writes(listener, router, &HttpAccess::default(), route, &runtimes).await
+        serve_with_writes(listener, router, &HttpAccess::default(), route, &handles).await
     });
-    TestServer { address, waiting_writes, _runtime: runtime }
+    TestServer { address, waiting_writes, _runtimes: runtimes }
 }
 
 fn open_stream(server: &TestServer) -> TcpStream {
@@ -222,4 +228,22 @@ fn disconnect_drops_the_handler_and_a_reset_reaches_the_client() {
         stream.write_all(format_post("/write", headers, "reset").as_bytes()).unwrap();
         assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), ErrorKind::ConnectionReset);
     }
+}
+
+#[test]
+fn connection_with_a_light_load_moves_to_the_first_thread() {
+    let server = start_server();
+    let (_first_stream, mut stream) = (open_stream(&server), open_stream(&server));
+    let mut read_thread_name = || {
+        stream.write_all(format_post("/write", "", "thread").as_bytes()).unwrap();
+        read_response(&mut stream).1
+    };
+    assert_eq!(read_thread_name(), "second");
+    let has_moved = (0..600).any(|_| {
+        std::thread::sleep(TIMEOUT / 600);
+        read_thread_name() == "first"
+    });
+    assert!(has_moved);
+    stream.write_all(format_get("/small").as_bytes()).unwrap();
+    assert_eq!(read_response(&mut stream).1, "read");
 }
