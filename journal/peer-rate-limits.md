@@ -38,7 +38,7 @@ These were compared by calculation, for 100 validators. Only the last was built.
 - **A throttled socket leaves the poll set.** With edge-triggered polling, each arriving segment would still wake the process,
   and a peer can send one byte per segment. Reads and chunks are charged for the same reason.
 - **Handshakes** are charged once the greeting has proved its sender, or anyone could spend an honest peer's budget. The accept
-  and one X25519 operation before that point have no bound. They run on the main thread, at a third of the voting thread's weight.
+  and a few hashes before that point have no bound. They run on the main thread, at a third of the voting thread's weight.
 
 ## Limits
 

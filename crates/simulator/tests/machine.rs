@@ -7,7 +7,7 @@ use wildgate_simulator::{
     Cluster, ClusterConfig, CostTable, Invariant, LoadFigures, LoadReport, LocalDelay, MachineConfig,
     Operation, ServiceBounds, SimulatedLoadOptions, simulate_load,
 };
-use wildgate_types::{Message, Peer};
+use wildgate_types::{Message, Peer, ValidatorIndex};
 
 const SECOND: Duration = Duration::from_secs(1);
 const BOUNDS: ServiceBounds = ServiceBounds { max_stall: SECOND, max_p99_latency: SECOND };
@@ -158,4 +158,24 @@ fn pairing_checks_of_the_processes_add_up_to_the_total() {
         .collect();
     assert!(counts.iter().all(|&count| count > 0), "{counts:?}");
     assert_eq!(counts.iter().sum::<u64>(), cluster.count_pairings());
+}
+
+#[test]
+fn a_flood_is_delivered_at_the_rate_limit_and_without_loss() {
+    const MESSAGE_COUNT: usize = 500;
+    let mut cluster = Cluster::new(ClusterConfig { should_trace: true, ..ClusterConfig::new(1, 100) });
+    let leader = cluster.get_participant(0).unwrap().get_leader().0;
+    let [sender, recipient] = [1, 2].map(|offset| ValidatorIndex((leader + offset) % 100));
+    cluster.set_batch_interval(None);
+    for _ in 0..MESSAGE_COUNT {
+        cluster.send_message(sender.to_usize(), &[Peer::Validator(recipient)], Message::StatusRequest { nonce: 0 });
+    }
+    let pattern = format!(" {sender} -> {recipient} status_request");
+    let count_deliveries = |cluster: &Cluster| cluster.get_trace().iter().filter(|line| line.contains(&pattern)).count();
+    cluster.run_for(SECOND);
+    // The burst, one second's rate, and three for each block.
+    let max_count = 129 + 40 + 3 * (cluster.get_committed_height().to_usize() + 2);
+    assert!((160..=max_count).contains(&count_deliveries(&cluster)), "{} deliveries", count_deliveries(&cluster));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(count_deliveries(&cluster), MESSAGE_COUNT);
 }

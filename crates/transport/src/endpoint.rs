@@ -1,5 +1,6 @@
 //! The state that a transport's handle, its poller and its tasks share.
 
+use std::sync::atomic::AtomicU64;
 use std::time::Instant;
 
 use tokio::runtime::Handle;
@@ -22,6 +23,7 @@ pub(crate) struct Endpoint {
     pub dial_window: DialWindow,
     /// The origin of the rate limits' clock.
     pub start_time: Instant,
+    pub throttle_count: AtomicU64,
     pub faults: watch::Receiver<NodeFaults>,
     /// Signals that delayed frames may be due earlier.
     pub delay_change: Notify,

@@ -8,12 +8,14 @@
 //! genesis keys. That takes two scalar multiplications per side where `KK` takes four. It gives up
 //! only resistance to impersonation towards a node whose own key is stolen, which is faulty anyway.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use snow::{HandshakeState, StatelessTransportState};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use wildgate_types::{Committee, Digest, Peer, encode_value, hash_parts};
+use wildgate_types::{Committee, Digest, NodeKeys, Peer, encode_value, hash_parts};
 
 use crate::error::ConnectionError;
 use crate::framing::TAG_BYTES;
@@ -30,10 +32,27 @@ const NOISE_MESSAGE_BYTES: usize = KEY_BYTES + TAG_BYTES;
 pub(crate) struct Credentials {
     pub committee: Arc<Committee>,
     pub identity: Peer,
-    pub secret_key: ExchangeKey,
+    secret_key: ExchangeKey,
+    /// So that neither a redial nor a forged greeting costs a scalar multiplication for them.
+    shared_keys: Mutex<BTreeMap<Peer, Digest>>,
 }
 
 impl Credentials {
+    pub fn new(committee: Arc<Committee>, identity: Peer, keys: &NodeKeys) -> Self {
+        Self { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0), shared_keys: Mutex::default() }
+    }
+
+    fn derive_shared_key(&self, peer: Peer) -> Result<Digest, ConnectionError> {
+        if let Some(&key) = self.shared_keys.lock().get(&peer) {
+            return Ok(key);
+        }
+        let peer_key = self.committee.get_genesis().get_transport_key(peer).filter(|_| peer != self.identity);
+        let peer_key = peer_key.ok_or(ConnectionError::UnknownPeer(peer))?;
+        let key = hash_parts(&[b"wildgate/v1/transport", &self.secret_key.compute_shared_secret(&peer_key.0)?]);
+        self.shared_keys.lock().insert(peer, key);
+        Ok(key)
+    }
+
     fn encode_preamble(&self, identity: Peer) -> Vec<u8> {
         let mut preamble = encode_value(&(MAGIC, WIRE_VERSION, self.committee.get_network_id(), identity));
         preamble.resize(PREAMBLE_BYTES, 0);
@@ -57,10 +76,7 @@ impl Credentials {
     }
 
     fn create_noise_state(&self, peer: Peer, is_dialer: bool) -> Result<HandshakeState, ConnectionError> {
-        let peer_key = self.committee.get_genesis().get_transport_key(peer).filter(|_| peer != self.identity);
-        let peer_key = peer_key.ok_or(ConnectionError::UnknownPeer(peer))?;
-        let shared_secret = self.secret_key.compute_shared_secret(&peer_key.0)?;
-        let shared_key = hash_parts(&[b"wildgate/v1/transport", &shared_secret]);
+        let shared_key = self.derive_shared_key(peer)?;
         let identities = if is_dialer { [self.identity, peer] } else { [peer, self.identity] };
         let prologue = identities.map(|identity| self.encode_preamble(identity)).concat();
         let builder = create_builder(NOISE_PROTOCOL)?.prologue(&prologue)?.psk(0, &shared_key.0)?;

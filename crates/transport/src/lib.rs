@@ -34,6 +34,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -52,7 +53,6 @@ use crate::handshake::Credentials;
 use crate::link::{Link, LinkNeed};
 use crate::link_faults::{is_blocked, sample_delay};
 use crate::link_table::LinkTable;
-use crate::noise::ExchangeKey;
 use crate::poller::MAX_QUEUED_NOTICE_COUNT;
 pub use crate::poller::Poller;
 pub use crate::rate_limit::{PeerBudget, RateLimits};
@@ -100,7 +100,8 @@ impl Transport {
             links: LinkTable::new(&committee, identity, create_link),
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
             dial_window: DialWindow::new(committee.get_validator_count()),
-            credentials: Credentials { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0) },
+            credentials: Credentials::new(committee, identity, keys),
+            throttle_count: AtomicU64::default(),
             start_time: Instant::now(),
             faults,
             delay_change: Notify::new(),
@@ -193,6 +194,11 @@ impl Transport {
 
     pub fn get_sent_counts(&self) -> BTreeMap<&'static str, TrafficCount> {
         self.traffic.lock().list_sent_counts()
+    }
+
+    /// How often a peer's input had to wait for its rate limit.
+    pub fn get_throttle_count(&self) -> u64 {
+        self.endpoint.throttle_count.load(Ordering::Relaxed)
     }
 
     /// The messages that were refused by a link fault or by a full queue.

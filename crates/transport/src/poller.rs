@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use mio::{Interest, Token};
@@ -276,6 +277,7 @@ impl Poller {
                 self.retry_time = self.now + RateLimits::RETRY_INTERVAL;
             }
             self.throttled.push(token);
+            self.endpoint.throttle_count.fetch_add(1, Ordering::Relaxed);
         } else if slot.is_queued {
             self.ready.push_back(token);
         }

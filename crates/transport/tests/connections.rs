@@ -338,6 +338,7 @@ async fn a_flood_is_slowed_without_loss_and_does_not_delay_another_peer() {
         assert_eq!(second.receive_message().await, (FIRST, create_message(nonce)));
     }
     assert!(start_time.elapsed() >= Duration::from_secs(1));
+    assert_eq!(first.transport.get_throttle_count(), 0);
 
     // The socket is watched again once its input has drained.
     tokio::time::sleep(Duration::from_millis(200)).await;
@@ -355,6 +356,7 @@ async fn a_flood_is_slowed_without_loss_and_does_not_delay_another_peer() {
         }
     }
     assert!(flood_count < 1_000, "{flood_count} messages of the flood came first");
+    assert!(second.transport.get_throttle_count() > 0);
 }
 
 #[tokio::test]

@@ -24,6 +24,7 @@ impl Counters {
         let mut totals = self.0.lock().clone();
         totals.insert(("bytes_sent", ""), sent_counts.values().map(|count| count.byte_count).sum());
         totals.insert(("messages_dropped", ""), transport.get_dropped_count());
+        totals.insert(("reads_throttled", ""), transport.get_throttle_count());
         for (kind, count) in sent_counts {
             totals.insert(("messages_sent", kind), count.message_count);
             totals.insert(("message_bytes_sent", kind), count.byte_count);
