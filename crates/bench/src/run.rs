@@ -29,7 +29,7 @@ const DRAW_TIMEOUT: Duration = Duration::from_secs(30);
 pub fn run_bench(launch: LaunchOptions, options: &LoadOptions) -> Result<BenchReport> {
     options.check_ranges()?;
     wildgate_node::raise_descriptor_limit()?;
-    wildgate_node::reserve_descriptor_table()?;
+    wildgate_node::reserve_descriptor_table(wildgate_node::CLIENT_DESCRIPTOR_COUNT)?;
     // Refuses a load that cannot be offered before a network is started for it.
     host::ConnectionLimit::for_load(options, true)?;
     host::leave_cores(&launch.cores)?;

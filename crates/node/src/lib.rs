@@ -26,7 +26,9 @@ use wildgate_types::{
 
 pub use node_process::{NODE_COMMAND, run_node};
 pub use priority::{ThreadPriority, lower_thread_priority, run_at_low_priority};
-pub use process_limits::{pin_to_cores, raise_descriptor_limit, reserve_descriptor_table};
+pub use process_limits::{
+    CLIENT_DESCRIPTOR_COUNT, pin_to_cores, raise_descriptor_limit, reserve_descriptor_table,
+};
 
 pub use crate::app_recorder::AppRecorder;
 pub use crate::request_fault::{

@@ -29,7 +29,7 @@ use wildgate_types::{Committee, Peer};
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
-use crate::process_limits::{describe_thread_failure, reserve_descriptor_table};
+use crate::process_limits::{CLIENT_DESCRIPTOR_COUNT, describe_thread_failure, reserve_descriptor_table};
 use crate::{
     AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport, ThreadPriority,
     lower_thread_priority,
@@ -38,6 +38,8 @@ use crate::{
 /// The hidden subcommand that calls `run_node`.
 pub const NODE_COMMAND: &str = "node";
 
+/// For a node's files, and its connections to other nodes than validators.
+const SPARE_DESCRIPTOR_COUNT: usize = 48;
 const DESCRIPTOR_COUNT: usize = 3;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT));
 
@@ -150,9 +152,11 @@ async fn serve_role(
         lower_thread_priority(ThreadPriority::Validator);
         disable_wakeup_preemption();
     }
-    if matches!(config.identity, Peer::Producer(_)) {
-        reserve_descriptor_table()?;
-    }
+    reserve_descriptor_table(match config.identity {
+        Peer::Producer(_) => CLIENT_DESCRIPTOR_COUNT,
+        // A link has up to one connection in each direction.
+        _ => 2 * config.addresses.validators.len() + SPARE_DESCRIPTOR_COUNT,
+    })?;
     let committee = Arc::new(Committee::new(network_dir.read_genesis()?)?);
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());

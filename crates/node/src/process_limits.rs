@@ -23,12 +23,14 @@ pub fn raise_descriptor_limit() -> Result<()> {
         .context("cannot raise the limit on open files")
 }
 
+/// What a process reserves for the connections of HTTP clients.
+pub const CLIENT_DESCRIPTOR_COUNT: usize = 1 << 15;
+
 /// Grows the process's descriptor table ahead of a burst of connections. Call it before the process has
 /// other threads: with them, each doubling blocks for an RCU grace period, which takes 20 to 60 ms.
-pub fn reserve_descriptor_table() -> Result<()> {
-    /// Costs 256 KiB of kernel memory.
-    const MAX_RESERVED_COUNT: u64 = 1 << 15;
-    let count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(MAX_RESERVED_COUNT);
+/// Each descriptor of `count` costs 8 bytes of kernel memory.
+pub fn reserve_descriptor_table(count: usize) -> Result<()> {
+    let count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX).min(count as u64);
     let descriptor = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), count as i32 - 1);
     descriptor.map(drop).with_context(|| format!("cannot reserve {count} file descriptors"))
 }

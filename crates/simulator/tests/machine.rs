@@ -168,14 +168,23 @@ fn a_flood_is_delivered_at_the_rate_limit_and_without_loss() {
     let [sender, recipient] = [1, 2].map(|offset| ValidatorIndex((leader + offset) % 100));
     cluster.set_batch_interval(None);
     for _ in 0..MESSAGE_COUNT {
-        cluster.send_message(sender.to_usize(), &[Peer::Validator(recipient)], Message::StatusRequest { nonce: 0 });
+        cluster.send_message(
+            sender.to_usize(),
+            &[Peer::Validator(recipient)],
+            Message::StatusRequest { nonce: 0 },
+        );
     }
     let pattern = format!(" {sender} -> {recipient} status_request");
-    let count_deliveries = |cluster: &Cluster| cluster.get_trace().iter().filter(|line| line.contains(&pattern)).count();
+    let count_deliveries =
+        |cluster: &Cluster| cluster.get_trace().iter().filter(|line| line.contains(&pattern)).count();
     cluster.run_for(SECOND);
     // The burst, one second's rate, and three for each block.
     let max_count = 129 + 40 + 3 * (cluster.get_committed_height().to_usize() + 2);
-    assert!((160..=max_count).contains(&count_deliveries(&cluster)), "{} deliveries", count_deliveries(&cluster));
+    assert!(
+        (160..=max_count).contains(&count_deliveries(&cluster)),
+        "{} deliveries",
+        count_deliveries(&cluster)
+    );
     cluster.run_for(10 * SECOND);
     assert_eq!(count_deliveries(&cluster), MESSAGE_COUNT);
 }

@@ -68,7 +68,7 @@ pub(crate) fn find_address(addresses: &AddressBook, identity: Peer, peer: Peer) 
 pub(crate) enum DialPriority {
     /// A validator's first dial to a peer waits for its `DialWindow`.
     Normal,
-    /// For a proposal. No peer that is slow to answer may delay a leader's other dials.
+    /// A leader's dials, which no peer that is slow to answer may delay.
     Urgent,
 }
 

@@ -39,7 +39,12 @@ pub(crate) struct Credentials {
 
 impl Credentials {
     pub fn new(committee: Arc<Committee>, identity: Peer, keys: &NodeKeys) -> Self {
-        Self { committee, identity, secret_key: ExchangeKey::new(&keys.transport.0), shared_keys: Mutex::default() }
+        Self {
+            committee,
+            identity,
+            secret_key: ExchangeKey::new(&keys.transport.0),
+            shared_keys: Mutex::default(),
+        }
     }
 
     fn derive_shared_key(&self, peer: Peer) -> Result<Digest, ConnectionError> {
@@ -48,7 +53,8 @@ impl Credentials {
         }
         let peer_key = self.committee.get_genesis().get_transport_key(peer).filter(|_| peer != self.identity);
         let peer_key = peer_key.ok_or(ConnectionError::UnknownPeer(peer))?;
-        let key = hash_parts(&[b"wildgate/v1/transport", &self.secret_key.compute_shared_secret(&peer_key.0)?]);
+        let key =
+            hash_parts(&[b"wildgate/v1/transport", &self.secret_key.compute_shared_secret(&peer_key.0)?]);
         self.shared_keys.lock().insert(peer, key);
         Ok(key)
     }

@@ -154,6 +154,17 @@ impl Transport {
         self.traffic.lock().record_frames(message, &frame, message_count, dropped_count);
     }
 
+    /// Whether the validators connect to each other at start.
+    pub fn has_mesh(&self) -> bool {
+        self.endpoint.has_mesh
+    }
+
+    /// Dials every validator that is not connected, for a validator that is about to lead.
+    pub fn connect_validators(&self) {
+        let links = self.endpoint.links.iter().filter(|link| matches!(link.peer, Peer::Validator(_)));
+        dialer::ensure_dialers(&self.endpoint, links.collect(), DialPriority::Urgent);
+    }
+
     /// Ends the current or the next wait in [`Poller::poll_sockets`].
     pub fn wake_poller(&self) {
         self.endpoint.wake_poller();

@@ -186,9 +186,9 @@ impl Poller {
             .then(|| self.retry_time.saturating_sub(self.endpoint.start_time.elapsed()))
     }
 
-    /// See [`RateLimits::credit_blocks`].
-    pub fn credit_blocks(&mut self, block_count: usize) {
-        self.limits.credit_blocks(block_count);
+    /// See [`RateLimits::credit_block`].
+    pub fn credit_block(&mut self) {
+        self.limits.credit_block();
     }
 
     /// Charges `peer` for the work of answering its request.

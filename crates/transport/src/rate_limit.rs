@@ -75,9 +75,9 @@ impl RateLimits {
         Self { validator_count, byte_share_divisor, message_interval, block_credit: Duration::ZERO }
     }
 
-    /// Allows each validator further messages, for `block_count` blocks that this node has stored.
-    pub fn credit_blocks(&mut self, block_count: usize) {
-        self.block_credit += self.message_interval * MESSAGES_PER_BLOCK * block_count as u32;
+    /// Allows each validator further messages, for a block that this node has stored.
+    pub fn credit_block(&mut self) {
+        self.block_credit += self.message_interval * MESSAGES_PER_BLOCK;
     }
 
     pub fn is_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
@@ -149,7 +149,9 @@ mod tests {
         let (mut budget, mut message_count) = (PeerBudget::default(), 0);
         for time_ms in 0..1_000 * (SECOND_COUNT + 1) {
             let now = Duration::from_millis(time_ms.into());
-            limits.credit_blocks((time_ms * blocks_per_second % 1_000 < blocks_per_second).into());
+            if time_ms * blocks_per_second % 1_000 < blocks_per_second {
+                limits.credit_block();
+            }
             for _ in 0..100 {
                 if !limits.is_exceeded(&budget, now) {
                     limits.charge_work(&mut budget, peer, now, 2, byte_count);

@@ -17,7 +17,7 @@ use wildgate_storage::LogReader;
 use wildgate_transport::{Poller, TransportEvent};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
-    BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, ProducerId, SyncResponse,
+    Block, BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, ProducerId, SyncResponse,
     ValidatorIndex, VoteSigner, WriterMacKey,
 };
 
@@ -25,6 +25,7 @@ use crate::Validator;
 use crate::events::EventRecorder;
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
+use crate::turn_forecast::TurnForecast;
 
 /// The round trip time is measured at doubling intervals between these, since it rarely changes.
 const MIN_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,6 +40,8 @@ pub(crate) struct Driver {
     group_commit: GroupCommit,
     /// The start of the current pass, if it has had a proposal.
     proposal_time: Option<Duration>,
+    /// `None` if the validators are connected ahead of need.
+    forecast: Option<TurnForecast>,
     start_time: Instant,
     next_round_trip_time: Duration,
     status: Option<DriverStatus>,
@@ -86,6 +89,7 @@ impl Driver {
     ) -> Self {
         let mut driver = Self {
             recorder: EventRecorder::new(&validator, &participant),
+            forecast: (!validator.transport.has_mesh()).then(TurnForecast::default),
             validator,
             participant,
             poller,
@@ -143,6 +147,11 @@ impl Driver {
         }
         // No vote waits for the rest.
         self.finish_group_commit()?;
+        if let Some(forecast) = &mut self.forecast
+            && forecast.poll_turn(&self.participant, &self.validator.reader)
+        {
+            self.validator.transport.connect_validators();
+        }
         for request in self.validator.requests.take_requests() {
             self.handle_request(request)?;
         }
@@ -247,8 +256,11 @@ impl Driver {
         let Output { records, committed, events, .. } = output;
         if !records.is_empty() {
             self.validator.log.lock().append(&records)?;
-            self.poller
-                .credit_blocks(records.iter().filter(|record| matches!(record, LogRecord::Block(_))).count());
+        }
+        for record in &records {
+            if let LogRecord::Block(block) = record {
+                self.record_block(block);
+            }
         }
         if !committed.is_empty() {
             self.publish_commits(&committed);
@@ -275,6 +287,13 @@ impl Driver {
             }
         }
         Ok(())
+    }
+
+    fn record_block(&mut self, block: &Block) {
+        self.poller.credit_block();
+        if let Some(forecast) = &mut self.forecast {
+            forecast.record_block(&self.validator.committee, block);
+        }
     }
 
     #[inline(never)]

@@ -14,6 +14,7 @@ mod repair;
 mod report;
 mod requests;
 mod restore;
+mod turn_forecast;
 mod vote_delays;
 
 use std::collections::BTreeMap;

@@ -6,6 +6,7 @@ mod beacon;
 mod behaviors;
 mod bench;
 mod client_commands;
+mod connections;
 mod data_directory;
 mod draws;
 mod embedded_client;

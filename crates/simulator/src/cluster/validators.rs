@@ -154,7 +154,9 @@ impl Cluster {
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
         committed.iter().for_each(|segment| self.check_validator_commit(endpoint, segment));
         for record in records {
-            self.throttles[endpoint].limits.credit_blocks(matches!(record, LogRecord::Block(_)).into());
+            if matches!(record, LogRecord::Block(_)) {
+                self.throttles[endpoint].limits.credit_block();
+            }
             let verdict = self.validators[endpoint].disk.append_record(record);
             self.checkers.record_verdict(Invariant::Durable, verdict);
         }
