@@ -30,6 +30,7 @@ These were compared by calculation, for 100 validators. Only the last was built.
 
 - **Work.** A leader sends to `n` peers from one thread, so it cannot give one of them more than 1/`n` of a core's output. The
   same share is therefore safe as a limit at any block rate and payload, and `f` peers together get a third of a core.
+  Bytes first cost 1 ns, or 10 MB/s. A million incompressible records of 400 bytes a second need 12, so they cost half of that.
 - **Messages.** That share is still 1,100 messages a second. Consensus needs one per block from a peer, so the second bucket
   refills with the blocks that the receiver stores, whether by vote or by sync. A peer cannot raise that rate without a quorum.
 - **Shard transfers** are exempt from the second bucket. The fetcher asks the same 25 peers for each group of 512 KiB, so 100

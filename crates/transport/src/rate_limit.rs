@@ -9,7 +9,7 @@ use wildgate_types::{Committee, Message, Peer};
 
 /// The nominal CPU time of a read, of a decryption and of a frame, besides their bytes.
 const OPERATION_COST: Duration = Duration::from_micros(3);
-const BYTE_COST: Duration = Duration::from_nanos(1);
+const KILOBYTE_COST: Duration = Duration::from_nanos(500);
 /// How far a peer's nominal CPU time, divided by its share of a core, may run ahead of the clock.
 const WORK_BURST: Duration = Duration::from_secs(1);
 /// The share of an operator does not shrink in larger networks, since there are only three.
@@ -100,7 +100,7 @@ impl RateLimits {
             Peer::Producer(_) => return,
         };
         let cost = OPERATION_COST * self.validator_count.min(max_divisor) * operation_count as u32
-            + BYTE_COST * self.byte_share_divisor.min(max_divisor) * byte_count as u32;
+            + KILOBYTE_COST * self.byte_share_divisor.min(max_divisor) * byte_count as u32 / 1_000;
         budget.work.charge_cost(now, cost);
     }
 
@@ -174,8 +174,8 @@ mod tests {
     #[test]
     fn shards_and_operators_are_limited_by_work_alone_and_producers_not_at_all() {
         let response = Message::ShardResponse { request_id: 0, blocks: Vec::new() };
-        assert_eq!(measure_rate(VALIDATOR, &response, 1_000_000, 0), 10);
-        assert_eq!(measure_rate(VALIDATOR, &response, 16_000, 0), 400);
+        assert_eq!(measure_rate(VALIDATOR, &response, 1_000_000, 0), 20);
+        assert_eq!(measure_rate(VALIDATOR, &response, 16_000, 0), 588);
         let request = Message::StatusRequest { nonce: 0 };
         assert_eq!(measure_rate(Peer::Operator(OperatorIndex(0)), &request, 0, 0), 1_111);
         assert_eq!(measure_rate(Peer::Producer(ProducerId(0)), &request, 1_000_000, 0), 100_000);
