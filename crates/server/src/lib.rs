@@ -11,6 +11,7 @@ mod guard;
 mod hyper_exchange;
 mod index;
 mod inquiries;
+mod label_table;
 mod listener;
 mod loaded_batch;
 mod metrics;

@@ -98,9 +98,11 @@ impl Scanner {
         let positions =
             slot.as_ref().map_or(position..position.get_next(), |slot| slot.location.positions.clone());
         let subscribers = self.queue.take_subscribers(positions.clone());
-        let Some(first) = subscribers.first() else { return };
+        if subscribers.is_empty() {
+            return;
+        }
         if is_lowest {
-            self.read_ahead.extend_loads(&self.reader, &self.queue, first, positions.end).await;
+            self.read_ahead.update_loads(&self.reader, &self.queue, &subscribers, positions.end).await;
         }
         let cache = self.reader.cache.clone();
         let mut load = Box::pin(async move { cache.load_batch(&*slot?).await });
