@@ -27,6 +27,7 @@ const test = baseTest.extend<{ key: string; table: Table }>({
 const EVEN_NUMBERS = Array.from({ length: 18 }, (_, index) => 2 * index + 2);
 const ANA = { player: "Ana", numbers: [17], stakeCents: 100 };
 const BEN = { player: "Ben", numbers: EVEN_NUMBERS, stakeCents: 500 };
+const CLEO = { player: "Cleo", numbers: [35, 36], stakeCents: 50 };
 const ZOE = { player: "Zoë", numbers: [0, 1, 2, 3], stakeCents: 250 };
 const BET_LISTS: [string, Bet[]][] = [
   ["two players", [ANA, BEN]],
@@ -46,14 +47,14 @@ async function readLog(key: string, kind?: string): Promise<unknown[]> {
   return values;
 }
 
-/** Runs `play`, and returns the live display once it has `lineCount` lines. */
+/** Runs `play`, and returns the live display once it has `lastLine`. */
 async function watchActivity(
   table: Table,
-  lineCount: number,
+  lastLine: string,
   play: () => Promise<unknown>,
 ): Promise<string[]> {
   const lines: string[] = [];
-  const waitForLines = () => vi.waitUntil(() => lines.length >= lineCount, { interval: 10 });
+  const waitForLines = () => vi.waitUntil(() => lines.includes(lastLine), { interval: 10 });
   await Promise.race([table.showActivity(lines), play().then(waitForLines)]);
   return lines;
 }
@@ -70,8 +71,8 @@ describe.for(BET_LISTS)("with %s", ([, bets]) => {
   });
 
   test("the display shows each bet once", async ({ table, expect }) => {
-    const lines = await watchActivity(table, bets.length, () => placeBets(table, bets));
-    expect(lines).toEqual(bets.map(({ player }) => `bet by ${player}`));
+    const lines = await watchActivity(table, "bet by Cleo", () => placeBets(table, [...bets, CLEO]));
+    expect(lines).toEqual([...bets, CLEO].map(({ player }) => `bet by ${player}`));
   });
 
   test("the spin pays the bets", async ({ table, expect }) => {
@@ -115,10 +116,10 @@ test("the settlement follows the table's only draw", async ({ table, key, expect
 });
 
 test("the display shows the spin and its settlement", async ({ table, expect }) => {
-  expect(await watchActivity(table, 2, () => table.spinWheel())).toEqual(["spin", "settlement"]);
+  expect(await watchActivity(table, "settlement", () => table.spinWheel())).toEqual(["spin", "settlement"]);
 });
 
 test("a display that starts late shows the earlier bets", async ({ table, expect }) => {
   await placeBets(table, [ANA, ZOE]);
-  expect(await watchActivity(table, 2, async () => {})).toEqual(["bet by Ana", "bet by Zoë"]);
+  expect(await watchActivity(table, "bet by Zoë", async () => {})).toEqual(["bet by Ana", "bet by Zoë"]);
 });

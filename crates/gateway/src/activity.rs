@@ -19,8 +19,10 @@ use wildgate_types::{ValidatorIndex, View};
 /// Writes that are sent within one slot of this length form a group.
 const SLOT_MS: u64 = 50;
 const MAX_OPEN_GROUP_COUNT: usize = 1_024;
-/// Four seconds of selected requests at their highest rate. The supervisor reads once a second.
-const MAX_EVENT_COUNT: usize = 16_384;
+/// Three minutes of continuous writes. The supervisor reads once a second.
+const MAX_EVENT_COUNT: usize = 4_096;
+/// In addition to those: three seconds of selected requests at their highest rate.
+const MAX_SELECTION_COUNT: usize = 12_000;
 /// Latencies keep this many significant bits, which bounds the size of a group.
 const LATENCY_BIT_COUNT: u32 = 6;
 
@@ -30,14 +32,19 @@ struct Entries {
     open_groups: BTreeMap<u64, WriteGroup>,
     pending_counts: BTreeMap<u64, u64>,
     events: VecDeque<ActivityEvent>,
+    /// The `RequestSelected` among `events`.
+    selection_count: usize,
     dropped_event_count: u64,
 }
 
 impl Entries {
     fn push_event(&mut self, event: ActivityEvent) {
+        let count_selections =
+            |event: &ActivityEvent| usize::from(matches!(event, ActivityEvent::RequestSelected(_)));
+        self.selection_count += count_selections(&event);
         self.events.push_back(event);
-        if self.events.len() > MAX_EVENT_COUNT {
-            self.events.pop_front();
+        while self.events.len() > MAX_EVENT_COUNT + self.selection_count.min(MAX_SELECTION_COUNT) {
+            self.selection_count -= self.events.pop_front().as_ref().map_or(0, count_selections);
             self.dropped_event_count += 1;
         }
     }

@@ -4,6 +4,7 @@ mod counters;
 mod expiry;
 mod operators;
 mod reads;
+mod refusals;
 mod selection;
 mod streams;
 mod summary;
@@ -20,8 +21,9 @@ use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction}
 use self::expiry::DrawEvent;
 use self::operators::OperatorClient;
 pub(crate) use self::reads::add_read_faults;
+use self::refusals::RefusalWindow;
 use self::selection::RequestSelector;
-use self::writes::{Hold, LossWindow, RefusalWindow};
+use self::writes::{Hold, LossWindow};
 use crate::activity::ActivityLog;
 use crate::identity::ShortHash;
 

@@ -18,6 +18,9 @@ use crate::activity::ActivityLog;
 
 /// Limits the selections that are reported with their details, beyond each fault's first ones.
 const MAX_REPORTS_PER_SECOND: usize = 2_000;
+/// The keys of one request that a `per_key` fault counts. Many more would evict each other's counters, and every
+/// retry would be refused again.
+const MAX_COUNTED_RECORD_COUNT: usize = 10_000;
 
 #[derive(Default)]
 struct SelectorState {
@@ -98,7 +101,8 @@ impl RequestSelector {
             counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
             has_turn
         };
-        let matches: Vec<_> = matches.filter(has_turn).collect();
+        let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
+        let matches: Vec<_> = matches.take(max_count).filter(has_turn).collect();
         let &(record_index, first) = matches.first()?;
         let subject = request.hash_subject(first);
         let seed = fault.seed ^ subject;

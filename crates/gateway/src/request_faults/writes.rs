@@ -5,7 +5,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select};
@@ -28,8 +27,6 @@ use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_
 const HOLD_OVERHEAD_BYTES: usize = 2 << 10;
 /// The time beyond its `delay` for which a held write waits for an expired draw on its key.
 const MAX_HOLD_EXTENSION: Duration = Duration::from_secs(2);
-/// Beyond this, the open windows end early.
-const MAX_REFUSAL_WINDOW_COUNT: usize = 50_000;
 
 /// Completes when the write is released.
 pub(super) type Hold = Shared<BoxFuture<'static, ()>>;
@@ -38,14 +35,6 @@ pub(super) type Hold = Shared<BoxFuture<'static, ()>>;
 pub(crate) struct LossWindow {
     pub fault_id: FaultId,
     mode: LossMode,
-    end_time: Instant,
-}
-
-#[derive(Clone, Copy)]
-pub(super) struct RefusalWindow {
-    fault_id: FaultId,
-    status: u16,
-    retry_after_s: u32,
     end_time: Instant,
 }
 
@@ -146,36 +135,6 @@ impl RequestFaults {
         Ok(Selections::default())
     }
 
-    fn refuse_write(&self, write: &ParsedWrite, mut selection: Selection) -> Problem {
-        let RequestAction::RefuseWrite { status, retry_after_s, retry_window } = selection.action else {
-            unreachable!("a refusal is selected")
-        };
-        let (fault_id, now) = (selection.confirm_request(), Instant::now());
-        let window = RefusalWindow { fault_id, status, retry_after_s, end_time: now + retry_window };
-        if !retry_window.is_zero() {
-            let mut windows = self.refusal_windows.lock();
-            if windows.len() == windows.capacity() {
-                windows.retain(|_, window| window.end_time > now);
-            }
-            if windows.len() >= MAX_REFUSAL_WINDOW_COUNT {
-                windows.clear();
-            }
-            windows.insert(write.hash_records(), window);
-        }
-        window.create_problem()
-    }
-
-    fn check_refusal_window(&self, write: &ParsedWrite) -> Result<(), Problem> {
-        if self.refusal_windows.lock().is_empty() {
-            return Ok(());
-        }
-        let records_hash = write.hash_records();
-        let window = self.refusal_windows.lock().get(&records_hash).copied();
-        let window =
-            window.filter(|window| Instant::now() < window.end_time && self.is_in_force(window.fault_id));
-        window.map_or(Ok(()), |window| Err(window.create_problem()))
-    }
-
     fn start_hold(&self, selection: &mut Selection) -> Option<Hold> {
         let RequestAction::HoldWrite { delay } = selection.action else { return None };
         let fault_id = selection.confirm_request();
@@ -265,16 +224,6 @@ impl RequestFaults {
             selection.record_receipt(&saved.receipt);
         }
         Ok(saved)
-    }
-}
-
-impl RefusalWindow {
-    fn create_problem(self) -> Problem {
-        let detail =
-            format!("fault {} (refuse_write) refused this attempt, which is not saved", self.fault_id);
-        let is_overload = self.status == StatusCode::TOO_MANY_REQUESTS.as_u16();
-        let problem = if is_overload { create_overload(detail) } else { Problem::create_unavailable(detail) };
-        problem.with_retry_after(self.retry_after_s).with_fault(self.fault_id)
     }
 }
 

@@ -99,3 +99,11 @@ fn seed_and_key_fix_the_choices_of_a_probability_whatever_other_keys_send() {
     assert_ne!(choices, list_choices(2, "a", 0));
     assert_ne!(choices, list_choices(1, "b", 0));
 }
+
+#[test]
+fn retry_of_a_request_with_more_keys_than_counters_is_not_selected() {
+    let filter = RequestFilter { per_key: true, limit: Some(RequestLimit::Count(1)), ..Default::default() };
+    let selector = create_selector(0, HOLD, filter);
+    let records = Vec::from_iter((0..250_000).map(|key| format!("{key}:a"))).join(" ");
+    assert_eq!([confirm_write(&selector, &records), confirm_write(&selector, &records)], [true, false]);
+}

@@ -1,0 +1,65 @@
+//! `refuse_write`: refuses an attempt, and the same records again within the fault's window.
+
+use std::time::Instant;
+
+use axum::http::StatusCode;
+use wildgate_api::Problem;
+use wildgate_node::{FaultId, RequestAction};
+
+use super::RequestFaults;
+use super::selection::Selection;
+use crate::admission::ParsedWrite;
+use crate::write_table::create_overload;
+
+/// Beyond this, the open windows end early.
+const MAX_REFUSAL_WINDOW_COUNT: usize = 50_000;
+
+#[derive(Clone, Copy)]
+pub(super) struct RefusalWindow {
+    fault_id: FaultId,
+    status: u16,
+    retry_after_s: u32,
+    end_time: Instant,
+}
+
+impl RefusalWindow {
+    fn create_problem(self) -> Problem {
+        let detail =
+            format!("fault {} (refuse_write) refused this attempt, which is not saved", self.fault_id);
+        let is_overload = self.status == StatusCode::TOO_MANY_REQUESTS.as_u16();
+        let problem = if is_overload { create_overload(detail) } else { Problem::create_unavailable(detail) };
+        problem.with_retry_after(self.retry_after_s).with_fault(self.fault_id)
+    }
+}
+
+impl RequestFaults {
+    pub(super) fn refuse_write(&self, write: &ParsedWrite, mut selection: Selection) -> Problem {
+        let RequestAction::RefuseWrite { status, retry_after_s, retry_window } = selection.action else {
+            unreachable!("a refusal is selected")
+        };
+        let (fault_id, now) = (selection.confirm_request(), Instant::now());
+        let window = RefusalWindow { fault_id, status, retry_after_s, end_time: now + retry_window };
+        if !retry_window.is_zero() {
+            let mut windows = self.refusal_windows.lock();
+            if windows.len() == windows.capacity() {
+                windows.retain(|_, window| window.end_time > now);
+            }
+            if windows.len() >= MAX_REFUSAL_WINDOW_COUNT {
+                windows.clear();
+            }
+            windows.insert(write.hash_records(), window);
+        }
+        window.create_problem()
+    }
+
+    pub(super) fn check_refusal_window(&self, write: &ParsedWrite) -> Result<(), Problem> {
+        if self.refusal_windows.lock().is_empty() {
+            return Ok(());
+        }
+        let records_hash = write.hash_records();
+        let window = self.refusal_windows.lock().get(&records_hash).copied();
+        let window =
+            window.filter(|window| Instant::now() < window.end_time && self.is_in_force(window.fault_id));
+        window.map_or(Ok(()), |window| Err(window.create_problem()))
+    }
+}
