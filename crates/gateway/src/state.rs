@@ -112,7 +112,7 @@ impl LogSource for Gateway {
     }
 
     fn get_taken_round(&self) -> Round {
-        self.client.get_taken_round()
+        self.client.get_taken_round().max(self.request_faults.get_expiring_round())
     }
 
     fn list_counters(&self) -> BTreeMap<String, u64> {

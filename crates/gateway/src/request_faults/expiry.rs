@@ -1,6 +1,7 @@
 //! `expire_round`: makes a draw's round fall due before the draw is saved.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::sync::broadcast;
@@ -12,7 +13,8 @@ use super::RequestFaults;
 use super::selection::Selection;
 use crate::admission::{ParsedWrite, WriteAdmitter};
 
-/// Lets the draws of parallel tests share a round on demand. Closing it at once would refuse all but one of them.
+/// On demand, the time from when the status stops offering a round until it is closed. Other tests' draws on it
+/// arrive meanwhile; closing it at once would refuse them too.
 const CLOSURE_DELAY: Duration = Duration::from_millis(50);
 /// A draw on a periodic round that is further ahead is not selected, because its client would get 504.
 const MAX_WAIT: Duration = Duration::from_secs(20);
@@ -26,6 +28,11 @@ pub(super) enum DrawEvent {
 }
 
 impl RequestFaults {
+    /// New draws are given a later round than this.
+    pub fn get_expiring_round(&self) -> Round {
+        Round(self.expiring_round.load(Ordering::Relaxed))
+    }
+
     /// Confirms `selection` and returns once its first round is due, unless the draw is refused anyway or the fault ends.
     pub(super) async fn expire_round(
         &self,
@@ -49,17 +56,23 @@ impl RequestFaults {
             Err(_) => return,
             Ok(()) => {}
         }
-        let is_expired = || {
-            is_due(admitter, round, Duration::ZERO) || (mode == ExpiryMode::Refuse && check_draws().is_err())
-        };
+        let due_time_ms =
+            admitter.chain_index.read_ledger(|ledger| ledger.get_policy().get_due_time_ms(round));
+        if due_time_ms > Some(get_unix_time_ms() + MAX_WAIT.as_millis() as u64) {
+            return;
+        }
+        let is_expired = || is_due(admitter, round) || (mode == ExpiryMode::Refuse && check_draws().is_err());
         let make_due = async {
-            tokio::time::sleep(CLOSURE_DELAY).await;
             // Only overload can still refuse a late draw, and its round would be released before its admission.
             if let Some(withholding) = withholding.filter(|_| mode == ExpiryMode::Late) {
                 self.operators.send_selection(withholding).await;
             }
-            let is_near = admitter.client.close_round(round).is_ok() || is_due(admitter, round, MAX_WAIT);
-            while is_near && !admitter.chain_index.wait_until(is_expired, POLL_INTERVAL).await {}
+            if due_time_ms.is_none() {
+                self.expiring_round.fetch_max(round.0, Ordering::Relaxed);
+                tokio::time::sleep(CLOSURE_DELAY).await;
+                let Ok(()) = admitter.client.close_round(round) else { return };
+            }
+            while !admitter.chain_index.wait_until(is_expired, POLL_INTERVAL).await {}
         };
         tokio::select! {
             () = make_due => {}
@@ -73,12 +86,9 @@ impl RequestFaults {
     }
 }
 
-/// Whether the committed chain or the clock makes `round` due within `wait`.
-fn is_due(admitter: &WriteAdmitter, round: Round, wait: Duration) -> bool {
-    admitter
-        .chain_index
-        .read_ledger(|ledger| ledger.get_due_round(get_unix_time_ms() + wait.as_millis() as u64))
-        >= round
+/// Whether the committed chain or the clock has made `round` due.
+fn is_due(admitter: &WriteAdmitter, round: Round) -> bool {
+    admitter.chain_index.read_ledger(|ledger| ledger.get_due_round(get_unix_time_ms())) >= round
 }
 
 /// Completes once no draw on `subjects` that has expired since `events` was subscribed lacks its admission.

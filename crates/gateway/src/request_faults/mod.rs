@@ -12,6 +12,7 @@ mod writes;
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -45,6 +46,8 @@ pub(crate) struct RequestFaults {
     /// By the hash of the records, because a client may retry a refused write under a new key.
     refusal_windows: Mutex<HashMap<ShortHash, RefusalWindow>>,
     draw_events: broadcast::Sender<DrawEvent>,
+    /// The highest on-demand round that `expire_round` closes or has closed.
+    expiring_round: AtomicU64,
 }
 
 impl RequestFaults {
@@ -63,6 +66,7 @@ impl RequestFaults {
             held_bytes: Arc::new(Semaphore::new(MAX_HELD_BYTES)),
             loss_windows: Mutex::default(),
             refusal_windows: Mutex::default(),
+            expiring_round: AtomicU64::new(0),
             draw_events: broadcast::Sender::new(MAX_DRAW_EVENT_COUNT),
         }))
     }
