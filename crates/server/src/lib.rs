@@ -2,6 +2,7 @@
 //! `docs/http-api.md` is the reference for users.
 
 mod app_reads;
+mod backlog;
 mod batch_cache;
 mod budget;
 mod connection;
@@ -34,6 +35,7 @@ mod thread_pool;
 mod view_history;
 
 pub use app_reads::{ObservedNode, describe_refusal, observe_app_reads};
+pub use backlog::LISTEN_BACKLOG;
 pub use connection::create_connection_reset;
 pub use drand::{RoundSource, build_drand_router};
 pub use guard::{check_bearer_token, require_control_token};

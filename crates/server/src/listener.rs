@@ -3,9 +3,10 @@
 use std::io;
 use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::FutureExt;
+use rustix::io::Errno;
 use rustix::net::{SocketFlags, accept_with};
 use socket2::SockRef;
 use tokio::io::Interest;
@@ -13,6 +14,7 @@ use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG};
 use crate::connection::{ConnectionAdmission, configure_socket};
 use crate::thread_pool::ThreadPool;
 
@@ -53,6 +55,9 @@ pub(crate) async fn accept_connections<Task: Future<Output = Option<TcpStream>> 
     listener.set_nonblocking(true)?;
     // Connections inherit the options, which saves three system calls each.
     configure_socket(SockRef::from(&listener));
+    // An earlier process may have shortened the queue.
+    SockRef::from(&listener).listen(LISTEN_BACKLOG)?;
+    let mut limiter = BacklogLimiter::new(Instant::now());
     // SAFETY: `listener` owns its descriptor, and nothing replaces it.
     #[allow(
         unsafe_code,
@@ -67,7 +72,10 @@ pub(crate) async fn accept_connections<Task: Future<Output = Option<TcpStream>> 
             // Waiting for one permit would wake this task for each connection.
             drop(unstarted.acquire_many(MAX_UNSTARTED_COUNT as u32 / 2).await);
         }
-        let stream = accept_stream(&listener).await;
+        let stream = accept_stream(&listener, &mut limiter).await;
+        if let Some(backlog) = limiter.record_accept(Instant::now()) {
+            SockRef::from(listener.get_ref()).listen(backlog)?;
+        }
         // Every thread gets new connections, because one does not move while it streams a response.
         let placement = Placement {
             pool: pool.clone(),
@@ -110,11 +118,16 @@ fn spawn_connection<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
 }
 
 /// The stream is non-blocking, and not registered with a runtime yet.
-async fn accept_stream(listener: &AsyncFd<TcpListener>) -> TcpStream {
-    let accept =
-        |listener: &TcpListener| Ok(accept_with(listener, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC)?);
+async fn accept_stream(listener: &AsyncFd<TcpListener>, limiter: &mut BacklogLimiter) -> TcpStream {
+    let mut accept = |listener: &TcpListener| {
+        let result = accept_with(listener, SocketFlags::NONBLOCK | SocketFlags::CLOEXEC);
+        if matches!(result, Err(Errno::WOULDBLOCK)) {
+            limiter.record_empty_queue();
+        }
+        Ok(result?)
+    };
     loop {
-        match listener.async_io(Interest::READABLE, accept).await {
+        match listener.async_io(Interest::READABLE, &mut accept).await {
             Ok(descriptor) => return descriptor.into(),
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {

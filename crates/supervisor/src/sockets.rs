@@ -12,10 +12,9 @@ use socket2::{Domain, Socket, Type};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::placement::Ports;
 use wildgate_control::settings::Settings;
+use wildgate_server::LISTEN_BACKLOG;
 use wildgate_types::Peer;
 
-/// Holds thousands of clients, or every peer, connecting at once.
-const LISTEN_BACKLOG: i32 = 8_192;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) struct Listeners {
