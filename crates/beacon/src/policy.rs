@@ -12,11 +12,13 @@ use crate::{get_current_round, get_due_time_ms, get_next_draw_round, get_period_
 pub const CLOCK_MARGIN_MS: u64 = 500;
 /// On demand a draw closes every round up to its own, so one extreme round would leave none for later draws.
 pub const MAX_ROUND_ADVANCE: u64 = 1 << 20;
-/// About 10 times a round's check, so the checks of all validators take a tenth of one core during their window.
+/// 4 to 10 times a round's check, so the checks of all validators take at most a quarter of one core during their window.
 const CHECK_WINDOW_PER_VALIDATOR: Duration = Duration::from_millis(10);
 const MAX_CHECK_WINDOW: Duration = Duration::from_secs(1);
 /// One pairing check covers a list of entries, so this many further ones extend the window as much as the first.
 const FURTHER_ENTRIES_PER_WINDOW: u32 = 6;
+/// A short backlog's checks take most of one core's idle time, which a long one must not do for minutes.
+const LONG_BACKLOG_FACTOR: u32 = 3;
 /// The time after the check window in which a leader can commit a round.
 const PROPOSAL_TIME_MS: u64 = 200;
 const MIN_OVERDUE_AGE_MS: u64 = 600;
@@ -95,6 +97,11 @@ impl RoundPolicy {
     pub fn compute_check_window(&self, entry_count: usize) -> Duration {
         self.check_window
             + self.check_window * entry_count.saturating_sub(1) as u32 / FURTHER_ENTRIES_PER_WINDOW
+    }
+
+    /// The same for a part of a backlog that takes several headers. On demand, new draws could outrun a slower pace.
+    pub fn compute_long_backlog_window(&self, entry_count: usize) -> Duration {
+        self.compute_check_window(entry_count) * self.get_time_parameters().map_or(1, |_| LONG_BACKLOG_FACTOR)
     }
 
     fn get_overdue_age_ms(&self) -> u64 {

@@ -19,8 +19,8 @@ pub const MAX_ATTESTATIONS_PER_OPERATOR: usize = 256;
 /// After a failed pairing check the pool makes none for this long. Only two colluding operators can cause one, and
 /// they could withhold the rounds as well.
 pub const FAILED_CHECK_PAUSE: Duration = Duration::from_millis(500);
-/// Beyond this, the earliest previewed entry is dropped.
-const MAX_PREVIEWED_ENTRY_COUNT: usize = 256;
+/// Beyond this, the earliest verified entry is dropped.
+const MAX_VERIFIED_ENTRY_COUNT: usize = 256;
 /// The evidence that is kept between calls of `take_misconduct`.
 pub const MAX_MISCONDUCT_COUNT: usize = 64;
 
@@ -56,6 +56,11 @@ fn is_valid_pair(pair: &[ShareSlot; 2]) -> bool {
     pair.iter().all(|slot| slot.status == ShareStatus::Valid)
 }
 
+fn join_pair(pair: [ShareSlot; 2]) -> BeaconEntry {
+    let BeaconAttestation { round, group_signature, .. } = pair[0].attestation;
+    BeaconEntry { round, group_signature, signers: pair.map(|slot| slot.attestation.signer) }
+}
+
 pub struct AttestationPool {
     committee: Arc<Committee>,
     rounds: BTreeMap<Round, Box<Slots>>,
@@ -63,8 +68,8 @@ pub struct AttestationPool {
     arrivals: [VecDeque<Round>; OPERATOR_COUNT],
     /// The rounds for which `find_pair` succeeds.
     candidates: BTreeSet<Round>,
-    /// The verified entries of writers' previews, in order of arrival.
-    previewed: VecDeque<BeaconEntry>,
+    /// Those of writers' previews and of the caller's own checks, in order of arrival.
+    verified_entries: VecDeque<BeaconEntry>,
     next_check_time: Duration,
     misconduct: Vec<Misconduct>,
 }
@@ -76,7 +81,7 @@ impl AttestationPool {
             rounds: BTreeMap::new(),
             arrivals: Default::default(),
             candidates: BTreeSet::new(),
-            previewed: VecDeque::new(),
+            verified_entries: VecDeque::new(),
             next_check_time: Duration::ZERO,
             misconduct: Vec::new(),
         }
@@ -117,12 +122,29 @@ impl AttestationPool {
         ledger.get_latest_round(last_round).is_none_or(|latest| latest.round < round).then_some(round)
     }
 
-    /// `None` unless two attestations for `round` are verified.
+    fn find_round_pair(&self, round: Round) -> Option<[ShareSlot; 2]> {
+        find_pair(self.rounds.get(&round)?)
+    }
+
+    /// A verified entry of `round`.
     pub fn build_entry(&self, round: Round) -> Option<BeaconEntry> {
-        let pair = find_pair(self.rounds.get(&round)?).filter(is_valid_pair)?;
-        let (group_signature, signers) =
-            (pair[0].attestation.group_signature, pair.map(|slot| slot.attestation.signer));
-        Some(BeaconEntry { round, group_signature, signers })
+        let entry = self.find_round_pair(round).filter(is_valid_pair).map(join_pair);
+        entry.or_else(|| self.verified_entries.iter().find(|entry| entry.round == round).copied())
+    }
+
+    /// The entry that two operators claim for `round`, unless a verified one is known.
+    pub fn build_unverified_entry(&self, round: Round) -> Option<BeaconEntry> {
+        self.find_round_pair(round).filter(|_| self.build_entry(round).is_none()).map(join_pair)
+    }
+
+    pub fn is_entry_verified(&self, entry: &BeaconEntry) -> bool {
+        self.verified_entries.contains(entry) || self.build_entry(entry.round).as_ref() == Some(entry)
+    }
+
+    /// `entries` must have passed [`crate::verify_entries`].
+    pub fn insert_verified_entries(&mut self, entries: &[BeaconEntry]) {
+        self.verified_entries.extend(entries);
+        self.verified_entries.drain(..self.verified_entries.len().saturating_sub(MAX_VERIFIED_ENTRY_COUNT));
     }
 
     /// Checks the values that two operators claim for `rounds`: with one pairing check if all are true, and
@@ -144,17 +166,15 @@ impl AttestationPool {
     }
 
     /// Verifies the entries that a writer is about to submit, and keeps them if all are valid.
-    pub fn verify_preview(&mut self, now: Duration, ledger: &BeaconLedger, mut entries: Vec<BeaconEntry>) {
+    pub fn verify_preview(&mut self, now: Duration, entries: &[BeaconEntry]) {
         if now < self.next_check_time {
             return;
         }
-        entries.retain(|entry| !ledger.contains_round(entry.round) && !self.previewed.contains(entry));
-        match self.verify_entries(&entries) {
-            Ok(()) => self.previewed.extend(entries),
+        match self.verify_entries(entries) {
+            Ok(()) => self.insert_verified_entries(entries),
             Err(EntryError::GroupSignature { .. }) => self.next_check_time = now + FAILED_CHECK_PAUSE,
             Err(_) => {}
         }
-        self.previewed.drain(..self.previewed.len().saturating_sub(MAX_PREVIEWED_ENTRY_COUNT));
     }
 
     /// The result of [`crate::verify_entries`], without the checks that the pool has already made.
@@ -166,15 +186,15 @@ impl AttestationPool {
 
     fn list_valid_attestations(&self, round: Round) -> impl Iterator<Item = BeaconAttestation> {
         let slots = self.rounds.get(&round).into_iter().flat_map(|slots| slots.iter().flatten());
-        let previewed =
-            self.previewed.iter().filter(move |entry| entry.round == round).flat_map(move |entry| {
+        let verified =
+            self.verified_entries.iter().filter(move |entry| entry.round == round).flat_map(move |entry| {
                 entry.signers.map(|signer| BeaconAttestation {
                     round,
                     group_signature: entry.group_signature,
                     signer,
                 })
             });
-        slots.filter(|slot| slot.status == ShareStatus::Valid).map(|slot| slot.attestation).chain(previewed)
+        slots.filter(|slot| slot.status == ShareStatus::Valid).map(|slot| slot.attestation).chain(verified)
     }
 
     /// Drops the round of `entry`, which must be from `BeaconLedger::list_first_entries`. Attestations that
@@ -189,7 +209,7 @@ impl AttestationPool {
             }
         }
         let round = entry.round;
-        self.previewed.retain(|previewed| previewed.round != round);
+        self.verified_entries.retain(|verified| verified.round != round);
         if self.rounds.remove(&round).is_some() {
             self.candidates.remove(&round);
             self.arrivals.iter_mut().for_each(|arrivals| arrivals.retain(|other| *other != round));

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use wildgate_beacon::EntryError;
 use wildgate_types::{
-    BatchError, Block, CertificateError, CommittedSegment, Committee, LogRecord, Message, Misconduct, Peer,
-    Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState, WriterMacKey,
+    BatchError, BeaconEntry, Block, CertificateError, CommittedSegment, Committee, LogRecord, Message,
+    Misconduct, Peer, Rank, SegmentError, ShareSigner, Tuning, ValidatorIndex, View, VotingState,
+    WriterMacKey,
 };
 
 use crate::chain::{BlockError, ChainState};
@@ -58,6 +59,8 @@ pub enum Input {
     RoundTripMeasured(Duration),
     /// Ends `Phase::Repairing`.
     ShardsRepaired,
+    /// An element of `Output::entry_checks` has passed `verify_entries`.
+    EntriesVerified(Vec<BeaconEntry>),
 }
 
 /// A validator passes through these in order after each start.
@@ -96,6 +99,8 @@ pub struct Output {
     /// Newly committed blocks, in order and without gaps.
     pub committed: Vec<CommittedSegment>,
     pub events: Vec<Event>,
+    /// To verify on idle CPU time. A driver may drop them, and need not wake the replica for a result.
+    pub entry_checks: Vec<Vec<BeaconEntry>>,
 }
 
 /// For logs, metrics and stored evidence; no rule depends on the driver handling these.

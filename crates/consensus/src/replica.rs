@@ -157,6 +157,7 @@ impl Replica {
                     .limit_read_commit(&self.context, || self.certificates.verify_commit(&mut self.effects));
             }
             Input::RoundTripMeasured(round_trip) => self.context.timing.set_round_trip(round_trip),
+            Input::EntriesVerified(entries) => self.pools.attestations.insert_verified_entries(&entries),
             Input::ShardsRepaired => self.startup.finish_repair(),
         }
         self.effects.timers.advance_time(now.elapsed);

@@ -1,8 +1,9 @@
 //! Verifies beacon entries before a block carries them, at a different time on each validator.
 //!
 //! If all voters verified an entry when its block arrived, that block would take several times as long as others.
-//! So a new round under load, and each preview of a writer, opens a window. Each validator checks at its own time in
-//! that window, and the block follows it. This changes no vote: a voter verifies whatever it has not.
+//! So a new round under load, and each preview of a writer, opens a window. Each validator starts its check on idle CPU
+//! time early in that window. Without a result, it checks at its own later time, and the block follows the window.
+//! This changes no vote: a voter verifies whatever it has not.
 //!
 //! Of the operators' rounds only the newest is verified or proposed. Writers submit the older ones that draws need.
 
@@ -14,12 +15,50 @@ use wildgate_types::{BeaconEntry, Block, ProducerId, Round};
 
 use crate::chain::ChainState;
 use crate::context::Context;
-use crate::timers::{Timer, Timers};
+use crate::effects::Effects;
+use crate::timers::Timer;
+
+/// In windows: the validators start their checks on idle time in turn, up to this time.
+const LAST_START_FRACTION: f64 = 0.55;
+/// In windows: how long each then waits for the result.
+const IDLE_WAIT_FRACTION: f64 = 0.4;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum CheckStep {
+    Start,
+    Fallback,
+}
+
+/// This validator's times in one window. Each is `None` once it has passed.
+struct CheckTimes {
+    start_time: Option<Duration>,
+    fallback_time: Option<Duration>,
+}
+
+impl CheckTimes {
+    fn new(context: &Context, window: Duration) -> Self {
+        let slot = f64::from(context.index.0 + 1) / context.committee.get_validator_count() as f64;
+        let start_time = context.now + window.mul_f64(LAST_START_FRACTION * slot);
+        Self {
+            start_time: Some(start_time),
+            fallback_time: Some(start_time + window.mul_f64(IDLE_WAIT_FRACTION)),
+        }
+    }
+
+    fn take_due_step(&mut self, now: Duration) -> Option<CheckStep> {
+        let is_start_due = self.start_time.take_if(|time| *time <= now).is_some();
+        let fallback = self.fallback_time.take_if(|time| *time <= now).map(|_| CheckStep::Fallback);
+        fallback.or(is_start_due.then_some(CheckStep::Start))
+    }
+
+    fn get_next_time(&self) -> Option<Duration> {
+        self.start_time.or(self.fallback_time)
+    }
+}
 
 struct Window {
     round: Round,
-    /// `None` once the round is checked.
-    check_time: Option<Duration>,
+    times: CheckTimes,
     end_time: Duration,
 }
 
@@ -29,19 +68,12 @@ pub(crate) struct RoundChecks {
     window: Option<Window>,
     /// The network counts as loaded until then.
     load_end_time: Duration,
-    /// Each writer's latest preview, with the time of its check.
-    previews: BTreeMap<ProducerId, (Duration, Vec<BeaconEntry>)>,
+    /// Each writer's latest preview, until it is verified.
+    previews: BTreeMap<ProducerId, (CheckTimes, Vec<BeaconEntry>)>,
 }
 
-fn compute_window_duration(context: &Context, entry_count: usize) -> Duration {
-    RoundPolicy::new(&context.committee).compute_check_window(entry_count)
-}
-
-/// This validator's time in a window of `entry_count` entries that starts now.
-fn compute_check_time(context: &Context, entry_count: usize) -> Duration {
-    let slot_count = context.committee.get_validator_count() as u32 + 1;
-    context.now
-        + compute_window_duration(context, entry_count) * (u32::from(context.index.0) + 1) / slot_count
+fn get_window_duration(context: &Context) -> Duration {
+    RoundPolicy::new(&context.committee).compute_check_window(1)
 }
 
 fn find_newest_round(context: &Context, ledger: &BeaconLedger, pool: &AttestationPool) -> Option<Round> {
@@ -51,12 +83,18 @@ fn find_newest_round(context: &Context, ledger: &BeaconLedger, pool: &Attestatio
 impl RoundChecks {
     pub fn record_block(&mut self, context: &Context, block: &Block) {
         if block.count_records() > 0 && !RoundPolicy::new(&context.committee).is_draw_urgent() {
-            self.load_end_time = context.now + compute_window_duration(context, 1);
+            self.load_end_time = context.now + get_window_duration(context);
         }
     }
 
-    pub fn insert_preview(&mut self, context: &Context, producer: ProducerId, entries: Vec<BeaconEntry>) {
-        self.previews.insert(producer, (compute_check_time(context, entries.len()), entries));
+    pub fn insert_preview(
+        &mut self,
+        context: &Context,
+        producer: ProducerId,
+        entries: Vec<BeaconEntry>,
+        window: Duration,
+    ) {
+        self.previews.insert(producer, (CheckTimes::new(context, window), entries));
     }
 
     pub fn advance_window(
@@ -64,15 +102,19 @@ impl RoundChecks {
         context: &Context,
         chain: &ChainState,
         pool: &mut AttestationPool,
-        timers: &mut Timers,
+        effects: &mut Effects,
     ) {
-        for (_, (_, entries)) in self.previews.extract_if(.., |_, (time, _)| *time <= context.now) {
-            pool.verify_preview(context.now, chain.get_ledger(), entries);
-        }
-        if let Some(window) = &mut self.window
-            && window.check_time.take_if(|time| *time <= context.now).is_some()
-        {
-            pool.verify_rounds(context.now, &[window.round]);
+        self.advance_previews(context, chain.get_ledger(), pool, effects);
+        if let Some(Window { round, times, .. }) = &mut self.window {
+            times.fallback_time.take_if(|_| pool.build_entry(*round).is_some());
+            match times.take_due_step(context.now) {
+                Some(CheckStep::Start) => effects
+                    .output
+                    .entry_checks
+                    .extend(pool.build_unverified_entry(*round).map(|entry| vec![entry])),
+                Some(CheckStep::Fallback) => pool.verify_rounds(context.now, &[*round]),
+                None => {}
+            }
         }
         self.window.take_if(|window| window.end_time <= context.now);
         if context.now < self.load_end_time
@@ -80,15 +122,36 @@ impl RoundChecks {
             && self.window.as_ref().is_none_or(|window| window.round < round)
             && pool.build_entry(round).is_none()
         {
-            let end_time = context.now + compute_window_duration(context, 1);
-            self.window = Some(Window { round, check_time: Some(compute_check_time(context, 1)), end_time });
+            let duration = get_window_duration(context);
+            let end_time = context.now + duration;
+            self.window = Some(Window { round, times: CheckTimes::new(context, duration), end_time });
         }
         let get_window_time =
-            |window: &Window| window.check_time.or(context.is_leader().then_some(window.end_time));
-        let preview_times = self.previews.values().map(|(time, _)| *time);
-        if let Some(time) = preview_times.chain(self.window.as_ref().and_then(get_window_time)).min() {
-            timers.set_timer(Timer::RoundCheck, time);
+            |window: &Window| window.times.get_next_time().or(context.is_leader().then_some(window.end_time));
+        let preview_times = self.previews.values().filter_map(|(times, _)| times.get_next_time());
+        match preview_times.chain(self.window.as_ref().and_then(get_window_time)).min() {
+            Some(time) => effects.timers.set_timer(Timer::RoundCheck, time),
+            None => effects.timers.stop_timer(Timer::RoundCheck),
         }
+    }
+
+    fn advance_previews(
+        &mut self,
+        context: &Context,
+        ledger: &BeaconLedger,
+        pool: &mut AttestationPool,
+        effects: &mut Effects,
+    ) {
+        self.previews.retain(|_, (times, entries)| {
+            let Some(step) = times.take_due_step(context.now) else { return true };
+            entries.retain(|entry| !ledger.contains_round(entry.round) && !pool.is_entry_verified(entry));
+            match step {
+                _ if entries.is_empty() => return false,
+                CheckStep::Start => effects.output.entry_checks.push(entries.clone()),
+                CheckStep::Fallback => pool.verify_preview(context.now, entries),
+            }
+            step == CheckStep::Start
+        });
     }
 
     /// The entry for a leader's next block, unless `is_admitted` excludes its round. Under load, its window has ended.

@@ -47,11 +47,20 @@ pub fn run_at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> io::Resu
 /// Keeps the calling thread, and those that it starts, from preempting the running one when they wake. Otherwise
 /// each follower that a leader wakes interrupts the leader's broadcast, and on a busy machine the leader then waits
 /// for a time slice of another process. See `journal/validator-hot-path.md`.
-#[allow(unsafe_code, reason = "no safe wrapper offers sched_setscheduler")]
 pub(crate) fn disable_wakeup_preemption() {
+    set_scheduling_policy(libc::SCHED_BATCH);
+}
+
+/// Makes the calling thread yield its core to any other that wakes, which no nice value does. It cannot be undone.
+pub fn use_idle_time_only() {
+    set_scheduling_policy(libc::SCHED_IDLE);
+}
+
+#[allow(unsafe_code, reason = "no safe wrapper offers sched_setscheduler")]
+fn set_scheduling_policy(policy: libc::c_int) {
     // SAFETY: `sched_param` has only integer fields, and the kernel only reads it. As above, a failure is ignored.
     unsafe {
-        libc::sched_setscheduler(0, libc::SCHED_BATCH, &std::mem::zeroed());
+        libc::sched_setscheduler(0, policy, &std::mem::zeroed());
     }
 }
 

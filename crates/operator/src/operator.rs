@@ -22,6 +22,8 @@ const RETRY_INTERVAL_MS: u64 = 1_000;
 const REQUEST_PACE: Pace = Pace::new(20, 4);
 /// Nothing waits for a backlog, and each of its rounds wakes every validator. Only a hostile one asks for old rounds.
 const BACKLOG_PACE: Pace = Pace::new(500, 1);
+/// A backlog also waits this long after it has formed, which leaves the first seconds to the pending draws.
+const BACKLOG_DELAY_MS: u64 = 5_000;
 
 pub struct Operator {
     committee: Arc<Committee>,
@@ -32,6 +34,8 @@ pub struct Operator {
     producer_requests: RoundQueue,
     http_requests: RoundQueue,
     backlog: RoundQueue,
+    /// The round that last left the backlog.
+    backlog_round: Round,
     /// The last round that was started or skipped.
     last_round: Round,
     last_retry_unix_ms: u64,
@@ -58,6 +62,7 @@ impl Operator {
             producer_requests: RoundQueue::new(REQUEST_PACE),
             http_requests: RoundQueue::new(REQUEST_PACE),
             backlog: RoundQueue::new(BACKLOG_PACE),
+            backlog_round: Round(0),
             faults: BeaconFaults::default(),
             messages: Vec::new(),
             counters: BTreeMap::new(),
@@ -104,7 +109,7 @@ impl Operator {
             if round == current_round {
                 self.publish_round(round);
             } else {
-                self.backlog.push_round(round, self.list_subscribers());
+                self.extend_backlog(unix_ms, round, self.list_subscribers());
             }
         }
         // If the clock was set back, the rounds above `current_round` are published when due again.
@@ -126,7 +131,7 @@ impl Operator {
                     PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
                     PartialOutcome::Combined(recipients) => {
                         self.increment_counter("combined_rounds");
-                        self.outbox.add_deliveries(round, recipients);
+                        self.deliver_combined_round(unix_ms, round, recipients);
                         self.release_deliveries(unix_ms);
                     }
                 }
@@ -270,15 +275,34 @@ impl Operator {
         self.deliver_round(round, self.list_subscribers());
     }
 
-    fn pop_queued_round(&mut self, unix_ms: u64) -> Option<(Round, BTreeSet<Recipient>)> {
-        let queues = [&mut self.producer_requests, &mut self.http_requests, &mut self.backlog];
-        queues.into_iter().find_map(|queue| queue.pop_round(unix_ms))
+    fn extend_backlog(&mut self, unix_ms: u64, round: Round, recipients: Vec<Recipient>) {
+        self.backlog.delay_first_round(unix_ms, BACKLOG_DELAY_MS);
+        self.backlog.push_round(round, recipients);
     }
 
     fn start_queued_rounds(&mut self, unix_ms: u64) {
-        while let Some((round, recipients)) = self.pop_queued_round(unix_ms) {
+        while let Some((round, recipients)) =
+            self.producer_requests.pop_round(unix_ms).or_else(|| self.http_requests.pop_round(unix_ms))
+        {
             self.deliver_round(round, recipients);
         }
+        if let Some((round, recipients)) = self.backlog.pop_round(unix_ms) {
+            self.backlog_round = round;
+            self.deliver_round(round, recipients);
+        }
+    }
+
+    /// A round that has waited for the other operators through an outage reaches the validators as a backlog does.
+    fn deliver_combined_round(&mut self, unix_ms: u64, round: Round, recipients: BTreeSet<Recipient>) {
+        let is_old = round.get_next() < self.get_clock_round(unix_ms).min(self.get_due_round(unix_ms));
+        let is_paced = |recipient: &Recipient| {
+            is_old && round != self.backlog_round && matches!(recipient, Recipient::Peer(Peer::Validator(_)))
+        };
+        let (paced, others): (Vec<_>, Vec<_>) = recipients.into_iter().partition(is_paced);
+        if !paced.is_empty() {
+            self.extend_backlog(unix_ms, round, paced);
+        }
+        self.outbox.add_deliveries(round, others);
     }
 
     fn deliver_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {

@@ -48,11 +48,20 @@ const MAX_QUEUED_ROUND_COUNT: usize = 512;
 pub struct RoundQueue {
     pace: Pace,
     rounds: BTreeMap<Round, BTreeSet<Recipient>>,
+    /// The Unix time at which a delay started, and its length.
+    delay_ms: (u64, u64),
 }
 
 impl RoundQueue {
     pub fn new(pace: Pace) -> Self {
-        Self { pace, rounds: BTreeMap::new() }
+        Self { pace, rounds: BTreeMap::new(), delay_ms: (0, 0) }
+    }
+
+    /// Does nothing unless the queue is empty.
+    pub fn delay_first_round(&mut self, unix_ms: u64, delay_ms: u64) {
+        if self.rounds.is_empty() {
+            self.delay_ms = (unix_ms, delay_ms);
+        }
     }
 
     pub fn push_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
@@ -63,12 +72,14 @@ impl RoundQueue {
     }
 
     pub fn pop_round(&mut self, unix_ms: u64) -> Option<(Round, BTreeSet<Recipient>)> {
-        (!self.rounds.is_empty() && self.pace.take_token(unix_ms)).then(|| self.rounds.pop_last())?
+        (self.get_delay_ms(unix_ms)? == 0 && self.pace.take_token(unix_ms)).then(|| self.rounds.pop_last())?
     }
 
     /// The time until `pop_round` returns a round.
     pub fn get_delay_ms(&self, unix_ms: u64) -> Option<u64> {
-        (!self.rounds.is_empty()).then(|| self.pace.get_delay_ms(unix_ms))
+        let (start_unix_ms, length_ms) = self.delay_ms;
+        let delay_ms = length_ms.saturating_sub(unix_ms.abs_diff(start_unix_ms));
+        (!self.rounds.is_empty()).then(|| self.pace.get_delay_ms(unix_ms).max(delay_ms))
     }
 
     pub fn clear_rounds(&mut self) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy};
 use wildgate_consensus::Now;
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
-use wildgate_types::{BeaconEntry, Committee, Height, ProducerId, Round};
+use wildgate_types::{BeaconEntry, Committee, Height, Message, ProducerId, Round};
 
 /// A writer holds an entry for this many polls per writer of a lower index, and counts only the polls after
 /// a commit. Otherwise each of 60 gateways would submit the same one.
@@ -40,6 +40,8 @@ pub(crate) struct EntryQueue {
     held_poll_count: u32,
     polled_height: Height,
     preview_end_time: Option<Duration>,
+    /// Whether more rounds were overdue at the last preview than it held.
+    has_long_backlog: bool,
 }
 
 impl EntryQueue {
@@ -51,6 +53,7 @@ impl EntryQueue {
             held_poll_count: HELD_POLL_COUNT_PER_WRITER * u32::from(producer.0),
             polled_height: Height(0),
             preview_end_time: None,
+            has_long_backlog: false,
         }
     }
 
@@ -58,7 +61,18 @@ impl EntryQueue {
         self.entries.contains_key(&round)
     }
 
-    pub fn count_held_entries(&self) -> usize {
+    /// The old rounds to request per `interval`: those that fill the next preview, spread over a long backlog's window.
+    pub fn count_needed_rounds(&self, interval: Duration) -> usize {
+        let free_count = MAX_BATCH_BEACON_ENTRY_COUNT.saturating_sub(self.count_held_entries());
+        if !self.has_long_backlog {
+            return free_count;
+        }
+        let window = self.policy.compute_long_backlog_window(MAX_BATCH_BEACON_ENTRY_COUNT);
+        free_count
+            .min((interval * MAX_BATCH_BEACON_ENTRY_COUNT as u32).div_duration_f64(window).ceil() as usize)
+    }
+
+    fn count_held_entries(&self) -> usize {
         self.entries.values().filter(|(stage, _)| matches!(stage, Stage::Held { .. })).count()
     }
 
@@ -115,7 +129,7 @@ impl EntryQueue {
         ledger: &BeaconLedger,
         draw_rounds: &BTreeSet<Round>,
         overdue_round: Round,
-    ) -> Option<Vec<BeaconEntry>> {
+    ) -> Option<Message> {
         let has_commit =
             std::mem::replace(&mut self.polled_height, ledger.get_height()) < ledger.get_height();
         let has_new_entry = self.build_entries(now, ledger, draw_rounds, overdue_round, has_commit);
@@ -131,9 +145,21 @@ impl EntryQueue {
             return None;
         }
         let entries = self.advance_entries(AWAITING_PREVIEW, Stage::Previewed);
-        self.preview_end_time =
-            (!entries.is_empty()).then(|| now.elapsed + self.policy.compute_check_window(entries.len()));
-        self.preview_end_time.map(|_| entries)
+        if entries.is_empty() {
+            return None;
+        }
+        let is_left_out = |round: &Round| {
+            self.entries.get(round).is_none_or(|(stage, _)| matches!(stage, Stage::Held { .. }))
+        };
+        let has_long_backlog = entries.len() == MAX_BATCH_BEACON_ENTRY_COUNT
+            && draw_rounds.range(..overdue_round).any(is_left_out);
+        let window = match std::mem::replace(&mut self.has_long_backlog, has_long_backlog) || has_long_backlog
+        {
+            true => self.policy.compute_long_backlog_window(entries.len()),
+            false => self.policy.compute_check_window(entries.len()),
+        };
+        self.preview_end_time = Some(now.elapsed + window);
+        Some(Message::EntryPreview { entries, window_ms: window.as_millis() as u32 })
     }
 
     fn count_ready_entries(&self) -> usize {

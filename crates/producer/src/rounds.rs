@@ -17,8 +17,6 @@ use crate::entries::EntryQueue;
 /// The time between two searches for rounds to request and to submit.
 pub(crate) const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-/// The draws' rounds that are requested at once, oldest first.
-const MAX_REQUESTED_ROUND_COUNT: usize = 32;
 /// Beyond this, the rounds that are farthest in the future are forgotten.
 const MAX_DRAW_ROUND_COUNT: usize = 1 << 16;
 /// On demand, any writer closes the round of a saved draw after this time, because its own may have stopped.
@@ -37,6 +35,8 @@ pub(crate) struct BeaconDuties {
     next_poll_time: Duration,
     /// When the next request is due, and the overdue round of the last one.
     next_request: (Duration, Round),
+    /// The next request continues above this round, so that withheld rounds do not block the others.
+    requested_round: Round,
     /// On demand: a commit of a header that closes the highest closed round.
     closure: Option<CommittedSegment>,
     /// On demand: a draw's round that is still open, and when this writer closes it.
@@ -65,6 +65,7 @@ impl BeaconDuties {
             last_draw_round: None,
             next_poll_time: Duration::ZERO,
             next_request: (Duration::ZERO, Round(0)),
+            requested_round: Round(0),
             closure: None,
             open_round: None,
             releasable_round: Round(0),
@@ -181,9 +182,9 @@ impl BeaconDuties {
             return;
         }
         let overdue_round = self.policy.get_overdue_round(now.unix_ms, ledger.get_clock_round());
-        if let Some(entries) = self.entries.poll_entries(now, ledger, &self.draw_rounds, overdue_round) {
+        if let Some(message) = self.entries.poll_entries(now, ledger, &self.draw_rounds, overdue_round) {
             let recipients = self.committee.list_validators().map(Peer::Validator).collect();
-            messages.push(Envelope { recipients, message: Message::EntryPreview(entries) });
+            messages.push(Envelope { recipients, message });
         }
         let rounds = self.list_requested_rounds(now.elapsed, ledger, overdue_round);
         if !rounds.is_empty() {
@@ -209,9 +210,14 @@ impl BeaconDuties {
         let is_absent = |round: &Round| {
             round.0 > 0 && !ledger.contains_round(*round) && !self.entries.contains_round(*round)
         };
-        let draw_rounds = self.draw_rounds.range(..overdue_round).copied().filter(is_absent);
-        let limit = MAX_REQUESTED_ROUND_COUNT.saturating_sub(self.entries.count_held_entries());
-        Some(overdue_round).filter(is_absent).into_iter().chain(draw_rounds.take(limit)).collect()
+        let start_round = self.requested_round.get_next().min(overdue_round);
+        let draw_rounds =
+            self.draw_rounds.range(start_round..overdue_round).chain(self.draw_rounds.range(..start_round));
+        let limit = self.entries.count_needed_rounds(REQUEST_INTERVAL);
+        let draw_rounds: Vec<_> = draw_rounds.copied().filter(is_absent).take(limit).collect();
+        let newest_round = Some(overdue_round).filter(is_absent);
+        self.requested_round = draw_rounds.last().copied().unwrap_or_default();
+        newest_round.into_iter().chain(draw_rounds).collect()
     }
 
     /// Operators store nothing, so each new connection has to learn which on-demand rounds are closed.
@@ -261,5 +267,13 @@ mod tests {
         let (mut duties, ledger) = create_duties();
         [5, 7, 5_000].into_iter().for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
         assert_eq!(list_requests(&mut duties, &ledger, 3_001_000), [1_001, 5, 7]);
+    }
+
+    #[test]
+    fn requests_all_pending_rounds_in_turn() {
+        let (mut duties, ledger) = create_duties();
+        (1..=20).for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
+        assert_eq!(list_requests(&mut duties, &ledger, 3_001_000)[1..], Vec::from_iter(1..=16));
+        assert_eq!(list_requests(&mut duties, &ledger, 3_001_500)[1..6], [17, 18, 19, 20, 1]);
     }
 }

@@ -12,6 +12,7 @@ const ROUND_DUE: &str =
     "422 Due\r\n\r\n{\"title\": \"\", \"status\": 422, \"detail\": \"\", \"code\": \"round_due\"}";
 const CLOSE: &str = "close";
 const HANG: &str = "hang";
+const SLOW_ROUND_DUE: &str = "slow round_due";
 
 /// Each response is the text after `HTTP/1.0 `. The task returns the requests' texts.
 async fn serve_responses(responses: &[&str]) -> (Client, JoinHandle<Vec<String>>) {
@@ -28,6 +29,10 @@ async fn serve_responses(responses: &[&str]) -> (Client, JoinHandle<Vec<String>>
             requests.push(head);
             match response.as_str() {
                 CLOSE => {}
+                SLOW_ROUND_DUE => {
+                    tokio::time::sleep(Duration::from_millis(1_500)).await;
+                    stream.write_all(format!("HTTP/1.0 {ROUND_DUE}").as_bytes()).await.unwrap();
+                }
                 HANG => _ = stream.read_u8().await,
                 _ => stream.write_all(format!("HTTP/1.0 {response}").as_bytes()).await.unwrap(),
             }
@@ -85,15 +90,24 @@ async fn a_redirect_and_invalid_arguments_are_errors() {
     assert_eq!(error.to_string(), "301 Moved Permanently: /moved");
 }
 
+fn create_status(round: u64) -> String {
+    let status = serde_json::json!({
+        "network_id": "00".repeat(32), "ready": true, "committed_height": 1, "record_count": 0,
+        "view": {"epoch": 0, "attempt": 0}, "leader": 0, "next_draw_round": round, "beacon_period_s": 1,
+    });
+    format!("200 OK\r\n\r\n{status}")
+}
+
+#[tokio::test]
+async fn a_draw_with_only_refused_attempts_is_not_an_unknown_result() {
+    let (client, _) = serve_responses(&[&create_status(3), SLOW_ROUND_DUE]).await;
+    let client = client.with_retry_timeout(Duration::from_millis(4_400));
+    let result = client.request_draw(create_bet(), "hand-1", DrawKind::Shuffle { size: 2 }, 1).await;
+    assert!(matches!(result, Err(Error::RetryTimeout { write: None, .. })), "{result:?}");
+}
+
 #[tokio::test]
 async fn a_draw_changes_its_round_only_after_a_refusal() {
-    let create_status = |round: u64| {
-        let status = serde_json::json!({
-            "network_id": "00".repeat(32), "ready": true, "committed_height": 1, "record_count": 0,
-            "view": {"epoch": 0, "attempt": 0}, "leader": 0, "next_draw_round": round, "beacon_period_s": 1,
-        });
-        format!("200 OK\r\n\r\n{status}")
-    };
     let (client, requests) =
         serve_responses(&[&create_status(3), ROUND_DUE, &create_status(4), CLOSE, RECEIPT]).await;
     let (kind, identity) = (DrawKind::Shuffle { size: 2 }, WriteIdentity::default());

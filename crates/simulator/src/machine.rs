@@ -16,6 +16,10 @@ const TIME_SLICE: Duration = Duration::from_millis(3);
 pub(crate) const DEFAULT_WEIGHT: u32 = 1_024;
 /// The weight for the nice value 5, at which validators run.
 pub(crate) const VALIDATOR_WEIGHT: u32 = 335;
+/// Marks a thread with Linux's idle policy, which gets a core only while no other wants one.
+pub(crate) const IDLE_WEIGHT: u32 = 3;
+/// Stands for the preemption of such a thread.
+const IDLE_TIME_SLICE: Duration = Duration::from_micros(200);
 /// How long an fsync blocks on a disk with no queue.
 const SYNC_LATENCY: Duration = Duration::from_micros(400);
 /// The data, the file size and a share of the file system's journal commit.
@@ -78,6 +82,8 @@ pub(crate) struct Machine<ThreadEffect> {
     network_lead_ns: i64,
     /// The network's runnable threads: the virtual time, a sequence number that breaks ties, and the thread.
     run_queue: BinaryHeap<Reverse<(Duration, u64, ThreadIndex)>>,
+    /// The runnable threads of `IDLE_WEIGHT`.
+    idle_queue: VecDeque<ThreadIndex>,
     sequence: u64,
     /// The highest virtual time at which a thread got a core. An idle thread saves up no credit below it.
     virtual_time: Duration,
@@ -102,6 +108,7 @@ impl<ThreadEffect> Machine<ThreadEffect> {
             waiting_neighbors: VecDeque::new(),
             network_lead_ns: 0,
             run_queue: BinaryHeap::new(),
+            idle_queue: VecDeque::new(),
             sequence: 0,
             virtual_time: Duration::ZERO,
             disk_idle_time: Duration::ZERO,
@@ -152,7 +159,9 @@ impl<ThreadEffect> Machine<ThreadEffect> {
         {
             return Some(index);
         }
-        let Reverse((virtual_time, _, index)) = self.run_queue.pop()?;
+        let Some(Reverse((virtual_time, _, index))) = self.run_queue.pop() else {
+            return self.idle_queue.pop_front();
+        };
         self.virtual_time = self.virtual_time.max(virtual_time);
         Some(index)
     }
@@ -161,6 +170,9 @@ impl<ThreadEffect> Machine<ThreadEffect> {
         self.threads[index].state = ThreadState::Runnable;
         if self.is_neighbor(index) {
             return self.waiting_neighbors.push_back(index);
+        }
+        if self.threads[index].weight == IDLE_WEIGHT {
+            return self.idle_queue.push_back(index);
         }
         self.sequence += 1;
         self.run_queue.push(Reverse((self.threads[index].virtual_time, self.sequence, index)));
@@ -173,7 +185,8 @@ impl<ThreadEffect> Machine<ThreadEffect> {
         }
         let index = self.pop_runnable_thread()?;
         self.idle_core_count -= 1;
-        self.threads[index].state = ThreadState::Running { slice_end: now + TIME_SLICE };
+        let slice = if self.threads[index].weight == IDLE_WEIGHT { IDLE_TIME_SLICE } else { TIME_SLICE };
+        self.threads[index].state = ThreadState::Running { slice_end: now + slice };
         Some(index)
     }
 

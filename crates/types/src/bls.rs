@@ -9,6 +9,7 @@ use ff::Field;
 use group::prime::PrimeCurveAffine;
 use group::{Curve, Group};
 
+use crate::pairing::PreparedKey;
 use crate::{
     BlsPublicKey, BlsSignature, ByteArray, Digest, GenesisError, SecretKey, SignerSet, encode_value,
     hash_parts,
@@ -56,34 +57,34 @@ pub(crate) fn verify_bls(
         .is_ok_and(|key| verify_pairing(&key, message, dst, signature))
 }
 
-/// `key` must be in the subgroup.
+/// Checks `e(H(message), key) * e(signature, -generator) = 1`. One loop over both pairs shares its
+/// squarings, which `blst`'s own `verify` does not. `key` must be in the subgroup.
 pub(crate) fn verify_pairing(
     key: &min_sig::PublicKey,
     message: &[u8],
     dst: &[u8],
     signature: &BlsSignature,
 ) -> bool {
-    decode_signature(signature)
-        .is_some_and(|point| verify_points(key, [*hash_to_curve(message, dst).as_ref(), point]))
+    let key = blst_p2_affine::from(*key);
+    let Some(signature) = decode_signature(signature) else { return false };
+    let g1_points = [*hash_to_curve(message, dst).as_ref(), signature];
+    let g2_points = [key, *(-G2Affine::generator()).as_ref()];
+    // The default point is the identity, and the default field element is 1.
+    key != blst_p2_affine::default()
+        && blst_fp12::miller_loop_n(&g2_points, &g1_points).final_exp() == blst_fp12::default()
 }
 
 /// Whether each signature is that of `key` on its digest, with one pairing check on a linear combination. The
 /// 128-bit coefficients are a hash of all claims, so errors cannot cancel and every verifier gets the same result.
-pub(crate) fn verify_signatures(
-    key: &min_sig::PublicKey,
-    claims: &[(Digest, BlsSignature)],
-    dst: &[u8],
-) -> bool {
+pub(crate) fn verify_signatures(key: &PreparedKey, claims: &[(Digest, BlsSignature)], dst: &[u8]) -> bool {
     const COEFFICIENT_BYTES: usize = 16;
-    match claims {
-        [] => return true,
-        [(message, signature)] => return verify_pairing(key, &message.0, dst, signature),
-        _ => {}
-    }
     let signatures: Option<Vec<_>> =
         claims.iter().map(|(_, signature)| decode_signature(signature)).collect();
     let Some(signatures) = signatures else { return false };
     let hashes: Vec<_> = claims.iter().map(|(message, _)| *hash_to_curve(&message.0, dst).as_ref()).collect();
+    if claims.len() <= 1 {
+        return hashes.into_iter().zip(signatures).all(|points| key.verify_points(points.into()));
+    }
     let seed = hash_parts(&[&encode_value(&claims)]);
     let coefficients: Vec<_> = (0..claims.len() as u64)
         .flat_map(|index| hash_parts(&[&seed.0, &index.to_be_bytes()]).0.into_iter().take(COEFFICIENT_BYTES))
@@ -93,22 +94,12 @@ pub(crate) fn verify_signatures(
         *sum.as_mut() = points.mult(&coefficients, 8 * COEFFICIENT_BYTES);
         *sum.to_affine().as_ref()
     };
-    verify_points(key, [hashes, signatures].map(combine_points))
+    key.verify_points([hashes, signatures].map(combine_points))
 }
 
 /// Returns `None` unless `signature` is a point of the subgroup other than the identity.
 fn decode_signature(signature: &BlsSignature) -> Option<blst_p1_affine> {
     min_sig::Signature::sig_validate(&signature.0, true).ok().map(blst_p1_affine::from)
-}
-
-/// Checks `e(hash, key) * e(signature, -generator) = 1`. One loop over both pairs shares its
-/// squarings, which `blst`'s own `verify` does not.
-fn verify_points(key: &min_sig::PublicKey, g1_points: [blst_p1_affine; 2]) -> bool {
-    let key = blst_p2_affine::from(*key);
-    let g2_points = [key, *(-G2Affine::generator()).as_ref()];
-    // The default point is the identity, and the default field element is 1.
-    key != blst_p2_affine::default()
-        && blst_fp12::miller_loop_n(&g2_points, &g1_points).final_exp() == blst_fp12::default()
 }
 
 /// Returns `None` if `shares` is empty or has a malformed element.

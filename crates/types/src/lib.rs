@@ -20,6 +20,7 @@ mod log;
 pub mod merkle;
 mod message;
 pub mod names;
+mod pairing;
 mod signature;
 mod tuning;
 mod voting_keys;

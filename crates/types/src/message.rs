@@ -93,8 +93,12 @@ pub enum Message {
     Attestation(BeaconAttestation),
     /// From a producer to the operators: releases the on-demand rounds that the segment's headers close.
     RoundClosure(CommittedSegment),
-    /// From a producer to the validators: the entries that it submits after their check window.
-    EntryPreview(#[borsh(deserialize_with = "decode_entries")] Vec<BeaconEntry>),
+    /// From a producer to the validators: the entries that it submits after `window_ms`.
+    EntryPreview {
+        #[borsh(deserialize_with = "decode_entries")]
+        entries: Vec<BeaconEntry>,
+        window_ms: u32,
+    },
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

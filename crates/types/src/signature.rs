@@ -1,11 +1,13 @@
 //! Signature types, and their production scheme: BLS for validators and the beacon, Ed25519 for the others.
 
 use std::cell::Cell;
+use std::sync::OnceLock;
 
 use blst::min_sig;
 use ed25519_dalek::{Signer as _, SigningKey, VerifyingKey};
 
 use crate::bls::{decode_key, verify_signatures};
+use crate::pairing::PreparedKey;
 use crate::voting_keys::VotingKeys;
 use crate::{
     ByteArray, Digest, Genesis, GenesisError, OperatorIndex, ProducerId, Round, SignerSet, hash_parts,
@@ -86,6 +88,8 @@ pub struct GenesisKeys {
     writers: Vec<VerifyingKey>,
     operators: Vec<VerifyingKey>,
     beacon: min_sig::PublicKey,
+    /// `None` if `beacon` is not a valid key.
+    prepared_beacon: OnceLock<Option<PreparedKey>>,
 }
 
 impl GenesisKeys {
@@ -106,6 +110,7 @@ impl GenesisKeys {
                 .map(|entry| decode_ed25519(&entry.signing_key))
                 .collect::<Result<_, _>>()?,
             beacon: decode_key(&genesis.beacon_public_key)?,
+            prepared_beacon: OnceLock::new(),
         })
     }
 }
@@ -149,6 +154,8 @@ impl SignatureScheme for GenesisKeys {
     fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
         let claims: Vec<_> =
             claims.iter().map(|&(round, signature)| (crate::hash_round(round), signature)).collect();
-        verify_signatures(&self.beacon, &claims, BEACON_DST)
+        let prepare_key = || self.beacon.validate().ok().map(|()| PreparedKey::new(self.beacon.into()));
+        let key = self.prepared_beacon.get_or_init(prepare_key);
+        key.as_ref().is_some_and(|key| verify_signatures(key, &claims, BEACON_DST))
     }
 }

@@ -22,6 +22,7 @@ use wildgate_types::{
 };
 
 use crate::Validator;
+use crate::entry_checks::EntryChecks;
 use crate::events::EventRecorder;
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
@@ -38,6 +39,7 @@ pub(crate) struct Driver {
     faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
     group_commit: GroupCommit,
+    entry_checks: EntryChecks,
     /// The start of the current pass, if it has had a proposal.
     proposal_time: Option<Duration>,
     /// `None` if the validators are connected ahead of need.
@@ -96,6 +98,7 @@ impl Driver {
             faults,
             shard_requests: RequestQueue::default(),
             group_commit: GroupCommit::default(),
+            entry_checks: EntryChecks::default(),
             proposal_time: None,
             start_time,
             next_round_trip_time: Duration::ZERO,
@@ -131,6 +134,9 @@ impl Driver {
         let now = self.start_time.elapsed();
         if self.validator.requests.take_request(DriverRequest::ApplyFaults) {
             self.handle_request(DriverRequest::ApplyFaults)?;
+        }
+        while let Some(entries) = self.entry_checks.take_valid_entries() {
+            self.handle_input(Input::EntriesVerified(entries))?;
         }
         // Messages come before the timer: after a stall they may show that the view is healthy.
         while let Some(event) = self.poller.take_event() {
@@ -253,7 +259,10 @@ impl Driver {
     fn apply_output(&mut self, now: Duration, mut output: Output) -> anyhow::Result<()> {
         let envelopes = self.group_commit.admit_messages(now, &mut output);
         self.send_envelopes(envelopes);
-        let Output { records, committed, events, .. } = output;
+        let Output { records, committed, events, entry_checks, .. } = output;
+        for entries in entry_checks {
+            self.entry_checks.start_check(self.participant.get_committee().clone(), entries);
+        }
         if !records.is_empty() {
             self.validator.log.lock().append(&records)?;
         }

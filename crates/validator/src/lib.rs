@@ -5,6 +5,7 @@
 
 mod counters;
 mod driver;
+mod entry_checks;
 mod events;
 mod forged_responses;
 mod http;

@@ -12,21 +12,22 @@ import { Client, type LogRecord } from "wildgate";
 const BET = { kind: "bet", data: 1 };
 const RECEIPT = '200 OK\r\n\r\n{"first_position": 5}';
 const ROUND_DUE = '422 Unprocessable Entity\r\n\r\n{"detail": "due", "code": "round_due"}';
-const [CLOSE, HANG] = ["close", "hang"];
+const [CLOSE, HANG, SLOW_ROUND_DUE] = ["close", "hang", "slow round_due"];
 
 /** Each response is the text after `HTTP/1.0 `. */
-async function serveResponses(context: TestContext, responses: string[]) {
+async function serveResponses(context: TestContext, responses: string[], timeoutMs = Infinity) {
   const requests: { path?: string; headers: IncomingHttpHeaders; body: string }[] = [];
   const server = createServer((request) => {
     void readText(request).then((body) => {
       const response = responses[requests.push({ path: request.url, headers: request.headers, body }) - 1];
-      if (response !== HANG) request.socket.end(response === CLOSE ? "" : `HTTP/1.0 ${response}`);
+      if (response === SLOW_ROUND_DUE) setTimeout(() => request.socket.end(`HTTP/1.0 ${ROUND_DUE}`), 1_500);
+      else if (response !== HANG) request.socket.end(response === CLOSE ? "" : `HTTP/1.0 ${response}`);
     });
   }).listen(0, "127.0.0.1");
   context.after(() => server.close().closeAllConnections());
   await once(server, "listening");
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  return { client: new Client(url, { token: "write", instanceId: "7", timeoutMs: Infinity }), requests };
+  return { client: new Client(url, { token: "write", instanceId: "7", timeoutMs }), requests };
 }
 
 for (const [response, isUnknown] of [
@@ -83,6 +84,16 @@ test("a draw changes its round only after a refusal", async (context) => {
     [4, "/v1/records"],
     [4, "/v1/records?allow_late=true"],
   ]);
+});
+
+test("a draw with only refused attempts is not an unknown result", async (context) => {
+  const { client } = await serveResponses(
+    context,
+    ['200 OK\r\n\r\n{"next_draw_round": 3}', SLOW_ROUND_DUE],
+    4_400,
+  );
+  const draw = client.submitDraw(BET, "hand-1", { type: "shuffle", size: 2, count: 1 });
+  await assert.rejects(draw, { name: "TimeoutError", message: /was not saved/ });
 });
 
 test("a stream with CRLF resumes after a partial event", async (context) => {

@@ -201,14 +201,13 @@ fn a_list_of_rounds_costs_one_pairing_check_and_a_false_one_is_singled_out() {
 #[test]
 fn a_preview_spares_the_checks_of_its_entries_only_if_all_are_valid() {
     let mut voter = Leader::new();
-    let ledger = BeaconLedger::new(&voter.committee);
     let entries: Vec<_> = (1..=16).map(|round| voter.create_entry(round, round)).collect();
-    voter.pool.verify_preview(voter.now, &ledger, entries.clone());
+    voter.pool.verify_preview(voter.now, &entries);
     assert_eq!((voter.pool.verify_entries(&entries), voter.count_pairings()), (Ok(()), 1));
 
     // The sums of the two signatures and of the two hashes match, which an unweighted check would accept.
     let swapped = [voter.create_entry(20, 21), voter.create_entry(21, 20)];
-    voter.pool.verify_preview(voter.now, &ledger, swapped.to_vec());
+    voter.pool.verify_preview(voter.now, &swapped);
     for invalid in [&swapped[..], &swapped[1..], &[entries[0], voter.create_entry(2, 3)]] {
         assert!(voter.pool.verify_entries(invalid).is_err());
     }

@@ -118,8 +118,9 @@ impl Replica {
                     proposer.record_batch(now);
                 }
             }
-            Message::EntryPreview(entries) => {
-                self.pools.round_checks.insert_preview(&self.context, producer, entries)
+            Message::EntryPreview { entries, window_ms } => {
+                let window = std::time::Duration::from_millis(window_ms.into());
+                self.pools.round_checks.insert_preview(&self.context, producer, entries, window)
             }
             Message::ProgressRequest { first_height } => {
                 self.answer_progress_request(producer, first_height, history)

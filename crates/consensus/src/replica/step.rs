@@ -48,7 +48,7 @@ impl Replica {
             &self.context,
             self.certificates.get_chain(),
             attestations,
-            &mut self.effects.timers,
+            &mut self.effects,
         );
         self.advance_leader();
         self.distribute_results();
@@ -220,8 +220,8 @@ impl Replica {
             > (2 * BURST_BLOCK_COUNT).min(self.context.committee.get_parameters().epoch_length - 1);
         if is_established || block.rank.view.epoch.0 == 0 {
             self.signer_history.record_block(block);
-            self.pools.round_checks.record_block(&self.context, block);
         }
+        self.pools.round_checks.record_block(&self.context, block);
         self.pacemaker.record_proposal();
     }
 

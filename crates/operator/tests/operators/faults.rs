@@ -6,7 +6,7 @@ use std::time::Duration;
 use proptest::prelude::*;
 use wildgate_beacon::verify_attestation_signature;
 use wildgate_node::{BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift, Delay};
-use wildgate_operator::MAX_BACKLOG_ROUND_COUNT;
+use wildgate_operator::{MAX_BACKLOG_ROUND_COUNT, Recipient};
 use wildgate_types::{BlsSignature, ByteArray, Message, OperatorIndex, Peer, Round};
 
 use crate::cluster::{Cluster, PRODUCER, VALIDATOR_COUNT, get_validator};
@@ -81,8 +81,12 @@ fn invalid_partials_of_one_operator_do_not_stop_the_others() {
     cluster.set_faults(&[0, 1, 2], &build_stall(true));
     cluster.run_through_round(3);
     cluster.heal_all();
-    cluster.run_through_round(4);
-    assert_eq!(cluster.list_entry_rounds(get_validator(0)), [1, 2, 3, 4]);
+    (1..=2).for_each(|round| {
+        cluster.operators[1].handle_request(cluster.unix_ms, Recipient::Http, Round(round))
+    });
+    cluster.operators[0].handle_request(cluster.unix_ms, Recipient::Http, Round(1));
+    cluster.run_through_round(5);
+    assert_eq!(cluster.list_entry_rounds(get_validator(0)), [1, 2, 3, 4, 5]);
     assert!(cluster.operators[1].list_counters()["operator.invalid_partials"] > 0);
 }
 
@@ -92,9 +96,9 @@ fn two_stalled_operators_stop_the_beacon_and_then_release_the_backlog() {
     cluster.request_round(5);
     assert!(cluster.deliveries.is_empty());
     cluster.heal_all();
-    assert_eq!(cluster.list_entry_rounds(get_validator(1)), [9, 10]);
-    cluster.run_for(4_000);
-    assert_eq!(cluster.list_entry_rounds(get_validator(1)), Vec::from_iter(1..=12));
+    assert_eq!(cluster.list_entry_rounds(get_validator(1)), [10]);
+    cluster.run_through_round(14);
+    assert_eq!(cluster.list_entry_rounds(get_validator(1)), Vec::from_iter(1..=14));
 }
 
 fn count_combined_rounds(cluster: &Cluster, operator: usize) -> u64 {
@@ -110,6 +114,12 @@ fn a_backlog_is_paced_and_a_producer_is_served_before_it() {
         cluster.run_for(200);
         assert!(cluster.list_entry_rounds(PRODUCER).starts_with(&Vec::from_iter(1..=10)));
         cluster.run_for(2_000);
+        assert!(
+            cluster
+                .deliveries
+                .iter()
+                .all(|delivery| delivery.recipient == PRODUCER || delivery.attestation.round.0 >= 99)
+        );
         assert!((0..3).all(|operator| count_combined_rounds(&cluster, operator) <= 24));
     }
 }

@@ -58,6 +58,7 @@ fn neither_time_nor_a_request_nor_a_forged_proof_releases_a_round() {
     close_round(&mut cluster, 1, 3);
     close_round(&mut cluster, 3, 3);
     [2, 4].into_iter().for_each(|round| cluster.request_round(round));
+    cluster.run_for(6_000);
     assert_eq!(
         [get_validator(0), PRODUCER].map(|peer| cluster.list_entry_rounds(peer)),
         [vec![1, 2, 3], vec![2]]

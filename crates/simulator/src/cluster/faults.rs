@@ -61,6 +61,7 @@ impl Cluster {
         (process.crash_point, process.group_commit) = (None, GroupCommit::default());
         let Some(participant) = process.participant.take() else { return };
         self.discard_work(endpoint);
+        self.discard_work(self.get_check_thread(endpoint));
         self.statistics.crashes += 1;
         self.statistics.add_actions(participant.get_counters());
         // A machine that loses power does not close its connections.

@@ -1,18 +1,21 @@
 //! Runs the work of each process on the machine, or at once if the cluster has none.
 //!
 //! A process handles an input when it gets a core. The cost of that input then delays its effects.
-//! Threads are numbered like the endpoints, followed by each producer's HTTP and sealing threads.
+//! Threads are numbered like the endpoints, followed by each producer's HTTP and sealing threads, and then by
+//! each validator's thread for beacon entries.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use wildgate_beacon::verify_entries;
 use wildgate_consensus::{Envelope, Input};
 use wildgate_producer::SealedWrites;
-use wildgate_types::{Message, Peer};
+use wildgate_types::{BeaconEntry, Message, Peer};
 
 use super::Cluster;
-use crate::machine::{Action, DEFAULT_WEIGHT, Machine, Step, ThreadIndex, VALIDATOR_WEIGHT};
+use crate::machine::{Action, DEFAULT_WEIGHT, IDLE_WEIGHT, Machine, Step, ThreadIndex, VALIDATOR_WEIGHT};
 use crate::network::ScheduledEvent;
 use crate::{MachineConfig, Operation, ProcessIndex};
 
@@ -27,6 +30,7 @@ pub(super) enum ThreadEffect {
     QueueWork { endpoint: ProcessIndex, work: Box<Work> },
     QueueRequest { producer_index: usize, send_time: Duration },
     IssueReceipt { producer_index: usize },
+    FinishCheck { endpoint: ProcessIndex, entries: Vec<BeaconEntry> },
     StartSyncTimer,
     StopSyncTimer,
     FinishFsync { envelopes: Vec<Envelope> },
@@ -59,7 +63,8 @@ pub(super) fn create_machine(config: MachineConfig, identities: &[Peer]) -> Mach
         |peer: &Peer| if matches!(peer, Peer::Validator(_)) { VALIDATOR_WEIGHT } else { DEFAULT_WEIGHT };
     let producers = identities.iter().filter(|peer| matches!(peer, Peer::Producer(_)));
     let weights = identities.iter().map(get_weight).chain(producers.flat_map(|_| [DEFAULT_WEIGHT; 2]));
-    Machine::new(config, &weights.collect::<Vec<_>>())
+    let validators = identities.iter().filter(|peer| matches!(peer, Peer::Validator(_)));
+    Machine::new(config, &weights.chain(validators.map(|_| IDLE_WEIGHT)).collect::<Vec<_>>())
 }
 
 impl Cluster {
@@ -71,13 +76,29 @@ impl Cluster {
         self.get_http_thread(producer_index) + 1
     }
 
+    pub(super) fn get_check_thread(&self, endpoint: ProcessIndex) -> ThreadIndex {
+        self.get_http_thread(self.producers.len()) + endpoint
+    }
+
+    /// Verifies `entries` on the idle time of the validator at `endpoint`.
+    pub(super) fn start_entry_check(&mut self, endpoint: ProcessIndex, entries: Vec<BeaconEntry>) {
+        let thread = self.get_check_thread(endpoint);
+        if self
+            .charge_thread(endpoint, thread, |cluster| verify_entries(&cluster.committee, &entries))
+            .is_ok()
+        {
+            self.push_effect(thread, ThreadEffect::FinishCheck { endpoint, entries });
+        }
+    }
+
     /// The CPU time of the validators, and that of all processes of the network. Zero without a machine.
     pub fn sum_cpu_times(&self) -> (Duration, Duration) {
-        let sum_threads = |thread_count| {
+        let sum_threads = |threads: Range<ThreadIndex>| -> Duration {
             let Some(machine) = &self.machine else { return Duration::ZERO };
-            (0..thread_count).map(|index| machine.get_cpu_time(index)).sum()
+            threads.map(|index| machine.get_cpu_time(index)).sum()
         };
-        (sum_threads(self.validators.len()), sum_threads(self.get_http_thread(self.producers.len())))
+        let checks = self.get_check_thread(0)..self.get_check_thread(self.validators.len());
+        (sum_threads(0..self.validators.len()) + sum_threads(checks.clone()), sum_threads(0..checks.end))
     }
 
     /// Those of all validators, in order of time. Empty without a machine.
@@ -117,13 +138,22 @@ impl Cluster {
         endpoint: ProcessIndex,
         handle_input: impl FnOnce(&mut Self) -> T,
     ) -> T {
+        self.charge_thread(endpoint, endpoint, handle_input)
+    }
+
+    fn charge_thread<T>(
+        &mut self,
+        endpoint: ProcessIndex,
+        thread: ThreadIndex,
+        handle_input: impl FnOnce(&mut Self) -> T,
+    ) -> T {
         let earlier_counts = self.operations.read_counts();
         let result = handle_input(self);
         let counts = self.operations.read_counts().subtract_counts(&earlier_counts);
         self.pairing_counts[endpoint] += counts.count_pairings();
         if let Some(MachineConfig { costs, .. }) = &self.config.machine {
             self.push_step(
-                endpoint,
+                thread,
                 Step::Compute(costs.get_cost(Operation::Input) + costs.sum_costs(&counts)),
             );
         }
@@ -195,6 +225,9 @@ impl Cluster {
             }
             ThreadEffect::IssueReceipt { producer_index } => self.issue_receipt(producer_index),
             ThreadEffect::FinishFsync { envelopes } => self.finish_fsync(thread, envelopes),
+            ThreadEffect::FinishCheck { endpoint, entries } => {
+                self.queue_input(endpoint, Input::EntriesVerified(entries))
+            }
             ThreadEffect::StartSyncTimer => self.inboxes[thread].sync_start_time = now,
             ThreadEffect::StopSyncTimer => {
                 self.report_delay(thread, LocalDelay::Sync(now - self.inboxes[thread].sync_start_time));

@@ -150,7 +150,8 @@ impl Cluster {
         let group_commit = &mut self.validators[endpoint].group_commit;
         let is_group_start = output.must_fsync && !group_commit.is_pending();
         let envelopes = group_commit.admit_messages(self.network.now, &mut output);
-        let Output { records, committed, events, .. } = output;
+        let Output { records, committed, events, entry_checks, .. } = output;
+        entry_checks.into_iter().for_each(|entries| self.start_entry_check(endpoint, entries));
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
         committed.iter().for_each(|segment| self.check_validator_commit(endpoint, segment));
         for record in records {

@@ -1,15 +1,89 @@
 //! The beacon's work takes a bounded share of the CPU time: after an outage, and under floods.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use wildgate_simulator::{Cluster, Operation};
+use wildgate_simulator::{Cluster, LoadShape, Operation, OperatorMode};
 use wildgate_types::*;
 
 use crate::measurement::*;
 use crate::support::*;
 
+const VALIDATOR_COUNT: usize = 100;
+/// With requests of 20 records, the simulated core is then as busy as real ones at 20,000 records/s: about 60%.
+const REQUEST_INTERVAL: Duration = Duration::from_micros(2_500);
+const MEASURED_DURATION: Duration = Duration::from_secs(12);
+
+fn create_one_core_cluster(seed: u64) -> Cluster {
+    let mut config = build_machine_config(seed, VALIDATOR_COUNT);
+    config.machine.as_mut().unwrap().core_count = 1;
+    config.tuning = Tuning::new(VALIDATOR_COUNT, 1);
+    config.load = LoadShape { records_per_request: 20, payload_bytes_per_record: 90, ..config.load };
+    let mut cluster = Cluster::new(config);
+    cluster.set_batch_interval(None);
+    cluster.run_for(5 * SECOND);
+    cluster
+}
+
+fn set_modes(cluster: &mut Cluster, operator_count: usize, mode: OperatorMode) {
+    (0..operator_count).for_each(|index| cluster.set_operator_mode(index, mode));
+}
+
 fn list_committed_rounds(cluster: &Cluster) -> BTreeSet<Round> {
     cluster.list_committed_blocks().flat_map(Block::list_beacon_entries).map(|entry| entry.round).collect()
+}
+
+/// Stalls `stalled_count` operators for `outage`, with a draw on each round, and full load from its last 10 s.
+/// Returns the p99 latency after the outage, and the time until the draws' rounds were `beacon_lag` deep.
+fn measure_recovery(seed: u64, stalled_count: usize, outage: Duration) -> (Duration, Duration) {
+    let mut cluster = create_one_core_cluster(seed);
+    set_modes(&mut cluster, stalled_count, OperatorMode::Stalled);
+    let first_round = cluster.get_due_round().get_next();
+    let rounds: BTreeSet<_> = (first_round.0..first_round.0 + outage.as_secs() / 3).map(Round).collect();
+    rounds.iter().for_each(|&round| cluster.request_round(0, round));
+    cluster.run_for(outage - 10 * SECOND);
+    cluster.set_batch_interval(Some(REQUEST_INTERVAL));
+    cluster.run_for(10 * SECOND);
+    assert_eq!(rounds.is_disjoint(&list_committed_rounds(&cluster)), stalled_count > 1);
+
+    let start_time = cluster.get_time();
+    set_modes(&mut cluster, stalled_count, OperatorMode::Honest);
+    while !rounds.is_subset(&list_committed_rounds(&cluster)) {
+        assert!(cluster.get_time() < start_time + outage, "seed {seed}: the draws stay pending");
+        cluster.run_for(SECOND / 10);
+    }
+    let ready_height =
+        cluster.get_committed_height().0 + u64::from(cluster.get_config().parameters.beacon_lag);
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.get_saved_height(0).0 >= ready_height));
+    let ready_delay = cluster.get_time() - start_time;
+    cluster.run_for(MEASURED_DURATION.saturating_sub(ready_delay));
+    assert!(cluster.get_failures().is_empty(), "seed {seed}: {:?}", cluster.get_failures());
+    let p99_latency = cluster.measure_service(start_time).p99_latency;
+    println!(
+        "seed {seed}, {stalled_count} stalled for {outage:?}: p99 {p99_latency:.1?}, ready after {ready_delay:.1?}"
+    );
+    (p99_latency, ready_delay)
+}
+
+#[test]
+fn the_end_of_an_outage_barely_slows_ordering_on_one_core() {
+    check_seeds(1, |seed| {
+        let cases = [(0, 30, 5), (2, 30, 5), (3, 30, 5), (3, 600, 150)];
+        let latencies = std::thread::scope(|scope| {
+            let measure_case = |(stalled_count, outage_s, max_ready_delay_s): (usize, u32, u32)| {
+                scope.spawn(move || {
+                    let (p99_latency, ready_delay) = measure_recovery(seed, stalled_count, outage_s * SECOND);
+                    assert!(ready_delay <= max_ready_delay_s * SECOND, "seed {seed}: {ready_delay:?}");
+                    p99_latency
+                })
+            };
+            cases.map(measure_case).map(|thread| thread.join().unwrap())
+        });
+        assert!(
+            latencies.iter().all(|&latency| latency <= latencies[0] * 5 / 4),
+            "seed {seed}: {latencies:?}"
+        );
+    });
 }
 
 /// Runs `cluster` for 6 s, which is two rounds, and calls `send_flood` every 10 ms. Returns the beacon's pairing checks.
