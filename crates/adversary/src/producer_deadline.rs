@@ -56,6 +56,11 @@ impl ProducerDeadline {
         if context.is_leader() {
             self.turn.get_or_insert_with(|| (view, CommitDeadline::new(context.now)));
         }
+        if let Some((_, deadline)) = self.turn.as_mut().filter(|(_, deadline)| !deadline.has_certificate())
+            && context.replica.build_sync_info().highest_certificate.vote.rank.view == view
+        {
+            deadline.record_certificate(context.now);
+        }
         let is_committed = |header: &BatchHeader| header.number < chain.get_cursor(header.producer).next;
         let base_timeout = self.get_base_timeout(context);
         if let Some(&(_, oldest)) = self.batches.iter().find(|(header, _)| is_committed(header))

@@ -11,7 +11,6 @@ use wildgate_types::{
 };
 
 use crate::chain::{BlockError, ChainState};
-use crate::safety::VoteRefusal;
 
 pub struct ReplicaConfig {
     pub committee: Arc<Committee>,
@@ -141,6 +140,22 @@ pub enum TimeoutCause {
     /// The validator cannot vote in this view, as its stored state has a vote in a later one without proof of it.
     /// Release 0.1.0 wrote such states.
     VotedInLaterView,
+}
+
+/// The voting rule that forbids a vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum VoteRefusal {
+    /// The validator may have cast votes that it no longer remembers.
+    Recovering,
+    /// The rank is not above that of the last vote.
+    RankNotNew,
+    BelowLock,
+    /// The parent is below an unverified certificate, which is the lock if it is valid.
+    BelowDeferredLock,
+    /// The parent's certificate is neither verified nor deferred.
+    UncheckedParent,
+    NotSuccessor,
 }
 
 /// A message that no honest peer sends.

@@ -46,6 +46,5 @@ pub use group_commit::GroupCommit;
 pub use interface::*;
 pub use light_client::{FollowError, LightClient};
 pub use replica::Replica;
-pub use safety::VoteRefusal;
 pub use schedule::{Schedule, get_schedule_seed};
 pub use timing::RETRANSMISSION_INTERVAL;

@@ -60,9 +60,11 @@ impl LightClient {
         self.outgoing.take().is_some()
     }
 
-    /// Call after each report. An outgoing leader keeps the turn only while it alone reports, as leading.
+    /// Call after each report. An outgoing leader's turn ends once it has stopped leading or its successor has started.
     pub fn record_reporter(&mut self, sender: ValidatorIndex, is_leading: bool) {
-        self.outgoing.take_if(|(_, leader)| *leader != sender || !is_leading);
+        let is_successor = self.leader == Some(sender);
+        self.outgoing
+            .take_if(|(_, leader)| if *leader == sender { !is_leading } else { is_successor && is_leading });
     }
 
     /// Verifies `segment` and returns its new blocks. A segment with none costs no pairing check.

@@ -18,7 +18,7 @@ use crate::interface::{Event, TimeoutCause, Violation};
 use crate::timers::Timer;
 use crate::timing::RETRANSMISSION_INTERVAL;
 
-/// The rotation starts with the next leaders, so the timeouts meet without a common clock.
+/// A timeout's rotation starts with the next leaders, so the timeouts meet without a common clock.
 const RECIPIENT_COUNT: usize = 6;
 /// Each recipient is in two rounds in a row, so a lost message does not wait for a whole rotation.
 const ROTATION_STEP: usize = RECIPIENT_COUNT / 2;
@@ -34,18 +34,18 @@ pub(crate) struct Pacemaker {
     own_signature: Option<Unsynced<BlsSignature>>,
     has_timed_out: bool,
     timeouts: Option<ShareCollector>,
-    /// Into the list of next leaders.
+    /// Into the list of next leaders. Sync info starts at the validator's own index, so that it spreads quickly.
     rotation_index: usize,
 }
 
 impl Pacemaker {
-    pub fn new(now: Duration) -> Self {
-        Self { progress_time: now, ..Self::default() }
+    pub fn new(now: Duration, index: ValidatorIndex) -> Self {
+        Self { progress_time: now, rotation_index: index.to_usize(), ..Self::default() }
     }
 
     /// The leader is in this view, even if its proposal gets no vote.
     pub fn record_proposal(&mut self) {
-        self.has_proposal = true;
+        (self.has_proposal, self.own_signature) = (true, None);
     }
 
     /// A certificate of this view has committed a block.
@@ -124,7 +124,7 @@ impl Pacemaker {
         }
     }
 
-    /// Signs once per view. The signature has no effect until it is sent.
+    /// Signs at most once per proposal: a probe then costs what a vote does, and next to nothing without a quorum.
     pub fn sign_timeout(
         &mut self,
         context: &Context,
@@ -138,7 +138,7 @@ impl Pacemaker {
         let mut recipients = context.list_successors();
         // The leader is last.
         let follower_count = recipients.len() - 1;
-        recipients[..follower_count].rotate_left(self.rotation_index);
+        recipients[..follower_count].rotate_left(self.rotation_index % follower_count);
         recipients.drain(RECIPIENT_COUNT.min(follower_count)..follower_count);
         self.rotation_index = (self.rotation_index + ROTATION_STEP) % follower_count;
         recipients

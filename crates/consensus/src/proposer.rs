@@ -222,7 +222,8 @@ impl Proposer {
     ) -> Duration {
         let Some(last_proposal_time) = self.last_proposal_time else {
             // A batch that misses the first block waits for a further one.
-            let wait_time = if self.has_backlog && !draft.batches.is_empty() {
+            let has_input = !draft.batches.is_empty() || draft.has_uncommitted_input;
+            let wait_time = if self.has_backlog && has_input {
                 Duration::ZERO
             } else {
                 context.timing.get_grace_period()

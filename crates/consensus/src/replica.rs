@@ -94,7 +94,7 @@ impl Replica {
             certificates: Certificates::restore(safety, chain, uncommitted, history, &mut effects),
             effects,
             view: ViewTracker::default(),
-            pacemaker: Pacemaker::new(now.elapsed),
+            pacemaker: Pacemaker::new(now.elapsed, index),
             deferral: Deferral::default(),
             voter: Voter::default(),
             proposer: (leader == index).then(|| Box::new(Proposer::new(now.elapsed))),

@@ -8,22 +8,7 @@ use wildgate_types::{
 };
 
 use crate::effects::{Effects, Unsynced};
-
-/// The voting rule that forbids a vote.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum VoteRefusal {
-    /// The validator may have cast votes that it no longer remembers.
-    Recovering,
-    /// The rank is not above that of the last vote.
-    RankNotNew,
-    BelowLock,
-    /// The parent is below an unverified certificate, which is the lock if it is valid.
-    BelowDeferredLock,
-    /// The parent's certificate is neither verified nor deferred.
-    UncheckedParent,
-    NotSuccessor,
-}
+use crate::interface::VoteRefusal;
 
 /// An unverified certificate for one of this validator's votes.
 struct DeferredCertificate {

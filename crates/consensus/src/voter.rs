@@ -7,8 +7,7 @@ use crate::certificates::Certificates;
 use crate::chain::Shortcuts;
 use crate::context::Context;
 use crate::effects::{Effects, Unsynced};
-use crate::interface::Violation;
-use crate::safety::VoteRefusal;
+use crate::interface::{Violation, VoteRefusal};
 
 pub(crate) enum ProposalDecision {
     /// Vote if the parent's certificate and the contents are valid.

@@ -23,7 +23,7 @@ pub(crate) fn start_read_runtime(core_count: usize) -> io::Result<ReadLimits> {
     builder
         .worker_threads(thread_count)
         .thread_name("gateway-reads")
-        .on_thread_start(|| lower_thread_priority(ThreadPriority::Validator))
+        .on_thread_start(|| lower_thread_priority(ThreadPriority::Read))
         .enable_all();
     // A build that fails drops its runtime, which panics on a thread of another runtime.
     let thread = std::thread::Builder::new().spawn(move || builder.build())?;

@@ -61,7 +61,7 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     let (response_sender, mut responses) = mpsc::channel(MAX_UNSENT_RESPONSE_COUNT);
     let (thread_gateway, thread_requests) = (gateway.clone(), requests.clone());
     std::thread::Builder::new().name("gateway-shards".to_owned()).spawn(move || {
-        lower_thread_priority(ThreadPriority::Repair);
+        lower_thread_priority(ThreadPriority::Service);
         let mut pacer = RepairPacer::new(Instant::now());
         loop {
             let request = thread_requests.wait_for_request(pacer.next_time);

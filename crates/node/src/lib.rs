@@ -25,7 +25,9 @@ use wildgate_types::{
 };
 
 pub use node_process::{NODE_COMMAND, run_node};
-pub use priority::{ThreadPriority, lower_thread_priority, run_at_low_priority, use_idle_time_only};
+pub use priority::{
+    ThreadPriority, lower_thread_priority, run_at_low_priority, run_at_priority, use_idle_time_only,
+};
 pub use process_limits::{
     CLIENT_DESCRIPTOR_COUNT, pin_to_cores, raise_descriptor_limit, reserve_descriptor_table,
 };

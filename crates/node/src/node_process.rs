@@ -30,10 +30,7 @@ use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
 use crate::process_limits::{CLIENT_DESCRIPTOR_COUNT, describe_thread_failure, reserve_descriptor_table};
-use crate::{
-    AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport, ThreadPriority,
-    lower_thread_priority,
-};
+use crate::{AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport};
 
 /// The hidden subcommand that calls `run_node`.
 pub const NODE_COMMAND: &str = "node";
@@ -149,7 +146,6 @@ async fn serve_role(
     #[cfg(target_env = "gnu")]
     crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
-        lower_thread_priority(ThreadPriority::Validator);
         disable_wakeup_preemption();
     }
     reserve_descriptor_table(match config.identity {

@@ -1,45 +1,58 @@
 //! The scheduling priority of threads. On Linux each thread has its own nice value.
 
+use std::sync::LazyLock;
 use std::{io, thread};
 
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 #[derive(Clone, Copy, Debug)]
 pub enum ThreadPriority {
-    /// Below a gateway, which is on the path of every request. At equal priority it would queue for a core
-    /// behind 100 validators that wake at once for each block.
-    Validator,
-    /// A validator's main thread, once it has started the thread that votes: a third of that one's weight.
-    ValidatorService,
-    /// A third of a validator's weight. Lower still, a gateway's thread would starve on busy cores, and
-    /// validators would turn to the far more expensive repair from peers.
-    Repair,
+    /// A gateway's reads: below its writes, and above the followers, which outnumber them.
+    Read,
+    /// A validator while it does not lead. A gateway and a leader are on the path of every request, and at equal
+    /// priority would queue for a core behind 100 followers per network. See `journal/producer-deadline.md`.
+    Follower,
+    /// A validator's main thread, and repairs: half a follower's weight. Lower still, a gateway's thread would starve
+    /// on busy cores, and validators would turn to the far more expensive repair from peers.
+    Service,
     /// Work that may wait for spare CPU time.
     Background,
 }
 
-/// Sets the calling thread's priority relative to the main thread's, so a thread that inherited a lowered
+/// The main thread's nice value before any call of `lower_thread_priority`.
+static INITIAL_NICE_VALUE: LazyLock<i32> = LazyLock::new(|| getpriority_process(Some(getpid())).unwrap_or(0));
+
+/// Sets the calling thread's priority relative to the process's initial one, so a thread that inherited a lowered
 /// one is not lowered twice. Raising it again would need a privilege.
 pub fn lower_thread_priority(priority: ThreadPriority) {
     let increment = match priority {
-        ThreadPriority::Validator | ThreadPriority::ValidatorService => 5,
-        ThreadPriority::Repair => 10,
+        ThreadPriority::Read => 9,
+        ThreadPriority::Follower => 14,
+        ThreadPriority::Service => 17,
         ThreadPriority::Background => 19,
     };
     // The priority affects only latency, so a sandbox that forbids the call must not stop the node.
-    let _ = getpriority_process(Some(getpid()))
-        .and_then(|main_value| setpriority_process(None, main_value + increment));
+    let _ = setpriority_process(None, *INITIAL_NICE_VALUE + increment);
 }
 
 /// Blocks the caller while `work` runs on spare CPU time. At the normal priority, the bulk work of several
 /// nodes that start together times out honest leaders. See `journal/long-runs.md`.
 pub fn run_at_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> io::Result<T> {
+    run_at_priority("background", ThreadPriority::Background, work)
+}
+
+/// Blocks the calling thread, which keeps its own priority, while `work` runs on a thread called `name`.
+pub fn run_at_priority<T: Send>(
+    name: &str,
+    priority: ThreadPriority,
+    work: impl FnOnce() -> T + Send,
+) -> io::Result<T> {
     let run_work = || {
-        lower_thread_priority(ThreadPriority::Background);
+        lower_thread_priority(priority);
         work()
     };
     thread::scope(|scope| {
-        let handle = thread::Builder::new().name("background".to_owned()).spawn_scoped(scope, run_work)?;
+        let handle = thread::Builder::new().name(name.to_owned()).spawn_scoped(scope, run_work)?;
         Ok(handle.join().expect("a panic ends the process"))
     })
 }
@@ -95,11 +108,11 @@ mod tests {
         let get_value = || getpriority_process(None).unwrap();
         let initial_value = get_value();
         let thread = std::thread::spawn(move || {
-            lower_thread_priority(ThreadPriority::Validator);
-            lower_thread_priority(ThreadPriority::Validator);
+            lower_thread_priority(ThreadPriority::Follower);
+            lower_thread_priority(ThreadPriority::Follower);
             get_value()
         });
-        assert_eq!(thread.join().unwrap(), (initial_value + 5).min(19));
+        assert_eq!(thread.join().unwrap(), (initial_value + 14).min(19));
         assert_eq!(get_value(), initial_value);
     }
 }

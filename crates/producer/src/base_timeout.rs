@@ -4,11 +4,13 @@
 
 use std::time::Duration;
 
-/// In probe times. A block takes about two: the leader's fsync and sends, and the voters' fsyncs and replies.
-const PROBE_FACTOR: f64 = 2.5;
-/// A machine that was busy a moment ago will be busy again, so the longest probe time decays with this half-life.
+/// A probe that takes at most this share of the configured block interval shows a quiet machine.
+const FREE_PROBE_FACTOR: f64 = 0.5;
+/// The base timeout exceeds that interval by this multiple of a probe's further time.
+const PROBE_FACTOR: f64 = 3.0;
+/// A machine that was busy twice will be busy again, so the two longest probe times decay with this half-life.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(2);
-/// A longer probe shows an outage or a slow network, and counts only until the next one.
+/// A longer probe shows an outage or a slow network, and counts only until the next probe or commit.
 const MAX_PEAK: Duration = Duration::from_millis(100);
 
 /// A few hostile leaders in a row are normal, so the backoff starts above this count of recent failed turns.
@@ -18,11 +20,12 @@ const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
 /// Of that count with each commit, and of the backoff with each early one.
 const DECAY_PER_COMMIT: f64 = 0.9;
 
+#[derive(Default)]
 pub(crate) struct BaseTimeout {
     minimum: Duration,
     latest_probe: Duration,
-    peak_probe: Duration,
-    /// When `peak_probe` was last updated.
+    /// The longest first, as of `peak_time`. Only the second counts, so a single pause leaves no trace.
+    peak_probes: [Duration; 2],
     peak_time: Duration,
     failure_count: f64,
     backoff: Duration,
@@ -31,15 +34,7 @@ pub(crate) struct BaseTimeout {
 impl BaseTimeout {
     /// `minimum` is the configured block interval.
     pub fn new(minimum: Duration) -> Self {
-        let zero = Duration::ZERO;
-        Self {
-            minimum,
-            latest_probe: zero,
-            peak_probe: zero,
-            peak_time: zero,
-            failure_count: 0.0,
-            backoff: zero,
-        }
+        Self { minimum, ..Self::default() }
     }
 
     pub fn get_minimum(&self) -> Duration {
@@ -48,19 +43,22 @@ impl BaseTimeout {
 
     /// Without the backoff. It is the longest block interval that the producer expects.
     pub fn get_measured_value(&self) -> Duration {
-        self.latest_probe.max(self.peak_probe).mul_f64(PROBE_FACTOR).max(self.minimum)
+        let probe_time = self.latest_probe.max(self.peak_probes[1]);
+        self.minimum
+            + probe_time.saturating_sub(self.minimum.mul_f64(FREE_PROBE_FACTOR)).mul_f64(PROBE_FACTOR)
     }
 
     pub fn get_value(&self) -> Duration {
         self.get_measured_value().max(self.backoff)
     }
 
-    /// With `is_repeated`, the probe left before the last one was answered, so it measures the same delay again.
+    /// With `is_repeated`, the probe left before the last one was answered, so it may measure the same pause again.
     pub fn record_probe(&mut self, now: Duration, duration: Duration, is_repeated: bool) {
         let decay = 0.5_f64.powf((now - self.peak_time).div_duration_f64(PEAK_HALF_LIFE));
-        let earlier_peak = if is_repeated { Duration::ZERO } else { self.peak_probe.mul_f64(decay) };
-        (self.peak_probe, self.peak_time) = (earlier_peak.max(duration.min(MAX_PEAK)), now);
-        self.latest_probe = duration;
+        let [first, second] = self.peak_probes.map(|peak| peak.mul_f64(decay));
+        let sample = if is_repeated { Duration::ZERO } else { duration.min(MAX_PEAK) };
+        self.peak_probes = [first.max(sample), second.max(first.min(sample))];
+        (self.latest_probe, self.peak_time) = (duration, now);
     }
 
     /// A leader has missed its deadline.
@@ -73,6 +71,7 @@ impl BaseTimeout {
 
     /// A commit `is_early` if it would also have been on time with a lower backoff.
     pub fn record_commit(&mut self, is_early: bool) {
+        self.latest_probe = Duration::ZERO;
         self.failure_count *= DECAY_PER_COMMIT;
         if is_early {
             self.backoff = self.backoff.mul_f64(DECAY_PER_COMMIT);

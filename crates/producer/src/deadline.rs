@@ -8,18 +8,22 @@ use std::time::Duration;
 
 /// From the arrival of a batch's first record.
 const COMMIT_FACTOR: f64 = 3.0;
-/// From the start of a turn, whose first blocks are not paced.
-const FIRST_COMMIT_FACTOR: f64 = 2.0;
+/// From the start of a turn to its first certificate,
+const FIRST_CERTIFICATE_FACTOR: f64 = 1.2;
+/// and from there to its first commit. A turn's first blocks are not paced.
+const FIRST_COMMIT_FACTOR: f64 = 1.0;
+/// From a record's arrival, before that commit: the turn may have started on an idle network.
+const UNPACED_COMMIT_FACTOR: f64 = 2.0;
 /// Each this many uncommitted payload bytes add a base timeout,
 const BYTES_PER_TIMEOUT: f64 = (1 << 20) as f64;
 /// but for these, which the other factors cover.
 const FREE_BYTES: usize = 256 << 10;
 
 /// After a turn's first commit, for the rest of its backlog.
-const INITIAL_SLACK: f64 = 2.0;
+const INITIAL_SLACK: f64 = 0.7;
 /// The share of the time by which a commit is early that becomes slack.
-const SLACK_GAIN: f64 = 0.5;
-const MAX_SLACK: f64 = 8.0;
+const SLACK_GAIN: f64 = 0.25;
+const MAX_SLACK: f64 = 3.0;
 
 /// What the deadline needs to know of an uncommitted batch.
 #[derive(Clone, Copy, Debug)]
@@ -34,6 +38,7 @@ pub struct PendingBatch {
 #[derive(Clone, Debug)]
 pub struct CommitDeadline {
     turn_start_time: Duration,
+    first_certificate_time: Option<Duration>,
     /// In base timeouts; `None` before the turn's first commit.
     slack: Option<f64>,
     /// Lateness before this time is already deducted from `slack`.
@@ -42,14 +47,28 @@ pub struct CommitDeadline {
 
 impl CommitDeadline {
     pub fn new(turn_start_time: Duration) -> Self {
-        Self { turn_start_time, slack: None, last_commit_time: turn_start_time }
+        Self { turn_start_time, first_certificate_time: None, slack: None, last_commit_time: turn_start_time }
+    }
+
+    pub fn has_certificate(&self) -> bool {
+        self.first_certificate_time.is_some()
+    }
+
+    /// A block of this turn has a verified certificate.
+    pub fn record_certificate(&mut self, now: Duration) {
+        self.first_certificate_time.get_or_insert(now.max(self.turn_start_time));
     }
 
     /// When `batch` starts to use up the leader's slack.
     pub fn compute_due_time(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
         let transfer_factor = batch.backlog_bytes.saturating_sub(FREE_BYTES) as f64 / BYTES_PER_TIMEOUT;
-        let first_commit_time = self.turn_start_time + base_timeout.mul_f64(FIRST_COMMIT_FACTOR);
-        first_commit_time.max(batch.start_time + base_timeout.mul_f64(COMMIT_FACTOR))
+        let (start_time, factor) = match self.first_certificate_time {
+            Some(time) => (time, FIRST_COMMIT_FACTOR),
+            None => (self.turn_start_time, FIRST_CERTIFICATE_FACTOR),
+        };
+        let commit_factor = if self.slack.is_some() { COMMIT_FACTOR } else { UNPACED_COMMIT_FACTOR };
+        (start_time + base_timeout.mul_f64(factor))
+            .max(batch.start_time + base_timeout.mul_f64(commit_factor))
             + base_timeout.mul_f64(transfer_factor)
     }
 

@@ -9,9 +9,10 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_consensus::{Envelope, LightClient, RETRANSMISSION_INTERVAL, ShareCollector};
+use wildgate_consensus::{LightClient, RETRANSMISSION_INTERVAL, ShareCollector};
 use wildgate_types::{
-    BlsSignature, Committee, Message, Peer, Probe, TimeoutCertificate, ValidatorIndex, Verified, View,
+    BlsSignature, CertificateError, Committee, Height, Message, Probe, QuorumCertificate, TimeoutCertificate,
+    ValidatorIndex, Verified, View,
 };
 
 use crate::base_timeout::BaseTimeout;
@@ -94,6 +95,23 @@ impl LeaderMonitor {
         deadline.record_commit(now, oldest, base_timeout);
     }
 
+    /// Verifies `certificate` if it would be the turn's first.
+    pub fn check_certificate(
+        &mut self,
+        now: Duration,
+        certificate: &QuorumCertificate,
+    ) -> Result<(), CertificateError> {
+        if let Some(Turn { view, deadline, .. }) = &mut self.turn
+            && certificate.vote.rank.view == *view
+            && certificate.vote.height > Height(0)
+            && !deadline.has_certificate()
+        {
+            certificate.verify_quorum(&self.committee)?;
+            deadline.record_certificate(now);
+        }
+        Ok(())
+    }
+
     fn add_spacing(&self, batch: PendingBatch) -> PendingBatch {
         PendingBatch { start_time: batch.start_time + self.spacing, ..batch }
     }
@@ -128,22 +146,30 @@ impl LeaderMonitor {
         }
     }
 
-    /// Returns a probe if one is due. Changes the view of `light_client` if the turn has ended. `oldest` is the oldest
-    /// uncommitted batch.
+    /// Changes the view of `light_client` if the turn has ended. Returns a message for all validators: a probe, or a new
+    /// timeout certificate. `oldest` is the oldest uncommitted batch.
     pub fn advance_turn(
         &mut self,
         now: Duration,
         oldest: Option<PendingBatch>,
         light_client: &mut LightClient,
-    ) -> Option<Envelope> {
+    ) -> Option<Message> {
         let oldest = oldest.map(|batch| self.add_spacing(batch));
         if self.compute_failure_time(oldest).is_some_and(|time| time <= now) {
             self.base_timeout.record_failure();
             self.depose_leader(now);
         }
-        if self.end_turn(now, light_client) {
-            self.next_deadline = None;
-            return None;
+        self.next_deadline = None;
+        let turn = self.turn.as_ref().filter(|turn| turn.view == light_client.get_view())?;
+        if turn.failure_time.is_some() {
+            // The next epoch's leader needs no timeout certificate.
+            if light_client.end_outgoing_turn() {
+                return None;
+            }
+            if let Some(certificate) = self.form_certificate(now) {
+                light_client.apply_timeout_certificate(certificate);
+                return Some(Message::SyncInfo(light_client.get_sync_info().clone()));
+            }
         }
         let is_probe_due = self.compute_probe_time(oldest).is_some_and(|time| time <= now);
         let probe = is_probe_due.then(|| self.build_probe(now, light_client));
@@ -153,64 +179,54 @@ impl LeaderMonitor {
         probe
     }
 
-    /// Returns whether `light_client` has left the turn.
-    fn end_turn(&mut self, now: Duration, light_client: &mut LightClient) -> bool {
-        let reserve_delay = self.get_base_timeout();
-        let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == light_client.get_view()) else {
-            return true;
-        };
-        if turn.failure_time.is_none() {
-            return false;
-        }
-        // The next epoch's leader needs no timeout certificate.
-        if light_client.end_outgoing_turn() {
-            return true;
-        }
-        let aggregate = turn.timeouts.build_aggregate_with_reserve(&self.committee, now, reserve_delay);
-        self.suspects.extend(turn.timeouts.take_invalid_signers());
-        let Some(aggregate) = aggregate else { return false };
-        light_client.apply_timeout_certificate(Verified::assume_verified(TimeoutCertificate {
-            view: turn.view,
-            aggregate,
-        }));
-        true
+    fn form_certificate(&mut self, now: Duration) -> Option<Verified<TimeoutCertificate>> {
+        let Turn { view, timeouts, .. } = self.turn.as_mut()?;
+        let aggregate = timeouts.build_aggregate_with_reserve(
+            &self.committee,
+            now,
+            self.base_timeout.get_measured_value(),
+        );
+        self.suspects.extend(timeouts.take_invalid_signers());
+        Some(Verified::assume_verified(TimeoutCertificate { view: *view, aggregate: aggregate? }))
     }
 
-    fn build_probe(&mut self, now: Duration, light_client: &LightClient) -> Envelope {
-        let message = Message::Probe(Probe {
+    fn build_probe(&mut self, now: Duration, light_client: &LightClient) -> Message {
+        Message::Probe(Probe {
             probe_id: self.prober.start_probe(now),
             base_timeout_us: self.get_block_interval().as_micros().try_into().unwrap_or(u32::MAX),
             view: light_client.get_view(),
             sync_info: light_client.get_sync_info().clone(),
-        });
-        Envelope { recipients: self.committee.list_validators().map(Peer::Validator).collect(), message }
+        })
     }
 
-    /// The deadline, once a quorum has answered a probe from the last base timeout before it.
+    /// The deadline, once a quorum has answered a probe from the last base timeout before it. Votes that were ahead of
+    /// those replies may just have reached the leader, so it also gets as long again as the probe took.
     fn compute_failure_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
         let turn = self.turn.as_ref().filter(|turn| turn.failure_time.is_none())?;
         let deadline = turn.deadline.compute_deadline(oldest?, self.get_base_timeout());
-        (self.prober.get_answered_time()? + self.get_base_timeout() >= deadline).then_some(deadline)
+        let (send_time, duration) = self.prober.get_last_result()?;
+        (send_time + self.get_base_timeout() >= deadline).then(|| deadline.max(send_time + 2 * duration))
     }
 
-    /// A probe leaves once per base timeout while `oldest` is overdue or the leader has failed. One also leaves once
-    /// a second while `oldest` would be overdue at the least base timeout, so that a raised one falls again.
+    /// A probe leaves shortly before the deadline, and then twice per base timeout until the turn has ended. One also
+    /// leaves each second while `oldest` would be late on a quiet machine, so that the base timeout follows the load.
     fn compute_probe_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
-        let Turn { deadline, failure_time, .. } = self.turn.as_ref()?;
-        let compute_start_time = |base_timeout: Duration| {
-            failure_time.or_else(|| {
-                let lead_time = base_timeout.mul_f64(PROBE_LEAD_FACTOR);
-                let latest_time = deadline.compute_deadline(oldest?, base_timeout) - lead_time;
-                Some(deadline.compute_due_time(oldest?, base_timeout).min(latest_time))
-            })
-        };
-        let earliest_time = compute_start_time(self.base_timeout.get_minimum())?;
-        let Some(send_time) = self.prober.get_send_time() else { return Some(earliest_time) };
-        let periodic_time = earliest_time.max(send_time + RETRANSMISSION_INTERVAL + self.spacing);
-        if self.prober.is_waiting() {
-            return Some(periodic_time);
+        // Each further result would postpone the failure.
+        if self.compute_failure_time(oldest).is_some() {
+            return None;
         }
-        let base_timeout = self.get_base_timeout();
-        Some(periodic_time.min(compute_start_time(base_timeout)?.max(send_time + base_timeout)))
+        let (Turn { deadline, failure_time, .. }, base_timeout) =
+            (self.turn.as_ref()?, self.get_base_timeout());
+        let (late_time, final_time) = match *failure_time {
+            Some(time) => (time, time),
+            None => (
+                deadline.compute_due_time(oldest?, self.base_timeout.get_minimum()),
+                deadline.compute_deadline(oldest?, base_timeout) - base_timeout.mul_f64(PROBE_LEAD_FACTOR),
+            ),
+        };
+        let Some(send_time) = self.prober.get_send_time() else { return Some(late_time.min(final_time)) };
+        let periodic_time = late_time.min(final_time).max(send_time + RETRANSMISSION_INTERVAL + self.spacing);
+        let prompt_time = (!self.prober.is_waiting()).then(|| final_time.max(send_time + base_timeout / 2));
+        Some(prompt_time.map_or(periodic_time, |time| time.min(periodic_time)))
     }
 }

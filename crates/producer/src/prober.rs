@@ -47,8 +47,9 @@ impl Prober {
         self.send_time
     }
 
-    pub fn get_answered_time(&self) -> Option<Duration> {
-        self.answered_time
+    /// The send time and the duration of the latest probe that a quorum has answered.
+    pub fn get_last_result(&self) -> Option<(Duration, Duration)> {
+        self.answered_time.map(|time| (time, self.result_time - time))
     }
 
     pub fn is_waiting(&self) -> bool {

@@ -361,10 +361,13 @@ impl<Reply> Producer<Reply> {
             {
                 self.monitor.depose_leader(now.elapsed);
             }
-            let probe =
+            let message =
                 self.monitor.advance_turn(now.elapsed, self.stream.get_oldest(), &mut self.light_client);
-            self.output.messages.extend(probe);
             self.follow_leader(now);
+            if let Some(message) = message {
+                let recipients = self.committee.list_validators().map(Peer::Validator).collect();
+                self.output.messages.push(Envelope { recipients, message });
+            }
             if self.monitor.get_turn() == Some(turn) {
                 return;
             }

@@ -11,7 +11,9 @@ use wildgate_adversary::Participant;
 use wildgate_consensus::{
     ChainState, Envelope, GroupCommit, Input, Now, Output, Phase, ReplicaConfig, Restored,
 };
-use wildgate_node::{NodeConfig, NodeFaults, get_unix_time_ms, run_at_low_priority};
+use wildgate_node::{
+    NodeConfig, NodeFaults, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority,
+};
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::LogReader;
 use wildgate_transport::{Poller, TransportEvent};
@@ -110,10 +112,19 @@ impl Driver {
         driver
     }
 
+    /// A leader takes as much CPU time as many followers, so at their priority it would wait for all of them, and for
+    /// those of other networks. No thread can raise its priority again, so this one leads and a lower one follows.
     pub fn run_event_loop(mut self, early_events: Vec<TransportEvent>) -> anyhow::Result<()> {
         self.handle_input(Input::Timer)?;
         early_events.into_iter().try_for_each(|event| self.handle_transport_event(event))?;
         loop {
+            self.run_role(true)?;
+            run_at_priority("voting", ThreadPriority::Follower, || self.run_role(false))??;
+        }
+    }
+
+    fn run_role(&mut self, is_leader: bool) -> anyhow::Result<()> {
+        while is_leader == (self.participant.get_leader() == self.participant.get_index()) {
             self.finish_group_commit()?;
             // One response per pass, so that a proposal waits for at most one.
             if !self.shard_requests.is_empty() {
@@ -128,6 +139,7 @@ impl Driver {
             self.poller.poll_sockets(timeout).context("cannot poll the peers")?;
             self.run_pass()?;
         }
+        Ok(())
     }
 
     fn run_pass(&mut self) -> anyhow::Result<()> {

@@ -132,7 +132,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
     let driver =
         Driver::new(validator.clone(), participant, start_time, poller.into_poller(), faults.clone());
     let driver_result = spawn_driver(driver, early_events)?;
-    lower_thread_priority(ThreadPriority::ValidatorService);
+    lower_thread_priority(ThreadPriority::Service);
     tokio::spawn(forward_faults(validator.clone(), faults));
     tokio::spawn(publish_reports(validator.clone(), report));
     let repair = tokio::spawn(repair::run_repair(validator.clone()));
@@ -151,7 +151,7 @@ fn spawn_driver(
     let (sender, receiver) = oneshot::channel();
     let run_driver = move || _ = sender.send(driver.run_event_loop(early_events));
     std::thread::Builder::new()
-        .name("voting".to_owned())
+        .name("leading".to_owned())
         .spawn(run_driver)
         .context("cannot start a thread")?;
     Ok(receiver)

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use wildgate_types::{
     History, Message, Peer, Probe, ProducerId, Proposal, QuorumCertificate, SyncInfo, SyncResponse, Timeout,
-    ValidatorIndex, Vote,
+    ValidatorIndex, Verified, Vote,
 };
 
 use super::{Replica, ViewMessage};
@@ -44,6 +44,14 @@ impl Replica {
                 return Ok(Some(ViewMessage::Probe { producer, probe_id, view }));
             }
             (Peer::Producer(_), Message::SyncInfo(sync_info)) => {
+                // A producer can get a real certificate for this view with one probe, so a check would prevent nothing.
+                if let Some(certificate) = &sync_info.timeout_certificate
+                    && certificate.view == self.context.view
+                    && certificate.view >= self.certificates.get_proven_view()
+                {
+                    self.certificates
+                        .apply_timeout_certificate(Verified::assume_verified(certificate.clone()));
+                }
                 self.handle_sync_info(peer, &sync_info)?;
                 self.view.record_acting_leader(&self.context, &self.certificates, self.context.index);
                 return Ok(Some(ViewMessage::Backlog));
@@ -206,8 +214,18 @@ impl Replica {
             if self.certificates.is_informative(certificate) {
                 self.certificates.accept_certificate(certificate, &mut self.effects)?;
             }
-            if let Peer::Validator(sender) = sender {
-                self.sync.insert_claim(&self.certificates, sender, certificate.vote);
+            match sender {
+                Peer::Validator(sender) => {
+                    self.sync.insert_claim(&self.certificates, sender, certificate.vote)
+                }
+                // A producer serves no blocks, but the honest signers have stored this one.
+                _ => {
+                    let signers =
+                        certificate.aggregate.signers.iter().filter(|&signer| signer != self.context.index);
+                    signers.for_each(|signer| {
+                        self.sync.insert_claim(&self.certificates, signer, certificate.vote)
+                    });
+                }
             }
         }
         Ok(())

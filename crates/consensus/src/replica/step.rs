@@ -117,7 +117,7 @@ impl Replica {
         self.context.view = view;
         self.context.leader = leader;
         self.context.schedule = schedule;
-        self.pacemaker = Pacemaker::new(now);
+        self.pacemaker = Pacemaker::new(now, self.context.index);
         self.deferral = Deferral::default();
         self.voter = Voter::default();
         self.proposer = self.context.is_leader().then(|| Box::new(Proposer::new(now)));

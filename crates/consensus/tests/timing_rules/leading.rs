@@ -143,7 +143,7 @@ fn slow_votes_lengthen_the_block_interval_up_to_the_base_timeout_of_the_producer
         };
         (0..20).map(&mut run_slow_round).fold(Duration::ZERO, |_, interval| interval)
     });
-    assert_eq!(intervals, [2, 3, 4].map(|factor| factor * INTERVAL));
+    assert_eq!(intervals, [2, 3, 7].map(|factor| factor * INTERVAL));
 }
 
 #[test]

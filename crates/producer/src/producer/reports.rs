@@ -56,7 +56,7 @@ impl<Reply> Producer<Reply> {
             && self.light_client.apply_sync_info(&sync_info).is_ok();
         self.light_client.record_reporter(sender, next_proposal_delay_us.is_some());
         self.follow_leader(now);
-        if !is_valid {
+        if !is_valid || self.monitor.check_certificate(now.elapsed, &sync_info.highest_certificate).is_err() {
             self.counters.invalid_reports += 1;
             return self.poller.penalize_validator(now.elapsed, sender);
         }

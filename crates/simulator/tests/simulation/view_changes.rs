@@ -156,5 +156,5 @@ fn measure_stall(last_step: u32) -> std::time::Duration {
 fn leader_has_more_time_once_it_has_committed_promptly() {
     let interval = ClusterConfig::new(1, 4).tuning.block_interval;
     let [early, late] = [1, 25].map(measure_stall);
-    assert!(early < 3 * interval && (8 * interval..12 * interval).contains(&late), "{early:?} {late:?}");
+    assert!(early < 2 * interval && (3 * interval..6 * interval).contains(&late), "{early:?} {late:?}");
 }

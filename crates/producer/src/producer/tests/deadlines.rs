@@ -1,8 +1,12 @@
 //! When a producer probes the validators and deposes a leader.
 
+use wildgate_types::VoteData;
+
 use super::*;
 
 const PROMPT_REPLY: Duration = Duration::from_millis(1);
+/// For a turn's first certificate.
+const FIRST_DEADLINE: Duration = Duration::from_millis(96);
 const MAX_WAIT: Duration = Duration::from_secs(30);
 
 impl Fixture {
@@ -61,20 +65,50 @@ impl Fixture {
 }
 
 #[test]
-fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_two() {
+fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_less() {
     let mut fixture = Fixture::start_active();
-    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), 5 * INTERVAL);
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), 2 * INTERVAL);
+    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 37 / 10);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
+}
+
+#[test]
+fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_valid() {
+    let durations = [true, false].map(|is_valid| {
+        let mut fixture = Fixture::start_active();
+        fixture.measure_deadline(PROMPT_REPLY);
+        let ClientStatus { view, leader, .. } = fixture.producer.get_status();
+        let vote = VoteData { rank: Rank { view, step: 1 }, ..fixture.certificate.vote };
+        let message = if is_valid { vote.hash_message(&fixture.committee) } else { Digest::default() };
+        let highest_certificate = QuorumCertificate { vote, aggregate: fixture.sign_with_quorum(&message) };
+        let sync_info = SyncInfo { highest_certificate, ..SyncInfo::create_genesis(&fixture.committee) };
+        fixture.now.elapsed += INTERVAL / 2;
+        let progress = Progress { committed: None, sync_info, next_proposal_delay_us: Some(0) };
+        fixture.producer.handle_message(fixture.now, leader.unwrap().into(), Message::Progress(progress));
+        fixture.wait_for_next_view(3, PROMPT_REPLY)
+    });
+    assert!(durations[0] == INTERVAL && durations[1] < INTERVAL / 4, "{durations:?}");
+}
+
+#[test]
+fn one_slow_probe_leaves_no_trace_and_two_raise_the_base_timeout_for_seconds() {
+    let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
+    let values =
+        [(0, INTERVAL), (0, INTERVAL), (1, PROMPT_REPLY), (9, PROMPT_REPLY)].map(|(second, duration)| {
+            base_timeout.record_probe(Duration::from_secs(second), duration, false);
+            base_timeout.record_commit(true);
+            base_timeout.get_value().as_millis()
+        });
+    assert_eq!(values, [80, 200, 129, 80]);
 }
 
 #[test]
 fn early_commits_earn_bounded_slack_and_late_ones_spend_it() {
-    let deadlines = [(30, INTERVAL), (30, 3 * INTERVAL), (2, INTERVAL * 7 / 2)].map(|(count, latency)| {
+    let deadlines = [(10, INTERVAL), (10, 3 * INTERVAL), (2, INTERVAL * 13 / 4)].map(|(count, latency)| {
         let mut fixture = Fixture::start_active();
         (0..count).for_each(|_| fixture.complete_batch(latency));
         fixture.measure_deadline(PROMPT_REPLY)
     });
-    assert_eq!(deadlines, [11, 5, 4].map(|factor| factor * INTERVAL));
+    assert_eq!(deadlines, [60, 37, 32].map(|tenths| INTERVAL * tenths / 10));
 }
 
 #[test]
@@ -85,14 +119,14 @@ fn no_leader_is_deposed_without_a_batch_or_without_the_replies_of_a_quorum() {
     assert_eq!(fixture.wait_for_next_view(2, PROMPT_REPLY), MAX_WAIT);
     // The outage has not raised the deadline.
     assert!(fixture.wait_for_next_view(3, PROMPT_REPLY) < Duration::from_millis(1_100));
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), 2 * INTERVAL);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
 }
 
 #[test]
 fn slow_replies_scale_the_deadline() {
     for reply_delay in [INTERVAL, Duration::from_secs(2)] {
         let deadline = Fixture::start_active().measure_deadline(reply_delay);
-        assert!((10 * reply_delay..15 * reply_delay).contains(&deadline), "{deadline:?} for {reply_delay:?}");
+        assert!((9 * reply_delay..12 * reply_delay).contains(&deadline), "{deadline:?} for {reply_delay:?}");
     }
 }
 
@@ -101,7 +135,7 @@ fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
     let mut fixture = Fixture::start_active();
     fixture.measure_deadline(PROMPT_REPLY);
     let durations = [(); 30].map(|()| fixture.wait_for_next_view(3, PROMPT_REPLY));
-    assert_eq!(durations[..3], [2 * INTERVAL; 3]);
+    assert_eq!(durations[..3], [FIRST_DEADLINE; 3]);
     assert!(durations[2..].is_sorted_by(|earlier, later| *later > *earlier + INTERVAL / 4), "{durations:?}");
 }
 
@@ -111,7 +145,7 @@ fn backlog_extends_the_deadline_by_a_base_timeout_per_mebibyte() {
     let sealed = seal_batch(&fixture.committee, &[]).unwrap();
     let sealed = SealedPayload { payload: vec![0; (4 << 20) + (256 << 10)].into(), ..sealed };
     fixture.producer.send_batch(fixture.now, fixture.now.elapsed, sealed, Vec::new(), BatchDraws::default());
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), 9 * INTERVAL);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 77 / 10);
 }
 
 #[test]
