@@ -26,12 +26,19 @@ const MAX_SELECTION_COUNT: usize = 12_000;
 /// Latencies keep this many significant bits, which bounds the size of a group.
 const LATENCY_BIT_COUNT: u32 = 6;
 
+struct StoredEvent {
+    byte_count: usize,
+    is_selection: bool,
+}
+
 #[derive(Default)]
 struct Entries {
     /// By the start of their slot. A read turns them into events, so that no event changes after it is read.
     open_groups: BTreeMap<u64, WriteGroup>,
     pending_counts: BTreeMap<u64, u64>,
-    events: VecDeque<ActivityEvent>,
+    events: VecDeque<StoredEvent>,
+    /// The JSON of `events`. As many small allocations, they would pin the pages of the requests around them.
+    event_text: VecDeque<u8>,
     /// The `RequestSelected` among `events`.
     selection_count: usize,
     dropped_event_count: u64,
@@ -39,14 +46,25 @@ struct Entries {
 
 impl Entries {
     fn push_event(&mut self, event: ActivityEvent) {
-        let count_selections =
-            |event: &ActivityEvent| usize::from(matches!(event, ActivityEvent::RequestSelected(_)));
-        self.selection_count += count_selections(&event);
-        self.events.push_back(event);
-        while self.events.len() > MAX_EVENT_COUNT + self.selection_count.min(MAX_SELECTION_COUNT) {
-            self.selection_count -= self.events.pop_front().as_ref().map_or(0, count_selections);
+        let (is_selection, start) =
+            (matches!(event, ActivityEvent::RequestSelected(_)), self.event_text.len());
+        serde_json::to_writer(&mut self.event_text, &event).expect("a VecDeque accepts every write");
+        self.events.push_back(StoredEvent { byte_count: self.event_text.len() - start, is_selection });
+        self.selection_count += usize::from(is_selection);
+        while self.events.len() > MAX_EVENT_COUNT + self.selection_count.min(MAX_SELECTION_COUNT)
+            && let Some(oldest) = self.events.pop_front()
+        {
+            self.event_text.drain(..oldest.byte_count);
+            self.selection_count -= usize::from(oldest.is_selection);
             self.dropped_event_count += 1;
         }
+    }
+
+    fn list_events(&self, skipped_count: usize) -> Vec<ActivityEvent> {
+        let byte_count: usize = self.events.iter().skip(skipped_count).map(|event| event.byte_count).sum();
+        let text: Vec<_> = self.event_text.range(self.event_text.len() - byte_count..).copied().collect();
+        let events = serde_json::Deserializer::from_slice(&text).into_iter();
+        events.collect::<Result<_, _>>().expect("the text has whole events")
     }
 
     fn close_groups(&mut self) {
@@ -107,7 +125,7 @@ impl ActivityLog {
         ActivityPage {
             next: ActivityCursor { process_id: self.process_id, event_index },
             now_ms: self.get_time_ms(),
-            events: entries.events.iter().skip(skipped_count).cloned().collect(),
+            events: entries.list_events(skipped_count),
             pending_counts: entries.pending_counts.clone(),
         }
     }

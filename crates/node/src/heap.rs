@@ -14,11 +14,19 @@ const TRIM_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_STEADY_FAULT_COUNT: u64 = 96;
 /// A validator that takes this many, as for serving a sync, is trimmed without waiting for the interval.
 const MIN_BURST_FAULT_COUNT: u64 = 256;
+/// The free top that each arena of a gateway keeps. The low value costs 0.2 cores at 300,000 records/s, and with the
+/// high one a dozen arenas would each keep their peak.
+const LOW_TRIM_THRESHOLD_BYTES: i32 = 1 << 20;
+const HIGH_TRIM_THRESHOLD_BYTES: i32 = 16 << 20;
+/// A gateway that takes this many page faults between two trims has the high threshold for `HIGH_THRESHOLD_PERIOD`.
+const MIN_CHURN_FAULT_COUNT: u64 = 60_000;
+const HIGH_THRESHOLD_PERIOD: Duration = Duration::from_secs(60);
 
 pub struct HeapTrimmer {
     /// Whether a burst of growth is trimmed early. A gateway's heap grows and shrinks with each batch.
     trims_bursts: bool,
     is_gateway: bool,
+    high_threshold_end: Instant,
     next_trim_time: Instant,
     trimmed_fault_count: u64,
     /// The growth before the last trim may have been in use then, and freed since.
@@ -30,6 +38,7 @@ impl HeapTrimmer {
         Self {
             trims_bursts: matches!(identity, Peer::Validator(_)),
             is_gateway: matches!(identity, Peer::Producer(_)),
+            high_threshold_end: Instant::now(),
             // All validators start together, and should not all trim during one block.
             next_trim_time: Instant::now() + TRIM_INTERVAL.mul_f64(rand::random()),
             trimmed_fault_count: 0,
@@ -40,12 +49,17 @@ impl HeapTrimmer {
     pub fn trim_if_due(&mut self) {
         let fault_count =
             getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.minor_page_faults() as u64);
-        if !self.poll_trim(Instant::now(), fault_count) {
+        let now = Instant::now();
+        if !self.poll_trim(now, fault_count) {
             return;
         }
         if self.is_gateway {
             // A trim of an overloaded gateway's heap takes long, and the calling thread times the commits.
-            tokio::task::spawn_blocking(trim_heap);
+            let threshold_bytes = self.get_trim_threshold(now);
+            tokio::task::spawn_blocking(move || {
+                set_trim_threshold(threshold_bytes);
+                trim_heap();
+            });
         } else {
             trim_heap();
         }
@@ -55,13 +69,31 @@ impl HeapTrimmer {
     fn poll_trim(&mut self, now: Instant, fault_count: u64) -> bool {
         let new_fault_count = fault_count.saturating_sub(self.trimmed_fault_count);
         let has_grown = new_fault_count > MAX_STEADY_FAULT_COUNT;
+        let is_churn_new = new_fault_count >= MIN_CHURN_FAULT_COUNT && now >= self.high_threshold_end;
+        if is_churn_new {
+            self.high_threshold_end = now + HIGH_THRESHOLD_PERIOD;
+        }
         let is_due = (now >= self.next_trim_time && (has_grown || self.had_grown))
+            || is_churn_new
             || (self.trims_bursts && new_fault_count >= MIN_BURST_FAULT_COUNT);
         if is_due {
             (self.next_trim_time, self.trimmed_fault_count, self.had_grown) =
                 (now + TRIM_INTERVAL, fault_count, has_grown);
         }
         is_due
+    }
+
+    fn get_trim_threshold(&self, now: Instant) -> i32 {
+        if now < self.high_threshold_end { HIGH_TRIM_THRESHOLD_BYTES } else { LOW_TRIM_THRESHOLD_BYTES }
+    }
+}
+
+#[allow(unsafe_code)]
+fn set_trim_threshold(byte_count: i32) {
+    // SAFETY: this stores one word under the main arena's lock. `free` works with the old and with the new value.
+    #[cfg(target_env = "gnu")]
+    unsafe {
+        libc::mallopt(libc::M_TRIM_THRESHOLD, byte_count);
     }
 }
 
@@ -89,7 +121,9 @@ pub fn configure_heap(identity: Peer) {
         ],
         // By default the trim threshold rises for good to twice the largest freed buffer. Fixing it also
         // fixes the mmap threshold, which gets the maximum that it would otherwise rise to.
-        Peer::Producer(_) => &[(libc::M_TRIM_THRESHOLD, 4 << 20), (libc::M_MMAP_THRESHOLD, 32 << 20)],
+        Peer::Producer(_) => {
+            &[(libc::M_TRIM_THRESHOLD, LOW_TRIM_THRESHOLD_BYTES), (libc::M_MMAP_THRESHOLD, 32 << 20)]
+        }
         Peer::Operator(_) => &[],
     };
     for &(parameter, value) in parameters {
@@ -103,7 +137,7 @@ pub fn configure_heap(identity: Peer) {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::ValidatorIndex;
+    use wildgate_types::{ProducerId, ValidatorIndex};
 
     use super::*;
 
@@ -116,5 +150,17 @@ mod tests {
             trimmer.poll_trim(start_time + TRIM_INTERVAL * interval_count, fault_count)
         });
         assert_eq!(trims, [true, false, true, false, false, true]);
+    }
+
+    #[test]
+    fn gateway_keeps_free_pages_only_for_a_period_after_heavy_churn() {
+        let (mut trimmer, start_time) = (HeapTrimmer::new(Peer::Producer(ProducerId(0))), Instant::now());
+        let polls = [(5, 10_000), (6, 90_000), (65, 100_000), (70, 110_000)];
+        let thresholds = polls.map(|(elapsed_s, fault_count)| {
+            let now = start_time + Duration::from_secs(elapsed_s);
+            assert!(trimmer.poll_trim(now, fault_count));
+            trimmer.get_trim_threshold(now) >> 20
+        });
+        assert_eq!(thresholds, [1, 16, 16, 1]);
     }
 }
