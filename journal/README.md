@@ -50,6 +50,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [http-serving](http-serving.md): The HTTP server, its pages and its streams
 - [bounded-readers](bounded-readers.md): Bounding the memory and CPU time of readers
 - [filtered-reads](filtered-reads.md): The index for reads by `key` and `kind`
+- [shared-scans](shared-scans.md): Serving thousands of filtered streams from one pass over the log
 - [freshness](freshness.md): How a restarted validator proves that it has every confirmed record
 
 ## Processes and machines

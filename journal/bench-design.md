@@ -76,3 +76,48 @@ parsed with `httparse`. The two changes were not measured apart.
 After an overloaded `single` run, the next networks on that machine failed to start for about a minute. I took that for ports in
 `TIME_WAIT`, and it did not recur once connections closed with a reset. Requests in flight are also limited to 12,000,
 below the half of the ephemeral ports after which Linux's `connect` becomes slow; that limit's own effect was not measured.
+
+## Connections within the even ports
+
+That limit was wrong in two ways. The 4,000 clients' idle connections came on top of it, and a host may have a smaller range. With
+16,384 ephemeral ports, an outage of 8 s left 14,545 connections open for good, far beyond the 8,192 even ports.
+
+The limit is now on connections, and comes from the host's range. A request at the limit takes an idle client's connection, and
+spare ones close after 10 s. The same outage peaks at 7,391 descriptors. That would be too few for 50,000 requests/s or for a retry
+storm, so such a load uses several loopback addresses, each with its own ports.
+
+## Distance from the floor
+
+In a profile of `mixed` at 20,000 records/s, 64% was in the kernel. These were the avoidable parts; the shares are from profiles
+before and after, since each change alone is below the noise between runs.
+
+| Change | Share of the generator before | After |
+|---|---|---|
+| The PSS of 106 processes is read every 30 s instead of every 2 s. In between, `statm` gives the private memory. | 11% | 3% |
+| `itoa` and a table of digits instead of `write!`, and an alias table instead of `pow` for Zipf's distribution | about 9% | about 6%, of a smaller total |
+| A page of draws has the length of one round's draws, instead of 5,000 | Not measured | |
+
+The first and the last also cost the network. A PSS reading holds the process's memory lock. After a beacon outage of 30 s, each of
+ten rounds made the gateway decompress up to 25 s of the log, exactly when the outage's effect was being measured.
+
+| Generator cores, three alternating runs, on its own cores | `1806a26` | After |
+|---|---|---|
+| `mixed` | 0.16, 0.15, 0.16 | 0.13, 0.12, 0.11 |
+| `single` | 0.87, 0.87, 0.87 | 0.77, 0.82, 0.72 |
+
+On a second machine, `mixed` took 0.094 to 0.098 cores, and 0.075 to 0.082 when it shared one core with the network. A generator in C
+with the same request rate and bytes, constant text and no checks took 0.08 and 0.06 to 0.07. The rest is 1,380 writes to loopback and about as many
+wake-ups a second, which only different traffic would avoid.
+
+I expected the wake-ups for responses to matter, and let the thread sleep until its next send time when that was within 3 ms. `mixed` took 0.084 to
+0.102 cores, and 0.073 to 0.077 on a shared core: no gain. `single` fell from 0.71 to 0.58 in one run, but the gateway also fell from 0.98 to 0.87,
+because it no longer woke its client. That would flatter the figure that the workload exists to measure, so the change was dropped.
+
+## Attributing timeout certificates
+
+| Source | Why not |
+|---|---|
+| The attempts of the committed blocks | Misses a view change after an epoch's last block, and has no times to compare with the faults. |
+| The gateway's timeline of leaders | A gateway can skip a view. |
+| A counter per validator | A validator does not know which leaders are under a fault, and a restart resets it. |
+| **Each validator's list of the views that it left by a certificate** | Chosen. `bench` takes their union, and computes the leaders from the schedule. |
