@@ -38,7 +38,7 @@ pub struct InquiryAnswer {
     pub dropped_count: u64,
     /// For each probe.
     pub reads: Vec<ReadSummary>,
-    /// For each receipt; `None` if its records cannot be read now.
+    /// For the first receipts; `None` if its records cannot be read now.
     pub descriptions: Vec<Option<WriteDescription>>,
     pub copies: Vec<RecordCopy>,
     /// The search has covered the blocks up to this height.
@@ -98,6 +98,7 @@ pub struct WriteDescription {
     pub key: Option<String>,
     pub kind: Option<String>,
     pub idempotency_key: Option<String>,
+    /// The canonical text of the first records, cut for a finding.
     pub records: Vec<String>,
     /// The position and fingerprint of each of the first records.
     pub fingerprints: Vec<(u64, u64)>,
@@ -136,7 +137,7 @@ impl LocatedRecords<'_> {
                 (description.kind, description.key) = (Some(fields.kind.into()), fields.key.map(Into::into));
             }
             if description.records.len() < MAX_RECORD_COUNT {
-                description.records.push(format_record(Position(position), self.height, text));
+                description.records.push(cut_record(text));
             }
         }
         WriteDescription { filters: Vec::from_iter(filters), ..description }

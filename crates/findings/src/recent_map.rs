@@ -1,7 +1,8 @@
 //! A map that keeps its most recently used entries.
 
-use std::collections::HashMap;
 use std::hash::Hash;
+
+use foldhash::HashMap;
 
 /// Holds at least the `CAPACITY` entries that were written last, and at most twice as many.
 pub(crate) struct RecentMap<Key, Value, const CAPACITY: usize> {
@@ -11,7 +12,7 @@ pub(crate) struct RecentMap<Key, Value, const CAPACITY: usize> {
 
 impl<Key, Value, const CAPACITY: usize> Default for RecentMap<Key, Value, CAPACITY> {
     fn default() -> Self {
-        Self { newer: HashMap::new(), older: HashMap::new() }
+        Self { newer: HashMap::default(), older: HashMap::default() }
     }
 }
 

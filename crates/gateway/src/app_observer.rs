@@ -194,6 +194,13 @@ impl Drop for WriteWatch<'_> {
                 let was_withheld = matches!(self.cause, LossCause::Fault(_));
                 self.observer.observe_loss(self.end_attempt(), saved, self.cause, was_withheld);
             }
+            // Without a task, because the retries of an outage have no bound.
+            AttemptProgress::Admitted(Admission::Saved(_) | Admission::Pending(_)) => {
+                self.observer.record_observation(Observation::RetryLost {
+                    attempt: self.end_attempt(),
+                    was_withheld: false,
+                });
+            }
             AttemptProgress::Admitted(admission) => {
                 let attempt = self.end_attempt();
                 let wait = Duration::from_millis(attempt.end_unix_ms.saturating_sub(attempt.start_unix_ms));

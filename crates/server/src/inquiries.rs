@@ -1,10 +1,12 @@
 //! Answers the supervisor's inquiries about the app's requests. A gateway adds the evidence that is in its log.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::routing::post;
 use axum::{Json, Router};
+use tokio::time::timeout;
 use wildgate_api::Receipt;
 use wildgate_findings::{
     CopySearch, FindingSettings, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, WriteDescription,
@@ -17,9 +19,11 @@ use crate::app_reads::{ObservedNode, ReadObserver};
 use crate::{LogSource, require_control_token};
 
 const MAX_INQUIRY_BYTES: usize = 64 << 20;
-/// One search ends with the block that brings it to either count. The next inquiry continues it.
-const MAX_SEARCHED_RECORD_COUNT: usize = 200_000;
+/// No further block is read after this time, or after this many copies. The next inquiry continues.
+const READ_DURATION: Duration = Duration::from_millis(500);
 const MAX_COPY_COUNT: usize = 20_000;
+/// Records that the validators cannot supply must not keep the observations from the supervisor.
+const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) fn build_inquiry_router(observer: Arc<ReadObserver>, access: &HttpAccess) -> Router {
     let Some(control_token) = &access.control_token else { return Router::new() };
@@ -39,11 +43,12 @@ async fn answer_inquiry(
     }
     let mut reader = BlockReader { source: source.clone(), height: None, batches: Vec::new() };
     let add_evidence = async move {
-        for receipt in &inquiry.receipts {
+        let deadline = Instant::now() + READ_DURATION;
+        for receipt in inquiry.receipts.iter().take_while(|_| Instant::now() < deadline) {
             answer.descriptions.push(reader.describe_write(receipt, observer.get_settings()).await);
         }
         if let Some(search) = &inquiry.copy_search {
-            reader.search_copies(search, &mut answer).await;
+            reader.search_copies(search, &mut answer, deadline).await;
         }
         answer
     };
@@ -65,10 +70,9 @@ impl BlockReader {
             let block = self.source.read_block(height)?;
             for (batch_index, (first_position, header)) in block.locate_headers().enumerate() {
                 if header.record_count > 0 {
-                    self.batches.push((
-                        first_position,
-                        self.source.load_batch(height, batch_index, header).await.ok()?,
-                    ));
+                    let records =
+                        timeout(LOAD_TIMEOUT, self.source.load_batch(height, batch_index, header)).await;
+                    self.batches.push((first_position, records.ok()?.ok()?));
                 }
             }
             // Readers share this thread.
@@ -92,16 +96,14 @@ impl BlockReader {
         Some(batch.describe_write(receipt, settings))
     }
 
-    async fn search_copies(&mut self, search: &CopySearch, answer: &mut InquiryAnswer) {
-        let mut record_count = 0;
+    async fn search_copies(&mut self, search: &CopySearch, answer: &mut InquiryAnswer, deadline: Instant) {
         for height in (search.first_height.0..=answer.committed_height.0).map(Height) {
             let Some(batches) = self.load_block(height).await else { return };
             for batch in batches {
-                record_count += batch.records.count_records();
                 answer.copies.extend(batch.list_copies(search));
             }
             answer.searched_height = height;
-            if record_count >= MAX_SEARCHED_RECORD_COUNT || answer.copies.len() >= MAX_COPY_COUNT {
+            if Instant::now() >= deadline || answer.copies.len() >= MAX_COPY_COUNT {
                 return;
             }
         }

@@ -216,7 +216,9 @@ impl SuspectDraws {
                 )
             }
         };
-        Judgement::Defect(Box::new(second.describe_finding(Finding { fault, ..finding }, [first])))
+        Judgement::Defect(Box::new(
+            second.describe_finding(Finding { fault, ..finding }, first.list_records()),
+        ))
     }
 
     /// A draw that is not overdue would be pending without any fault.

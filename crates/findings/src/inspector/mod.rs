@@ -5,11 +5,11 @@ mod draws;
 mod faults;
 mod writes;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use wildgate_api::Receipt;
 use wildgate_types::names::matches_pattern;
-use wildgate_types::{Height, Peer};
+use wildgate_types::{Height, Peer, Position};
 
 use self::direct_reads::DirectReads;
 pub(crate) use self::direct_reads::ReadTarget;
@@ -17,6 +17,7 @@ use self::draws::SuspectDraws;
 pub use self::faults::{FaultEffect, FaultSpan};
 use self::writes::LostWrites;
 use crate::finding::MAX_RECORD_COUNT;
+use crate::inquiry::format_record;
 use crate::observer::MAX_ANSWERED_COUNT;
 use crate::observer::readers::READER_RETENTION_MS;
 use crate::{
@@ -120,23 +121,31 @@ impl Subject {
         known.wait = summary.wait.or(known.wait);
     }
 
-    /// Adds this write's fields, and then the records of `others`.
+    /// The first records, each with its position and height.
+    fn list_records(&self) -> impl Iterator<Item = (u64, Height, &str)> {
+        let records = self
+            .description
+            .iter()
+            .flat_map(|description| description.fingerprints.iter().zip(&description.records));
+        records.map(|((position, _), text)| (*position, self.receipt.height, text.as_str()))
+    }
+
+    /// Adds this write's fields, and the first of its own records and `other_records`.
     fn describe_finding<'a>(
         &'a self,
         finding: Finding,
-        others: impl IntoIterator<Item = &'a Self>,
+        other_records: impl Iterator<Item = (u64, Height, &'a str)>,
     ) -> Finding {
         let description = self.description.clone().unwrap_or_default();
-        let mut subjects = Vec::from_iter(others.into_iter().chain([self]));
-        subjects.sort_by_key(|subject| subject.receipt.first_position);
-        let records =
-            subjects.into_iter().flat_map(|subject| &subject.description).flat_map(|other| &other.records);
+        let records = BTreeSet::from_iter(self.list_records().chain(other_records)).into_iter();
+        let records = records
+            .map(|(position, height, text)| format_record(Position(position), height, text.as_bytes()));
         Finding {
             key: description.key,
             kind: description.kind,
             idempotency_key: description.idempotency_key,
             time_unix_ms: Some(self.start_unix_ms),
-            records: records.take(MAX_RECORD_COUNT).cloned().collect(),
+            records: records.take(MAX_RECORD_COUNT).collect(),
             ..finding
         }
     }
@@ -183,6 +192,7 @@ fn measure_progress(inquiry: &Inquiry, answer: &InquiryAnswer) -> InquiryProgres
         has_news: described_count > 0 || !answer.observations.is_empty(),
         has_backlog: is_search_cut
             || described_count == MAX_RECEIPT_COUNT
+            || (1..inquiry.receipts.len()).contains(&described_count)
             || answer.observations.len() == MAX_ANSWERED_COUNT,
     }
 }

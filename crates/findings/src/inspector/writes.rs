@@ -135,7 +135,9 @@ impl LostWrite {
             Finding::new(FindingName::AbandonedWrite, positions, event)
         };
         let finding = Finding { fault: self.find_fault(options.faults), ..finding };
-        Judgement::Defect(Box::new(self.subject.describe_finding(finding, [])))
+        let copies = self.subject.list_records().zip(self.copies.values()).filter(|_| is_duplicated);
+        let copies = copies.map(|((.., text), copy)| (copy.position, copy.height, text));
+        Judgement::Defect(Box::new(self.subject.describe_finding(finding, copies)))
     }
 
     fn find_fault(&self, faults: &[FaultSpan]) -> Option<String> {

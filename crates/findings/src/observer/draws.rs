@@ -1,7 +1,6 @@
 //! Compares each arriving bet and draw with the pending draws of its scope.
 
-use std::collections::HashMap;
-
+use foldhash::HashMap;
 use wildgate_api::Receipt;
 use wildgate_beacon::RoundPolicy;
 use wildgate_payload::Record;
@@ -157,7 +156,7 @@ impl NodeObserver {
     }
 
     fn is_bet(&self, text: &[u8]) -> bool {
-        self.bet_filters.iter().any(|filter| filter.is_match(text))
+        self.bet_prefixes.iter().any(|prefix| text.starts_with(prefix))
     }
 
     /// Call when an attempt arrives. Each record has its canonical text, and whether it is a draw. `hash_request`

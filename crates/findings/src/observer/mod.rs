@@ -53,7 +53,8 @@ struct ObservationQueue {
 
 pub struct NodeObserver {
     settings: FindingSettings,
-    bet_filters: Vec<LabelFilter>,
+    /// The canonical text of a bet starts with one of these: a brace, and the label of its kind.
+    bet_prefixes: Vec<Vec<u8>>,
     process_id: u64,
     queue: Mutex<ObservationQueue>,
     draws: Mutex<DrawTable>,
@@ -72,8 +73,11 @@ impl Default for NodeObserver {
 impl NodeObserver {
     pub fn new(settings: FindingSettings) -> Self {
         let bet_kinds = settings.bet_kinds.iter().filter(|kind| !settings.is_ignored_kind(kind));
+        let create_prefix = |kind: &String| {
+            b"{".iter().chain(LabelFilter::new(Some(kind), None).list_labels().flatten()).copied().collect()
+        };
         Self {
-            bet_filters: bet_kinds.map(|kind| LabelFilter::new(Some(kind), None)).collect(),
+            bet_prefixes: bet_kinds.map(create_prefix).collect(),
             settings,
             process_id: RandomState::new().hash_one(0),
             queue: Mutex::default(),

@@ -134,6 +134,10 @@ fn duplicate_can_overtake_its_held_original() {
     let receipt = network.save_records("held", &create_bets(&[1]));
     network.observe(Observation::ReceiptLost { attempt, receipt, cause: LossCause::Fault(FAULT_ID) });
     assert_eq!(network.exit_app(), [(DuplicateWrite, vec![0, 1])]);
+    let expected = [0, 1].map(|position| {
+        format!(r#"{{"position":{position},"height":{},"kind":"bet","key":"t","data":1}}"#, position + 1)
+    });
+    assert_eq!(network.list_findings(None, true).0.findings[0].records, expected);
 }
 
 #[test]
