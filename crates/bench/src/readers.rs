@@ -47,7 +47,10 @@ pub(crate) struct Readers {
 impl Readers {
     /// The followers and pollers start at `position` and `height`.
     pub fn start(urls: &[&str], load: &Arc<Load>, position: Position, height: Height) -> Result<Self> {
-        let clients: Vec<_> = urls.iter().map(|url| Client::new(url)).collect::<Result<_, _>>()?;
+        let clients: Vec<_> = urls
+            .iter()
+            .map(|url| Client::new(url).map(Client::with_internal_reads))
+            .collect::<Result<_, _>>()?;
         let (statistics, mut tasks) = (Arc::<ReaderStatistics>::default(), JoinSet::new());
         for client in clients.choose_multiple(&mut rand::rng(), FOLLOWER_COUNT) {
             tasks.spawn(statistics.clone().follow_log(client.clone(), position));

@@ -74,7 +74,8 @@ async fn measure_network(
     cores: &[usize],
     launch_time: Option<Instant>,
 ) -> Result<BenchReport> {
-    let (client, control) = (network.get_client(), network.get_control());
+    // Reading the log back must not resolve the writes of an app on the same network.
+    let (client, control) = (&network.get_client().clone().with_internal_reads(), network.get_control());
     let earlier_state = if launch_time.is_none() { Some(control.get_state().await?) } else { None };
     let committee = Arc::new(Committee::new(client.get_genesis().await?)?);
     let status = client.get_status().await?;
@@ -124,7 +125,8 @@ async fn run_load(
     load: &Arc<Load>,
     is_owned: bool,
 ) -> Result<Measurement> {
-    let (client, task_committee, task_load) = (network.get_client().clone(), committee.clone(), load.clone());
+    let (client, task_committee, task_load) =
+        (network.get_client().clone().with_internal_reads(), committee.clone(), load.clone());
     let mut draw_task = tokio::spawn(async move {
         if let Err(error) = task_load.draws.check_outcomes(&client, &task_committee).await {
             task_load.ledger.report_violation(format!("a draw failed its check: {error:#}"));

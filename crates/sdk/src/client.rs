@@ -63,6 +63,13 @@ impl Client {
         self
     }
 
+    /// For a checker: its reads are no evidence for or against a finding, and no fault selects them.
+    #[must_use]
+    pub fn with_internal_reads(mut self) -> Self {
+        self.endpoint.is_internal = true;
+        self
+    }
+
     /// Sets the time after which a call fails. The default is 120 s.
     #[must_use]
     pub fn with_retry_timeout(mut self, timeout: Duration) -> Self {

@@ -23,6 +23,8 @@ pub(crate) struct HttpEndpoint {
     pub token: Option<Arc<str>>,
     pub instance_id: Option<Arc<str>>,
     pub retry_timeout: Duration,
+    /// Whether the requests are not the app's.
+    pub is_internal: bool,
 }
 
 fn create_http_client() -> reqwest::Result<reqwest::Client> {
@@ -42,6 +44,7 @@ impl HttpEndpoint {
             token: None,
             instance_id: None,
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
+            is_internal: false,
         })
     }
 
@@ -57,6 +60,9 @@ impl HttpEndpoint {
         let mut request = self.http.request(method, format!("{}{path}", self.url));
         if let Some(token) = &self.token {
             request = request.bearer_auth(token.trim());
+        }
+        if self.is_internal {
+            request = request.header(header::USER_AGENT, wildgate_findings::INTERNAL_USER_AGENT);
         }
         if let Some(instance_id) = &self.instance_id {
             request = request.header(INSTANCE_HEADER, &**instance_id);

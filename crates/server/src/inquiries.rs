@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
 use axum::routing::post;
 use axum::{Json, Router};
 use tokio::time::timeout;
-use wildgate_api::Receipt;
+use wildgate_api::{Problem, Receipt};
 use wildgate_findings::{
     CopySearch, FindingSettings, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, WriteDescription,
 };
@@ -19,6 +21,8 @@ use crate::app_reads::{ObservedNode, ReadObserver};
 use crate::{LogSource, require_control_token};
 
 const MAX_INQUIRY_BYTES: usize = 64 << 20;
+/// A larger inquiry is answered off the threads that send receipts.
+const MAX_INLINE_BYTES: usize = 64 << 10;
 /// No further block is read after this time, or after this many copies. The next inquiry continues.
 const READ_DURATION: Duration = Duration::from_millis(500);
 const MAX_COPY_COUNT: usize = 20_000;
@@ -33,14 +37,28 @@ pub(crate) fn build_inquiry_router(observer: Arc<ReadObserver>, access: &HttpAcc
 
 async fn answer_inquiry(
     State(state): State<Arc<ReadObserver>>,
-    Json(inquiry): Json<Inquiry>,
-) -> Json<InquiryAnswer> {
-    let observer = state.recorder.observer.clone();
-    let mut answer = observer.answer_inquiry(&inquiry, state.get_moment());
-    let ObservedNode::Gateway { source, runtime, .. } = &state.node else { return Json(answer) };
+    body: Bytes,
+) -> Result<Json<InquiryAnswer>, Problem> {
+    let (is_large, task_state) = (body.len() > MAX_INLINE_BYTES, state.clone());
+    let create_answer = move || {
+        let inquiry: Inquiry =
+            serde_json::from_slice(&body).map_err(|error| Problem::new(StatusCode::BAD_REQUEST, error))?;
+        Ok::<_, Problem>((
+            task_state.recorder.observer.answer_inquiry(&inquiry, task_state.get_moment()),
+            inquiry,
+        ))
+    };
+    let (mut answer, inquiry) = match is_large {
+        true => {
+            tokio::task::spawn_blocking(create_answer).await.expect("the runtime outlives its requests")?
+        }
+        false => create_answer()?,
+    };
+    let ObservedNode::Gateway { source, runtime, .. } = &state.node else { return Ok(Json(answer)) };
     if inquiry.receipts.is_empty() && inquiry.copy_search.is_none() {
-        return Json(answer);
+        return Ok(Json(answer));
     }
+    let observer = state.recorder.observer.clone();
     let mut reader = BlockReader { source: source.clone(), height: None, batches: Vec::new() };
     let add_evidence = async move {
         let deadline = Instant::now() + READ_DURATION;
@@ -52,7 +70,7 @@ async fn answer_inquiry(
         }
         answer
     };
-    Json(runtime.spawn(add_evidence).await.expect("the runtime outlives its requests"))
+    Ok(Json(runtime.spawn(add_evidence).await.expect("the runtime outlives its requests")))
 }
 
 /// Keeps the batches of the last block that it has read, each with its first position.

@@ -62,6 +62,8 @@ fn consumers_the_dashboard_and_other_reads_hide_no_finding() {
         for validator in &descriptor.validators {
             get_json(&format!("{}/v1/records?from=2", validator.url));
         }
+        // It reads the whole log back.
+        network.run_successfully(&["bench", "--duration", "1s", "--rate", "200", "--readers"]);
         let list = list_findings(network, &[]);
         is_finished.store(true, Ordering::Relaxed);
         list

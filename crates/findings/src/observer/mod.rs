@@ -30,7 +30,7 @@ pub(crate) const MAX_ANSWERED_COUNT: usize = 1 << 16;
 const MAX_TARGET_COUNT: usize = 256;
 const MAX_TARGET_BYTES: usize = 2_048;
 
-/// Whether a request is the app's. Those of the dashboard, the timeline, the audit and other nodes are not: they are
+/// Whether a read is the app's. Those of the dashboard, the timeline, the benchmark and other nodes are not: they are
 /// no evidence, and no fault selects them.
 pub fn is_app_request(headers: &HeaderMap) -> bool {
     headers.get(header::USER_AGENT).is_none_or(|value| value != INTERNAL_USER_AGENT)
