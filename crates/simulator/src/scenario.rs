@@ -17,6 +17,8 @@ const MIN_VALIDATORS_PER_CORE: usize = 4;
 const CHAOS_STEP_COUNTS: RangeInclusive<usize> = 4..=24;
 /// A healed network that takes longer than this to commit has stalled.
 const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
+/// Without a producer's deadline, a slow leader can take seconds for each block of its epoch.
+const SLOW_PATH_TIMEOUT: Duration = Duration::from_secs(600);
 /// The length of a `FailingLeaders` run.
 const VIEW_CHANGE_COUNT: usize = 20;
 const VIEW_CHANGE_TIMEOUT: Duration = Duration::from_secs(600);
@@ -31,6 +33,8 @@ pub enum Profile {
     Chaos,
     /// A healthy network in which `f` validators fail as leaders, to measure view changes.
     FailingLeaders,
+    /// `Chaos` with every rule for speed disabled.
+    SlowPath,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -53,9 +57,11 @@ pub fn simulate_seed(seed: u64, options: SimulationOptions) -> Summary {
         ClusterConfig { should_trace: options.should_trace, ..ClusterConfig::new(seed, validator_count) };
     let mut cluster = match options.profile {
         Profile::Chaos => run_chaos(config, generator, faulty),
+        Profile::SlowPath => run_chaos(ClusterConfig { has_fast_path: false, ..config }, generator, faulty),
         Profile::FailingLeaders => run_failing_leaders(config, &faulty),
     };
-    let recovery_time = cluster.require_progress(LIVENESS_TIMEOUT);
+    let timeout = if cluster.get_config().has_fast_path { LIVENESS_TIMEOUT } else { SLOW_PATH_TIMEOUT };
+    let recovery_time = cluster.require_progress(timeout);
     Summary::new(&cluster, recovery_time)
 }
 

@@ -2,6 +2,7 @@
 //! processes, `threads` charges their CPU time, and `faults` changes their conditions.
 
 mod deliveries;
+mod fast_path;
 mod faults;
 mod operators;
 mod producers;
@@ -75,6 +76,8 @@ pub struct ClusterConfig {
     pub load: LoadShape,
     /// With `None`, computation and fsync take no time.
     pub machine: Option<MachineConfig>,
+    /// With `false`, the messages of the rules for speed are lost.
+    pub has_fast_path: bool,
 }
 
 impl ClusterConfig {
@@ -97,6 +100,7 @@ impl ClusterConfig {
                 past_round_probability: 1.0 / 16.0,
             },
             machine: None,
+            has_fast_path: true,
         }
     }
 }

@@ -17,8 +17,8 @@ use wildgate_types::{
     count_distinct_shards,
 };
 
-use super::Cluster;
 use super::threads::{ThreadEffect, Work};
+use super::{Cluster, fast_path};
 use crate::checkers::{LivenessGoal, RequestTimes};
 use crate::network::ScheduledEvent;
 use crate::scheme::{create_mac_key, sign_digest};
@@ -210,7 +210,10 @@ impl Cluster {
     }
 
     fn apply_producer_output(&mut self, index: usize, output: ProducerOutput<Duration>) {
-        let ProducerOutput { events, receipts, messages, seal_jobs, .. } = output;
+        let ProducerOutput { events, receipts, mut messages, seal_jobs, .. } = output;
+        if !self.config.has_fast_path {
+            fast_path::drop_producer_messages(&mut messages);
+        }
         let (endpoint, http_thread) = (self.get_producer_endpoint(index), self.get_http_thread(index));
         for event in events {
             if let ChainEvent::Committed(commit) = event {

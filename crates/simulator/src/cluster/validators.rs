@@ -11,7 +11,7 @@ use wildgate_types::{
 };
 
 use super::threads::ThreadEffect;
-use super::{Cluster, START_UNIX_TIME};
+use super::{Cluster, START_UNIX_TIME, fast_path};
 use crate::checkers::{LivenessGoal, require_condition};
 use crate::disk::SimulatedDisk;
 use crate::mutation::mutate_message;
@@ -147,6 +147,9 @@ impl Cluster {
     }
 
     fn apply_output(&mut self, endpoint: ProcessIndex, mut output: Output) {
+        if !self.config.has_fast_path && !self.validators[endpoint].is_byzantine {
+            fast_path::drop_validator_messages(&mut output);
+        }
         let group_commit = &mut self.validators[endpoint].group_commit;
         let is_group_start = output.must_fsync && !group_commit.is_pending();
         let envelopes = group_commit.admit_messages(self.network.now, &mut output);

@@ -10,5 +10,6 @@ mod recovery;
 mod safety;
 mod seeds;
 mod signature_checks;
+mod slow_path;
 mod support;
 mod view_changes;

@@ -6,7 +6,7 @@ use wildgate_types::Behavior;
 
 use crate::support::get_seed_multiplier;
 
-fn check_seeds(validator_count: usize, seed_count: u64, profile: Profile) -> Summary {
+pub fn check_seeds(validator_count: usize, seed_count: u64, profile: Profile) -> Summary {
     let options = SimulationOptions { validator_count: Some(validator_count), profile, should_trace: false };
     let summary = simulate_seeds(1..=seed_count * get_seed_multiplier(), options);
     assert!(summary.failures.is_empty(), "\n{summary}");
