@@ -12,7 +12,7 @@ PROGRESS_TIMEOUT_S = 60.0
 BEHAVIORS = [
     *("silent", "stall_leader", "slow_leader", "censor", "equivocate", "discard_parent", "withhold_data"),
     *("withhold_certificate", "invalid_signatures", "timeout_flood", "omit_beacon", "forge_beacon", "forge_records"),
-    *("lie_to_clients", "grind_schedule", "flood_certificates", "hide_block"),
+    *("lie_to_clients", "grind_schedule", "flood_certificates", "hide_block", "split_views", "raise_deadlines"),
 ]
 BEACON_FAULTS: list[Any] = [
     {"type": "beacon_stall", "operators": [0, 1, 2]},

@@ -7,8 +7,8 @@ use rand::Rng;
 use rand_chacha::ChaCha8Rng;
 use wildgate_consensus::{Envelope, Input, Replica};
 use wildgate_types::{
-    Behavior, Block, Committee, Hostility, Message, Peer, Proposal, ShareSigner, SyncInfo, Timeout,
-    TimeoutCertificate, ValidatorIndex, View, Vote, VoteData,
+    AggregateSignature, Behavior, Block, Committee, Hostility, Message, Peer, Proposal, ShareSigner,
+    SignerSet, SyncInfo, Timeout, TimeoutCertificate, ValidatorIndex, View, Vote, VoteData,
 };
 
 use crate::BehaviorCounters;
@@ -87,6 +87,21 @@ impl<'a> AttackContext<'a> {
     pub fn sign_timeout(&self, view: View) -> Timeout {
         let signature = self.signer.sign_share(&TimeoutCertificate::hash_message(self.get_committee(), view));
         Timeout { view, signature, sync_info: SyncInfo::create_genesis(self.get_committee()) }
+    }
+
+    /// Sync info with only `certificate`.
+    pub fn build_timeout_message(&self, certificate: TimeoutCertificate) -> Message {
+        let genesis = SyncInfo::create_genesis(self.get_committee());
+        Message::SyncInfo(SyncInfo { timeout_certificate: Some(certificate), ..genesis })
+    }
+
+    /// A timeout certificate for a later epoch that only a pairing check can refuse.
+    pub fn forge_timeout_certificate(&self) -> TimeoutCertificate {
+        let (committee, view) =
+            (self.get_committee(), View::new(self.replica.get_view().epoch.get_next(), 0));
+        let signers = SignerSet::new(committee.get_validator_count(), committee.list_validators());
+        let signature = self.sign_timeout(view).signature;
+        TimeoutCertificate { view, aggregate: AggregateSignature { signers, signature } }
     }
 
     /// Returns `true` once for each view that the replica enters.

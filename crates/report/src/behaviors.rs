@@ -31,6 +31,8 @@ pub(crate) fn describe_behavior(behavior: Behavior) -> &'static str {
         Behavior::ForgeRecords => "Proposes invented, altered and replayed records.",
         Behavior::LieToClients => "Reports false commits, and lies to clients that ask it directly.",
         Behavior::HideBlock => "Certifies a block that honest leaders lack, and reveals it to depose them.",
+        Behavior::SplitViews => "Hides the end of its turn from half of the validators.",
+        Behavior::RaiseDeadlines => "Keeps the validators busy to get later deadlines, and uses them up.",
         Behavior::GrindSchedule => {
             "Chooses beacon values and paces its blocks so that a colluder leads next."
         }

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use strum::VariantArray;
 
 use crate::{BeaconAttestation, ValidatorIndex, Vote};
 
@@ -42,6 +43,15 @@ pub enum Behavior {
     GrindSchedule,
     FloodCertificates,
     HideBlock,
+    SplitViews,
+    RaiseDeadlines,
+}
+
+impl Behavior {
+    /// The behaviors that `--hostile` and the presets assign evenly. Adding one would change each seed's assignment.
+    pub fn list_even_mix() -> Vec<Self> {
+        Self::VARIANTS.iter().copied().filter(|&behavior| behavior <= Self::HideBlock).collect()
+    }
 }
 
 /// What one validator does wrong at present. The default is an honest validator.

@@ -17,7 +17,9 @@ export type Behavior =
   | "lie_to_clients"
   | "grind_schedule"
   | "flood_certificates"
-  | "hide_block";
+  | "hide_block"
+  | "split_views"
+  | "raise_deadlines";
 
 /** `{ count }` is a seeded choice of honest validators. */
 export type ValidatorSelector = number[] | { count: number } | "leader" | "all";

@@ -11,8 +11,10 @@ mod hide_block;
 mod invalid_signatures;
 mod lie_to_clients;
 mod omit_beacon;
+mod raise_deadlines;
 mod silent;
 mod slow_leader;
+mod split_views;
 mod stall_leader;
 mod timeout_flood;
 mod withhold_certificate;
@@ -41,6 +43,8 @@ pub(crate) fn create_attack(behavior: Behavior) -> Box<dyn Attack> {
         Behavior::ForgeRecords => Box::<forge_records::ForgeRecords>::default(),
         Behavior::LieToClients => Box::new(lie_to_clients::LieToClients),
         Behavior::HideBlock => Box::<hide_block::HideBlock>::default(),
+        Behavior::SplitViews => Box::<split_views::SplitViews>::default(),
+        Behavior::RaiseDeadlines => Box::<raise_deadlines::RaiseDeadlines>::default(),
         Behavior::GrindSchedule => Box::<grind_schedule::GrindSchedule>::default(),
         Behavior::FloodCertificates => Box::<flood_certificates::FloodCertificates>::default(),
     }

@@ -1,6 +1,5 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
-use strum::VariantArray;
 use wildgate_types::Behavior;
 
 use super::*;
@@ -88,7 +87,7 @@ fn hostile_preset_mixes_all_behaviors_and_stalls_every_minute() {
     let scenario = create_preset("hostile", 100, 7);
     let mut plan = create_ready_plan(&scenario);
     assert_eq!(plan.lasting.past_behaviors.len(), 33);
-    for behavior in Behavior::VARIANTS {
+    for behavior in &Behavior::list_even_mix() {
         let count =
             plan.lasting.past_behaviors.values().filter(|behaviors| behaviors.contains(behavior)).count();
         assert!((1..=2).contains(&count), "{behavior}: {count}");

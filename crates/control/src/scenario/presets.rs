@@ -2,7 +2,6 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
-use strum::VariantArray;
 use wildgate_node::Delay;
 use wildgate_types::{BeaconMode, Behavior};
 
@@ -114,7 +113,7 @@ impl std::str::FromStr for Preset {
 
 /// One behavior per validator. The seed chooses the behaviors that get the remainder.
 pub(super) fn generate_hostile_mix(seed: u64, hostile_count: u16) -> Vec<Fault> {
-    let behaviors = shuffle_items(seed, "behaviors", Behavior::VARIANTS.iter().copied());
+    let behaviors = shuffle_items(seed, "behaviors", Behavior::list_even_mix());
     let behavior_count = behaviors.len() as u16;
     let create_fault = |(index, behavior): (u16, Behavior)| {
         let count = (hostile_count - index).div_ceil(behavior_count);

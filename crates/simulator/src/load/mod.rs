@@ -9,7 +9,6 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rayon::iter::{IntoParallelIterator, ParallelIterator};
-use strum::VariantArray;
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{Behavior, Parameters, Tuning};
 
@@ -87,7 +86,7 @@ fn assign_behaviors(cluster: &mut Cluster, options: &SimulatedLoadOptions) {
     if !options.behaviors.is_empty() {
         cluster.set_behaviors(&hostile, &options.behaviors);
     } else if options.load == Some(LoadScenario::Hostile) {
-        let mut behaviors = Behavior::VARIANTS.to_vec();
+        let mut behaviors = Behavior::list_even_mix();
         behaviors.shuffle(&mut generator);
         for (validator, &behavior) in hostile.into_iter().zip(behaviors.iter().cycle()) {
             cluster.set_behaviors(&[validator], &[behavior]);

@@ -35,7 +35,7 @@ fn even_mix_keeps_the_bounds_at_100_validators() {
     check_seeds(2, |seed| {
         let mut cluster = start_coalition(build_default_config(seed, 100), 0, &[]);
         for (validator, &behavior) in
-            list_validators(0..33).into_iter().zip(Behavior::VARIANTS.iter().cycle())
+            list_validators(0..33).into_iter().zip(Behavior::list_even_mix().iter().cycle())
         {
             cluster.set_behaviors(&[validator], &[behavior]);
         }

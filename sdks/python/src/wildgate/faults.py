@@ -44,6 +44,8 @@ Behavior = Literal[
     "grind_schedule",
     "flood_certificates",
     "hide_block",
+    "split_views",
+    "raise_deadlines",
 ]
 
 
