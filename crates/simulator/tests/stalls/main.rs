@@ -1,0 +1,18 @@
+//! Scripted coalitions of 33 validators against the pacemaker, at 20,000 records/s on 4 simulated cores.
+//!
+//! Each test asserts that its attack took place. `--nocapture` prints the measured values.
+
+mod coalition;
+mod hidden_certificates;
+mod lagging_validators;
+mod load;
+#[path = "../coalitions/measurement.rs"]
+#[expect(dead_code, reason = "shared with other tests")]
+mod measurement;
+mod messages;
+mod overload;
+mod producers;
+mod raised_deadlines;
+#[path = "../simulation/support.rs"]
+#[expect(dead_code, reason = "shared with other tests")]
+mod support;

@@ -1,0 +1,122 @@
+//! The coalition overloads one process or all, within the transport's rate limits.
+
+use std::time::Duration;
+
+use wildgate_consensus::Input;
+use wildgate_types::*;
+
+use crate::coalition::*;
+use crate::load::*;
+use crate::measurement::check_seeds;
+use crate::support::*;
+
+const DURATION: Duration = Duration::from_secs(20);
+/// More than the transport admits at once from one validator.
+const BURST_COUNT: usize = 128;
+
+/// Each member sends each of `recipients` `count` messages that have no effect.
+fn send_ignored_messages(coalition: &mut Coalition, recipients: &[Peer], count: usize) {
+    let message = Message::Vote(Vote {
+        data: SyncInfo::create_genesis(coalition.cluster.get_committee()).highest_certificate.vote,
+        signature: BlsSignature::default(),
+    });
+    for member in list_hostile().into_iter().cycle().take(count * HOSTILE_COUNT) {
+        coalition.cluster.send_message(member.to_usize(), recipients, message.clone());
+    }
+}
+
+/// Calls `attack` once for each view with an honest leader, as soon as any validator has entered it.
+fn attack_honest_turns(
+    coalition: &mut Coalition,
+    mut attack: impl FnMut(&mut Coalition, View, ValidatorIndex),
+) {
+    while coalition.get_elapsed_time() < DURATION {
+        let previous_turn = get_turn(&coalition.cluster);
+        wait_until(&mut coalition.cluster, |cluster| get_turn(cluster) != previous_turn);
+        let (view, leader) = get_turn(&coalition.cluster);
+        if !is_hostile(leader) {
+            attack(coalition, view, leader);
+        }
+    }
+}
+
+#[test]
+#[ignore = "the rate limits admit more messages than 4 cores handle"]
+fn burst_at_each_new_leader_does_not_depose_it() {
+    check_seeds(1, |seed| {
+        let mut coalition = Coalition::start_seed(seed);
+        attack_honest_turns(&mut coalition, |coalition, _, leader| {
+            send_ignored_messages(coalition, &[leader.into()], BURST_COUNT)
+        });
+        assert!(coalition.traffic.borrow().hostile_message_count > 4 * BURST_COUNT * HOSTILE_COUNT);
+        coalition.assert_service("bursts at new leaders", BOUNDS);
+        coalition.assert_honest_leaders_stay();
+    });
+}
+
+/// The members' other votes are valid, so a new leader finds them in recent certificates.
+#[test]
+fn invalid_first_votes_do_not_depose_a_leader() {
+    check_seeds(1, |seed| {
+        let mut coalition = Coalition::start_seed(seed);
+        let traffic = coalition.traffic.clone();
+        attack_honest_turns(&mut coalition, |coalition, view, leader| {
+            coalition.cluster.run_until(SECOND, |cluster| {
+                traffic.borrow().latest_rank.view >= view || get_turn(cluster).0 > view
+            });
+            let proposal = traffic
+                .borrow()
+                .proposals
+                .values()
+                .find(|proposal| proposal.block.rank.view == view)
+                .cloned();
+            let Some(Proposal { block, signature, .. }) = proposal else { return };
+            let message = Message::Vote(Vote { data: block.build_vote_data(), signature });
+            for member in
+                list_hostile().into_iter().filter(|member| u64::from(member.0) % 2 == view.epoch.0 % 2)
+            {
+                coalition
+                    .cluster
+                    .queue_input(leader.to_usize(), Input::Message(member.into(), message.clone()));
+            }
+        });
+        assert!(coalition.cluster.build_statistics().rejected_messages > 0, "seed {seed}");
+        coalition.assert_service("invalid first votes", BOUNDS);
+        coalition.assert_honest_leaders_stay();
+    });
+}
+
+/// Every `interval`, each member sends each of `recipients` `count` messages.
+fn check_flood(recipients: &[Peer], count: usize, interval: Duration, attack: &str) {
+    check_seeds(1, |seed| {
+        let mut coalition = Coalition::start_seed(seed);
+        while coalition.get_elapsed_time() < DURATION / 2 {
+            send_ignored_messages(&mut coalition, recipients, count);
+            coalition.cluster.run_for(interval);
+        }
+        assert!(coalition.traffic.borrow().hostile_message_count >= count * HOSTILE_COUNT * recipients.len());
+        coalition.assert_service(attack, BOUNDS);
+    });
+}
+
+fn list_honest_peers() -> Vec<Peer> {
+    list_honest().into_iter().map(Peer::Validator).collect()
+}
+
+#[test]
+#[ignore = "the rate limits admit more messages than 4 cores handle"]
+fn burst_at_all_validators_keeps_the_bounds() {
+    check_flood(&list_honest_peers(), BURST_COUNT, DURATION / 2, "a burst at all validators");
+}
+
+#[test]
+#[ignore = "the rate limits admit more messages than 4 cores handle"]
+fn flood_of_all_validators_keeps_the_bounds() {
+    check_flood(&list_honest_peers(), 1, 25 * MILLISECOND, "a flood of all validators");
+}
+
+#[test]
+#[ignore = "the rate limits admit more messages than 4 cores handle"]
+fn flood_of_the_producer_keeps_the_bounds() {
+    check_flood(&[ProducerId(0).into()], 10, 10 * MILLISECOND, "a flood of the producer");
+}
