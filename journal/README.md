@@ -22,6 +22,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [signature-scheme](signature-scheme.md): The comparison of signature schemes that chose BLS
 - [vote-scheme](vote-scheme.md): Votes on BN254, MACs for batches, and the trial of Ed25519 votes
 - [validator-hot-path](validator-hot-path.md): The voting thread, priorities and the fixed link address
+- [validator-resources](validator-resources.md): What is left in a validator's CPU time, memory, disk operations and launch
+- [sandboxes](sandboxes.md): Running under gVisor and with inherited process state
 - [fsync-method](fsync-method.md): How a vote is made durable
 - [allocator](allocator.md): The allocator and the release profile
 - [peer-connections](peer-connections.md): Connecting 4,950 pairs of validators cheaply
@@ -61,6 +63,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [fault-limits](fault-limits.md): Keeping accepted faults within what the network tolerates
 - [multi-machine-control](multi-machine-control.md): Controlling one network on several machines
 - [thousand-validators](thousand-validators.md): 1,000 validators on 100 machines
+- [thousand-validators-on-one-machine](thousand-validators-on-one-machine.md): Connections without a mesh: the dial window and the forecast of turns
 
 ## Testing an app
 

@@ -1,7 +1,8 @@
 //! Bounds the first dials that a validator has in flight.
 //!
 //! If all validators of a large network dial all others at once, the handshakes time out, and each pair connects twice.
-//! Through a window, a dial that has become unnecessary while it waited is skipped. See `journal/thousand-validators.md`.
+//! Through a window, a dial that has become unnecessary while it waited is skipped.
+//! See `journal/thousand-validators-on-one-machine.md`.
 
 use std::pin::pin;
 use std::time::Duration;

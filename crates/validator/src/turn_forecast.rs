@@ -1,6 +1,7 @@
 //! Predicts that this validator will lead soon, so that in a network without a mesh it can connect to all in time.
 //!
-//! The forecast uses uncommitted blocks. A wrong one costs only handshakes. See `journal/thousand-validators.md`.
+//! The forecast uses uncommitted blocks. A wrong one costs only handshakes.
+//! See `journal/thousand-validators-on-one-machine.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! The recent times from a proposal's arrival to its vote, for `/metrics`.
+//! The recent times from reading a proposal to sending its vote, for `/metrics`.
 
 use std::time::Duration;
 
