@@ -36,7 +36,8 @@ that. In one run the first leader of each of five epochs was deposed. Two change
 | p99 before, in s (timeout certificates) | 4.0 (10), 3.9 (8) | 4.1 (10) | 2.9 (6) |
 | After | 1.9 (3) | 2.8 (10) | 1.9 (5) |
 
-A first block now mostly takes 0.15 to 0.4 s. The connections are not closed, so a run of hours approaches the mesh.
+Three more seeds gave 2.5, 2.2 and 2.3 s with later commits, each with three honest leaders deposed, and a first record after 13 to
+16 s. A first block now mostly takes 0.15 to 0.4 s. The connections are not closed, so a run of hours approaches the mesh.
 
 ## Not built
 
