@@ -192,8 +192,12 @@ impl EntryQueue {
             .collect();
         self.pool.verify_rounds(now.elapsed, &rounds);
         let previous_count = self.entries.len();
+        // Parallel tests close rounds faster than one is committed, and a preview would make each wait for seconds.
+        let fits_one_header = self.policy.is_draw_urgent()
+            && draw_rounds.range(..=overdue_round).nth(MAX_BATCH_BEACON_ENTRY_COUNT).is_none();
         for entry in rounds.into_iter().filter_map(|round| self.pool.build_entry(round)) {
-            let needs_preview = !self.policy.is_round_on_time(entry.round, now.unix_ms, ledger);
+            let needs_preview =
+                !fits_one_header && !self.policy.is_round_on_time(entry.round, now.unix_ms, ledger);
             let is_urgent = self.policy.is_draw_urgent() && draw_rounds.contains(&entry.round);
             let poll_count = if is_urgent { 0 } else { self.held_poll_count };
             self.entries.insert(entry.round, (Stage::Held { poll_count, needs_preview }, entry));
