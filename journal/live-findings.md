@@ -57,6 +57,7 @@ Wrong at first:
 - A poll counted only 20 ms after the last page, to exclude the empty page that ends a pagination. A loop without a pause then never polled.
 - A redraw after a lost receipt vanished after a minute, when the resolved write was forgotten. The suspicion now keeps that fact.
 - `wildgate bench` beside the app withdrew an `abandoned_write`, when it read the log back. Its reads are now internal.
+- A gateway can notice a timed-out wait only after the second draw, which would hide the redraw. A wait that is not answered now counts as ending 0.5 s earlier.
 - Each lost attempt got a task that waited for the commit. Retries during an outage have no bound, so only a first attempt has one.
 - After `down`, the run sometimes noticed its command's SIGKILL before the supervisor's exit, and still said that the command had failed.
 

@@ -73,8 +73,9 @@ pub struct DrawWait {
     pub first_unix_ms: u64,
     /// The start of the latest sequence of requests with no long pause.
     pub resumed_unix_ms: u64,
-    /// The end of the last request, or the present time if one is open.
+    /// The latest time at which the app is known to have been waiting.
     pub last_unix_ms: u64,
+    pub is_open: bool,
     /// A longer pause ends the sequence.
     pub max_pause_ms: u64,
 }

@@ -82,11 +82,12 @@ pub fn describe_refusal(problem: &Problem) -> Option<Refusal> {
 struct DrawRequest<'a> {
     observer: &'a NodeObserver,
     position: u64,
+    is_answered: bool,
 }
 
 impl Drop for DrawRequest<'_> {
     fn drop(&mut self) {
-        self.observer.end_draw_wait(self.position, get_unix_time_ms());
+        self.observer.end_draw_wait(self.position, self.is_answered, get_unix_time_ms());
     }
 }
 
@@ -103,14 +104,17 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     let is_gateway = matches!(state.node, ObservedNode::Gateway { .. });
     // A copy, because the URI would pin the connection's read buffer while the handler waits.
     let target = (is_content || path == "/v1/status").then(|| request.uri().to_string());
-    let draw_request = state.parse_position(path, "/v1/draws/").map(|position| {
+    let mut draw_request = state.parse_position(path, "/v1/draws/").map(|position| {
         observer.start_draw_wait(position, get_unix_time_ms());
-        DrawRequest { observer, position }
+        DrawRequest { observer, position, is_answered: false }
     });
     let position =
         draw_request.as_ref().map(|draw| draw.position).or_else(|| state.parse_position(path, "/v1/proofs/"));
 
     let mut response = next.run(request).await;
+    if let Some(draw_request) = &mut draw_request {
+        draw_request.is_answered = true;
+    }
     if !response.status().is_success() {
         let refusal = response.extensions().get::<Problem>().and_then(describe_refusal);
         if let Some((target, refusal)) = target.as_deref().zip(refusal).filter(|_| is_gateway) {

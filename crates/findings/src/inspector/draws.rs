@@ -58,9 +58,10 @@ impl Suspicion {
         let Some(probed_unix_ms) = self.first.probed_unix_ms else {
             return Some(self.first.judge_unprobed());
         };
+        let is_open = waits.clone().any(|wait| wait.is_open);
         let resume_ms = waits.map(|wait| wait.last_unix_ms + wait.max_pause_ms).max();
         let decision_ms = resume_ms.unwrap_or(self.second.observed_unix_ms + FIRST_WAIT_DELAY_MS);
-        (probed_unix_ms < decision_ms && !is_final).then_some(Judgement::Undecided)
+        (is_open && is_final || probed_unix_ms < decision_ms && !is_final).then_some(Judgement::Undecided)
     }
 }
 

@@ -31,6 +31,8 @@ const MIN_POLL_INTERVAL_MS: u64 = 20;
 const FOLLOWER_POLL_COUNT: u64 = 3;
 /// An app that asks for a draw again within this time, or within twice its longest pause, still waits for it.
 const MIN_DRAW_PAUSE_MS: u64 = 2_000;
+/// A node can notice that a client has left only after that client's next request, on another connection.
+const DISCONNECT_DELAY_MS: u64 = 500;
 /// The first positions of a write that are compared with the reads by position.
 const MAX_PROBED_POSITION_COUNT: usize = 1_000;
 
@@ -261,7 +263,12 @@ impl ReaderTable {
         let positions = probe.positions.clone().take(MAX_PROBED_POSITION_COUNT);
         let lookup_height = positions.filter_map(|position| self.lookups.get_value(&position).copied()).min();
         let wait = self.draw_waits.get_value(&probe.positions.start).map(|&(wait, open_count)| DrawWait {
-            last_unix_ms: if open_count > 0 { unix_ms } else { wait.last_unix_ms },
+            last_unix_ms: wait.last_unix_ms.max(if open_count > 0 {
+                unix_ms.saturating_sub(DISCONNECT_DELAY_MS)
+            } else {
+                0
+            }),
+            is_open: open_count > 0,
             ..wait
         });
         let mut summary =
@@ -305,6 +312,7 @@ impl NodeObserver {
             resumed_unix_ms: unix_ms,
             last_unix_ms: unix_ms,
             max_pause_ms: MIN_DRAW_PAUSE_MS,
+            is_open: true,
         };
         let mut table = self.readers.lock();
         let (wait, open_count) = table.draw_waits.get_or_insert(position, || (new_wait, 0));
@@ -313,14 +321,16 @@ impl NodeObserver {
             wait.resumed_unix_ms = unix_ms;
         }
         wait.max_pause_ms = wait.max_pause_ms.max(2 * pause_ms);
-        *open_count += 1;
+        (wait.last_unix_ms, *open_count) = (unix_ms, *open_count + 1);
     }
 
-    pub fn end_draw_wait(&self, position: u64, unix_ms: u64) {
+    pub fn end_draw_wait(&self, position: u64, is_answered: bool, unix_ms: u64) {
+        let end_unix_ms = if is_answered { unix_ms } else { unix_ms.saturating_sub(DISCONNECT_DELAY_MS) };
         let mut table = self.readers.lock();
         if let Some(&entry) = table.draw_waits.get_value(&position) {
             let (wait, open_count) = table.draw_waits.get_or_insert(position, || entry);
-            (wait.last_unix_ms, *open_count) = (unix_ms, open_count.saturating_sub(1));
+            (wait.last_unix_ms, *open_count) =
+                (wait.last_unix_ms.max(end_unix_ms), open_count.saturating_sub(1));
         }
     }
 }

@@ -74,6 +74,18 @@ fn draw_that_the_app_goes_on_waiting_for_is_not_redrawn() {
 }
 
 #[test]
+fn disconnect_that_is_noticed_after_the_second_draw_hides_no_redraw() {
+    let mut network = save_first_draw();
+    network.get_observer(GATEWAY).start_draw_wait(0, network.unix_ms);
+    network.advance_time(9_970);
+    network.save_record(create_draw("b", 6));
+    network.advance_time(100);
+    assert_eq!(network.exit_app(), []);
+    network.get_observer(GATEWAY).end_draw_wait(0, false, network.unix_ms);
+    assert_eq!(network.finish_app(), [(Redraw, vec![0, 1])]);
+}
+
+#[test]
 fn later_reader_hides_no_redraw() {
     let mut network = save_first_draw();
     network.wait_for_draw(0, 10_000);

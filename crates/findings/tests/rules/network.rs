@@ -208,7 +208,7 @@ impl Network {
     pub fn wait_for_draw(&mut self, position: u64, duration_ms: u64) {
         self.get_observer(GATEWAY).start_draw_wait(position, self.unix_ms);
         self.advance_time(duration_ms);
-        self.get_observer(GATEWAY).end_draw_wait(position, self.unix_ms);
+        self.get_observer(GATEWAY).end_draw_wait(position, true, self.unix_ms);
     }
 
     fn locate_block(&self, height: Height) -> LocatedRecords<'_> {
