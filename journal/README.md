@@ -38,6 +38,8 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Beacon and draws
 
+- [beacon-load](beacon-load.md): Keeping backlogs, floods and each round's checks off the voting path
+- [late-flag](late-flag.md): The clock margin, and a leader's choice after a gateway's crash
 - [beacon-operators](beacon-operators.md): Stateless operators, and a pool that verifies late
 - [leader-grinding](leader-grinding.md): What a grinding leader gains under format version 1
 - [time-from-the-writers](time-from-the-writers.md): Why format version 2 takes the chain's time from batch headers

@@ -59,3 +59,27 @@ one's proof false. The control API waits until every gateway has the instruction
 
 The gateway first accepted the control token as a write token, to pass these requests on. That widened what the token does, and an access test
 caught it; it now travels in a header of its own.
+
+## Distant clients
+
+A round stopped taking draws when its first draw left the queue. With 32 local clients that is every few milliseconds, so a client that needed 200 ms
+from reading `next_draw_round` to its write got only 422 for 20 s.
+
+| Option | Why not, or why |
+|---|---|
+| Give each reader of the status its own later round | A draw closes every round below its own, and a status read would change a seed's outcomes. |
+| Close only the rounds that draws name | It changes the stored meaning of a header's clock. |
+| Keep every round open for a fixed time | Each draw of a sequential test would wait for it, and on-demand rounds exist for that test. |
+| **Keep rounds open for twice the lateness of a recent draw** | It costs nothing until a draw is late. The same client now gets one 422 and then its receipt. |
+
+A draw can now be saved before its round is closed, so a crash could leave it open for good. Any gateway that knows of the draw closes it after 3 s.
+
+`withhold_round` told the operators before the admission, because on demand the commit releases the round. A draw that was then refused stranded other
+keys' draws. Checking the rounds first leaves a race with the admission. The gateway now admits the draw, and holds the round open until the operators
+have answered.
+
+## Concurrent instructions
+
+A lock was held until each instruction's commit, so that the next one counted it toward the size limit, and a batch ended at its first instruction. 200
+calls took 12 to 20 s. The gateway now counts the instructions in flight, and a batch takes up to 128 KiB of them. With 100 validators on 4 cores they take 0.31, 0.42 and 0.42 s,
+against 11.9 s before and 0.27 to 0.35 s for as many writes.

@@ -377,3 +377,21 @@ fn a_draw_resolves_after_an_outage_although_its_gateway_has_stopped() {
     network.end_fault(stall_id);
     assert_eq!(resolve_draw(&network, answer)["round"], round);
 }
+
+#[test]
+fn a_timely_draw_is_not_late_although_its_covering_header_is_lost_in_a_crash() {
+    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+    // The covering header then takes over a second to commit.
+    network.start_fault(json!({"type": "delay", "validators": [0, 1, 2, 3], "delay": "300ms"}));
+    let round = get_next_draw_round(&network) + 12;
+    let answer = post_draw(&network, 0, "", &build_draw("a", round));
+    let path = network.get_data_dir().join("gateways/0/clocks.bin");
+    wait_until("the reading is stored", || path.metadata().unwrap().len() > 0);
+    network.start_fault(json!({"type": "crash", "validators": [0, 1, 2, 3]}));
+    network.start_fault(json!({"type": "gateway_crash"}));
+    wait_for_operator_round(&network, round);
+    network.run_successfully(&["heal"]);
+    network.wait_until_settled();
+    assert_eq!(resolve_draw(&network, answer)["late"], false);
+    assert_eq!(audit_draws(&network)["late_count"], 0);
+}

@@ -1,5 +1,6 @@
 //! One replica with real keys and scripted peers. Each test fails without one of the timing rules.
 
+mod beacon;
 mod budgets;
 mod fixture;
 mod leading;
