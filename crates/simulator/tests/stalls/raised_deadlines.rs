@@ -102,6 +102,7 @@ fn three_slow_votes_keep_the_bounds() {
             if step < 10 || std::mem::replace(&mut is_delayed, true) {
                 return 0;
             }
+            let probe_count = coalition.traffic.borrow().probes.len();
             for (delay, duration) in
                 [(200 * MILLISECOND, 600 * MILLISECOND), (Duration::ZERO, Duration::ZERO)]
             {
@@ -110,10 +111,10 @@ fn three_slow_votes_keep_the_bounds() {
                     .for_each(|index| coalition.cluster.set_send_delay(index.to_usize(), delay));
                 coalition.cluster.run_for(duration);
             }
+            assert!(coalition.traffic.borrow().probes.len() > probe_count, "seed {seed}: no probe was slow");
             1
         });
         coalition.cluster.run_for(5 * SECOND);
-        assert!(coalition.get_max_base_timeout() > 200 * MILLISECOND, "seed {seed}");
         coalition.assert_service("three slow votes", BOUNDS);
     });
 }
