@@ -205,3 +205,17 @@ fn check_forgeries_behind_probes(seed: u64, forger_count: usize) {
 fn forgeries_behind_probes_keep_the_bounds() {
     check_seeds(2, |seed| check_forgeries_behind_probes(seed, [6, 16][seed as usize % 2]));
 }
+
+/// The converse: members answer probes at once and never vote. Each certificate then needs an honest validator that is
+/// 50 ms away, which no probe waits for, so only the backoff lets a leader stay.
+#[test]
+fn replies_that_hide_a_slow_voter_keep_the_bounds() {
+    check_seeds(1, |seed| {
+        let mut coalition = Coalition::start_seed(seed);
+        coalition.set_policy(|_, message| matches!(message, Message::ProbeReply { .. }));
+        coalition.cluster.set_send_delay(list_honest()[0].to_usize(), 50 * MILLISECOND);
+        coalition.cluster.run_for(DURATION);
+        assert!(coalition.list_honest_failures().contains(&true), "seed {seed}: the probes saw the delay");
+        coalition.assert_service("replies that hide a slow voter", BOUNDS);
+    });
+}
