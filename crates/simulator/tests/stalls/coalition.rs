@@ -213,7 +213,7 @@ impl Coalition {
         let report = self.cluster.require_service(self.start_time, bounds);
         let failures = self.list_honest_failures();
         let description = format!(
-            "{attack}, seed {}: p50 {:.0?}, p99 {:.0?}, longest stall {:.0?}, base timeout up to {:.0?}, {} of {} honest leaders deposed",
+            "{attack}, seed {}: p50 {:.2?}, p99 {:.2?}, longest stall {:.2?}, base timeout up to {:.0?}, {} of {} honest leaders deposed",
             self.cluster.get_config().seed,
             report.p50_latency.min(3_600 * SECOND),
             report.p99_latency.min(3_600 * SECOND),

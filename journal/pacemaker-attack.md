@@ -1,0 +1,78 @@
+# Attacking the producer-timed pacemaker
+
+## Problem
+
+Three earlier pacemakers passed their own tests and then stalled under a coalition that was built for their rules. So
+the new one was attacked by someone who had not written it. The goal: with any 33 of 100 validators hostile, at 20,000
+records/s on 4 cores, no gap above 2 s, a p99 of at most 1 s, and no long runs of deposed honest leaders.
+
+Unless a row says otherwise, the figures are from the simulator's CPU model, seed 1, in runs of 10 to 60 s. The scripts
+are in `crates/simulator/tests/stalls`. They overstate the coalition in three ways. Its scripted messages cost it no CPU
+time. It gets the timeouts in the replies to probes for the views that it leads. And a received message costs 40 µs,
+where the transport assumes 9 µs.
+
+## The old attacks, adapted
+
+| Attack | p99 | Longest gap |
+|---|---|---|
+| 13 timeout certificates formed before the producer's, and shown to 34 honest validators | 161 ms | 314 ms |
+| The same, with 104 invalid certificates to the next leaders | 176 ms | 333 ms |
+| Two hostile leaders in a row and a stale certificate, alone or inside refused proposals | 274 ms | 264 ms |
+| Two groups in different views, one with a base timeout of 2 s (397 s before) | 208 ms | 217 ms |
+| One burst of 250 copies of a proposal | 859 ms | about 1 s |
+| Slow leaders with 100 copies of every eighth proposal | 770 ms | 768 ms |
+| Slow leaders with up to 300 ignored messages per block | 192 ms | 210 ms |
+| Slow leaders, and 600 ms in which every honest message takes 200 ms | 601 ms | 752 ms |
+| One honest validator with a base timeout of 2 s, and a coalition that only votes | 138 ms | 279 ms |
+| An invalid certificate from each member to each honest validator, every 31 s | 83 ms | 287 ms |
+
+Hidden timeout certificates no longer pay. A validator that is ahead answers the next probe with its sync info, so the
+producer follows within one deadline. They are also hard to get: a leader must provoke 34 timeouts with a violation, each
+victim ignores it for the second until the timeout leaves, and it can spare only 33 voters. That takes two groups and over
+2 s, and a default epoch lasts 1.8 s. Holding proposals to lengthen the turn failed: with a sixth of the voters gone, the
+leader missed its deadline after 0.6 s. So `split_views` also hides the last blocks of its epoch, which needs no timeout.
+
+## What broke
+
+Each fix was measured as a prototype against the same script.
+
+| Attack | Result | Cause | Fix, and its own gain |
+|---|---|---|---|
+| A leader sends its epoch's last blocks to 34 honest validators, and the next leader is silent. | Gap of 4-5 s | The other 33 saw the certificate in each probe, but asked nobody for its block, as a producer serves none. The producer had 34 timeouts for the new view. | Ask the certificate's signers: 1.1 s |
+| The same, with 33 adjacent indexes | Gap of 1.1 s | Requests went to the next 1, 2, 4, 8 and 16 validators, all hostile. | Rotate with a stride: 171 ms |
+| Five producers and `withhold_certificate`; with `silent` | 79 of 87 honest leaders deposed; 10 of 21 | Later producers deferred the report of a turn's first certificate past its deadline. | Verify that report at once: 31 of 41; 8 of 19 |
+| The same, and even with no hostile validator | The rest | A leader waited for the first due batch only. The producers that get its report last missed each block, and spent all slack. | Wait for each active producer: 1 of 12; 0 of 11. p50 78 to 62 ms |
+| 128 ignored messages from each member to each new leader | 36 of 39 honest leaders deposed | The leader is busy for 170 ms while probes stay fast. | Tighter rate limits: 0 of 9 |
+| The same once to all validators; 40 per second to all | Gaps of 3 s; p50 of 3-4 s | The limits gave every peer the rate that only a leader needs. | The same: gaps of 0.44 s and 0.46 s |
+| 1,000 messages per second from each member to the producer | p50 of 3 s | A producer limited only bytes and reads. | 100 per second: p99 149 ms |
+| A leader earns its slack and stops. Six members follow each probe with forgeries. | Gap of 880 ms | Slack was counted in base timeouts, so it grew with them. | Count it in time: 548 ms |
+| Members answer probes at once and never vote. One honest validator is 20, 50 or 100 ms away. | 84 of 102, 36 of 46 and 18 of 24 honest leaders deposed | Probes miss the voter that each certificate needs. The backoff decayed by the rule for an established leader, which the next one could not meet. | Decay only if the turn's start would have fit too: 12 of 32, 6 of 16 and 6 of 12 |
+
+The first prototype of the rate limits gave the leader's rate only for stored blocks. A follower that lacks blocks stores
+none, so it fell behind the proposals. The current leader needs a higher rate by time as well.
+
+With only the slow path, three silent leaders in a row took over 30 s at 100 validators. Every validator started its
+rotation at the same peer, so a new view reached three more validators per second. Sync info now starts at the sender's index.
+
+## What did not break
+
+| Attack | p99 | Honest leaders deposed |
+|---|---|---|
+| Hints of zero or of an hour, every 2 ms, which also cut each outgoing turn short | 93-125 ms | 0 of 11 |
+| Invalid first votes from 16 or 17 members that signed recent certificates | 79 ms | 0 of 9 |
+| A request every 2 s, under four behaviors | 99-255 ms | 0 |
+| A producer that restarts every 3 s, under four behaviors | 105-455 ms | 0 |
+| `hide_block` or `discard_parent`, whose refusals delay a first certificate | 81-164 ms | 0 |
+| `invalid_signatures`, with invalid shares to leaders and to the producer | 247 ms | 3 of 35 |
+| `raise_deadlines` with `grind_schedule`, `flood_certificates`, `censor` or `stall_leader` | 109-605 ms | 0 |
+| `raise_deadlines` with `hide_block` | 205 ms | 5 of 38 |
+
+A wrong guess: invalid first votes were expected to depose every honest leader, since the search takes about as long as
+the deadline for a first certificate.
+
+## Limits
+
+- Hostile leaders in a row raise the backoff. The gap is 0.4, 0.8, about 1, 2 and 5-6 s after 5, 8, 10, 12 and 16 of them.
+  Twelve have a chance below 3^-12 per epoch, unless the coalition is chosen for a schedule that is already known.
+- Work that a coalition causes on shared cores raises the base timeout, as it is meant to. With 16 forgers behind each probe,
+  or `raise_deadlines` against five producers, gap and p99 were both about 1 s with every fix above.
