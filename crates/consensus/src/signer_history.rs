@@ -1,6 +1,6 @@
 //! Which validators have recently signed a certificate, and so probably send valid shares.
 //!
-//! Each validator seldom leads or relays, so it would have to find the senders of invalid shares
+//! Each validator seldom leads, so it would have to find the senders of invalid shares
 //! again at every view change. The chain's bitmaps carry what earlier leaders found. A hostile leader
 //! can forge them, which costs only a search.
 

@@ -1,6 +1,6 @@
 //! Divides the validators' time among the writers by index, with no coordination.
 //!
-//! A batch, an announcement and a poll each cost up to `n` messages or checks. The first writers, which are all
+//! A batch, a probe and a poll each cost up to `n` messages or checks. The first writers, which are all
 //! that most networks have, act once per block. A later one acts less often in proportion to its index, so 60
 //! writers together cost about as much as 20. See `journal/many-gateways.md`.
 
