@@ -154,6 +154,7 @@ impl ClientDriver {
         former_leaders
             .into_iter()
             .for_each(|index| self.transport.discard_large_messages(Peer::Validator(index)));
+        self.transport.credit_blocks(events.iter().map(ChainEvent::count_blocks).sum());
         events.into_iter().for_each(&mut self.observer);
         send_receipts(receipts);
         for Envelope { recipients, message } in messages {

@@ -15,7 +15,7 @@ use crate::rate_limiter::RateLimiter;
 /// A peer that violated the protocol is ignored this long.
 const MUTE_DURATION: Duration = Duration::from_secs(1);
 /// A validator that sent an invalid certificate causes no check for this long, except in a view that it leads.
-const CHECK_SUSPENSION: Duration = Duration::from_secs(30);
+const CHECK_SUSPENSION: Duration = Duration::from_secs(60);
 /// Between the checks that any validators' status requests cause.
 const STATUS_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 

@@ -1,9 +1,9 @@
 //! The leader's part: paces and builds proposals, and turns votes into certificates.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wildgate_types::{Block, Message, QuorumCertificate, Rank, ValidatorIndex, Vote};
+use wildgate_types::{Block, Message, ProducerId, QuorumCertificate, Rank, ValidatorIndex, Vote};
 
 use crate::block_pacer::BlockPacer;
 use crate::certificates::Certificates;
@@ -37,7 +37,8 @@ pub(crate) struct Proposer {
     /// When the view started or its last certificate formed.
     ready_time: Duration,
     last_proposal_time: Option<Duration>,
-    last_batch_time: Duration,
+    /// When each producer's last batch arrived.
+    batch_times: BTreeMap<ProducerId, Duration>,
     /// A producer has sent all of its uncommitted batches.
     has_backlog: bool,
     pacer: BlockPacer,
@@ -59,8 +60,8 @@ impl Proposer {
         Self { ready_time: now, ..Self::default() }
     }
 
-    pub fn record_batch(&mut self, now: Duration) {
-        self.last_batch_time = now;
+    pub fn record_batch(&mut self, producer: ProducerId, now: Duration) {
+        self.batch_times.insert(producer, now);
     }
 
     pub fn record_backlog(&mut self) {
@@ -234,8 +235,12 @@ impl Proposer {
         // Producers aim at `paced_time`. A batch that just misses a block waits for the next one, which matters
         // unless that follows at once.
         let grace_period = self.pacer.compute_interval(context) / BATCH_WAIT_DIVISOR;
-        let is_batch_due =
-            paced_time + 2 * grace_period > self.ready_time && self.last_batch_time < self.ready_time;
+        // Each producer that sent a batch for the previous block is awaited, or the last to get a report would miss all.
+        let active_time = self.ready_time.saturating_sub(self.pacer.compute_interval(context) * 3 / 2);
+        let is_awaited = |time: &Duration| (active_time..self.ready_time).contains(time);
+        let is_batch_due = paced_time + 2 * grace_period > self.ready_time
+            && (self.batch_times.values().all(|&time| time < self.ready_time)
+                || self.batch_times.values().any(is_awaited));
         let is_urgent = !draft.batches.is_empty()
             || draft.has_uncommitted_input
             || draft.beacon_entry.is_some()

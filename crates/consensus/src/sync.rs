@@ -19,6 +19,9 @@ const BULK_SYNC_FACTOR: u32 = 8;
 /// Each unanswered request doubles the next one's recipients and timeout, this many times.
 const MAX_DOUBLING_COUNT: u32 = 5;
 
+/// A prime above the largest validator count, so that the rotation visits all, and adjacent indexes seldom in a row.
+const SOURCE_STRIDE: usize = 1_361;
+
 struct Claim {
     vote: VoteData,
     is_requested: bool,
@@ -111,9 +114,10 @@ impl BlockSync {
 
     /// The next claimants in rotation, or else any validators.
     fn select_sources(&mut self, context: &Context, certificates: &Certificates) -> Vec<ValidatorIndex> {
-        let validator_count = context.committee.get_validator_count() as u16;
+        let validator_count = context.committee.get_validator_count();
         let mut sources: Vec<_> = (1..=validator_count)
-            .map(|offset| ValidatorIndex((self.last_source.0 + offset) % validator_count))
+            .map(|offset| (self.last_source.to_usize() + offset * SOURCE_STRIDE) % validator_count)
+            .map(|index| ValidatorIndex(index as u16))
             .filter(|&index| index != context.index)
             .collect();
         let is_claimant =

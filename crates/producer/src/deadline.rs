@@ -39,8 +39,8 @@ pub struct PendingBatch {
 pub struct CommitDeadline {
     turn_start_time: Duration,
     first_certificate_time: Option<Duration>,
-    /// In base timeouts; `None` before the turn's first commit.
-    slack: Option<f64>,
+    /// `None` before the turn's first commit. It does not grow with the base timeout, which a coalition can raise.
+    slack: Option<Duration>,
     /// Lateness before this time is already deducted from `slack`.
     last_commit_time: Duration,
 }
@@ -75,16 +75,17 @@ impl CommitDeadline {
     /// When the leader loses its turn unless `batch` is committed.
     pub fn compute_deadline(&self, batch: PendingBatch, base_timeout: Duration) -> Duration {
         self.compute_due_time(batch, base_timeout).max(self.last_commit_time)
-            + base_timeout.mul_f64(self.slack.unwrap_or(0.0))
+            + self.slack.unwrap_or_default().min(base_timeout.mul_f64(MAX_SLACK))
     }
 
     /// `oldest` is the oldest of the batches that were committed together.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch, base_timeout: Duration) {
         let due_time = self.compute_due_time(oldest, base_timeout);
-        let earned = due_time.saturating_sub(now).div_duration_f64(base_timeout) * SLACK_GAIN;
-        let spent = now.saturating_sub(due_time.max(self.last_commit_time)).div_duration_f64(base_timeout);
-        let add_change = |slack: f64| (slack + earned - spent).clamp(0.0, MAX_SLACK);
-        self.slack = Some(self.slack.map_or(INITIAL_SLACK, add_change));
+        let earned = due_time.saturating_sub(now).mul_f64(SLACK_GAIN);
+        let spent = now.saturating_sub(due_time.max(self.last_commit_time));
+        let add_change =
+            |slack: Duration| (slack + earned).saturating_sub(spent).min(base_timeout.mul_f64(MAX_SLACK));
+        self.slack = Some(self.slack.map_or(base_timeout.mul_f64(INITIAL_SLACK), add_change));
         self.last_commit_time = now;
     }
 }

@@ -59,6 +59,15 @@ pub enum ChainEvent {
     ViewEntered { view: View, leader: ValidatorIndex },
 }
 
+impl ChainEvent {
+    pub fn count_blocks(&self) -> u32 {
+        match self {
+            Self::Committed(commit) => commit.segment.blocks.len() as u32,
+            Self::ViewEntered { .. } => 0,
+        }
+    }
+}
+
 /// Published after the events and the receipts up to `committed_height`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClientStatus {

@@ -75,6 +75,11 @@ impl LeaderMonitor {
         self.turn.as_ref().map(|turn| (turn.view, turn.leader))
     }
 
+    /// Whether a block of the current turn has a verified certificate.
+    pub fn has_certificate(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| turn.deadline.has_certificate())
+    }
+
     pub fn get_next_deadline(&self) -> Option<Duration> {
         self.next_deadline
     }

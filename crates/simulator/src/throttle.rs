@@ -32,6 +32,15 @@ impl Throttle {
         Self { limits: RateLimits::new(committee, identity), budgets, held: BTreeMap::new() }
     }
 
+    /// The validator `process` has stored a block of `proposer`.
+    pub fn credit_block(&mut self, process: ProcessIndex, proposer: ProcessIndex) {
+        if proposer == process {
+            self.limits.credit_all(1);
+        } else {
+            self.limits.credit_proposer(&mut self.budgets[proposer]);
+        }
+    }
+
     pub fn has_held_messages(&self) -> bool {
         !self.held.is_empty()
     }

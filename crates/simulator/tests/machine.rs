@@ -162,7 +162,7 @@ fn pairing_checks_of_the_processes_add_up_to_the_total() {
 
 #[test]
 fn a_flood_is_delivered_at_the_rate_limit_and_without_loss() {
-    const MESSAGE_COUNT: usize = 500;
+    const MESSAGE_COUNT: usize = 90;
     let mut cluster = Cluster::new(ClusterConfig { should_trace: true, ..ClusterConfig::new(1, 100) });
     let leader = cluster.get_participant(0).unwrap().get_leader().0;
     let [sender, recipient] = [1, 2].map(|offset| ValidatorIndex((leader + offset) % 100));
@@ -178,13 +178,8 @@ fn a_flood_is_delivered_at_the_rate_limit_and_without_loss() {
     let count_deliveries =
         |cluster: &Cluster| cluster.get_trace().iter().filter(|line| line.contains(&pattern)).count();
     cluster.run_for(SECOND);
-    // The burst, one second's rate, and three for each block.
-    let max_count = 129 + 40 + 3 * (cluster.get_committed_height().to_usize() + 2);
-    assert!(
-        (160..=max_count).contains(&count_deliveries(&cluster)),
-        "{} deliveries",
-        count_deliveries(&cluster)
-    );
+    // The burst and one second's rate: the leader's blocks allow a follower nothing.
+    assert!((20..=17 + 8).contains(&count_deliveries(&cluster)), "{} deliveries", count_deliveries(&cluster));
     cluster.run_for(10 * SECOND);
     assert_eq!(count_deliveries(&cluster), MESSAGE_COUNT);
 }

@@ -1,6 +1,6 @@
 //! The state that a transport's handle, its poller and its tasks share.
 
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::time::Instant;
 
 use tokio::runtime::Handle;
@@ -24,6 +24,8 @@ pub(crate) struct Endpoint {
     /// The origin of the rate limits' clock.
     pub start_time: Instant,
     pub throttle_count: AtomicU64,
+    /// The committed blocks that the poller has not yet credited.
+    pub new_block_count: AtomicU32,
     pub faults: watch::Receiver<NodeFaults>,
     /// Signals that delayed frames may be due earlier.
     pub delay_change: Notify,

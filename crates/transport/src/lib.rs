@@ -34,7 +34,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -102,6 +102,7 @@ impl Transport {
             dial_window: DialWindow::new(committee.get_validator_count()),
             credentials: Credentials::new(committee, identity, keys),
             throttle_count: AtomicU64::default(),
+            new_block_count: AtomicU32::default(),
             start_time: Instant::now(),
             faults,
             delay_change: Notify::new(),
@@ -205,6 +206,11 @@ impl Transport {
 
     pub fn get_sent_counts(&self) -> BTreeMap<&'static str, TrafficCount> {
         self.traffic.lock().list_sent_counts()
+    }
+
+    /// Allows each validator further messages to this producer; see [`RateLimits::credit_all`].
+    pub fn credit_blocks(&self, block_count: u32) {
+        self.endpoint.new_block_count.fetch_add(block_count, Ordering::Relaxed);
     }
 
     /// How often a peer's input had to wait for its rate limit.

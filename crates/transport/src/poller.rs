@@ -173,6 +173,7 @@ impl Poller {
             }
         }
         self.now = self.endpoint.start_time.elapsed();
+        self.limits.credit_all(self.endpoint.new_block_count.swap(0, Ordering::Relaxed));
         if self.now >= self.retry_time {
             self.ready.extend(self.throttled.drain(..));
         }
@@ -186,9 +187,13 @@ impl Poller {
             .then(|| self.retry_time.saturating_sub(self.endpoint.start_time.elapsed()))
     }
 
-    /// See [`RateLimits::credit_block`].
-    pub fn credit_block(&mut self) {
-        self.limits.credit_block();
+    /// Allows the messages that belong to a stored block of `proposer`: its proposals, or else the votes for it.
+    pub fn credit_block(&mut self, proposer: Peer) {
+        if proposer == self.endpoint.credentials.identity {
+            self.limits.credit_all(1);
+        } else if let Some(index) = self.endpoint.links.find_index(proposer) {
+            self.limits.credit_proposer(&mut self.budgets[index]);
+        }
     }
 
     /// Charges `peer` for the work of answering its request.

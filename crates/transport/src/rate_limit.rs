@@ -16,12 +16,17 @@ const WORK_BURST: Duration = Duration::from_secs(1);
 const MAX_OPERATOR_SHARE_DIVISOR: u32 = 100;
 
 /// Per second, among all pairs of validators, which may share one machine.
-const NETWORK_MESSAGE_RATE: u32 = 400_000;
-/// Per second and peer.
-const MIN_MESSAGE_RATE: u32 = 40;
+const NETWORK_MESSAGE_RATE: u32 = 80_000;
+/// Per second and peer, at a validator.
+const MIN_MESSAGE_RATE: u32 = 8;
+/// Per second, from all validators to one producer.
+const PRODUCER_MESSAGE_RATE: u32 = 10_000;
+/// Per second and peer, at a producer, whose probes all validators answer.
+const MIN_PRODUCER_MESSAGE_RATE: u32 = 70;
 /// A block takes one message in each direction between the leader and a follower.
-const MESSAGES_PER_BLOCK: u32 = 3;
-const MESSAGE_BURST_COUNT: u32 = 128;
+const MESSAGES_PER_BLOCK: u32 = 4;
+/// The bursts of all hostile validators together must not make a new leader miss its deadline.
+const MESSAGE_BURST_COUNT: u32 = 16;
 
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(250);
 const HANDSHAKE_BURST_COUNT: u32 = 8;
@@ -55,7 +60,7 @@ pub struct RateLimits {
     validator_count: u32,
     /// A leader sends each follower one shard of each batch, so the limit on bytes follows the size of a shard.
     byte_share_divisor: u32,
-    /// Zero if this node is not a validator.
+    /// Zero if this node is an operator.
     message_interval: Duration,
     block_credit: Duration,
 }
@@ -66,18 +71,30 @@ impl RateLimits {
 
     pub fn new(committee: &Committee, identity: Peer) -> Self {
         let validator_count = committee.get_validator_count() as u32;
-        let message_rate = (NETWORK_MESSAGE_RATE / validator_count.pow(2)).max(MIN_MESSAGE_RATE);
         let message_interval = match identity {
-            Peer::Validator(_) => Duration::from_secs(1) / message_rate,
-            _ => Duration::ZERO,
+            Peer::Validator(_) => {
+                Duration::from_secs(1) / (NETWORK_MESSAGE_RATE / validator_count.pow(2)).max(MIN_MESSAGE_RATE)
+            }
+            Peer::Producer(_) => {
+                Duration::from_secs(1)
+                    / (PRODUCER_MESSAGE_RATE / validator_count).max(MIN_PRODUCER_MESSAGE_RATE)
+            }
+            Peer::Operator(_) => Duration::ZERO,
         };
         let byte_share_divisor = validator_count.min(4 * u32::from(committee.get_parameters().data_shards));
         Self { validator_count, byte_share_divisor, message_interval, block_credit: Duration::ZERO }
     }
 
-    /// Allows each validator further messages, for a block that this node has stored.
-    pub fn credit_block(&mut self) {
-        self.block_credit += self.message_interval * MESSAGES_PER_BLOCK;
+    /// Allows each validator further messages, for blocks that this validator has proposed or this producer has seen
+    /// committed.
+    pub fn credit_all(&mut self, block_count: u32) {
+        self.block_credit += self.message_interval * MESSAGES_PER_BLOCK * block_count;
+    }
+
+    /// Allows a validator further messages, for one of its blocks that this node has stored.
+    pub fn credit_proposer(&self, budget: &mut PeerBudget) {
+        let refill_time = &mut budget.messages.refill_time;
+        *refill_time = refill_time.saturating_sub(self.message_interval * MESSAGES_PER_BLOCK);
     }
 
     pub fn is_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
@@ -144,13 +161,12 @@ mod tests {
     /// The messages per second that a validator of 100 takes from a `peer` that always has one more.
     fn measure_rate(peer: Peer, message: &Message, byte_count: usize, blocks_per_second: u32) -> u32 {
         let genesis = generate_genesis(1, ByteArray([0; 32]), Parameters::new(100, 0), 100, 1);
-        let mut limits =
-            RateLimits::new(&Committee::new(genesis).unwrap(), Peer::Validator(ValidatorIndex(0)));
+        let limits = RateLimits::new(&Committee::new(genesis).unwrap(), Peer::Validator(ValidatorIndex(0)));
         let (mut budget, mut message_count) = (PeerBudget::default(), 0);
         for time_ms in 0..1_000 * (SECOND_COUNT + 1) {
             let now = Duration::from_millis(time_ms.into());
             if time_ms * blocks_per_second % 1_000 < blocks_per_second {
-                limits.credit_block();
+                limits.credit_proposer(&mut budget);
             }
             for _ in 0..100 {
                 if !limits.is_exceeded(&budget, now) {
@@ -165,9 +181,9 @@ mod tests {
 
     #[test]
     fn messages_of_a_validator_follow_the_block_rate_up_to_its_share_of_a_core() {
-        let rates = [0, 20, 300, 1_000]
+        let rates = [0, 20, 200, 1_000]
             .map(|block_rate| measure_rate(VALIDATOR, &Message::StatusRequest { nonce: 0 }, 0, block_rate));
-        assert_eq!(rates[..3], [40, 100, 940]);
+        assert_eq!(rates[..3], [8, 88, 808]);
         assert_eq!(rates[3], 1_111);
     }
 

@@ -311,7 +311,7 @@ impl Driver {
     }
 
     fn record_block(&mut self, block: &Block) {
-        self.poller.credit_block();
+        self.poller.credit_block(block.proposer.into());
         if let Some(forecast) = &mut self.forecast {
             forecast.record_block(&self.validator.committee, block);
         }

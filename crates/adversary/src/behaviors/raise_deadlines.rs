@@ -13,9 +13,9 @@ use super::slow_leader::SlowLeader;
 use crate::attack::{Attack, AttackContext};
 
 /// With the proposal itself, as many messages per block as the transport admits.
-const COPY_COUNT: usize = 2;
+const COPY_COUNT: usize = 3;
 /// A validator checks a sender's certificates again this long after an invalid one.
-const FORGERY_INTERVAL: Duration = Duration::from_secs(31);
+const FORGERY_INTERVAL: Duration = Duration::from_secs(61);
 /// About one in this many colluders follows a probe with its forgery, so that the forgeries last for several turns.
 const FORGERY_DIVISOR: usize = 16;
 

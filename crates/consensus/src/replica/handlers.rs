@@ -123,7 +123,7 @@ impl Replica {
             Message::Batch(batch) if batch.signed_header.header.producer == producer => {
                 self.pools.batches.insert_batch(chain, batch)?;
                 if let Some(proposer) = &mut self.proposer {
-                    proposer.record_batch(now);
+                    proposer.record_batch(producer, now);
                 }
             }
             Message::EntryPreview { entries, window_ms } => {

@@ -33,7 +33,8 @@ impl<Reply> Producer<Reply> {
         let is_relevant = |header: &BatchHeader| {
             header.producer == self.producer || self.beacon.is_header_relevant(self.get_ledger(), header)
         };
-        !self.claims_later_view(&progress.sync_info)
+        self.monitor.has_certificate()
+            && !self.claims_later_view(&progress.sync_info)
             && !list_blocks(progress).iter().flat_map(Block::list_headers).any(is_relevant)
     }
 

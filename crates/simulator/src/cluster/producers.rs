@@ -216,6 +216,7 @@ impl Cluster {
         }
         let (endpoint, http_thread) = (self.get_producer_endpoint(index), self.get_http_thread(index));
         for event in events {
+            self.throttles[endpoint].limits.credit_all(event.count_blocks());
             if let ChainEvent::Committed(commit) = event {
                 self.check_producer_commit(index, &commit, &receipts);
             }

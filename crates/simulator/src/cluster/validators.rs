@@ -158,8 +158,8 @@ impl Cluster {
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
         committed.iter().for_each(|segment| self.check_validator_commit(endpoint, segment));
         for record in records {
-            if matches!(record, LogRecord::Block(_)) {
-                self.throttles[endpoint].limits.credit_block();
+            if let LogRecord::Block(block) = &record {
+                self.throttles[endpoint].credit_block(endpoint, block.proposer.to_usize());
             }
             let verdict = self.validators[endpoint].disk.append_record(record);
             self.checkers.record_verdict(Invariant::Durable, verdict);

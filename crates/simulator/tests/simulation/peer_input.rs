@@ -108,7 +108,7 @@ fn repeated_bad_shares_cost_one_search_per_view() {
     // The baseline is bounded too: at most one check per block by each validator and by the producer.
     assert!(honest_count <= BLOCK_COUNT * 101, "{honest_count} pairings without bad shares");
     let extra_count = pairing_count - honest_count;
-    assert!((1..=33).contains(&rejected_count));
+    assert!((1..=33).contains(&rejected_count), "{rejected_count} rejected messages");
     assert!(extra_count < 200, "{extra_count} extra pairings");
 }
 

@@ -46,13 +46,11 @@ fn check_lagging_validators(seed: u64, hidden_block_count: u64) {
 }
 
 #[test]
-#[ignore = "block requests go to adjacent validators, which can all be hostile"]
 fn validators_that_lack_the_end_of_an_epoch_keep_the_bounds() {
     check_seeds(1, |seed| check_lagging_validators(seed, 0));
 }
 
 #[test]
-#[ignore = "block requests go to adjacent validators, which can all be hostile"]
 fn validators_that_lack_half_of_an_epoch_keep_the_bounds() {
     check_seeds(1, |seed| check_lagging_validators(seed, 32));
 }

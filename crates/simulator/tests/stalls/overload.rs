@@ -41,7 +41,6 @@ fn attack_honest_turns(
 }
 
 #[test]
-#[ignore = "the rate limits admit more messages than 4 cores handle"]
 fn burst_at_each_new_leader_does_not_depose_it() {
     check_seeds(1, |seed| {
         let mut coalition = Coalition::start_seed(seed);
@@ -104,19 +103,16 @@ fn list_honest_peers() -> Vec<Peer> {
 }
 
 #[test]
-#[ignore = "the rate limits admit more messages than 4 cores handle"]
 fn burst_at_all_validators_keeps_the_bounds() {
     check_flood(&list_honest_peers(), BURST_COUNT, DURATION / 2, "a burst at all validators");
 }
 
 #[test]
-#[ignore = "the rate limits admit more messages than 4 cores handle"]
 fn flood_of_all_validators_keeps_the_bounds() {
     check_flood(&list_honest_peers(), 1, 25 * MILLISECOND, "a flood of all validators");
 }
 
 #[test]
-#[ignore = "the rate limits admit more messages than 4 cores handle"]
 fn flood_of_the_producer_keeps_the_bounds() {
     check_flood(&[ProducerId(0).into()], 10, 10 * MILLISECOND, "a flood of the producer");
 }

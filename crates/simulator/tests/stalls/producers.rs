@@ -36,7 +36,7 @@ fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Clu
 }
 
 #[test]
-#[ignore = "the later producers depose honest leaders"]
+#[ignore = "the bound on p99 needs a run of 60 s"]
 fn five_producers_keep_the_bounds() {
     check_behaviors("five producers", 5, |cluster| cluster.run_for(SECOND));
 }

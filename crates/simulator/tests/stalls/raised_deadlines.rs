@@ -146,7 +146,7 @@ fn one_long_base_timeout_keeps_the_bounds() {
 fn bursts_of_invalid_certificates_keep_the_bounds() {
     check_seeds(1, |seed| {
         let mut coalition = Coalition::start_seed(seed);
-        for duration in [31 * SECOND, 29 * SECOND] {
+        for duration in [61 * SECOND, 59 * SECOND] {
             for member in list_hostile() {
                 coalition.send_message(member, &list_honest(), coalition.build_forgery());
             }
@@ -201,7 +201,7 @@ fn check_forgeries_behind_probes(seed: u64, forger_count: usize) {
 }
 
 #[test]
-#[ignore = "slack that was earned at a short base timeout is spent at a long one"]
+#[ignore = "the bound on p99 needs a run of 60 s"]
 fn forgeries_behind_probes_keep_the_bounds() {
     check_seeds(2, |seed| check_forgeries_behind_probes(seed, [6, 16][seed as usize % 2]));
 }
