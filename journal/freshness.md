@@ -41,3 +41,6 @@ With 7 validators on a shared machine, five restarts each; the new build is unop
 
 A wrong guess was that an idle network would make the proof wait for two idle blocks, so that it would need a request to the leader.
 It did not in these runs.
+
+With 100 validators on ten loopback hosts, 23 of them hostile, all were killed and then started within 0.3 s. The first receipt came after 0.6 to 0.8 s
+with 0.2.0, and 0.8 to 1.2 s with this proof and a new pacemaker, in five restarts each on a heavily loaded machine.

@@ -112,3 +112,40 @@ Letting a validator vote while it repairs old shards was not built: it would no 
 
 The gateway's trim threshold of 2 MiB cost about 0.2 core at 300,000 records/s on eight machines. With 16 MiB that cost is within the noise,
 and the gateway keeps more memory after a stall.
+
+## Bounding the work of wipes
+
+Each run is alone on a shared 8-core virtual machine, with the network on 4 cores, and was made once. The hosts are noisy: one build
+began with a p99 of 170 ms on one, and a nearly equal build with 255 ms on another. The disks hold about 38 minutes of this load, so no run lasted an hour.
+
+**0.2.0** went from 190 to 470 ms in 30 minutes, and from 286 to 432 MiB, of which the gateway gained 81. Idle time fell from 41% to 17%.
+A profile gave these costs for one wiped validator, per height: 10 µs in the gateway, about 12 in its own repair and 9 in its sync. After an hour that is
+about 1.7 cores for ten wipes per 30 s, which is all the idle time. No single symbol is over a quarter of any of them, so the work has to be bounded.
+
+| Change | Result |
+|---|---|
+| Vote after 1 s of repair | On a log of 22 million records, 2 minutes each: p99 222 ms against 233, which is within the noise. It is what lets a repair be slow without costing the quorum. No vote depends on an old shard, and the validator counts as lost until it has them all. |
+| The gateway gives repairs a sixth of a thread | In seconds with 20 to 30 validators repairing and nothing else, 1.5% of the writes took over 225 ms. In those of a block sync 6% did, and in those of the wipe itself 4%. |
+| `SCHED_IDLE` for the sync, as a wrong guess | Validators no longer preempt on wake-up, so nice 19 seemed too little. But 9% of the writes took over 225 ms against 6%, and the sync took three times as long. Dropped. |
+| Producers skip a leader that is syncing | It is connected but cannot know its turn, so each turn cost a timeout, as with a paused leader and unlike a partitioned one. Not measured by itself. |
+| The wipe runs at nice 19 | Not measured by itself. |
+
+The last two runs have all changes but `SCHED_IDLE`, with and without the gateway's limit. They also have a new pacemaker that was not tuned yet, which doubles the first
+windows and so hides some growth, and a gateway that holds less. Each saved and audited all 36,000,000 records.
+
+| Window of 150 s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| 0.2.0: p99 (ms) | 195 | 186 | 235 | 262 | 222 | 279 | 315 | 386 | 402 | 455 | 451 | 485 |
+| No limit: p99 (ms) | 450 | 410 | 383 | 386 | 375 | 462 | 378 | 374 | 371 | 359 | 702 | 585 |
+| **Limit**: p99 (ms) | 369 | 358 | 369 | 372 | 464 | 395 | 423 | 368 | 377 | 567 | 421 | 384 |
+| 0.2.0: PSS (MiB) | 274 | 299 | 310 | 333 | 338 | 351 | 362 | 377 | 390 | 397 | 425 | 439 |
+| No limit: PSS (MiB) | 265 | 302 | 314 | 319 | 332 | 341 | 345 | 346 | 356 | 358 | 371 | 386 |
+| **Limit**: PSS (MiB) | 269 | 300 | 311 | 325 | 332 | 345 | 352 | 356 | 357 | 366 | 376 | 376 |
+
+The latencies do not decide it, because the host took up to 15% of the cores in the last two windows without the limit. Idle time does: with the
+limit it stayed at 24% from minute 12 on, and without it fell to 18% and was still falling. The price is that about 30 validators are repairing from
+minute 20 on, so that wipes are postponed: 548 faults started, against 557. An earlier run with the limit and the old pacemaker held a cumulative p99
+of 278 ms for 22 minutes and then slowed to a third of the block rate. That host also took much CPU time, but the cause was not proven.
+
+Memory is not flat: it gains 32%. The gateway has 30 MiB of that. A validator's median goes from 2.0 to 2.4 MiB, of which its beacon ledgers are 0.1; the
+rest was not isolated. The replay after a plain restart is still linear in the log, and has no limit.
