@@ -149,7 +149,10 @@ fn run_returns_the_exit_code_of_its_command() {
     let output = expect_success(run_script("echo $WILDGATE_URL"));
     let (url, report) = output.split_once('\n').unwrap();
     assert!(url.starts_with("http://127.0.0.1:"), "{url}");
-    assert_eq!(serde_json::from_str::<serde_json::Value>(report).unwrap()["command_exit_code"], 0);
+    let report: serde_json::Value = serde_json::from_str(report).unwrap();
+    assert_eq!(report["command_exit_code"], 0);
+    // The command has saved no record.
+    assert_eq!(report["verdict"], "inconclusive");
 }
 
 #[test]
