@@ -43,11 +43,23 @@ pub struct CommitDeadline {
     slack: Option<Duration>,
     /// Lateness before this time is already deducted from `slack`.
     last_commit_time: Duration,
+    /// The least base timeout that would have allowed the turn's first certificate and first commit.
+    start_timeout: Duration,
 }
 
 impl CommitDeadline {
     pub fn new(turn_start_time: Duration) -> Self {
-        Self { turn_start_time, first_certificate_time: None, slack: None, last_commit_time: turn_start_time }
+        Self {
+            turn_start_time,
+            first_certificate_time: None,
+            slack: None,
+            last_commit_time: turn_start_time,
+            start_timeout: Duration::ZERO,
+        }
+    }
+
+    pub fn get_start_timeout(&self) -> Duration {
+        self.start_timeout
     }
 
     pub fn has_certificate(&self) -> bool {
@@ -80,6 +92,12 @@ impl CommitDeadline {
 
     /// `oldest` is the oldest of the batches that were committed together.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch, base_timeout: Duration) {
+        if self.slack.is_none() {
+            let certificate_time = self.first_certificate_time.unwrap_or(now.max(self.turn_start_time));
+            self.start_timeout = (certificate_time - self.turn_start_time)
+                .div_f64(FIRST_CERTIFICATE_FACTOR)
+                .max(now.saturating_sub(certificate_time).div_f64(FIRST_COMMIT_FACTOR));
+        }
         let due_time = self.compute_due_time(oldest, base_timeout);
         let earned = due_time.saturating_sub(now).mul_f64(SLACK_GAIN);
         let spent = now.saturating_sub(due_time.max(self.last_commit_time));

@@ -21,8 +21,10 @@ use crate::prober::{ProbeResult, Prober};
 
 /// In base timeouts before the deadline: the latest time for a probe.
 const PROBE_LEAD_FACTOR: f64 = 0.4;
-/// A commit that would be on time with this share of the base timeout lowers the backoff.
+/// A commit that would be on time with this share of the base timeout lowers the backoff,
 const EARLY_COMMIT_FACTOR: f64 = 0.85;
+/// if the start of its turn would have been on time with this share.
+const EARLY_START_FACTOR: f64 = 0.72;
 
 /// One leader's time in one view.
 struct Turn {
@@ -96,8 +98,10 @@ impl LeaderMonitor {
         let (base_timeout, oldest) = (self.get_base_timeout(), self.add_spacing(oldest));
         let Some(Turn { deadline, .. }) = &mut self.turn else { return };
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
-        self.base_timeout.record_commit(now <= early_time);
         deadline.record_commit(now, oldest, base_timeout);
+        // The next honest leader needs as long to start as this one did.
+        let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
+        self.base_timeout.record_commit(now <= early_time && was_start_early);
     }
 
     /// Verifies `certificate` if it would be the turn's first.

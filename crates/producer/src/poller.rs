@@ -128,6 +128,7 @@ mod tests {
         assert_eq!(poller.select_validators(start).len(), INITIAL_POLL_WIDTH);
     }
 
+    /// While a leader is known, polls do not depend on the block interval.
     #[test]
     fn sixty_writers_send_a_stalled_network_fewer_than_300_polls_per_second() {
         let count_requests = |producer| {
