@@ -111,6 +111,10 @@ impl Attack for SplitViews {
                 let epoch_length = context.get_committee().get_parameters().epoch_length;
                 turn.is_ending |= proposal.block.build_vote_data().is_at_epoch_end(epoch_length);
             }
+            // A validator that ignores the leader would still charge each message to its rate limit.
+            envelope
+                .recipients
+                .retain(|peer| !matches!(peer, Peer::Validator(index) if turn.provoked.contains(index)));
             if turn.is_ending {
                 envelope.recipients.retain(|peer| !turn.lagging.contains(peer));
             }

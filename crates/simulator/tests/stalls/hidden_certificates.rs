@@ -221,7 +221,6 @@ fn split_groups(coalition: &mut Coalition, first_view: View) -> bool {
 
 /// The behavior has only the timeouts that honest validators send to its leader, which take over 2 s to collect.
 #[test]
-#[ignore = "no view is split with this seed"]
 fn split_views_hides_real_certificates_and_keeps_the_bounds() {
     check_seeds(1, |seed| {
         let mut config = build_load_config(seed);

@@ -25,7 +25,9 @@ fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Clu
                 let count_turns = |cluster: &Cluster| {
                     cluster.get_leaders().values().filter(|&&leader| is_hostile(leader)).count()
                 };
-                while coalition.get_elapsed_time() < DURATION || count_turns(&coalition.cluster) < 2 {
+                // Each member can forge a certificate once a minute.
+                let duration = if behavior == Behavior::RaiseDeadlines { 60 * SECOND } else { DURATION };
+                while coalition.get_elapsed_time() < duration || count_turns(&coalition.cluster) < 2 {
                     run_step(&mut coalition.cluster);
                 }
                 assert!(count_actions(&coalition.cluster, behavior) > 0, "seed {seed}: {behavior}");
@@ -36,7 +38,6 @@ fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Clu
 }
 
 #[test]
-#[ignore = "the bound on p99 needs a run of 60 s"]
 fn five_producers_keep_the_bounds() {
     check_behaviors("five producers", 5, |cluster| cluster.run_for(SECOND));
 }

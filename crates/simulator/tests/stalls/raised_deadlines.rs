@@ -197,11 +197,12 @@ fn check_forgeries_behind_probes(seed: u64, forger_count: usize) {
         coalition.get_max_base_timeout() > 3 * coalition.cluster.get_config().tuning.block_interval,
         "seed {seed}"
     );
+    // Each member can forge once a minute.
+    coalition.cluster.run_for((60 * SECOND).saturating_sub(coalition.get_elapsed_time()));
     coalition.assert_service(&format!("{forger_count} forgeries behind each probe"), BOUNDS);
 }
 
 #[test]
-#[ignore = "the bound on p99 needs a run of 60 s"]
 fn forgeries_behind_probes_keep_the_bounds() {
     check_seeds(2, |seed| check_forgeries_behind_probes(seed, [6, 16][seed as usize % 2]));
 }
