@@ -49,7 +49,7 @@ Each fix was measured as a prototype against the same script.
 | Members answer probes at once and never vote. One honest validator is 20, 50 or 100 ms away. | 84 of 102, 36 of 46 and 18 of 24 honest leaders deposed | Probes miss the voter that each certificate needs. The backoff decayed by the rule for an established leader, which the next one could not meet. | Decay only if the turn's start would have fit too: 12 of 32, 6 of 16 and 6 of 12 |
 
 The first prototype of the rate limits gave the leader's rate only for stored blocks. A follower that lacks blocks stores
-none, so it fell behind the proposals. The current leader needs a higher rate by time as well.
+none, so it fell behind the proposals until the next turn. A higher rate for the current leader cured that in the prototype.
 
 With only the slow path, three silent leaders in a row took over 30 s at 100 validators. Every validator started its
 rotation at the same peer, so a new view reached three more validators per second. Sync info now starts at the sender's index.
@@ -75,4 +75,7 @@ the deadline for a first certificate.
 - Hostile leaders in a row raise the backoff. The gap is 0.4, 0.8, about 1, 2 and 5-6 s after 5, 8, 10, 12 and 16 of them.
   Twelve have a chance below 3^-12 per epoch, unless the coalition is chosen for a schedule that is already known.
 - Work that a coalition causes on shared cores raises the base timeout, as it is meant to. With 16 forgers behind each probe,
-  or `raise_deadlines` against five producers, gap and p99 were both about 1 s with every fix above.
+  or `raise_deadlines` against five producers, the p99 of a 30 s or 20 s run stayed above 1 s with every fix. An invalid
+  certificate now suspends its sender's checks for 60 s. Over 60 s, p99 is 986 and 868 ms, and the gap 1.48 and 1.11 s.
+- A flood of all validators within the new limits (8 messages per second, bursts of 16) keeps the bounds, with a p99 of
+  512 ms, but deposes 4 of 9 honest leaders. One burst and the backlog behind it depose 13 of 18.
