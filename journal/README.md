@@ -72,6 +72,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 - [live-findings](live-findings.md): Findings from a running network, which other traffic neither hides nor invents
 - [request-faults-and-findings](request-faults-and-findings.md): Faults that select requests, and findings about the app
+- [test-suites](test-suites.md): Faults for every test of a suite, within its timeout
 - [second-game](second-game.md): Two more games, written from the docs alone, against `app-hostile`
 - [run-exit-code](run-exit-code.md): The exit code of an inconclusive run
 - [report-chart](report-chart.md): One server-side chart for the dashboard and the report

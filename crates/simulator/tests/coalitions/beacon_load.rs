@@ -132,3 +132,15 @@ fn a_leader_cannot_fill_its_blocks_with_old_rounds() {
     assert!(count_actions(&cluster, Behavior::GrindSchedule) > 0);
     assert!(list_committed_rounds(&cluster).iter().all(|round| round.0 >= 1_200));
 }
+
+#[test]
+fn a_burst_of_rounds_on_demand_waits_for_no_preview() {
+    let mut config = build_machine_config(1, VALIDATOR_COUNT);
+    config.parameters.beacon_mode = BeaconMode::OnDemand;
+    let mut cluster = Cluster::new(config);
+    cluster.run_for(SECOND);
+    (1..=12).for_each(|round| cluster.request_round(0, Round(round)));
+    assert!(cluster.run_until(10 * SECOND, |cluster| !list_committed_rounds(cluster).is_empty()));
+    assert!(cluster.run_until(SECOND, |cluster| list_committed_rounds(cluster).len() == 12));
+    assert!(cluster.get_failures().is_empty(), "{:?}", cluster.get_failures());
+}
