@@ -6,10 +6,10 @@
 //!
 //! ```no_run
 //! # use std::sync::Arc;
-//! # use wildgate_client::{Client, ClientConfig, LightClient, Record, Request};
+//! # use wildgate_client::{Client, ClientConfig, Follower, Record, Request};
 //! # async fn write_bet(committee: Arc<wildgate_types::Committee>, config: ClientConfig)
 //! # -> Result<(), Box<dyn std::error::Error>> {
-//! let client = Client::start(config, LightClient::new(committee), Box::new(|_event| {}))?;
+//! let client = Client::start(config, Follower::new(committee), Box::new(|_event| {}))?;
 //! let records = vec![Record::parse_json(br#"{"kind": "bet", "data": {"amount": 5}}"#)?];
 //! let receipt = client.submit_request(Request { idempotency_key: None, records }).await?;
 //! println!("saved at position {}", receipt.first_position);
@@ -25,7 +25,7 @@ pub use client::{Client, ClientConfig, RoundHold};
 pub use clock_file::ClockFile;
 pub use driver::ChainObserver;
 pub use pending_receipt::{ReceiptSender, SharedReceipt};
-pub use wildgate_consensus::LightClient;
+pub use wildgate_consensus::LightClient as Follower;
 pub use wildgate_payload::{Record, Request};
 pub use wildgate_producer::{
     ChainEvent, ClientCounters, ClientStatus, Commit, MAX_IDEMPOTENCY_KEY_BYTES, MAX_PENDING_OUTCOME_BYTES,

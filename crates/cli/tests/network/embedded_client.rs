@@ -4,7 +4,7 @@ use serde_json::json;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc;
 use wildgate_client::{
-    ChainEvent, ChainObserver, Client, ClientConfig, LightClient, Record, Request, WriteError,
+    ChainEvent, ChainObserver, Client, ClientConfig, Follower, Record, Request, WriteError,
 };
 use wildgate_control::{DataDir, KeyFile};
 use wildgate_payload::decode_batch;
@@ -28,7 +28,7 @@ fn start_client(network: &TestNetwork, producer: ProducerId, observer: ChainObse
         addresses: network.read_descriptor().build_address_book(),
         tuning: network.get_state().tuning,
     };
-    Client::start(config, LightClient::new(read_committee(network).into()), observer).unwrap()
+    Client::start(config, Follower::new(read_committee(network).into()), observer).unwrap()
 }
 
 fn create_request(idempotency_key: Option<&str>) -> Request {
