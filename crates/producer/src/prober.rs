@@ -2,6 +2,7 @@
 //!
 //! A probe's id is its send time. A reply also answers the earlier probes, so a lost one needs no special care.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use wildgate_types::{Committee, ValidatorIndex};
@@ -20,6 +21,8 @@ pub(crate) struct Prober {
     /// The validators that have answered a probe after `answered_time`.
     newer_count: usize,
     send_time: Option<Duration>,
+    /// The send times of the probes after `answered_time`.
+    open_times: BTreeSet<Duration>,
     /// The send time of the latest probe that a quorum has answered.
     answered_time: Option<Duration>,
     result_time: Duration,
@@ -32,6 +35,7 @@ impl Prober {
             answers: vec![None; committee.get_validator_count()],
             newer_count: 0,
             send_time: None,
+            open_times: BTreeSet::new(),
             answered_time: None,
             result_time: Duration::ZERO,
         }
@@ -40,6 +44,7 @@ impl Prober {
     /// Returns the probe's id.
     pub fn start_probe(&mut self, now: Duration) -> u64 {
         self.send_time = Some(now);
+        self.open_times.insert(now);
         now.as_nanos() as u64
     }
 
@@ -56,7 +61,8 @@ impl Prober {
         self.send_time > self.answered_time
     }
 
-    /// Hostile validators are too few to answer a probe that no honest one has answered.
+    /// Hostile validators are too few to answer a probe that no honest one has answered. Only the id of an open probe
+    /// counts: with an invented earlier one, they could make the result as long as the time since the last probe.
     pub fn record_reply(
         &mut self,
         now: Duration,
@@ -64,7 +70,7 @@ impl Prober {
         probe_id: u64,
     ) -> Option<ProbeResult> {
         let (time, answer) = (Some(Duration::from_nanos(probe_id)), &mut self.answers[sender.to_usize()]);
-        if time > self.send_time || time <= self.answered_time.max(*answer) {
+        if !self.open_times.contains(&Duration::from_nanos(probe_id)) || time <= *answer {
             return None;
         }
         self.newer_count += usize::from(std::mem::replace(answer, time) <= self.answered_time);
@@ -73,6 +79,7 @@ impl Prober {
         }
         let index = self.answers.len() - self.quorum;
         self.answered_time = *self.answers.clone().select_nth_unstable(index).1;
+        self.open_times.retain(|&time| Some(time) > self.answered_time);
         self.newer_count = self.answers.iter().filter(|&&answer| answer > self.answered_time).count();
         let (send_time, previous_time) = (self.answered_time?, std::mem::replace(&mut self.result_time, now));
         Some(ProbeResult { duration: now - send_time, is_repeated: send_time < previous_time })

@@ -198,3 +198,33 @@ fn timeouts_of_a_quorum_end_the_view_of_an_idle_network() {
     }
     assert_eq!(fixture.get_attempt(), 1);
 }
+
+/// The deadline of a leader that commits while a probe has the replies of two honest validators and of validator 0,
+/// which names `forged_id` if that is given. The third honest reply follows the commit.
+fn measure_deadline_after_probe(forged_id: Option<u64>) -> Duration {
+    let mut fixture = Fixture::start_active();
+    fixture.now.elapsed += MAX_WAIT;
+    let header = fixture.send_requests(&[1]);
+    fixture.now.elapsed += 3 * INTERVAL;
+    let get_probe = |envelope: Envelope| match envelope.message {
+        Message::Probe(probe) => Some(probe),
+        _ => None,
+    };
+    let probe = fixture.poll_output().messages.into_iter().find_map(get_probe).unwrap();
+    fixture.now.elapsed += PROMPT_REPLY;
+    let deliver_reply = |fixture: &mut Fixture, sender: u16, probe_id: u64| {
+        let signature = fixture.sign_timeout(sender, probe.view);
+        let reply = Message::ProbeReply { probe_id, view: probe.view, signature };
+        fixture.producer.handle_message(fixture.now, ValidatorIndex(sender).into(), reply);
+    };
+    deliver_reply(&mut fixture, 0, forged_id.unwrap_or(probe.probe_id));
+    (1..3).for_each(|sender| deliver_reply(&mut fixture, sender, probe.probe_id));
+    fixture.commit_batches(vec![header]);
+    deliver_reply(&mut fixture, 3, probe.probe_id);
+    fixture.measure_deadline(PROMPT_REPLY)
+}
+
+#[test]
+fn reply_to_a_probe_that_was_never_sent_earns_the_leader_no_slack() {
+    assert_eq!(measure_deadline_after_probe(Some(0)), measure_deadline_after_probe(None));
+}
