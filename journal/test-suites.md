@@ -36,7 +36,7 @@ wait to be seen. So the 429 has `Retry-After: 1` and refuses the same records fo
 | Reading only the first page | An empty poll used up the count. | A probe for one more entry decides whether the page counts. |
 
 Pieces of an event were first 10 ms apart. A parser without a buffer then failed 5 of its 6 tests in one run, presumably because a busy event
-loop read the pieces together. At 50 ms it failed all 6 in 26 of 26 runs.
+loop read the pieces together. At 50 ms it failed all 6 in each of the next 26 runs.
 
 ## Expiring a round on demand
 
@@ -78,3 +78,13 @@ once on a healthy network with rounds on demand and then under `app-suite`. All 
 The ratio of a seed's two runs had a median of 1.6 and was above 2 once, at 2.17. A runner that takes tests in turn pays the 1.6 s for each.
 Before the change to previews, at a load average of 70 to 180, all 20 also passed, with a slowest test of up to 4.99 s.
 
+| Check, on 100 validators unless stated | Result |
+|---|---|
+| 13 defects, 20 seeds each, four runs at a time, at a load average of up to 250 | All 260 exposed. In 254, exactly the defect's usual tests failed; in 6, up to 11 more did. |
+| One seed, six runs at once, for each defect | The same tests failed for 12 defects. For `first_page`, two runs at a load average of about 160 failed 3 and 6 more; an earlier series had no such run. |
+| Four tests alone and in the suite, for each defect; alone on 7 validators | The same result in all 52 pairs, of which 24 fail. |
+| Gateway cores without faults, 4 validators at 20,000 records/s, four alternating runs | 0.30-0.35 before the commit with the new faults, 0.29-0.35 after it |
+
+The further failures were not examined one by one. Most came with `abandoned_write`, which fits tests that the runner aborted at 5 s.
+A first version of the example failed 4 or 5 tests for `repeated_event`, because a test could read its display before the repeat arrived. It now
+waits for a last, distinct bet.
