@@ -2,8 +2,8 @@
 //!
 //! The file is a sequence of checksummed entries of one size. Each states a fact about committed blocks,
 //! and a checkpoint states the height up to which the entries before it are complete, and which chain they
-//! describe. So the file is a valid index up to any checkpoint and it needs no fsync: after a crash, damage, a
-//! rollback or a deletion, the gateway indexes the log from the last one.
+//! describe. So the file is a valid index up to any checkpoint and no write waits for its fsync: after a crash,
+//! damage, a rollback or a deletion, the gateway indexes the log from the last one.
 //!
 //! Each segment of the file is a hash table whose chains are on disk. `key_buckets` has a Bloom filter and the
 //! newest entry of each bucket, so a new key rarely costs a read of a chain.
@@ -307,6 +307,11 @@ impl KeyIndex {
         entries.push(KeyIndexEntry::Checkpoint(checkpoint));
         drop(summary);
         self.append_entries(&entries)
+    }
+
+    /// Bounds what a power loss leaves to index again. Blocks on the disk.
+    pub fn sync_file(&self) -> Result<(), IndexError> {
+        Ok(self.0.file.sync_data()?)
     }
 
     fn append_entries(&self, entries: &[KeyIndexEntry]) -> Result<(), IndexError> {
