@@ -24,6 +24,8 @@ const UNACKNOWLEDGED_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_UNSENT_BYTES: u32 = 1 << 20;
 /// Per 100 validators, so that a node's rate of probes does not grow with the network.
 const KEEPALIVE_IDLE_TIME: Duration = Duration::from_secs(5);
+/// A random factor of that time. A mesh opens within seconds, so with one idle time all of it would be probed at once.
+const KEEPALIVE_SPREAD: std::ops::Range<f64> = 1.0..4.0;
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The options only shorten delays, so a connection works without those that a sandbox refuses.
@@ -37,7 +39,8 @@ pub(crate) fn configure_socket(endpoint: &Endpoint, stream: &TcpStream) {
         #[cfg(target_os = "linux")]
         let _ = socket.set_tcp_notsent_lowat(MAX_UNSENT_BYTES);
         let validator_count = endpoint.credentials.committee.get_validator_count();
-        let idle_time = KEEPALIVE_IDLE_TIME * validator_count.div_ceil(100) as u32;
+        let idle_time = KEEPALIVE_IDLE_TIME
+            .mul_f64(validator_count.div_ceil(100) as f64 * rand::random_range(KEEPALIVE_SPREAD));
         let _ = socket
             .set_tcp_keepalive(&TcpKeepalive::new().with_time(idle_time).with_interval(KEEPALIVE_INTERVAL));
     }
