@@ -50,7 +50,7 @@ certificate, and 16,391 batches and 5,625 beacon entries of hostile leaders. Wit
 
 ## Adapting to the rebuilt replica
 
-The adversary's author did not write the replica, and read it for these attempts.
+These attempts came from reading the replica's source.
 
 | Attempt | Outcome |
 |---|---|

@@ -46,7 +46,7 @@ gateway refuses it with 422. `bench` then sends a fresh request with a later rou
 original scheduled time. Draws are awaited in round order, so after an outage, when rounds commit newest first,
 their latency is slightly overstated.
 
-## What a second reading found
+## Defects found by reading the code
 
 The latency accounting held. These flattered another figure, or could not fail:
 

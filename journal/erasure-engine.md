@@ -26,7 +26,7 @@ Memory is the growth of anonymous memory on the first encode and decode.
 
 `reed-solomon-erasure` decodes fastest when the same shards are missing each time, because it caches the
 inverted matrix. But it encodes 4 to 8 times slower, every reader has to encode too, and GF(2^8) stops at
-256 shards where we need 1,000.
+256 shards where Wildgate needs 1,000.
 
 ## Decision
 

@@ -21,7 +21,7 @@ Measured with 10 validators on 4 virtual cores. The 200 records are in 200 diffe
 | The batch is searched with `memmem`, and filters are built while sealing | 215 to 255 ms | Not repeated | 0.4% in the background. The part in sealing was not isolated. |
 
 I expected the parallel loads to divide the time by four. A profile showed 30% of it in looking at the start of every
-record, on the one task that assembles the page. What remains is zstd. So the goal holds for the batches of the main job, and
+record, on the one task that assembles the page. What remains is zstd. So the goal holds for the batches of 20,000 records/s, and
 is missed for a log that was written at the peak rate.
 
 After a restart, the filters of 12,000,000 records take about 3 s to rebuild, and a read meanwhile scans.

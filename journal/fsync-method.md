@@ -41,7 +41,7 @@ Buffered writes into zeros that are written 256 KiB ahead, only while a sync cov
 gains about 35 µs of CPU per vote and 1.5 ms per block over appending.
 
 - `fallocate` gains nothing: the first write to each reserved block still changes the extent metadata.
-- The surprise was zeroing in one write, after which each append was accounted as dirtying 100 kB. Our
+- The surprise was zeroing in one write, after which each append was accounted as dirtying 100 kB. The likely
   explanation is that the kernel caches the chunk as large folios and dirties them whole. Writing the zeros
   one page at a time removes it.
 - `O_DIRECT` would gain another 20 µs, under 2% of a validator's 1.3 ms per block. It would also turn each

@@ -39,7 +39,7 @@ are builds from 20 and 10 minutes before it, with other timers.
 | Ten of 2 cores | periodic | 7731: 2,567,072 | 26408: 1,483,409 | 83177: 1,265,850 |
 
 The ten machines went through a power loss, which drops unsynced writes, on one machine; on a gateway's, with its data deleted; on all;
-a partition into halves for 8 s; and a power loss on all with both gateways' data deleted. These faults came from another tool, so the checker
+a partition into halves for 8 s; and a power loss on all with both gateways' data deleted. These faults were applied to the machines from outside, so the checker
 has no intervals for them, and the gaps between receipts were read from the history separately.
 
 | Ten machines, one run each | 0.1.0 | A | B | C |

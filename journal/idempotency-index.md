@@ -15,7 +15,7 @@ its own fence. A key stays in memory from admission until the store has it.
 ## Options
 
 Measured with a loop of 5,000 lookups of new keys and one update, in the test profile (dependencies at
-opt-level 3, our code at 1). The 32-core machine was shared, at a load average of 30 to 220, so the CPU
+opt-level 3, the workspace at 1). The 32-core machine was shared, at a load average of 30 to 220, so the CPU
 figures are high. The loop ran several times faster than real traffic, which costs an LSM tree extra memory.
 
 | Store, at 12 million keys | CPU per key | Anonymous memory | Disk | Reopen |

@@ -34,7 +34,7 @@ first, because the retry's answer arrives with it. The records are read back fro
 decompresses each new block once for all unresolved writes, for 60 s.
 
 Bets and draws are compared at their arrival. Following the log would have been uniform for all writers, but decompresses all of it
-while any draw is pending, which under the main job is always. Only other writers' draws come from the log.
+while any draw is pending, which under `bench`'s mixed workload is always. Only other writers' draws come from the log.
 
 ## The rules
 

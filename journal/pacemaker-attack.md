@@ -3,7 +3,7 @@
 ## Problem
 
 Three earlier pacemakers passed their own tests and then stalled under a coalition that was built for their rules. So
-the new one was attacked by someone who had not written it. The goal: with any 33 of 100 validators hostile, at 20,000
+the new one was tested against coalitions that were scripted from its source. The goal: with any 33 of 100 validators hostile, at 20,000
 records/s on 4 cores, no gap above 2 s, a p99 of at most 1 s, and no long runs of deposed honest leaders.
 
 Unless a row says otherwise, the figures are from the simulator's CPU model, seed 1, in runs of 10 to 60 s. The scripts

@@ -2,7 +2,7 @@
 
 ## Problem
 
-The packages installed with pip, uv, npm, pnpm and Yarn. Cases modelled on other projects' public bug reports still failed on
+The packages installed with pip, uv, npm, pnpm and Yarn. Tests modelled on other projects' public bug reports still failed on
 `1806a26`, and so did a first visit to the dashboard. None concerned speed, so this entry has few figures.
 
 ## The npm package

@@ -45,7 +45,7 @@ The log alone cannot show most defects. Two equal bets are legitimate, and a bet
 The log's length serves as the clock between events and records. A gateway saves writes in admission order, so one event
 for each block with a draw shows which later records were sent after it, and no event per write is needed.
 
-Each rule was narrowed until the correct apps that we could think of passed: read-back by page, label, stream or another
+Each rule was narrowed until these correct apps passed: read-back by page, label, stream or another
 gateway; equal bets; regrouped batches; a retry that learns its outcome from a 422; draws for several streets on one key;
 reads compared across `f + 1` validators. The price is that a test's own read of the log hides `abandoned_write`. The
 example's `abandoned_bet` is therefore exposed by an assertion and not by a finding.

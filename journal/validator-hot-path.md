@@ -41,7 +41,7 @@ applied before the next input, and may put its own unsynced share into a certifi
 
 ## Scheduling
 
-Beside four busy loops, the p99 was ten times that on quiet cores, although the network still had half of them. Our explanation is that
+Beside four busy loops, the p99 was ten times that on quiet cores, although the network still had half of them. The likely explanation is that
 each follower that the leader wakes preempts it, so a broadcast is cut into pieces, with another process's time slice
 between them. That also hides the load from the followers, whose delay starts only at the proposal's arrival.
 
@@ -96,7 +96,7 @@ second, for idle blocks and beacon values.
 
 The first record takes 0.86 to 1.15 s on 4 cores, and 2.3 to 4.2 s on one or beside busy loops. A third of the CPU time is
 still X25519 ([launch time](launch-time.md)). The driver's thread starts only after the handshakes, because growing the
-descriptor table blocks a process that has threads. We suspected that a slow launch sets off a series of view changes, but 12
+descriptor table blocks a process that has threads. A slow launch was suspected of causing a series of view changes, but 12
 such launches had at most three each.
 
 ## What remains

@@ -35,7 +35,7 @@ pub struct NetworkOptions {
     /// The validator count, 4 to 1000 [default: 100]
     #[arg(long, value_name = "N")]
     pub validators: Option<u16>,
-    /// The count of hostile validators, with an even mix of all behaviors [default: 0]
+    /// The count of hostile validators, with an even mix of behaviors [default: 0]
     #[arg(long, value_name = "N")]
     pub hostile: Option<u16>,
     /// Fixes keys, beacon values, the hostile set and the fault schedule [default: random]

@@ -34,7 +34,7 @@ pub struct Scenario {
     pub seed: Option<u64>,
     /// The validator count, 4 to 1000 [default: 100]
     pub validators: Option<u16>,
-    /// The count of validators that are hostile from launch, with an even mix of all behaviors; "max" is (validators - 1) / 3 [default: 0]
+    /// The count of validators that are hostile from launch, with an even mix of behaviors; "max" is (validators - 1) / 3 [default: 0]
     #[serde(deserialize_with = "deserialize_hostile")]
     #[schemars(extend("type" = ["integer", "string", "null"], "pattern" = "^max$"))]
     pub hostile: Option<u16>,
