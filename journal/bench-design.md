@@ -46,6 +46,18 @@ gateway refuses it with 422. `bench` then sends a fresh request with a later rou
 original scheduled time. Draws are awaited in round order, so after an outage, when rounds commit newest first,
 their latency is slightly overstated.
 
+On demand that rule gave a gap of 1 s in every 3 s, which was first blamed on consensus: the clock's round closed after its 2 s of grace, and
+each draw got 422 until the clock moved on. A receipt now advances the round, and a 422 costs one shared request for the status. A request
+for the status before each draw would double the requests. At 2,000 draws/s on a busy machine, the longest gap fell from 1,012 to 129 ms with 4
+validators, and from 1,077 to 246 ms with 31.
+
+## Timeouts on a thread that is behind
+
+With `--request-timeout 1s`, two runs of two on a busy machine got no receipt after a 12 s outage of the quorum. The gateway was the suspect, but it
+answered the retries within 2 ms, and `curl` got a receipt in 30 ms. The generator's thread had 12,700 requests in flight and 0.37 cores, so one pass over
+them took about the timeout. An attempt needs three passes, to connect, send and read, and each timed out with its answer unread. The timeout now applies
+to the connection and to the exchange separately, and a result that has arrived takes precedence over it. Both runs then saved every record.
+
 ## Defects found by reading the code
 
 The latency accounting held. These flattered another figure, or could not fail:

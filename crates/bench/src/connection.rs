@@ -112,12 +112,20 @@ pub(crate) struct ConnectionPool {
     /// One permit per open connection.
     permits: Arc<Semaphore>,
     client_count: usize,
+    /// Applies to opening a connection and to an exchange separately. One timeout for both would also cover this
+    /// thread's queue between them, and once that queue is longer, every attempt would end with its answer unread.
+    step_timeout: Option<Duration>,
     idle: Mutex<IdleConnections>,
 }
 
 impl ConnectionPool {
     /// The caller keeps at most `limit.connection_count` requests in flight.
-    pub fn new(target: Target, client_count: usize, limit: ConnectionLimit) -> Self {
+    pub fn new(
+        target: Target,
+        client_count: usize,
+        limit: ConnectionLimit,
+        step_timeout: Option<Duration>,
+    ) -> Self {
         let own = (0..client_count).map(|_| None).collect();
         let source_indexes = (1..=limit.source_count).filter(|_| limit.source_count > 1);
         Self {
@@ -126,6 +134,7 @@ impl ConnectionPool {
             opened_count: AtomicUsize::new(0),
             permits: Arc::new(Semaphore::new(limit.connection_count)),
             client_count,
+            step_timeout,
             idle: Mutex::new(IdleConnections { own, spare: VecDeque::new(), lender_index: 0 }),
         }
     }
@@ -143,7 +152,7 @@ impl ConnectionPool {
         let mut connection = match idle_connection {
             Some(connection) => connection,
             // Boxed, so that the task of every request does not have its size.
-            None => Box::pin(self.acquire_connection()).await?,
+            None => Box::pin(self.run_step(self.acquire_connection())).await?,
         };
         let mut buffer = Vec::with_capacity(TYPICAL_RESPONSE_BYTES);
         append_text!(&mut buffer, "POST ", path, " HTTP/1.1\r\n", &*self.target.common_headers);
@@ -155,11 +164,21 @@ impl ConnectionPool {
             body.len() as u64,
             "\r\n\r\n"
         );
-        connection.stream.write_all_buf(&mut Buf::chain(&buffer[..], body)).await?;
-        buffer.clear();
-        let response = read_response(&mut connection.stream, buffer).await?;
+        let exchange = async {
+            connection.stream.write_all_buf(&mut Buf::chain(&buffer[..], body)).await?;
+            buffer.clear();
+            read_response(&mut connection.stream, buffer).await
+        };
+        let response = self.run_step(exchange).await?;
         self.idle.lock().return_connection(client_index, connection, Instant::now());
         Ok(response)
+    }
+
+    async fn run_step<T>(&self, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        match self.step_timeout {
+            Some(timeout) => tokio::time::timeout(timeout, step).await?,
+            None => step.await,
+        }
     }
 
     /// Opens a connection or, at the limit, takes that of an idle client.
@@ -273,7 +292,7 @@ mod tests {
     #[tokio::test]
     async fn busy_client_takes_the_idle_connections_of_others_at_the_limit() {
         let limit = ConnectionLimit { connection_count: 4, source_count: 2 };
-        let pool = ConnectionPool::new(start_server().await, 4, limit);
+        let pool = ConnectionPool::new(start_server().await, 4, limit, None);
         let peers = post_concurrently(&pool, &[0, 1, 2, 3]).await;
         assert_eq!(peers.iter().map(SocketAddr::ip).collect::<BTreeSet<_>>().len(), 2);
         assert_eq!(post_concurrently(&pool, &[0; 4]).await, peers);
@@ -282,7 +301,7 @@ mod tests {
     #[tokio::test]
     async fn spare_connections_close_once_they_are_unused() {
         let limit = ConnectionLimit { connection_count: 5, source_count: 1 };
-        let pool = ConnectionPool::new(start_server().await, 1, limit);
+        let pool = ConnectionPool::new(start_server().await, 1, limit, None);
         assert_eq!(post_concurrently(&pool, &[0; 5]).await.len(), 5);
         let mut idle = pool.idle.lock();
         for (delay, expected_open_count) in
@@ -292,6 +311,27 @@ mod tests {
             idle.return_connection(0, connection, Instant::now() + delay);
             assert_eq!(5 - pool.permits.available_permits(), expected_open_count);
         }
+    }
+
+    #[test]
+    fn answered_request_does_not_time_out_on_a_thread_that_is_behind() {
+        const TIMEOUT: Duration = Duration::from_millis(250);
+        let server_runtime = tokio::runtime::Runtime::new().unwrap();
+        let limit = ConnectionLimit { connection_count: 1, source_count: 1 };
+        let pool = ConnectionPool::new(server_runtime.block_on(start_server()), 1, limit, Some(TIMEOUT));
+        let block_thread = async {
+            loop {
+                std::thread::sleep(2 * TIMEOUT);
+                tokio::task::yield_now().await;
+            }
+        };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            tokio::select! {
+                biased;
+                response = pool.post_body(0, "/", "key", b"{}") => assert_eq!(response.unwrap().status, 200),
+                () = block_thread => {}
+            }
+        });
     }
 
     #[test]

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tokio::time::error::Elapsed;
 use wildgate_beacon::{DrawRequest, compute_outcome};
 use wildgate_sdk::{Client, Receipt};
 use wildgate_types::{Committee, Position, Round, compute_beacon_value};
@@ -99,10 +100,12 @@ impl DrawTracker {
         Ok(())
     }
 
-    pub async fn wait_until_checked(&self) {
+    /// Fails once no draw has become ready for `timeout`. A backlog's total time grows with the outage.
+    pub async fn wait_until_checked(&self, timeout: Duration) -> Result<(), Elapsed> {
         while !self.pending.lock().is_empty() {
-            self.draws_checked.notified().await;
+            tokio::time::timeout(timeout, self.draws_checked.notified()).await?;
         }
+        Ok(())
     }
 
     pub fn summarize_latency(&self) -> LatencySummary {

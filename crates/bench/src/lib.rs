@@ -4,6 +4,7 @@ mod chain;
 mod checks;
 mod connection;
 mod deposed_leaders;
+mod draw_rounds;
 mod draws;
 mod host;
 mod latency;

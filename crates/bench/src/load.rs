@@ -1,18 +1,17 @@
 //! Saves the requests of the load, with retries, and records each answer.
 
+use std::io::ErrorKind;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use wildgate_beacon::get_next_draw_round;
-use wildgate_node::get_unix_time_ms;
+use tokio::time::{Instant, sleep_until, timeout_at};
 use wildgate_sdk::{Client, Problem, Receipt, generate_idempotency_key};
-use wildgate_types::{Parameters, Round};
 
 use crate::LoadOptions;
 use crate::connection::{ConnectionPool, Target, WriteResponse};
+use crate::draw_rounds::DrawRounds;
 use crate::draws::DrawTracker;
 use crate::latency::WriteStatistics;
 use crate::ledger::Ledger;
@@ -24,29 +23,6 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The share of saved requests that are sent again, and must then get the same receipt.
 const REPEAT_PROBABILITY: f64 = 0.01;
 
-/// Chooses the rounds of new draws.
-pub(crate) struct DrawClock {
-    parameters: Parameters,
-    /// Corrects for a gateway whose clock differs from this machine's by more than a period.
-    round_offset: i64,
-}
-
-impl DrawClock {
-    pub fn new(parameters: Parameters, gateway_round: Round) -> Self {
-        let local_round = Self { parameters, round_offset: 0 }.get_draw_round();
-        let offset = gateway_round.0.wrapping_sub(local_round.0).cast_signed();
-        Self { parameters, round_offset: if offset.abs() > 1 { offset + 1 } else { 0 } }
-    }
-
-    fn get_draw_round(&self) -> Round {
-        Round(
-            get_next_draw_round(&self.parameters, get_unix_time_ms())
-                .0
-                .saturating_add_signed(self.round_offset),
-        )
-    }
-}
-
 fn parse_receipt(WriteResponse { status, body }: &WriteResponse) -> Result<Receipt> {
     if *status == 200 {
         return Ok(serde_json::from_slice(body)?);
@@ -57,7 +33,7 @@ fn parse_receipt(WriteResponse { status, body }: &WriteResponse) -> Result<Recei
 pub(crate) struct Load {
     pub options: LoadOptions,
     pub target: Target,
-    clock: DrawClock,
+    rounds: DrawRounds,
     /// The position after the highest one that has a receipt.
     saved_end: AtomicU64,
     pub generator: RecordGenerator,
@@ -76,12 +52,12 @@ pub(crate) struct ScheduledRequest {
 }
 
 impl Load {
-    pub fn new(options: LoadOptions, target: Target, clock: DrawClock) -> Self {
+    pub fn new(options: LoadOptions, target: Target, rounds: DrawRounds) -> Self {
         Self {
             generator: RecordGenerator::new(options.workload, options.record_size),
             options,
             target,
-            clock,
+            rounds,
             saved_end: AtomicU64::new(0),
             statistics: Mutex::default(),
             ledger: Ledger::default(),
@@ -95,9 +71,10 @@ impl Load {
 
     /// Saves one record outside of the statistics.
     pub async fn save_first_record(&self, client: &Client) -> Result<()> {
-        let request = self.generator.generate_request(1, self.clock.get_draw_round());
+        let request = self.generator.generate_request(1, self.rounds.get_next_round());
         let receipt = client.submit_body(&generate_idempotency_key(), request.body.into()).await?;
         self.ledger.add_receipt(&receipt, &request.record_hashes);
+        self.rounds.record_saved_draws(&request.draws);
         Ok(())
     }
 
@@ -110,7 +87,7 @@ impl Load {
         let earlier_end = self.get_saved_end();
         let (key, request, receipt) = loop {
             let request =
-                self.generator.generate_request(scheduled.record_count, self.clock.get_draw_round());
+                self.generator.generate_request(scheduled.record_count, self.rounds.get_next_round());
             let key = generate_idempotency_key();
             match self.submit_with_retries(pool, &scheduled, &key, &request.body).await {
                 Some(Ok(receipt)) => break (key, request, receipt),
@@ -120,7 +97,7 @@ impl Load {
                         && !request.draws.is_empty() =>
                 {
                     self.statistics.lock().retry_count += 1;
-                    sleep(RETRY_DELAY).await;
+                    self.rounds.wait_for_later_round(request.draws[0].request.round).await;
                     continue;
                 }
                 Some(Err(error)) => {
@@ -139,6 +116,7 @@ impl Load {
             self.ledger.report_violation(violation);
         }
         self.ledger.add_receipt(&receipt, &request.record_hashes);
+        self.rounds.record_saved_draws(&request.draws);
         self.draws.add_draws(&receipt, scheduled.start_time + scheduled.offset, &request.draws);
         if rand::random_bool(REPEAT_PROBABILITY)
             && let Some(repeated) = self.submit_with_retries(pool, &scheduled, &key, &request.body).await
@@ -158,14 +136,10 @@ impl Load {
     ) -> Option<Result<Receipt>> {
         let (mut delay, mut path, deadline) = (RETRY_DELAY, "/v1/records", scheduled.deadline);
         loop {
-            let attempt_deadline = self
-                .options
-                .request_timeout
-                .map_or(deadline, |timeout| deadline.min(Instant::now() + timeout));
             let attempt =
-                timeout_at(attempt_deadline, pool.post_body(scheduled.client_index, path, key, body)).await;
-            let is_timed_out = attempt.is_err();
-            match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
+                timeout_at(deadline, pool.post_body(scheduled.client_index, path, key, body)).await.ok()?;
+            let is_timed_out = attempt.as_ref().is_err_and(|error| error.kind() == ErrorKind::TimedOut);
+            match attempt {
                 Ok(WriteResponse { status: 408 | 429 | 503, .. }) => {}
                 // The outcome is unknown, so the draws must keep their round.
                 Ok(WriteResponse { status: 504, .. }) | Err(_) => path = "/v1/records?allow_late=true",

@@ -12,8 +12,9 @@ use crate::chain::{check_log, summarize_chain};
 use crate::checks::{list_failures, run_audit};
 use crate::connection::Target;
 use crate::deposed_leaders::{count_honest_timeouts, read_timed_out_views};
+use crate::draw_rounds::DrawRounds;
 use crate::ledger::LogScope;
-use crate::load::{DrawClock, Load};
+use crate::load::Load;
 use crate::measurement::{Measurement, measure_load, print_progress};
 use crate::report::is_behind_schedule;
 use crate::{BenchReport, LoadOptions, host};
@@ -83,7 +84,7 @@ async fn measure_network(
     let load = Arc::new(Load::new(
         options.clone(),
         Target::new(&descriptor.gateway_url, descriptor.write_token.as_deref())?,
-        DrawClock::new(*committee.get_parameters(), status.next_draw_round),
+        DrawRounds::new(*committee.get_parameters(), client, status.next_draw_round),
     ));
     load.save_first_record(client).await?;
     let first_record_s = launch_time.map(|time| time.elapsed().as_secs_f64());
@@ -143,10 +144,9 @@ async fn run_load(
     print_progress("waiting for the draws");
     let timeout = DRAW_TIMEOUT + 2 * Duration::from_secs(committee.get_parameters().beacon_period_s.into());
     tokio::select! {
-        () = load.draws.wait_until_checked() => {}
         result = &mut draw_task => result?,
-        () = tokio::time::sleep(timeout) => if is_owned {
-            load.ledger.report_violation(format!("draws are still pending {timeout:?} after all faults ended"));
+        result = load.draws.wait_until_checked(timeout) => if is_owned && result.is_err() {
+            load.ledger.report_violation(format!("no pending draw became ready for {timeout:?} after all faults ended"));
         }
     }
     draw_task.abort();

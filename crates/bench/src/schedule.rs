@@ -62,7 +62,12 @@ pub(crate) async fn offer_load(load: &Arc<Load>) -> Result<()> {
 impl RequestSchedule {
     fn run_thread(&self, thread_index: usize) -> Result<()> {
         let client_count = (self.load.options.get_client_count() as usize).div_ceil(self.thread_count);
-        let pool = ConnectionPool::new(self.load.target.clone(), client_count, self.limit);
+        let pool = ConnectionPool::new(
+            self.load.target.clone(),
+            client_count,
+            self.limit,
+            self.load.options.request_timeout,
+        );
         let capacity = Semaphore::new(self.get_thread_bytes());
         let thread = Arc::new(ThreadState { load: self.load.clone(), pool, capacity });
         tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {

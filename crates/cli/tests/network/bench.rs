@@ -8,6 +8,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use crate::harness::{TestNetwork, expect_success, send_signal, wait_until};
+use crate::writes::post_body;
 
 /// Starts `bench --json` with the space-separated `options`, and returns once its load begins.
 fn start_bench(network: &TestNetwork, options: &str) -> (Child, Lines<BufReader<ChildStderr>>) {
@@ -88,6 +89,23 @@ fn clients_that_time_out_retry_and_every_record_is_saved_once() {
     assert!(report["retry_count"].as_u64() > Some(100), "{report}");
     assert_eq!(report["window_records_per_s"].as_array().unwrap().len(), 4, "{report}");
     assert_eq!(network.get_json("/v1/status")["record_count"], 801);
+}
+
+#[test]
+fn draws_on_demand_take_new_rounds_as_earlier_ones_close() {
+    let network = TestNetwork::start(&["--validators", "4", "--beacon-mode", "on_demand"]);
+    let get_next_round = || network.get_json("/v1/status")["next_draw_round"].as_u64().unwrap();
+    let (bench, _progress) = start_bench(&network, "--rate 200 --duration 3s --workload draws");
+    // Another client closes more rounds than the load has requests.
+    let draw =
+        json!({"id": "a", "round": get_next_round() + 100_000, "type": "shuffle", "size": 2, "count": 1});
+    let body = json!({"records": [{"kind": "draw", "data": 0, "draw": draw}]});
+    assert_eq!(post_body(&network.read_descriptor().gateway_url, "a", body).unwrap().status, 200);
+    let first_round = get_next_round();
+
+    expect_success(bench.wait_with_output().unwrap());
+    // The periodic clock would have given two.
+    assert!(get_next_round() > first_round + 3, "first_round is {first_round}");
 }
 
 #[test]
