@@ -25,6 +25,13 @@ pub enum RoundRefusal {
     Distant(Round),
 }
 
+/// A draw takes every free round up to its own.
+struct TakenRounds {
+    first_round: Round,
+    last_round: Round,
+    unix_ms: u64,
+}
+
 pub struct DrawGate {
     policy: RoundPolicy,
     /// The time of the last update.
@@ -36,8 +43,8 @@ pub struct DrawGate {
     round_count: usize,
     /// On demand: the number of holds on each round.
     hold_counts: BTreeMap<Round, usize>,
-    /// On demand: the rounds that were taken in the last `MAX_GRACE_MS`, ascending, with the Unix times.
-    taken_rounds: VecDeque<(Round, u64)>,
+    /// On demand: the rounds that were taken in the last `MAX_GRACE_MS`, ascending.
+    taken_rounds: VecDeque<TakenRounds>,
     grace_ms: u64,
     /// When a draw last needed that period.
     grace_unix_ms: u64,
@@ -73,17 +80,15 @@ impl DrawGate {
             self.grace_ms = 0;
         }
         self.close_taken_rounds();
-        while self
-            .taken_rounds
-            .pop_front_if(|(_, time_ms)| unix_ms.abs_diff(*time_ms) > MAX_GRACE_MS)
-            .is_some()
-        {}
+        while self.taken_rounds.pop_front_if(|taken| unix_ms.abs_diff(taken.unix_ms) > MAX_GRACE_MS).is_some()
+        {
+        }
     }
 
     fn close_taken_rounds(&mut self) {
-        let has_expired = |(_, time_ms): &&(Round, u64)| self.unix_ms.abs_diff(*time_ms) >= self.grace_ms;
-        if let Some(&(round, _)) = self.taken_rounds.iter().rfind(has_expired) {
-            self.close_round(round);
+        let has_expired = |taken: &&TakenRounds| self.unix_ms.abs_diff(taken.unix_ms) >= self.grace_ms;
+        if let Some(taken) = self.taken_rounds.iter().rfind(has_expired) {
+            self.close_round(taken.last_round);
         }
     }
 
@@ -93,13 +98,13 @@ impl DrawGate {
 
     /// The time from the last update until a grace period ends.
     pub fn get_closure_delay_ms(&self) -> Option<u64> {
-        let (_, time_ms) = self.taken_rounds.iter().find(|(round, _)| *round > self.closed_round)?;
-        Some(self.grace_ms.saturating_sub(self.unix_ms.abs_diff(*time_ms)))
+        let taken = self.taken_rounds.iter().find(|taken| taken.last_round > self.closed_round)?;
+        Some(self.grace_ms.saturating_sub(self.unix_ms.abs_diff(taken.unix_ms)))
     }
 
     /// The highest round that is closed or taken. New draws are given a later one.
     pub fn get_taken_round(&self) -> Round {
-        self.taken_rounds.back().map_or(self.closed_round, |(round, _)| self.closed_round.max(*round))
+        self.taken_rounds.back().map_or(self.closed_round, |taken| self.closed_round.max(taken.last_round))
     }
 
     /// A round's value may be public once it is closed or committed, so it decides a draw only with `allow_late`.
@@ -117,8 +122,11 @@ impl DrawGate {
     }
 
     fn record_lateness(&mut self, round: Round, unix_ms: u64) {
-        let Ok(index) = self.taken_rounds.binary_search_by_key(&round, |(round, _)| *round) else { return };
-        let lateness_ms = unix_ms.abs_diff(self.taken_rounds[index].1) + 1;
+        let index = self.taken_rounds.partition_point(|taken| taken.last_round < round);
+        let Some(taken) = self.taken_rounds.get(index).filter(|taken| taken.first_round <= round) else {
+            return;
+        };
+        let lateness_ms = unix_ms.abs_diff(taken.unix_ms) + 1;
         if lateness_ms <= MAX_GRACE_MS && 4 * lateness_ms >= self.grace_ms {
             self.grace_ms = self.grace_ms.max(2 * lateness_ms).min(MAX_GRACE_MS);
             self.grace_unix_ms = unix_ms;
@@ -155,7 +163,12 @@ impl DrawGate {
         }
         for round in rounds {
             if round > self.get_taken_round() {
-                self.taken_rounds.push_back((round, self.unix_ms));
+                let first_round = self.get_taken_round().get_next();
+                self.taken_rounds.push_back(TakenRounds {
+                    first_round,
+                    last_round: round,
+                    unix_ms: self.unix_ms,
+                });
             }
             self.release_rounds([round].into_iter());
         }

@@ -37,12 +37,14 @@ fn submit_draw(gate: &mut DrawGate, round: Round, unix_ms: u64) -> bool {
 
 #[test]
 fn a_distant_client_is_refused_once_however_often_others_draw() {
-    for delay_ms in [30, 100, 700, MAX_GRACE_MS - 20] {
+    // The other client may name a later round than the next one, which takes those in between too.
+    let cases = [30, 100, 700, MAX_GRACE_MS - 20].map(|delay_ms| [(delay_ms, 1), (delay_ms, 3)]);
+    for (delay_ms, round_step) in cases.into_iter().flatten() {
         let (mut gate, ledger) = create_on_demand_gate();
         let (mut distant_round, mut results) = (Round(1), Vec::new());
         for unix_ms in (10..=10 * delay_ms).step_by(10) {
             gate.update_rounds(&ledger, unix_ms);
-            let round = gate.get_taken_round().get_next();
+            let round = Round(gate.get_taken_round().0 + round_step);
             assert!(submit_draw(&mut gate, round, unix_ms));
             if unix_ms % delay_ms == 0 {
                 let is_open = distant_round > gate.get_releasable_round();
@@ -51,7 +53,11 @@ fn a_distant_client_is_refused_once_however_often_others_draw() {
                 distant_round = gate.get_taken_round().get_next();
             }
         }
-        assert_eq!(results, [&[false][..], &[true; 9]].concat(), "delay_ms is {delay_ms}");
+        assert_eq!(
+            results,
+            [&[false][..], &[true; 9]].concat(),
+            "delay_ms is {delay_ms}, round_step {round_step}"
+        );
 
         // The last round closes without a further draw, and later rounds close at once again.
         let unix_ms = 10 * delay_ms + gate.get_closure_delay_ms().unwrap() + MAX_GRACE_MS;
