@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use wildgate_types::{BeaconMode, Committee, Parameters, Round, WriterClock};
+use wildgate_types::{BeaconMode, Committee, Parameters, Round, ValidatorIndex, WriterClock};
 
 use crate::{get_current_round, get_due_time_ms, get_next_draw_round, get_period_ms};
 
@@ -17,8 +17,8 @@ const CHECK_WINDOW_PER_VALIDATOR: Duration = Duration::from_millis(10);
 const MAX_CHECK_WINDOW: Duration = Duration::from_secs(1);
 /// One pairing check covers a list of entries, so this many further ones extend the window as much as the first.
 const FURTHER_ENTRIES_PER_WINDOW: u32 = 6;
-/// A short backlog's checks take most of one core's idle time, which a long one must not do for minutes.
-const LONG_BACKLOG_FACTOR: u32 = 3;
+/// In windows: the last validator starts its check on idle CPU time at this time.
+pub const CHECK_SPREAD_FRACTION: f64 = 0.55;
 /// The time after the check window in which a leader can commit a round.
 const PROPOSAL_TIME_MS: u64 = 200;
 const MIN_OVERDUE_AGE_MS: u64 = 600;
@@ -26,6 +26,11 @@ const MIN_OVERDUE_AGE_MS: u64 = 600;
 const ANSWER_TIME_MS: u64 = 750;
 /// On demand: the rounds that can be closed and uncommitted while the operators keep up.
 const PIPELINED_ROUND_COUNT: u64 = 4;
+
+/// The time at which `validator` starts a check, if all start in turn over `spread`.
+pub fn compute_check_offset(committee: &Committee, validator: ValidatorIndex, spread: Duration) -> Duration {
+    spread * u32::from(validator.0 + 1) / committee.get_validator_count() as u32
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RoundPolicy {
@@ -97,11 +102,6 @@ impl RoundPolicy {
     pub fn compute_check_window(&self, entry_count: usize) -> Duration {
         self.check_window
             + self.check_window * entry_count.saturating_sub(1) as u32 / FURTHER_ENTRIES_PER_WINDOW
-    }
-
-    /// The same for a part of a backlog that takes several headers. On demand, new draws could outrun a slower pace.
-    pub fn compute_long_backlog_window(&self, entry_count: usize) -> Duration {
-        self.compute_check_window(entry_count) * self.get_time_parameters().map_or(1, |_| LONG_BACKLOG_FACTOR)
     }
 
     fn get_overdue_age_ms(&self) -> u64 {

@@ -3,6 +3,7 @@
 //! If all voters verified an entry when its block arrived, that block would take several times as long as others.
 //! So a new round under load, and each preview of a writer, opens a window. Each validator starts its check on idle CPU
 //! time early in that window. Without a result, it checks at its own later time, and the block follows the window.
+//! A preview's writer gets a reply after each check, so it can end the window early.
 //! This changes no vote: a voter verifies whatever it has not.
 //!
 //! Of the operators' rounds only the newest is verified or proposed. Writers submit the older ones that draws need.
@@ -10,17 +11,17 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy};
-use wildgate_types::{BeaconEntry, Block, ProducerId, Round};
+use wildgate_beacon::{
+    AttestationPool, BeaconLedger, CHECK_SPREAD_FRACTION, RoundPolicy, compute_check_offset,
+};
+use wildgate_types::{BeaconEntry, Block, Message, Peer, ProducerId, Round};
 
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::timers::Timer;
 
-/// In windows: the validators start their checks on idle time in turn, up to this time.
-const LAST_START_FRACTION: f64 = 0.55;
-/// In windows: how long each then waits for the result.
+/// In windows: the least time that a validator waits for the result of a check on idle CPU time.
 const IDLE_WAIT_FRACTION: f64 = 0.4;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -36,12 +37,14 @@ struct CheckTimes {
 }
 
 impl CheckTimes {
-    fn new(context: &Context, window: Duration) -> Self {
-        let slot = f64::from(context.index.0 + 1) / context.committee.get_validator_count() as f64;
-        let start_time = context.now + window.mul_f64(LAST_START_FRACTION * slot);
+    fn new(context: &Context, spread: Duration, window: Duration) -> Self {
+        let compute_time =
+            |spread| context.now + compute_check_offset(&context.committee, context.index, spread);
         Self {
-            start_time: Some(start_time),
-            fallback_time: Some(start_time + window.mul_f64(IDLE_WAIT_FRACTION)),
+            start_time: Some(compute_time(spread)),
+            fallback_time: Some(
+                compute_time(window.mul_f64(CHECK_SPREAD_FRACTION)) + window.mul_f64(IDLE_WAIT_FRACTION),
+            ),
         }
     }
 
@@ -92,9 +95,10 @@ impl RoundChecks {
         context: &Context,
         producer: ProducerId,
         entries: Vec<BeaconEntry>,
-        window: Duration,
+        spread: Duration,
+        timeout: Duration,
     ) {
-        self.previews.insert(producer, (CheckTimes::new(context, window), entries));
+        self.previews.insert(producer, (CheckTimes::new(context, spread, timeout), entries));
     }
 
     pub fn advance_window(
@@ -124,7 +128,8 @@ impl RoundChecks {
         {
             let duration = get_window_duration(context);
             let end_time = context.now + duration;
-            self.window = Some(Window { round, times: CheckTimes::new(context, duration), end_time });
+            let times = CheckTimes::new(context, duration.mul_f64(CHECK_SPREAD_FRACTION), duration);
+            self.window = Some(Window { round, times, end_time });
         }
         let get_window_time =
             |window: &Window| window.times.get_next_time().or(context.is_leader().then_some(window.end_time));
@@ -142,15 +147,26 @@ impl RoundChecks {
         pool: &mut AttestationPool,
         effects: &mut Effects,
     ) {
-        self.previews.retain(|_, (times, entries)| {
-            let Some(step) = times.take_due_step(context.now) else { return true };
-            entries.retain(|entry| !ledger.contains_round(entry.round) && !pool.is_entry_verified(entry));
-            match step {
-                _ if entries.is_empty() => return false,
-                CheckStep::Start => effects.output.entry_checks.push(entries.clone()),
-                CheckStep::Fallback => pool.verify_preview(context.now, entries),
+        let is_unverified = |pool: &AttestationPool, entry: &BeaconEntry| {
+            !ledger.contains_round(entry.round) && !pool.is_entry_verified(entry)
+        };
+        self.previews.retain(|&producer, (times, entries)| {
+            if let Some(step) = times.take_due_step(context.now) {
+                let unverified: Vec<_> =
+                    entries.iter().copied().filter(|entry| is_unverified(pool, entry)).collect();
+                match step {
+                    _ if unverified.is_empty() => {}
+                    CheckStep::Start => effects.output.entry_checks.push(unverified),
+                    CheckStep::Fallback => pool.verify_preview(context.now, &unverified),
+                }
             }
-            step == CheckStep::Start
+            if entries.iter().any(|entry| is_unverified(pool, entry)) {
+                return times.fallback_time.is_some();
+            }
+            if let Some(&BeaconEntry { round, .. }) = entries.first() {
+                effects.send_message([Peer::Producer(producer)], Message::PreviewVerified { round });
+            }
+            false
         });
     }
 

@@ -22,7 +22,7 @@ const RETRY_INTERVAL_MS: u64 = 1_000;
 const REQUEST_PACE: Pace = Pace::new(20, 4);
 /// Nothing waits for a backlog, and each of its rounds wakes every validator. Only a hostile one asks for old rounds.
 const BACKLOG_PACE: Pace = Pace::new(500, 1);
-/// A backlog also waits this long after it has formed, which leaves the first seconds to the pending draws.
+/// A backlog also waits this long after it has formed and after a producer's request for an old round, so draws go first.
 const BACKLOG_DELAY_MS: u64 = 5_000;
 
 pub struct Operator {
@@ -171,7 +171,12 @@ impl Operator {
                 let partial = self.exchange.answer_request(unix_ms, operator, round);
                 return self.messages.extend(partial.map(|message| (peer, message)));
             }
-            Recipient::Peer(Peer::Producer(_)) => &mut self.producer_requests,
+            Recipient::Peer(Peer::Producer(_)) => {
+                if round.get_next() < self.last_round {
+                    self.backlog.delay_rounds(unix_ms, BACKLOG_DELAY_MS);
+                }
+                &mut self.producer_requests
+            }
             Recipient::Peer(Peer::Validator(_)) => &mut self.backlog,
             Recipient::Http => &mut self.http_requests,
         };
@@ -276,7 +281,9 @@ impl Operator {
     }
 
     fn extend_backlog(&mut self, unix_ms: u64, round: Round, recipients: Vec<Recipient>) {
-        self.backlog.delay_first_round(unix_ms, BACKLOG_DELAY_MS);
+        if self.backlog.is_empty() {
+            self.backlog.delay_rounds(unix_ms, BACKLOG_DELAY_MS);
+        }
         self.backlog.push_round(round, recipients);
     }
 

@@ -57,11 +57,13 @@ impl RoundQueue {
         Self { pace, rounds: BTreeMap::new(), delay_ms: (0, 0) }
     }
 
-    /// Does nothing unless the queue is empty.
-    pub fn delay_first_round(&mut self, unix_ms: u64, delay_ms: u64) {
-        if self.rounds.is_empty() {
-            self.delay_ms = (unix_ms, delay_ms);
-        }
+    pub fn is_empty(&self) -> bool {
+        self.rounds.is_empty()
+    }
+
+    /// No round leaves for `delay_ms`.
+    pub fn delay_rounds(&mut self, unix_ms: u64, delay_ms: u64) {
+        self.delay_ms = (unix_ms, delay_ms);
     }
 
     pub fn push_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {

@@ -7,7 +7,10 @@ use anyhow::{Context, bail};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
-use wildgate_node::{NodeContext, NodeFaults, NodeReport, RequestFault, get_unix_time_ms};
+use wildgate_node::{
+    NodeContext, NodeFaults, NodeReport, RequestFault, ThreadPriority, get_unix_time_ms,
+    lower_thread_priority,
+};
 use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Peer, Round};
@@ -120,6 +123,7 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     };
     let keys = OperatorKeys::new(&config.keys)
         .with_context(|| format!("the bls key of operator {index} is not a valid threshold share"))?;
+    lower_thread_priority(ThreadPriority::Read);
     let operator = Operator::new(committee.clone(), index, Box::new(keys), get_unix_time_ms());
     let (transport, events) = Transport::start(
         committee.clone(),

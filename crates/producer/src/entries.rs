@@ -1,8 +1,7 @@
 //! The beacon entries that a writer submits in its headers, where its deadline protects them.
 //!
 //! A block whose entries no voter has verified takes several times as long as another. So the writer first
-//! sends the validators a *preview* of up to a header's entries, and submits them after their check window. One
-//! preview is open at a time, which bounds the share of the CPU time that a backlog takes.
+//! sends the validators a *preview* of up to a header's entries, and submits them once the validators have verified them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,6 +11,8 @@ use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy};
 use wildgate_consensus::Now;
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
 use wildgate_types::{BeaconEntry, Committee, Height, Message, ProducerId, Round};
+
+use crate::preview::PreviewPacer;
 
 /// A writer holds an entry for this many polls per writer of a lower index, and counts only the polls after
 /// a commit. Otherwise each of 60 gateways would submit the same one.
@@ -39,21 +40,18 @@ pub(crate) struct EntryQueue {
     entries: BTreeMap<Round, (Stage, BeaconEntry)>,
     held_poll_count: u32,
     polled_height: Height,
-    preview_end_time: Option<Duration>,
-    /// Whether more rounds were overdue at the last preview than it held.
-    has_long_backlog: bool,
+    pub previews: PreviewPacer,
 }
 
 impl EntryQueue {
     pub fn new(committee: Arc<Committee>, producer: ProducerId) -> Self {
         Self {
             policy: RoundPolicy::new(&committee),
-            pool: AttestationPool::new(committee),
+            pool: AttestationPool::new(committee.clone()),
             entries: BTreeMap::new(),
             held_poll_count: HELD_POLL_COUNT_PER_WRITER * u32::from(producer.0),
             polled_height: Height(0),
-            preview_end_time: None,
-            has_long_backlog: false,
+            previews: PreviewPacer::new(committee),
         }
     }
 
@@ -61,15 +59,10 @@ impl EntryQueue {
         self.entries.contains_key(&round)
     }
 
-    /// The old rounds to request per `interval`: those that fill the next preview, spread over a long backlog's window.
+    /// The old rounds to request per `interval`: those that fill the next preview, at the pace of the validators' checks.
     pub fn count_needed_rounds(&self, interval: Duration) -> usize {
         let free_count = MAX_BATCH_BEACON_ENTRY_COUNT.saturating_sub(self.count_held_entries());
-        if !self.has_long_backlog {
-            return free_count;
-        }
-        let window = self.policy.compute_long_backlog_window(MAX_BATCH_BEACON_ENTRY_COUNT);
-        free_count
-            .min((interval * MAX_BATCH_BEACON_ENTRY_COUNT as u32).div_duration_f64(window).ceil() as usize)
+        free_count.min(self.previews.count_verified_entries(interval))
     }
 
     fn count_held_entries(&self) -> usize {
@@ -109,13 +102,9 @@ impl EntryQueue {
             .collect()
     }
 
-    pub fn get_preview_end_time(&self) -> Option<Duration> {
-        self.preview_end_time
-    }
-
     /// Returns whether a preview's window has ended.
     pub fn end_preview(&mut self, now: Duration) -> bool {
-        let has_ended = self.preview_end_time.take_if(|time| *time <= now).is_some();
+        let has_ended = self.previews.end_preview(now);
         if has_ended {
             self.advance_entries(Stage::Previewed, Stage::Ready);
         }
@@ -139,27 +128,13 @@ impl EntryQueue {
             && draw_rounds.range(..overdue_round).any(|round| !self.contains_round(*round));
         // While no header leaves, further entries would all fall into one block.
         if is_collecting
-            || self.preview_end_time.is_some()
+            || self.previews.get_end_time().is_some()
             || self.count_ready_entries() > MAX_BATCH_BEACON_ENTRY_COUNT
         {
             return None;
         }
         let entries = self.advance_entries(AWAITING_PREVIEW, Stage::Previewed);
-        if entries.is_empty() {
-            return None;
-        }
-        let is_left_out = |round: &Round| {
-            self.entries.get(round).is_none_or(|(stage, _)| matches!(stage, Stage::Held { .. }))
-        };
-        let has_long_backlog = entries.len() == MAX_BATCH_BEACON_ENTRY_COUNT
-            && draw_rounds.range(..overdue_round).any(is_left_out);
-        let window = match std::mem::replace(&mut self.has_long_backlog, has_long_backlog) || has_long_backlog
-        {
-            true => self.policy.compute_long_backlog_window(entries.len()),
-            false => self.policy.compute_check_window(entries.len()),
-        };
-        self.preview_end_time = Some(now.elapsed + window);
-        Some(Message::EntryPreview { entries, window_ms: window.as_millis() as u32 })
+        self.previews.start_preview(now.elapsed, entries)
     }
 
     fn count_ready_entries(&self) -> usize {

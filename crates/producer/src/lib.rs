@@ -19,6 +19,7 @@ mod model;
 mod monitor;
 mod pacer;
 mod poller;
+mod preview;
 mod prober;
 mod producer;
 mod queue;

@@ -242,6 +242,9 @@ impl<Reply> Producer<Reply> {
                 self.monitor.insert_share(sender, view, signature);
                 self.monitor.record_timeout(now.elapsed, sender, view);
             }
+            (Peer::Validator(sender), Message::PreviewVerified { round }) => {
+                self.beacon.record_preview_reply(now, sender, round);
+            }
             (Peer::Operator(sender), Message::Attestation(attestation))
                 if attestation.signer.operator == sender =>
             {

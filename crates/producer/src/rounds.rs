@@ -9,7 +9,7 @@ use wildgate_consensus::{Envelope, Now};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
     BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, Message, OperatorIndex, Peer,
-    ProducerId, Round, WriterClock,
+    ProducerId, Round, ValidatorIndex, WriterClock,
 };
 
 use crate::entries::EntryQueue;
@@ -90,6 +90,10 @@ impl BeaconDuties {
         }
     }
 
+    pub fn record_preview_reply(&mut self, now: Now, sender: ValidatorIndex, round: Round) {
+        self.entries.previews.record_reply(now.elapsed, sender, round);
+    }
+
     /// Whether the commit of another writer's `header` would change this writer's draws.
     pub fn is_header_relevant(&self, ledger: &BeaconLedger, header: &BatchHeader) -> bool {
         !header.forced_outcomes.is_empty() || self.find_closed_round(header) > Some(ledger.get_clock_round())
@@ -163,7 +167,7 @@ impl BeaconDuties {
     }
 
     pub fn get_next_deadline(&self) -> Duration {
-        let other_times = [self.release_time, self.entries.get_preview_end_time()];
+        let other_times = [self.release_time, self.entries.previews.get_end_time()];
         other_times.into_iter().flatten().fold(self.next_poll_time, Duration::min)
     }
 

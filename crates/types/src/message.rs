@@ -93,11 +93,17 @@ pub enum Message {
     Attestation(BeaconAttestation),
     /// From a producer to the operators: releases the on-demand rounds that the segment's headers close.
     RoundClosure(CommittedSegment),
-    /// From a producer to the validators: the entries that it submits after `window_ms`.
+    /// From a producer to the validators: the entries that it submits once they are verified, and at the latest after
+    /// `timeout_ms`. The validators start their checks in turn over `spread_ms`.
     EntryPreview {
         #[borsh(deserialize_with = "decode_entries")]
         entries: Vec<BeaconEntry>,
-        window_ms: u32,
+        spread_ms: u32,
+        timeout_ms: u32,
+    },
+    /// The reply to the preview whose first entry has `round`.
+    PreviewVerified {
+        round: Round,
     },
 }
 

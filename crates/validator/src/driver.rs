@@ -273,7 +273,7 @@ impl Driver {
         self.send_envelopes(envelopes);
         let Output { records, committed, events, entry_checks, .. } = output;
         for entries in entry_checks {
-            self.entry_checks.start_check(self.participant.get_committee().clone(), entries);
+            self.entry_checks.start_check(self.validator.clone(), entries);
         }
         if !records.is_empty() {
             self.validator.log.lock().append(&records)?;

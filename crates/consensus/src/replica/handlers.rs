@@ -126,9 +126,10 @@ impl Replica {
                     proposer.record_batch(producer, now);
                 }
             }
-            Message::EntryPreview { entries, window_ms } => {
-                let window = std::time::Duration::from_millis(window_ms.into());
-                self.pools.round_checks.insert_preview(&self.context, producer, entries, window)
+            Message::EntryPreview { entries, spread_ms, timeout_ms } => {
+                let [spread, timeout] =
+                    [spread_ms, timeout_ms].map(|ms| std::time::Duration::from_millis(ms.into()));
+                self.pools.round_checks.insert_preview(&self.context, producer, entries, spread, timeout)
             }
             Message::ProgressRequest { first_height } => {
                 self.answer_progress_request(producer, first_height, history)

@@ -125,6 +125,22 @@ fn a_backlog_is_paced_and_a_producer_is_served_before_it() {
 }
 
 #[test]
+fn a_backlog_waits_while_a_producer_requests_old_rounds() {
+    let mut cluster = run_with_faults(&[0, 1, 2], &build_stall(true), 100);
+    cluster.heal_all();
+    let count_old_rounds = |cluster: &Cluster| {
+        cluster.list_entry_rounds(get_validator(0)).iter().filter(|round| **round < 99).count()
+    };
+    for round in 1..=5 {
+        cluster.request_round(round);
+        cluster.run_for(4_000);
+    }
+    assert_eq!(count_old_rounds(&cluster), 0);
+    cluster.run_for(4_000);
+    assert!(count_old_rounds(&cluster) > 0);
+}
+
+#[test]
 fn floods_of_requests_and_of_invalid_partials_cause_bounded_work() {
     let mut cluster = run_with_faults(&[0, 1, 2], &build_stall(false), 2_000);
     cluster.set_faults(&[0], &BeaconFaults::default());

@@ -68,7 +68,7 @@ fn measure_recovery(seed: u64, stalled_count: usize, outage: Duration) -> (Durat
 #[test]
 fn the_end_of_an_outage_barely_slows_ordering_on_one_core() {
     check_seeds(1, |seed| {
-        let cases = [(0, 30, 5), (2, 30, 5), (3, 30, 5), (3, 600, 150)];
+        let cases = [(0, 30, 5), (2, 30, 5), (3, 30, 5), (3, 600, 75)];
         let latencies = std::thread::scope(|scope| {
             let measure_case = |(stalled_count, outage_s, max_ready_delay_s): (usize, u32, u32)| {
                 scope.spawn(move || {

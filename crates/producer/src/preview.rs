@@ -1,0 +1,213 @@
+//! Paces a writer's previews by the validators' idle CPU time. See `journal/beacon-load.md`.
+//!
+//! Validators check a preview on idle CPU time, and then reply. One preview is open at a time, until the replies have
+//! arrived. The checks start in turn over a *spread*, which follows their duration, so that few are runnable at once.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use wildgate_beacon::{CHECK_SPREAD_FRACTION, RoundPolicy, compute_check_offset};
+use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
+use wildgate_types::{BeaconEntry, Committee, Message, Round, ValidatorIndex};
+
+/// In check windows. Without idle CPU time the checks run on the voting threads, and this bounds their share there.
+const TIMEOUT_FACTOR: u32 = 8;
+/// In check windows: the spread without a measurement. It lets the draws of a 30 s outage resolve within 5 s.
+const INITIAL_SPREAD_FACTOR: f64 = 0.75;
+/// The same for a full preview, whose successors will be measured.
+const INITIAL_FULL_SPREAD_FACTOR: f64 = 1.5;
+/// In median durations of a check: the target spread, at which two checks of 100 overlap. Linux gives each runnable
+/// idle thread some time slices even on a busy core, so many at once would delay the votes.
+const TARGET_SPREAD_FACTOR: u32 = 48;
+/// In times that a quorum took to reply. If a third of the validators lie, a quorum includes half of the others.
+const MAX_REPLY_TIME_FACTOR: u32 = 2;
+
+struct Preview {
+    /// That of the first entry, which replies name.
+    round: Round,
+    is_full: bool,
+    spread: Duration,
+    start_time: Duration,
+    timeout_time: Duration,
+    end_time: Duration,
+    /// From each validator's turn to its reply.
+    check_durations: BTreeMap<ValidatorIndex, Duration>,
+    /// From `start_time` until a quorum had replied.
+    quorum_duration: Option<Duration>,
+}
+
+pub(crate) struct PreviewPacer {
+    committee: Arc<Committee>,
+    preview: Option<Preview>,
+    /// The result of the last preview, if that was full. Otherwise the backlog has ended, and the load may change.
+    next_spread: Option<Duration>,
+}
+
+impl PreviewPacer {
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self { committee, preview: None, next_spread: None }
+    }
+
+    /// Returns the message for the validators, unless `entries` is empty.
+    pub fn start_preview(&mut self, now: Duration, entries: Vec<BeaconEntry>) -> Option<Message> {
+        let round = entries.first()?.round;
+        let window = RoundPolicy::new(&self.committee).compute_check_window(entries.len());
+        let (timeout, is_full) = (window * TIMEOUT_FACTOR, entries.len() == MAX_BATCH_BEACON_ENTRY_COUNT);
+        let initial_spread =
+            window.mul_f64(if is_full { INITIAL_FULL_SPREAD_FACTOR } else { INITIAL_SPREAD_FACTOR });
+        let spread =
+            (self.next_spread.take().unwrap_or(initial_spread)).min(timeout.mul_f64(CHECK_SPREAD_FRACTION));
+        self.preview = Some(Preview {
+            round,
+            is_full,
+            spread,
+            start_time: now,
+            timeout_time: now + timeout,
+            end_time: now + timeout,
+            check_durations: BTreeMap::new(),
+            quorum_duration: None,
+        });
+        let [spread_ms, timeout_ms] = [spread, timeout].map(|duration| duration.as_millis() as u32);
+        Some(Message::EntryPreview { entries, spread_ms, timeout_ms })
+    }
+
+    pub fn record_reply(&mut self, now: Duration, sender: ValidatorIndex, round: Round) {
+        let is_expected =
+            |preview: &&mut Preview| preview.round == round && !preview.check_durations.contains_key(&sender);
+        let Some(preview) = self.preview.as_mut().filter(is_expected) else { return };
+        let elapsed = now - preview.start_time;
+        let offset = compute_check_offset(&self.committee, sender, preview.spread);
+        preview.check_durations.insert(sender, elapsed.saturating_sub(offset));
+        let reply_count = preview.check_durations.len();
+        if reply_count == self.committee.get_quorum() {
+            preview.quorum_duration = Some(elapsed);
+            // Most validators of a quorum are honest, so the median lies between the durations of two honest ones.
+            let mut durations: Vec<_> = preview.check_durations.values().copied().collect();
+            let median = *durations.select_nth_unstable(reply_count / 2).1;
+            let spread = (preview.spread + median * TARGET_SPREAD_FACTOR) / 2;
+            self.next_spread = preview.is_full.then(|| spread.min(elapsed * MAX_REPLY_TIME_FACTOR));
+        }
+        if reply_count == self.committee.get_validator_count() {
+            preview.end_time = now;
+        } else if let Some(duration) = preview.quorum_duration {
+            preview.end_time =
+                preview.timeout_time.min(preview.start_time + duration * MAX_REPLY_TIME_FACTOR);
+        }
+    }
+
+    /// `None` unless a preview is open.
+    pub fn get_end_time(&self) -> Option<Duration> {
+        self.preview.as_ref().map(|preview| preview.end_time)
+    }
+
+    /// Returns whether a preview has ended.
+    pub fn end_preview(&mut self, now: Duration) -> bool {
+        self.preview.take_if(|preview| preview.end_time <= now).is_some()
+    }
+
+    /// The most entries that the validators verify per `interval` at the current pace.
+    pub fn count_verified_entries(&self, interval: Duration) -> usize {
+        let spread = self
+            .preview
+            .as_ref()
+            .map(|preview| preview.spread)
+            .or(self.next_spread)
+            .unwrap_or_default()
+            .max(interval);
+        (interval * MAX_BATCH_BEACON_ENTRY_COUNT as u32).div_duration_f64(spread).ceil() as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::{Digest, OperatorIndex, OperatorSignature, Parameters, generate_genesis};
+
+    use super::*;
+
+    const MILLISECOND: Duration = Duration::from_millis(1);
+
+    fn create_pacer() -> PreviewPacer {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(100, 0), 100, 1);
+        PreviewPacer::new(Arc::new(Committee::new(genesis).unwrap()))
+    }
+
+    /// Opens a preview of rounds 1 to `entry_count` at time 0, and returns its spread.
+    fn start_preview(pacer: &mut PreviewPacer, entry_count: u64) -> Duration {
+        let signers = [0, 1]
+            .map(|index| OperatorSignature { operator: OperatorIndex(index), signature: Default::default() });
+        let build_entry =
+            |round| BeaconEntry { round: Round(round), group_signature: Default::default(), signers };
+        let entries = (1..=entry_count).map(build_entry).collect();
+        pacer.start_preview(Duration::ZERO, entries).unwrap();
+        pacer.preview.as_ref().unwrap().spread
+    }
+
+    /// Validator `i` replies at `reply_times[i]`, in ascending order, while the preview is open. Returns its end time.
+    fn record_replies(pacer: &mut PreviewPacer, reply_times: impl IntoIterator<Item = Duration>) -> Duration {
+        for (index, time) in reply_times.into_iter().enumerate() {
+            if time < pacer.get_end_time().unwrap() {
+                pacer.record_reply(time, ValidatorIndex(index as u16), Round(1));
+            }
+        }
+        pacer.get_end_time().unwrap()
+    }
+
+    /// The times of 12 full previews, if the machine completes one check per `check_interval`.
+    fn measure_previews(pacer: &mut PreviewPacer, check_interval: Duration) -> Vec<Duration> {
+        let measure_preview = |_| {
+            let spread = start_preview(pacer, 16);
+            record_replies(
+                pacer,
+                (1..=100).map(|count| (spread / 100).max(check_interval) * count + MILLISECOND),
+            )
+        };
+        (0..12).map(measure_preview).collect()
+    }
+
+    #[test]
+    fn the_pace_follows_the_idle_time() {
+        let mut pacer = create_pacer();
+        assert!(measure_previews(&mut pacer, MILLISECOND / 2)[11] < 150 * MILLISECOND);
+        let durations = measure_previews(&mut pacer, 60 * MILLISECOND);
+        assert!(durations.iter().all(|&time| time > 6_000 * MILLISECOND && time < 12_000 * MILLISECOND));
+        assert!(start_preview(&mut pacer, 16) > 4_000 * MILLISECOND);
+    }
+
+    #[test]
+    fn a_new_backlog_does_not_inherit_the_spread() {
+        let mut pacer = create_pacer();
+        let initial_spread = start_preview(&mut pacer, 16);
+        measure_previews(&mut pacer, MILLISECOND);
+        assert!(start_preview(&mut pacer, 3) < initial_spread / 10);
+        record_replies(&mut pacer, [MILLISECOND; 100]);
+        assert_eq!(start_preview(&mut pacer, 16), initial_spread);
+    }
+
+    #[test]
+    fn a_third_can_neither_end_a_preview_early_nor_hold_it_open() {
+        let list_honest_times = || (1..=67).map(|count| 10 * MILLISECOND * count);
+        let measure_end_time = |reply_times: Vec<Duration>| {
+            let mut pacer = create_pacer();
+            start_preview(&mut pacer, 16);
+            record_replies(&mut pacer, reply_times).as_millis()
+        };
+        assert_eq!(
+            measure_end_time([Duration::ZERO; 33].into_iter().chain(list_honest_times()).collect()),
+            670
+        );
+        assert_eq!(measure_end_time(list_honest_times().collect()), 1_340);
+        let late_times = (7..40).map(|count| 100 * MILLISECOND * count);
+        assert_eq!(measure_end_time(list_honest_times().chain(late_times).collect()), 1_340);
+    }
+
+    #[test]
+    fn without_a_quorum_of_replies_a_preview_times_out() {
+        let mut pacer = create_pacer();
+        start_preview(&mut pacer, 1);
+        record_replies(&mut pacer, [MILLISECOND; 66]);
+        pacer.record_reply(MILLISECOND, ValidatorIndex(0), Round(1));
+        pacer.record_reply(MILLISECOND, ValidatorIndex(99), Round(2));
+        assert_eq!([7_999, 8_000].map(|time_ms| pacer.end_preview(time_ms * MILLISECOND)), [false, true]);
+    }
+}
