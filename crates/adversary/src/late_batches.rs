@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use wildgate_consensus::ChainState;
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{Batch, Block, ShardSet};
 
@@ -25,6 +26,14 @@ impl LateBatches {
         {
             self.batches.pop_front();
         }
+    }
+
+    /// Drops the batches that `chain` has committed or fenced.
+    pub fn prune_batches(&mut self, chain: &ChainState) {
+        self.batches.retain(|batch| {
+            let header = &batch.signed_header.header;
+            header.number >= chain.get_cursor(header.producer).next
+        });
     }
 
     /// Appends the batches that continue a producer's stream in `block`, which must be a child of the replica's

@@ -198,6 +198,9 @@ impl Attack for GrindSchedule {
     }
 
     fn advance_state(&mut self, context: &mut AttackContext<'_>) {
+        let chain = context.replica.get_chain();
+        self.late_batches.prune_batches(chain);
+        self.replacement.take_if(|old| old.block.proposal.block.get_height() <= chain.get_height());
         if self.latest_round > Round(0)
             && context.poll_view_change(&mut self.last_view)
             && context.is_leader()
