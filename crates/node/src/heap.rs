@@ -3,6 +3,7 @@
 //! glibc releases only the top of its heap. A leader holds the shards of all validators, so without
 //! trimming every past leader would keep that peak. See `journal/allocator.md`.
 
+use std::ffi::{OsStr, OsString};
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
@@ -22,7 +23,19 @@ const HIGH_TRIM_THRESHOLD_BYTES: i32 = 16 << 20;
 const MIN_CHURN_FAULT_COUNT: u64 = 60_000;
 const HIGH_THRESHOLD_PERIOD: Duration = Duration::from_secs(60);
 
-pub struct HeapTrimmer {
+/// glibc reads it when a process starts. `mallopt` cannot configure the thread cache.
+pub const TUNABLES_VARIABLE: &str = "GLIBC_TUNABLES";
+/// By default each thread's cache fills with up to 448 freed chunks, whose pages no trim releases. A validator's
+/// CPU time is the same without it. See `journal/long-runs.md`.
+const THREAD_CACHE_TUNABLE: &str = "glibc.malloc.tcache_count=0";
+
+/// A node's `TUNABLES_VARIABLE`. The `inherited` settings come last, so they take precedence.
+pub fn build_heap_tunables(identity: Peer, inherited: Option<OsString>) -> OsString {
+    let own = matches!(identity, Peer::Validator(_)).then(|| THREAD_CACHE_TUNABLE.into());
+    own.into_iter().chain(inherited).collect::<Vec<_>>().join(OsStr::new(":"))
+}
+
+pub(crate) struct HeapTrimmer {
     /// Whether a burst of growth is trimmed early. A gateway's heap grows and shrinks with each batch.
     trims_bursts: bool,
     is_gateway: bool,
@@ -108,7 +121,7 @@ fn trim_heap() {
 
 /// `malloc_trim` releases the free top of the main arena only, so this bounds that of the threads' arenas.
 #[cfg(target_env = "gnu")]
-pub fn configure_heap(identity: Peer) {
+pub(crate) fn configure_heap(identity: Peer) {
     let parameters: &[_] = match identity {
         // Its threads seldom allocate at the same time, and each arena would keep its own free pages. Only
         // `HeapTrimmer` returns pages, or an epoch's blocks and a leader's batches would be faulted in anew.
@@ -150,6 +163,14 @@ mod tests {
             trimmer.poll_trim(start_time + TRIM_INTERVAL * interval_count, fault_count)
         });
         assert_eq!(trims, [true, false, true, false, false, true]);
+    }
+
+    #[test]
+    fn only_a_validator_has_no_thread_cache_and_inherited_tunables_come_last() {
+        let validator = Peer::Validator(ValidatorIndex(0));
+        assert_eq!(build_heap_tunables(validator, None), "glibc.malloc.tcache_count=0");
+        assert_eq!(build_heap_tunables(validator, Some("a=1".into())), "glibc.malloc.tcache_count=0:a=1");
+        assert_eq!(build_heap_tunables(Peer::Producer(ProducerId(0)), Some("a=1".into())), "a=1");
     }
 
     #[test]

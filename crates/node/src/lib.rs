@@ -5,7 +5,7 @@
 
 mod app_recorder;
 pub mod data_dir;
-mod heap;
+pub mod heap;
 pub mod node_process;
 mod priority;
 pub mod process_limits;

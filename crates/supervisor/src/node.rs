@@ -16,6 +16,7 @@ use wildgate_control::fault::Disk;
 use wildgate_control::signals::signal_process_and_group;
 use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{DataDir, describe_exit, open_log, remove_directory};
+use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
 use wildgate_node::role::Role;
 use wildgate_node::{
@@ -239,6 +240,7 @@ impl NodeTask {
         let child = Command::new("/proc/self/exe")
             .arg0("wildgate")
             .args([NODE_COMMAND, &role.to_string(), &index.to_string()])
+            .env(TUNABLES_VARIABLE, build_heap_tunables(identity, std::env::var_os(TUNABLES_VARIABLE)))
             .stdin(OwnedFd::from(child_socket))
             .stdout(Stdio::null())
             .stderr(open_log(&data_dir.get_log_path(identity))?)
