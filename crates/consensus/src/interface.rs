@@ -113,7 +113,7 @@ pub enum Event {
         view: View,
         cause: TimeoutCause,
     },
-    /// A round of the slow path, whose messages are in the same output.
+    /// A retransmission of the slow path, whose messages are in the same output.
     Retransmitted,
     /// The validator has stored a valid proposal, but a voting rule forbids the vote.
     RefusedVote(VoteRefusal),

@@ -31,7 +31,7 @@ impl MisconductReporter {
         self.double_votes.insert(validator, votes);
     }
 
-    /// Takes up to two pairing checks, so a leader calls it only between rounds.
+    /// Takes up to two pairing checks, so a leader calls it only between blocks.
     pub fn report_double_vote(&mut self, committee: &Committee, effects: &mut Effects) {
         while let Some((validator, votes)) = self.double_votes.pop_first() {
             let misconduct = Misconduct::DoubleVote { validator, votes };

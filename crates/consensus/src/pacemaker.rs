@@ -20,7 +20,7 @@ use crate::timing::RETRANSMISSION_INTERVAL;
 
 /// A timeout's rotation starts with the next leaders, so the timeouts meet without a common clock.
 const RECIPIENT_COUNT: usize = 6;
-/// Each recipient is in two rounds in a row, so a lost message does not wait for a whole rotation.
+/// Each recipient gets two messages in a row, so a lost one does not wait for a whole rotation.
 const ROTATION_STEP: usize = RECIPIENT_COUNT / 2;
 
 /// The state of one view.

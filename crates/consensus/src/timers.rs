@@ -8,7 +8,7 @@ use strum::EnumCount;
 pub(crate) enum Timer {
     /// The view has gone too long without a commit.
     NoCommit,
-    /// The next round of the slow path.
+    /// The next retransmission of the slow path.
     Retransmission,
     Proposal,
     ProposalResend,

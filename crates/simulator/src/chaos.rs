@@ -153,7 +153,7 @@ impl<'a> Chaos<'a> {
         }
     }
 
-    /// The validator restarts at once, while the messages of its round are still in flight.
+    /// The validator restarts at once, while the messages of its step are still in flight.
     fn arm_crash_point(&mut self) {
         let points = [CrashPoint::BeforeFsync, CrashPoint::BeforeSend, CrashPoint::AfterSend];
         let (endpoint, timeout) = (self.draw_endpoint(), self.cluster.get_config().tuning.block_interval * 2);

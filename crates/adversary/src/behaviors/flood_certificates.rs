@@ -14,9 +14,9 @@ use wildgate_types::{
 
 use crate::attack::{Attack, AttackContext};
 
-/// The pause between rounds of messages, in block intervals.
-const ROUND_INTERVAL_COUNT: u32 = 2;
-/// Each round goes to the leader and to this many other honest validators, in rotation. All validators share
+/// The pause between bursts of messages, in block intervals.
+const BURST_INTERVAL_COUNT: u32 = 2;
+/// Each burst goes to the leader and to this many other honest validators, in rotation. All validators share
 /// one machine's CPU, so an unlimited flood would measure that machine and not the protocol.
 const TARGET_COUNT: usize = 4;
 
@@ -24,8 +24,8 @@ const TARGET_COUNT: usize = 4;
 pub(super) struct FloodCertificates {
     /// The latest proposal of an honest leader, with the latest certificate, which few voters have verified.
     latest_block: Option<Block>,
-    round_count: usize,
-    next_round_time: Duration,
+    burst_count: usize,
+    next_burst_time: Duration,
 }
 
 fn add_own_share(context: &AttackContext<'_>, message: &Digest, aggregate: &mut AggregateSignature) {
@@ -82,7 +82,7 @@ fn build_deferred_claim(context: &AttackContext<'_>, block: &Block) -> Message {
 impl FloodCertificates {
     fn list_targets(&self, context: &AttackContext<'_>) -> Vec<Peer> {
         let (_, honest) = context.partition_validators();
-        let offset = (self.round_count + context.replica.get_index().to_usize()) * TARGET_COUNT;
+        let offset = (self.burst_count + context.replica.get_index().to_usize()) * TARGET_COUNT;
         let others = honest.iter().cycle().skip(offset % honest.len().max(1));
         let leader = context.replica.get_leader();
         let others = others.take(TARGET_COUNT.min(honest.len())).copied().filter(|&index| index != leader);
@@ -96,7 +96,7 @@ impl FloodCertificates {
         let message = build_future_proposal(context, block, &sync_info);
         context.record_action();
         context.send_envelope(Envelope { recipients: recipients.clone(), message });
-        let message = match self.round_count % 6 {
+        let message = match self.burst_count % 6 {
             0 => Message::SyncInfo(sync_info),
             1 => Message::Status { nonce: 0, sync_info, last_voted: Default::default() },
             2 => Message::DeferredCertificate(sync_info.highest_certificate),
@@ -137,12 +137,12 @@ impl Attack for FloodCertificates {
 
     fn advance_state(&mut self, context: &mut AttackContext<'_>) {
         if let Some(block) = &self.latest_block
-            && context.poll_timer(self.next_round_time)
+            && context.poll_timer(self.next_burst_time)
         {
             self.send_round(context, block);
-            self.round_count += 1;
-            self.next_round_time = context.now + context.block_interval * ROUND_INTERVAL_COUNT;
-            context.poll_timer(self.next_round_time);
+            self.burst_count += 1;
+            self.next_burst_time = context.now + context.block_interval * BURST_INTERVAL_COUNT;
+            context.poll_timer(self.next_burst_time);
         }
     }
 }

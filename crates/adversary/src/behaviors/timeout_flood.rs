@@ -7,9 +7,9 @@ use wildgate_types::{Epoch, Message, Peer, Timeout, View};
 
 use crate::attack::{Attack, AttackContext};
 
-/// The pause between rounds of timeouts, in block intervals.
-const ROUND_INTERVAL_COUNT: u32 = 2;
-/// Each round goes to the producers, the leader and this many next leaders. All validators share one machine's CPU, so
+/// The pause between bursts of timeouts, in block intervals.
+const BURST_INTERVAL_COUNT: u32 = 2;
+/// Each burst goes to the producers, the leader and this many next leaders. All validators share one machine's CPU, so
 /// an unlimited flood would measure that machine and not the protocol.
 const SUCCESSOR_COUNT: usize = 8;
 
@@ -17,8 +17,8 @@ const SUCCESSOR_COUNT: usize = 8;
 pub(super) struct TimeoutFlood {
     last_view: Option<View>,
     timeouts: Vec<Timeout>,
-    round_count: usize,
-    next_round_time: Duration,
+    burst_count: usize,
+    next_burst_time: Duration,
 }
 
 impl Attack for TimeoutFlood {
@@ -28,14 +28,14 @@ impl Attack for TimeoutFlood {
             let views =
                 [view, view.get_next_attempt(), View::default(), View::new(Epoch(u64::MAX), u32::MAX)];
             self.timeouts = views.map(|view| context.sign_timeout(view)).into();
-            (self.round_count, self.next_round_time) = (0, context.now);
+            (self.burst_count, self.next_burst_time) = (0, context.now);
         }
-        if !context.poll_timer(self.next_round_time) {
+        if !context.poll_timer(self.next_burst_time) {
             return;
         }
         let mut recipients = context.replica.get_schedule().list_successors(view.attempt);
         recipients.rotate_right(1);
-        if self.round_count > 0 {
+        if self.burst_count > 0 {
             recipients.truncate(SUCCESSOR_COUNT + 1);
         }
         context.record_action();
@@ -46,10 +46,10 @@ impl Attack for TimeoutFlood {
                 .map(Peer::Validator)
                 .chain(context.replica.list_producers())
                 .collect(),
-            message: Message::Timeout(self.timeouts[self.round_count % self.timeouts.len()].clone()),
+            message: Message::Timeout(self.timeouts[self.burst_count % self.timeouts.len()].clone()),
         });
-        self.round_count += 1;
-        self.next_round_time = context.now + context.block_interval * ROUND_INTERVAL_COUNT;
-        context.poll_timer(self.next_round_time);
+        self.burst_count += 1;
+        self.next_burst_time = context.now + context.block_interval * BURST_INTERVAL_COUNT;
+        context.poll_timer(self.next_burst_time);
     }
 }
