@@ -4,6 +4,7 @@
 //! repeated only for blocks that some honest peer is known to hold.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Message, ValidatorIndex, VoteData};
@@ -27,10 +28,17 @@ struct Claim {
     is_requested: bool,
 }
 
+#[derive(Clone, Copy)]
+struct OpenRequest {
+    send_time: Duration,
+    /// Its first timeout, in base timeouts.
+    timeout_factor: u32,
+}
+
 pub(crate) struct BlockSync {
     claims: BTreeMap<ValidatorIndex, Claim>,
     /// `Timer::SyncRequest` ends it.
-    has_open_request: bool,
+    open_request: Option<OpenRequest>,
     /// The requests that have timed out since the chain last grew.
     failure_count: u32,
     /// Starts at the validator's own index, to spread requests over the peers.
@@ -42,7 +50,7 @@ impl BlockSync {
     pub fn new(index: ValidatorIndex) -> Self {
         Self {
             claims: BTreeMap::new(),
-            has_open_request: false,
+            open_request: None,
             failure_count: 0,
             last_source: index,
             has_full_segment: false,
@@ -66,7 +74,7 @@ impl BlockSync {
 
     /// Whether start-up should wait. Hostile claims alone delay it by one request.
     pub fn is_catching_up(&self, context: &Context, certificates: &Certificates) -> bool {
-        self.is_required(context, certificates) || (self.has_open_request && self.failure_count == 0)
+        self.is_required(context, certificates) || (self.open_request.is_some() && self.failure_count == 0)
     }
 
     /// A response has committed `block_count` blocks. After one with none, the deadline paces the next request.
@@ -74,7 +82,7 @@ impl BlockSync {
     pub fn record_response(&mut self, sender: ValidatorIndex, block_count: u64) {
         self.claims.remove(&sender);
         if block_count > 0 {
-            self.has_open_request = false;
+            self.open_request = None;
             self.failure_count = 0;
             self.has_full_segment = block_count >= SEGMENT_BLOCK_COUNT;
             self.claims.values_mut().for_each(|claim| claim.is_requested = false);
@@ -89,27 +97,30 @@ impl BlockSync {
     ) {
         self.claims.retain(|_, claim| certificates.is_ahead(&claim.vote));
         if !self.is_missing_blocks(certificates) {
-            self.has_open_request = false;
+            self.open_request = None;
             self.failure_count = 0;
             return;
         }
-        if self.has_open_request {
-            if !effects.timers.has_expired(Timer::SyncRequest) {
+        if let Some(request) = self.open_request {
+            if !effects.timers.poll_timer(Timer::SyncRequest, self.compute_deadline(context, request)) {
                 return;
             }
-            self.has_open_request = false;
+            self.open_request = None;
             self.failure_count = MAX_DOUBLING_COUNT.min(self.failure_count + 1);
         }
         let sources = self.select_sources(context, certificates);
         let Some(&last_source) = sources.last() else { return };
         self.last_source = last_source;
         request_blocks(certificates, sources, effects);
-        let factor = if std::mem::take(&mut self.has_full_segment) { BULK_SYNC_FACTOR } else { 1 };
-        let timeout = context.timing.get_base_timeout() * factor;
-        let deadline =
-            context.now + timeout.max(RETRANSMISSION_INTERVAL.min(timeout * (1 << self.failure_count)));
-        self.has_open_request = true;
-        effects.timers.set_timer(Timer::SyncRequest, deadline);
+        let timeout_factor = if std::mem::take(&mut self.has_full_segment) { BULK_SYNC_FACTOR } else { 1 };
+        let request = *self.open_request.insert(OpenRequest { send_time: context.now, timeout_factor });
+        effects.timers.set_timer(Timer::SyncRequest, self.compute_deadline(context, request));
+    }
+
+    /// Uses the present base timeout, since the one at the time of `request` may have measured an outage.
+    fn compute_deadline(&self, context: &Context, request: OpenRequest) -> Duration {
+        let timeout = context.timing.get_base_timeout() * request.timeout_factor;
+        request.send_time + timeout.max(RETRANSMISSION_INTERVAL.min(timeout * (1 << self.failure_count)))
     }
 
     /// The next claimants in rotation, or else any validators.

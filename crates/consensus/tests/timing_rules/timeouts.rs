@@ -163,3 +163,19 @@ fn stored_vote_in_an_unproven_view_times_out_the_earlier_views_and_counts_each_r
     let is_refusal = |event: &&Event| **event == Event::RefusedVote(VoteRefusal::RankNotNew);
     assert_eq!(fixture.events.iter().filter(is_refusal).count(), 1);
 }
+
+/// The replies that a paused quorum sends on its return can raise one probe's base timeout to three times the pause.
+#[test]
+fn open_request_for_blocks_follows_a_base_timeout_that_drops() {
+    let mut fixture = Fixture::start_replica(7, 3);
+    fixture.deliver_probe(0, 90 * SECOND, None);
+    fixture.build_block(1, Vec::new());
+    let sync_info =
+        SyncInfo { highest_certificate: fixture.certificate.clone(), ..fixture.replica.build_sync_info() };
+    fixture.deliver_producer_message(0, Message::SyncInfo(sync_info));
+    fixture.run_for(SECOND);
+    assert_eq!(fixture.list_sent("sync_request").len(), 1);
+    fixture.deliver_probe(0, INTERVAL, None);
+    let wait = fixture.run_until(100 * SECOND, |fixture| fixture.list_sent("sync_request").len() > 1);
+    assert_eq!(wait, Duration::ZERO);
+}
