@@ -55,7 +55,19 @@ With hostile networks, followers at nice 14 gave 638 ms and 0.6 deposed, and at 
 
 ## Each rule for speed
 
-ABLATION
+Each rule was disabled by itself, in 8 simulated seeds of 30 s for the preset and for seven behaviors, and in the tests of coalitions.
+The table has the case in which it matters most, as medians. Differences in the other cases were within the noise.
+
+| Rule | Case | With it | Without it |
+|---|---|---|---|
+| S1 and S2: probes, and the producer's TC | `hostile`: p99 | 108 ms | 7,484 ms |
+| S3: no wait for a leader that has resigned, disconnected or lied | `hostile`: longest gap | 141 ms | 194 ms |
+| S4: a timeout upon an invalid message | `forge_records`: longest gap; worst p99 | 65; 78 ms | 126; 129 ms |
+| S5: that timeout goes to the producer | The same | 65; 78 ms | 123; 123 ms |
+| S6: sync info for the leader on entering a view | Hidden TCs while probes are lost | The leader learns of its view within the test's bound | It does not |
+| S7: sync info for a sender in an earlier view | Random loss: the leader's lag; five producers under `raise_deadlines`: p99 | 400; 868 ms | 980; 1,110 ms |
+
+S3 has a price: under `timeout_flood`, whose leaders resign, p99 is 240 ms with it and 187 ms without.
 
 ## Failures and wrong guesses
 
