@@ -13,7 +13,7 @@ use wildgate_consensus::{Envelope, Now};
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
 use wildgate_producer::{Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
-use wildgate_transport::{EventReceiver, Transport, TransportEvent};
+use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Peer, Round};
 
 use crate::pending_receipt::send_receipts;
@@ -76,8 +76,12 @@ impl ClientDriver {
     pub async fn run_until_stopped(mut self, mut events: EventReceiver, mut rounds: mpsc::Receiver<Round>) {
         let queue = self.queue.clone();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+        let mut round_trip_sampler = RoundTripSampler::default();
         loop {
             let now = self.clock.read_time();
+            if let Some(round_trip) = round_trip_sampler.poll_sample(now.elapsed, &self.transport) {
+                self.producer.set_round_trip(round_trip);
+            }
             self.producer.handle_timer(now);
             let output = self.producer.poll_output(now, &mut &*queue);
             self.apply_output(output);

@@ -51,6 +51,19 @@ impl LightClient {
         self.outgoing.map(|(_, leader)| leader).or(self.leader)
     }
 
+    /// The leader after the one that `get_leader` names, unless the epoch ends first.
+    pub fn compute_successor(&self) -> Option<ValidatorIndex> {
+        if self.outgoing.is_some() {
+            self.leader
+        } else {
+            self.chain.compute_leader(self.view.get_next_attempt())
+        }
+    }
+
+    pub fn has_outgoing_leader(&self) -> bool {
+        self.outgoing.is_some()
+    }
+
     pub fn get_sync_info(&self) -> &SyncInfo {
         &self.sync_info
     }

@@ -66,6 +66,10 @@ impl CommitDeadline {
         self.first_certificate_time.is_some()
     }
 
+    pub fn has_commit(&self) -> bool {
+        self.slack.is_some()
+    }
+
     /// A block of this turn has a verified certificate.
     pub fn record_certificate(&mut self, now: Duration) {
         self.first_certificate_time.get_or_insert(now.max(self.turn_start_time));

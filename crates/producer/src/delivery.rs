@@ -3,16 +3,24 @@
 use std::time::Duration;
 
 use wildgate_consensus::RETRANSMISSION_INTERVAL;
-use wildgate_types::{Batch, BatchHeader, Block, Message, SyncInfo, compute_transfer_time};
+use wildgate_types::{Batch, BatchHeader, Block, Message, SyncInfo, ValidatorIndex, compute_transfer_time};
 
 /// A second copy of a large backlog would only queue behind the first, so it waits for this many transfer times.
 const RESEND_TRANSFER_FACTOR: f64 = 2.5;
+
+/// The leader's successor, while it has been sent every uncommitted batch.
+#[derive(Clone, Copy)]
+pub(crate) struct Standby {
+    pub validator: ValidatorIndex,
+    pub start_time: Duration,
+}
 
 #[derive(Default)]
 pub(crate) struct Delivery {
     /// The batches of the latest commit proof's uncommitted block.
     certified_headers: Vec<BatchHeader>,
     resend_start_time: Duration,
+    pub standby: Option<Standby>,
 }
 
 impl Delivery {

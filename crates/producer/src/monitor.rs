@@ -25,6 +25,8 @@ const PROBE_LEAD_FACTOR: f64 = 0.4;
 const EARLY_COMMIT_FACTOR: f64 = 0.85;
 /// if the start of its turn would have been on time with this share.
 const EARLY_START_FACTOR: f64 = 0.72;
+/// The round trips in which TCP's slow start brings an idle connection to a new leader up to speed.
+const SLOW_START_ROUND_TRIP_COUNT: u32 = 4;
 
 /// One leader's time in one view.
 struct Turn {
@@ -43,6 +45,8 @@ pub(crate) struct LeaderMonitor {
     base_timeout: BaseTimeout,
     /// Added to each deadline; see `compute_writer_spacing`.
     spacing: Duration,
+    /// To a quorum, on the wire.
+    round_trip: Duration,
     prober: Prober,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
     suspects: BTreeSet<ValidatorIndex>,
@@ -56,6 +60,7 @@ impl LeaderMonitor {
         Self {
             base_timeout: BaseTimeout::new(block_interval),
             spacing,
+            round_trip: Duration::ZERO,
             prober: Prober::new(&committee),
             suspects: BTreeSet::new(),
             turn: None,
@@ -73,6 +78,27 @@ impl LeaderMonitor {
         self.base_timeout.get_value()
     }
 
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
+    }
+
+    fn compute_slow_start_time(&self) -> Duration {
+        self.round_trip * SLOW_START_ROUND_TRIP_COUNT
+    }
+
+    /// Whether slow start would delay a new leader's batches by a block or more.
+    pub fn is_network_slow(&self) -> bool {
+        self.compute_slow_start_time() >= self.base_timeout.get_minimum()
+    }
+
+    /// Whether the turn has no commit yet, or `oldest` is due.
+    pub fn is_turn_at_risk(&self, now: Duration, oldest: PendingBatch) -> bool {
+        self.turn.as_ref().is_some_and(|Turn { deadline, .. }| {
+            !deadline.has_commit()
+                || deadline.compute_due_time(self.add_spacing(oldest), self.get_base_timeout()) <= now
+        })
+    }
+
     pub fn get_turn(&self) -> Option<(View, ValidatorIndex)> {
         self.turn.as_ref().map(|turn| (turn.view, turn.leader))
     }
@@ -86,8 +112,10 @@ impl LeaderMonitor {
         self.next_deadline
     }
 
-    pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex) {
-        let deadline = CommitDeadline::new(now + self.spacing);
+    /// `leader` has been sent batches since `delivery_time`. Its time starts once their connection is up to speed.
+    pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
+        let deadline =
+            CommitDeadline::new(now.max(delivery_time + self.compute_slow_start_time()) + self.spacing);
         let timeouts = ShareCollector::new(TimeoutCertificate::hash_message(&self.committee, view));
         self.turn =
             Some(Turn { view, leader, deadline, timeouts, timed_out: BTreeSet::new(), failure_time: None });

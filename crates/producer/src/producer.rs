@@ -15,7 +15,7 @@ use wildgate_types::{
 
 use crate::batcher::{Batcher, SealConditions};
 use crate::deferral::ReportDeferral;
-use crate::delivery::Delivery;
+use crate::delivery::{Delivery, Standby};
 use crate::forcing::assign_outcomes;
 use crate::monitor::LeaderMonitor;
 use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
@@ -138,6 +138,7 @@ impl<Reply> Producer<Reply> {
             self.send_batch(now, start_time, writes.sealed, writes.replies, writes.draws);
         }
         self.advance_monitor(now);
+        self.update_standby(now);
         let conditions = self.stream.is_window_open().then(|| SealConditions {
             now: now.elapsed,
             block_interval: self.monitor.get_block_interval(),
@@ -199,6 +200,11 @@ impl<Reply> Producer<Reply> {
         self.light_client.get_chain().get_height()
     }
 
+    /// `round_trip` is the time on the wire to a quorum of validators.
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.monitor.set_round_trip(round_trip);
+    }
+
     pub fn handle_connected(&mut self, now: Now, validator: ValidatorIndex) {
         self.poller.set_connected(validator, true);
         if self.light_client.get_leader() == Some(validator) {
@@ -214,6 +220,7 @@ impl<Reply> Producer<Reply> {
 
     pub fn handle_disconnected(&mut self, validator: ValidatorIndex) {
         self.poller.set_connected(validator, false);
+        self.delivery.standby.take_if(|standby| standby.validator == validator);
     }
 
     pub fn handle_message(&mut self, now: Now, sender: Peer, message: Message) {
@@ -261,11 +268,13 @@ impl<Reply> Producer<Reply> {
             self.output
                 .former_leaders
                 .extend(self.monitor.get_turn().map(|(_, former_leader)| former_leader));
-            self.monitor.start_turn(now.elapsed, view, leader);
+            let standby = self.delivery.standby.take().filter(|standby| standby.validator == leader);
+            let delivery_time = standby.map_or(now.elapsed, |standby| standby.start_time);
+            self.monitor.start_turn(now.elapsed, view, leader, delivery_time);
             self.batcher.record_progress();
             self.poller.record_progress(now.elapsed);
             self.stream.record_handover();
-            self.resend_batches(now);
+            self.send_handover(now, standby.is_some());
             self.output.events.push(ChainEvent::ViewEntered { view, leader });
         }
         if self.stream.is_fence_due() {
@@ -298,13 +307,43 @@ impl<Reply> Producer<Reply> {
             header.forced_outcomes.extend(forced_outcomes.into_iter().chain(draws.instructions));
         };
         let batch = self.stream.sign_batch(start_time, sealed, complete_header, attachment).batch.clone();
-        let recipients = self.light_client.get_leader().into_iter().map(Peer::Validator).collect();
+        let standby = self.delivery.standby.map(|standby| standby.validator);
+        let recipients = self.light_client.get_leader().into_iter().chain(standby);
+        let recipients = recipients.map(Peer::Validator).collect();
         self.output.messages.push(Envelope { recipients, message: Message::Batch(batch) });
     }
 
+    /// On a slow network, the leader's successor gets the batches too while the turn is likely to end. Its connection is
+    /// then past slow start, and the handover has no backlog.
+    fn update_standby(&mut self, now: Now) {
+        let is_needed = self.monitor.is_network_slow()
+            && self.stream.get_oldest().is_some_and(|oldest| {
+                self.light_client.has_outgoing_leader() || self.monitor.is_turn_at_risk(now.elapsed, oldest)
+            });
+        let successor =
+            is_needed.then(|| self.light_client.compute_successor()).flatten().filter(|&successor| {
+                Some(successor) != self.light_client.get_leader() && !self.poller.is_disconnected(successor)
+            });
+        if successor == self.delivery.standby.map(|standby| standby.validator) {
+            return;
+        }
+        self.delivery.standby = successor.map(|validator| Standby { validator, start_time: now.elapsed });
+        if let Some(successor) = successor {
+            self.output.messages.extend(self.stream.list_in_flight().map(|sent| Envelope {
+                recipients: vec![Peer::Validator(successor)],
+                message: Message::Batch(sent.batch.clone()),
+            }));
+        }
+    }
+
     fn resend_batches(&mut self, now: Now) {
+        self.send_handover(now, false);
+    }
+
+    /// With `has_batches`, the leader has received them as the standby.
+    fn send_handover(&mut self, now: Now, has_batches: bool) {
         let recipients: Vec<_> = self.light_client.get_leader().into_iter().map(Peer::Validator).collect();
-        let batches = self.stream.list_in_flight().map(|sent| &sent.batch);
+        let batches = self.stream.list_in_flight().filter(|_| !has_batches).map(|sent| &sent.batch);
         for message in self.delivery.build_handover(now.elapsed, batches, self.light_client.get_sync_info()) {
             self.counters.batches_resent += u64::from(matches!(message, Message::Batch(_)));
             self.output.messages.push(Envelope { recipients: recipients.clone(), message });

@@ -3,6 +3,27 @@
 use std::os::fd::AsRawFd;
 use std::time::Duration;
 
+use crate::Transport;
+
+const MIN_SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Measures at doubling intervals, since the round trip time rarely changes.
+#[derive(Default)]
+pub struct RoundTripSampler {
+    next_sample_time: Duration,
+}
+
+impl RoundTripSampler {
+    /// `now` is the time since the node's start. Returns `None` if no sample is due.
+    pub fn poll_sample(&mut self, now: Duration, transport: &Transport) -> Option<Duration> {
+        (now >= self.next_sample_time).then(|| {
+            self.next_sample_time = now + now.clamp(MIN_SAMPLE_INTERVAL, MAX_SAMPLE_INTERVAL);
+            transport.measure_round_trip()
+        })
+    }
+}
+
 /// The smallest round trip time of the connection's last few minutes; `None` before the first sample.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe wrapper offers TCP_INFO")]

@@ -16,7 +16,7 @@ use wildgate_node::{
 };
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::LogReader;
-use wildgate_transport::{Poller, TransportEvent};
+use wildgate_transport::{Poller, RoundTripSampler, TransportEvent};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
     Block, BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, ProducerId, SyncResponse,
@@ -29,10 +29,6 @@ use crate::events::EventRecorder;
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
 use crate::turn_forecast::TurnForecast;
-
-/// The round trip time is measured at doubling intervals between these, since it rarely changes.
-const MIN_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_ROUND_TRIP_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) struct Driver {
     validator: Arc<Validator>,
@@ -47,7 +43,7 @@ pub(crate) struct Driver {
     /// `None` if the validators are connected ahead of need.
     forecast: Option<TurnForecast>,
     start_time: Instant,
-    next_round_trip_time: Duration,
+    round_trip_sampler: RoundTripSampler,
     status: Option<DriverStatus>,
     reports: ReportSchedule,
     is_hostile: bool,
@@ -103,7 +99,7 @@ impl Driver {
             entry_checks: EntryChecks::default(),
             proposal_time: None,
             start_time,
-            next_round_trip_time: Duration::ZERO,
+            round_trip_sampler: RoundTripSampler::default(),
             status: None,
             reports: ReportSchedule::default(),
             is_hostile: false,
@@ -173,9 +169,8 @@ impl Driver {
         for request in self.validator.requests.take_requests() {
             self.handle_request(request)?;
         }
-        if now >= self.next_round_trip_time {
-            self.next_round_trip_time = now + now.clamp(MIN_ROUND_TRIP_INTERVAL, MAX_ROUND_TRIP_INTERVAL);
-            self.handle_input(Input::RoundTripMeasured(self.validator.transport.measure_round_trip()))?;
+        if let Some(round_trip) = self.round_trip_sampler.poll_sample(now, &self.validator.transport) {
+            self.handle_input(Input::RoundTripMeasured(round_trip))?;
         }
         if self.reports.poll_report(now) {
             self.validator.status.send_modify(|_| {});

@@ -228,3 +228,36 @@ fn measure_deadline_after_probe(forged_id: Option<u64>) -> Duration {
 fn reply_to_a_probe_that_was_never_sent_earns_the_leader_no_slack() {
     assert_eq!(measure_deadline_after_probe(Some(0)), measure_deadline_after_probe(None));
 }
+
+#[test]
+fn successor_gets_the_batches_of_a_late_turn_once_and_only_on_a_slow_network() {
+    for (round_trip, is_standby_expected) in [(PROMPT_REPLY, false), (INTERVAL, true)] {
+        let mut fixture = Fixture::start_active();
+        fixture.producer.set_round_trip(round_trip);
+        let successor = Peer::Validator(fixture.producer.light_client.compute_successor().unwrap());
+        let header = fixture.send_requests(&[1]);
+        let copies = vec![(vec![successor], header)];
+
+        fixture.now.elapsed += 3 * INTERVAL;
+        let early_batches = list_sent_batches(fixture.poll_output());
+        (0..3).for_each(|sender| fixture.deliver_timeout(sender));
+        let handover_batches = list_sent_batches(fixture.poll_output());
+        let (handover_copies, next_standby_copies): (Vec<_>, Vec<_>) =
+            handover_batches.into_iter().partition(|(recipients, _)| *recipients == [successor]);
+
+        assert_eq!(fixture.get_attempt(), 1);
+        let expected = if is_standby_expected { (copies, Vec::new()) } else { (Vec::new(), copies) };
+        assert_eq!((early_batches, handover_copies), expected);
+        assert_eq!(next_standby_copies.len(), usize::from(is_standby_expected));
+    }
+}
+
+#[test]
+fn turn_starts_after_the_slow_start_that_its_time_as_standby_has_not_covered() {
+    let mut fixture = Fixture::start_active();
+    fixture.producer.set_round_trip(INTERVAL);
+    // The second leader is the standby for the first one's slack, and the third for the whole second turn.
+    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 37 / 10);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 33 / 10 + FIRST_DEADLINE);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
+}
