@@ -62,6 +62,12 @@ impl CommitDeadline {
         self.start_timeout
     }
 
+    /// Discards the time before `start_time`. Requires a turn without a commit.
+    pub fn restart_turn(&mut self, start_time: Duration) {
+        let first_certificate_time = self.first_certificate_time.and(Some(start_time));
+        *self = Self { first_certificate_time, ..Self::new(start_time) };
+    }
+
     pub fn has_certificate(&self) -> bool {
         self.first_certificate_time.is_some()
     }

@@ -27,6 +27,8 @@ const EARLY_COMMIT_FACTOR: f64 = 0.85;
 const EARLY_START_FACTOR: f64 = 0.72;
 /// The round trips in which TCP's slow start brings an idle connection to a new leader up to speed.
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 4;
+/// The share of a launch's probe time by which the leader may start later than a quorum.
+const START_SPREAD_FACTOR: f64 = 0.125;
 
 /// One leader's time in one view.
 struct Turn {
@@ -48,6 +50,8 @@ pub(crate) struct LeaderMonitor {
     /// To a quorum, on the wire.
     round_trip: Duration,
     prober: Prober,
+    /// Until the first commit or probe result.
+    is_starting: bool,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
     suspects: BTreeSet<ValidatorIndex>,
     turn: Option<Turn>,
@@ -62,6 +66,7 @@ impl LeaderMonitor {
             spacing,
             round_trip: Duration::ZERO,
             prober: Prober::new(&committee),
+            is_starting: true,
             suspects: BTreeSet::new(),
             turn: None,
             next_deadline: None,
@@ -123,6 +128,7 @@ impl LeaderMonitor {
 
     /// `oldest` is the oldest of this producer's batches in the commit.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch) {
+        self.is_starting = false;
         let (base_timeout, oldest) = (self.get_base_timeout(), self.add_spacing(oldest));
         let Some(Turn { deadline, .. }) = &mut self.turn else { return };
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
@@ -154,8 +160,15 @@ impl LeaderMonitor {
     }
 
     pub fn record_probe_reply(&mut self, now: Duration, sender: ValidatorIndex, probe_id: u64) {
-        if let Some(ProbeResult { duration, is_repeated }) = self.prober.record_reply(now, sender, probe_id) {
+        let Some(ProbeResult { duration, is_repeated }) = self.prober.record_reply(now, sender, probe_id)
+        else {
+            return;
+        };
+        if !std::mem::take(&mut self.is_starting) {
             self.base_timeout.record_probe(now, duration, is_repeated);
+        } else if let Some(turn) = &mut self.turn {
+            // The probe has measured the start of the validators, which does not recur.
+            turn.deadline.restart_turn(now + self.spacing + duration.mul_f64(START_SPREAD_FACTOR));
         }
     }
 

@@ -33,6 +33,17 @@ impl Fixture {
     }
 
     fn start_writer(producer: ProducerId) -> Self {
+        let (mut fixture, fence) = Self::start_fencing(producer);
+        fixture.append_block(vec![fence]);
+        fixture.append_block(Vec::new());
+        fixture.deliver_progress(0, fixture.build_progress(1));
+        fixture.producer.handle_timer(fixture.now);
+        assert_eq!(fixture.producer.get_status().phase, ProducerPhase::Active);
+        fixture
+    }
+
+    /// Also returns the fence, which is sent and not committed.
+    fn start_fencing(producer: ProducerId) -> (Self, SignedBatchHeader) {
         let genesis = generate_genesis(
             SEED,
             Digest::default(),
@@ -54,13 +65,7 @@ impl Fixture {
         let fence = list_sent_batches(producer.poll_output(now, &mut queue)).remove(0).1;
         committee.list_validators().for_each(|validator| producer.handle_connected(now, validator));
         let certificate = QuorumCertificate::create_genesis(&committee).into_inner();
-        let mut fixture = Self { producer, queue, committee, blocks: Vec::new(), certificate, now };
-        fixture.append_block(vec![fence]);
-        fixture.append_block(Vec::new());
-        fixture.deliver_progress(0, fixture.build_progress(1));
-        fixture.producer.handle_timer(now);
-        assert_eq!(fixture.producer.get_status().phase, ProducerPhase::Active);
-        fixture
+        (Self { producer, queue, committee, blocks: Vec::new(), certificate, now }, fence)
     }
 
     fn poll_output(&mut self) -> ProducerOutput<()> {

@@ -1,6 +1,6 @@
 //! When a producer probes the validators and deposes a leader.
 
-use wildgate_types::VoteData;
+use wildgate_types::{Probe, VoteData};
 
 use super::*;
 
@@ -22,6 +22,19 @@ impl Fixture {
         let (view, sync_info) = (self.producer.get_status().view, SyncInfo::create_genesis(&self.committee));
         let timeout = Timeout { view, signature: self.sign_timeout(sender, view), sync_info };
         self.producer.handle_message(self.now, ValidatorIndex(sender).into(), Message::Timeout(timeout));
+    }
+
+    fn poll_probe(&mut self) -> Probe {
+        let get_probe = |envelope: Envelope| match envelope.message {
+            Message::Probe(probe) => Some(probe),
+            _ => None,
+        };
+        self.poll_output().messages.into_iter().find_map(get_probe).unwrap()
+    }
+
+    fn deliver_probe_reply(&mut self, sender: u16, view: View, probe_id: u64) {
+        let reply = Message::ProbeReply { probe_id, view, signature: self.sign_timeout(sender, view) };
+        self.producer.handle_message(self.now, ValidatorIndex(sender).into(), reply);
     }
 
     /// Runs until the view changes or for `MAX_WAIT`, and returns that time. `reply_count` validators answer each
@@ -131,6 +144,16 @@ fn slow_replies_scale_the_deadline() {
 }
 
 #[test]
+fn slow_probe_during_the_launch_restarts_the_first_deadline_and_does_not_scale_it() {
+    let (mut fixture, _) = Fixture::start_fencing(ProducerId(0));
+    fixture.now.elapsed += 2 * INTERVAL;
+    let probe = fixture.poll_probe();
+    fixture.now.elapsed += 8 * INTERVAL;
+    (0..3).for_each(|sender| fixture.deliver_probe_reply(sender, probe.view, probe.probe_id));
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL + FIRST_DEADLINE);
+}
+
+#[test]
 fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
     let mut fixture = Fixture::start_active();
     fixture.measure_deadline(PROMPT_REPLY);
@@ -206,21 +229,12 @@ fn measure_deadline_after_probe(forged_id: Option<u64>) -> Duration {
     fixture.now.elapsed += MAX_WAIT;
     let header = fixture.send_requests(&[1]);
     fixture.now.elapsed += 3 * INTERVAL;
-    let get_probe = |envelope: Envelope| match envelope.message {
-        Message::Probe(probe) => Some(probe),
-        _ => None,
-    };
-    let probe = fixture.poll_output().messages.into_iter().find_map(get_probe).unwrap();
+    let Probe { view, probe_id, .. } = fixture.poll_probe();
     fixture.now.elapsed += PROMPT_REPLY;
-    let deliver_reply = |fixture: &mut Fixture, sender: u16, probe_id: u64| {
-        let signature = fixture.sign_timeout(sender, probe.view);
-        let reply = Message::ProbeReply { probe_id, view: probe.view, signature };
-        fixture.producer.handle_message(fixture.now, ValidatorIndex(sender).into(), reply);
-    };
-    deliver_reply(&mut fixture, 0, forged_id.unwrap_or(probe.probe_id));
-    (1..3).for_each(|sender| deliver_reply(&mut fixture, sender, probe.probe_id));
+    fixture.deliver_probe_reply(0, view, forged_id.unwrap_or(probe_id));
+    (1..3).for_each(|sender| fixture.deliver_probe_reply(sender, view, probe_id));
     fixture.commit_batches(vec![header]);
-    deliver_reply(&mut fixture, 3, probe.probe_id);
+    fixture.deliver_probe_reply(3, view, probe_id);
     fixture.measure_deadline(PROMPT_REPLY)
 }
 
