@@ -17,6 +17,11 @@ const MAX_PEAK: Duration = Duration::from_millis(100);
 const FREE_FAILURE_COUNT: f64 = 3.5;
 /// Each further one adds a quarter, up to this much, so the backoff grows with the root of the time that turns fail.
 const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
+/// Above this backoff, and above `PROBE_FACTOR` times the slowest reply, turns most likely fail because of a partition
+/// among the validators. No deadline helps then, and a faulty leader would use all of it after the heal.
+const MAX_UNEXPLAINED_BACKOFF: Duration = Duration::from_millis(500);
+/// The step from there on. It keeps the growth unbounded, for delays that no reply shows.
+const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
 /// Of that count with each commit, and of the backoff with each early one.
 const DECAY_PER_COMMIT: f64 = 0.9;
 
@@ -27,6 +32,8 @@ pub(crate) struct BaseTimeout {
     /// The longest first, as of `peak_time`. Only the second counts, so a single pause leaves no trace.
     peak_probes: [Duration; 2],
     peak_time: Duration,
+    /// Of any validator to a probe, since the last commit.
+    slowest_reply: Duration,
     failure_count: f64,
     backoff: Duration,
 }
@@ -61,17 +68,24 @@ impl BaseTimeout {
         (self.latest_probe, self.peak_time) = (duration, now);
     }
 
+    pub fn record_reply(&mut self, duration: Duration) {
+        self.slowest_reply = self.slowest_reply.max(duration);
+    }
+
     /// A leader has missed its deadline.
     pub fn record_failure(&mut self) {
         self.failure_count += 1.0;
         if self.failure_count > FREE_FAILURE_COUNT {
-            self.backoff = self.get_value() + MAX_BACKOFF_STEP.min(self.get_value() / 4);
+            let value = self.get_value();
+            let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply.mul_f64(PROBE_FACTOR));
+            self.backoff =
+                value + if is_explained { MAX_BACKOFF_STEP.min(value / 4) } else { SLOW_BACKOFF_STEP };
         }
     }
 
     /// A commit `is_early` if it would also have been on time with a lower backoff.
     pub fn record_commit(&mut self, is_early: bool) {
-        self.latest_probe = Duration::ZERO;
+        (self.latest_probe, self.slowest_reply) = (Duration::ZERO, Duration::ZERO);
         self.failure_count *= DECAY_PER_COMMIT;
         if is_early {
             self.backoff = self.backoff.mul_f64(DECAY_PER_COMMIT);

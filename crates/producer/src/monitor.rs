@@ -160,6 +160,7 @@ impl LeaderMonitor {
     }
 
     pub fn record_probe_reply(&mut self, now: Duration, sender: ValidatorIndex, probe_id: u64) {
+        self.base_timeout.record_reply(now.saturating_sub(Duration::from_nanos(probe_id)));
         let Some(ProbeResult { duration, is_repeated }) = self.prober.record_reply(now, sender, probe_id)
         else {
             return;

@@ -159,7 +159,32 @@ fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
     fixture.measure_deadline(PROMPT_REPLY);
     let durations = [(); 30].map(|()| fixture.wait_for_next_view(3, PROMPT_REPLY));
     assert_eq!(durations[..3], [FIRST_DEADLINE; 3]);
-    assert!(durations[2..].is_sorted_by(|earlier, later| *later > *earlier + INTERVAL / 4), "{durations:?}");
+    assert!(
+        durations[2..12].is_sorted_by(|earlier, later| *later > *earlier + INTERVAL / 4),
+        "{durations:?}"
+    );
+    assert!(
+        durations[12..].is_sorted_by(|earlier, later| *later > *earlier + INTERVAL / 10),
+        "{durations:?}"
+    );
+}
+
+/// The sides of a partition reach the producer, so it ends turn after turn. A faulty leader may have the last one.
+#[test]
+fn minute_of_failed_turns_raises_the_deadline_to_seconds_only_if_a_reply_is_that_slow() {
+    let deadlines = [PROMPT_REPLY, Duration::from_secs(3)].map(|slowest_delay| {
+        let mut fixture = Fixture::start_active();
+        fixture.now.elapsed += slowest_delay;
+        fixture.measure_deadline(PROMPT_REPLY);
+        let (probe_id, view) = ((fixture.now.elapsed - slowest_delay).as_nanos() as u64, View::default());
+        let reply = Message::ProbeReply { probe_id, view, signature: fixture.sign_timeout(3, view) };
+        fixture.producer.handle_message(fixture.now, ValidatorIndex(3).into(), reply);
+        while fixture.now.elapsed < Duration::from_secs(60) {
+            fixture.wait_for_next_view(3, PROMPT_REPLY);
+        }
+        fixture.wait_for_next_view(3, PROMPT_REPLY).as_millis()
+    });
+    assert!(deadlines[0] < 1_500 && deadlines[1] > 7_000, "{deadlines:?}");
 }
 
 #[test]
