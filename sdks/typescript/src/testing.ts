@@ -1,5 +1,6 @@
 /** Helpers for any test runner. */
 
+import { types } from "node:util";
 import { createHash, randomUUID } from "node:crypto";
 
 import { Network, type NetworkOptions } from "./network.js";
@@ -64,7 +65,8 @@ export async function runWithDiagnostics<T>(
     return result;
   } catch (error) {
     const diagnostics = await tracker.finishTest(true);
-    if (!(error instanceof Error)) throw error;
+    // Jest runs tests in a context of its own, to whose `Error` those of Node's modules do not belong.
+    if (!(error instanceof Error || types.isNativeError(error))) throw error;
     const message = `${error.message}\nwildgate network: ${diagnostics}`;
     // Runners print either property, and `message` is read-only on some errors.
     error.stack = error.stack?.replace(error.message, () => message);
