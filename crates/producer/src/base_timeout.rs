@@ -17,9 +17,11 @@ const MAX_PEAK: Duration = Duration::from_millis(100);
 const FREE_FAILURE_COUNT: f64 = 3.5;
 /// Each further one adds a quarter, up to this much, so the backoff grows with the root of the time that turns fail.
 const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
-/// Above this backoff, and above `PROBE_FACTOR` times the slowest reply, turns most likely fail because of a partition
+/// Above this backoff, and above the next factor times the slowest reply, turns most likely fail because of a partition
 /// among the validators. No deadline helps then, and a faulty leader would use all of it after the heal.
 const MAX_UNEXPLAINED_BACKOFF: Duration = Duration::from_millis(500);
+/// Well above `PROBE_FACTOR`, which a turn on a slow network can miss.
+const REPLY_BACKOFF_FACTOR: u32 = 8;
 /// The step from there on. It keeps the growth unbounded, for delays that no reply shows.
 const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
 /// Of that count with each commit, and of the backoff with each early one.
@@ -77,7 +79,7 @@ impl BaseTimeout {
         self.failure_count += 1.0;
         if self.failure_count > FREE_FAILURE_COUNT {
             let value = self.get_value();
-            let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply.mul_f64(PROBE_FACTOR));
+            let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply * REPLY_BACKOFF_FACTOR);
             self.backoff =
                 value + if is_explained { MAX_BACKOFF_STEP.min(value / 4) } else { SLOW_BACKOFF_STEP };
         }

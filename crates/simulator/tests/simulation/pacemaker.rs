@@ -45,10 +45,9 @@ fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
         };
         let (_, duration) = (measure_view(), measure_view());
         let root = outage_s.isqrt() * SECOND;
-        assert!(
-            (root..root * 8 / 5).contains(&duration),
-            "{duration:?} after {outage_s} s, has_producer {has_producer}"
-        );
+        // The producer gets prompt replies, so it takes its small steps.
+        let expected = if has_producer { root / 7..root / 5 } else { root..root * 8 / 5 };
+        assert!(expected.contains(&duration), "{duration:?} after {outage_s} s, has_producer {has_producer}");
         cluster.heal_faults();
         let recovery_time = assert_live_and_safe(&mut cluster);
         assert!(recovery_time < 5 * SECOND, "{recovery_time:?} after {outage_s} s");
