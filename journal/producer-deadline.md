@@ -53,6 +53,24 @@ Eight networks on 8 cores needed priorities more than timers. A leader has 100 s
 
 With hostile networks, followers at nice 14 gave 638 ms and 0.6 deposed, and at nice 10 gave 749 ms and 1.9.
 
+On slower hosts, and above all on tmpfs, probes then took 10 to 30 ms while a first certificate took over 100 ms, and four or five honest
+leaders in a row were deposed. Each series ran its variants in rotation on the same 12 to 16 machines, for 25 to 40 s. The cells have the median p99 in
+ms, and the deposed per network.
+
+| Variant | Disk | tmpfs |
+|---|---|---|
+| Series 1: no change | 959; 0.5 | 984; 5.3 |
+| `T` from four times the probe, and a peak of 200 ms | 740; 0.2 | 710; 3.2 |
+| `1.8 T` and `1.5 T` for a turn's start | 774; 0.2 | 630; 1.9 |
+| Series 2: no change | 851; 0.5 | 876; 9.3 |
+| `T` also from the fastest of the last three turns | 798; 0.8 | 881; 7.7 |
+| Series 3: no change | 888; 0.5 | 940; 7.6 |
+| An allowance from the mean commit latency, for a turn's start | 856; 0.2 | 711; 5.4 |
+| **That allowance for all of its deadlines** | 758; 0.1 | 734; 4.9 |
+
+Series 1 did not rotate, so its first row also paid for a cold machine. Its variants lengthen each hostile turn on a quiet machine too, and let forged certificates raise `T` further.
+The allowance is zero there.
+
 ## Each rule for speed
 
 Each rule was disabled by itself, in 8 simulated seeds of 30 s for the preset and for seven behaviors, and in the tests of coalitions.

@@ -10,6 +10,7 @@
 
 mod base_timeout;
 mod batcher;
+mod congestion;
 mod deadline;
 mod deferral;
 mod delivery;

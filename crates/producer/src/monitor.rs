@@ -16,6 +16,7 @@ use wildgate_types::{
 };
 
 use crate::base_timeout::BaseTimeout;
+use crate::congestion::Congestion;
 use crate::deadline::{CommitDeadline, PendingBatch};
 use crate::prober::{ProbeResult, Prober};
 
@@ -35,6 +36,8 @@ struct Turn {
     view: View,
     leader: ValidatorIndex,
     deadline: CommitDeadline,
+    /// Added to each deadline; see `Congestion`.
+    allowance: Duration,
     timeouts: ShareCollector,
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
@@ -50,6 +53,7 @@ pub(crate) struct LeaderMonitor {
     /// To a quorum, on the wire.
     round_trip: Duration,
     prober: Prober,
+    congestion: Congestion,
     /// Until the first commit or probe result.
     is_starting: bool,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
@@ -66,6 +70,7 @@ impl LeaderMonitor {
             spacing,
             round_trip: Duration::ZERO,
             prober: Prober::new(&committee),
+            congestion: Congestion::default(),
             is_starting: true,
             suspects: BTreeSet::new(),
             turn: None,
@@ -100,7 +105,7 @@ impl LeaderMonitor {
     pub fn is_turn_at_risk(&self, now: Duration, oldest: PendingBatch) -> bool {
         self.turn.as_ref().is_some_and(|Turn { deadline, .. }| {
             !deadline.has_commit()
-                || deadline.compute_due_time(self.add_spacing(oldest), self.get_base_timeout()) <= now
+                || deadline.compute_due_time(self.add_allowance(oldest), self.get_base_timeout()) <= now
         })
     }
 
@@ -119,17 +124,28 @@ impl LeaderMonitor {
 
     /// `leader` has been sent batches since `delivery_time`. Its time starts once their connection is up to speed.
     pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
-        let deadline =
-            CommitDeadline::new(now.max(delivery_time + self.compute_slow_start_time()) + self.spacing);
+        let allowance = self.congestion.compute_allowance(self.base_timeout.get_minimum());
+        let deadline = CommitDeadline::new(
+            (now + allowance).max(delivery_time + self.compute_slow_start_time()) + self.spacing,
+        );
         let timeouts = ShareCollector::new(TimeoutCertificate::hash_message(&self.committee, view));
-        self.turn =
-            Some(Turn { view, leader, deadline, timeouts, timed_out: BTreeSet::new(), failure_time: None });
+        self.turn = Some(Turn {
+            view,
+            leader,
+            deadline,
+            allowance,
+            timeouts,
+            timed_out: BTreeSet::new(),
+            failure_time: None,
+        });
     }
 
     /// `oldest` is the oldest of this producer's batches in the commit.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch) {
         self.is_starting = false;
-        let (base_timeout, oldest) = (self.get_base_timeout(), self.add_spacing(oldest));
+        let latency = now.saturating_sub(oldest.start_time + self.spacing);
+        self.congestion.record_commit(latency, self.base_timeout.get_minimum());
+        let (base_timeout, oldest) = (self.get_base_timeout(), self.add_allowance(oldest));
         let Some(Turn { deadline, .. }) = &mut self.turn else { return };
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
         deadline.record_commit(now, oldest, base_timeout);
@@ -155,8 +171,9 @@ impl LeaderMonitor {
         Ok(())
     }
 
-    fn add_spacing(&self, batch: PendingBatch) -> PendingBatch {
-        PendingBatch { start_time: batch.start_time + self.spacing, ..batch }
+    fn add_allowance(&self, batch: PendingBatch) -> PendingBatch {
+        let allowance = self.turn.as_ref().map_or(Duration::ZERO, |turn| turn.allowance);
+        PendingBatch { start_time: batch.start_time + self.spacing + allowance, ..batch }
     }
 
     pub fn record_probe_reply(&mut self, now: Duration, sender: ValidatorIndex, probe_id: u64) {
@@ -205,7 +222,7 @@ impl LeaderMonitor {
         oldest: Option<PendingBatch>,
         light_client: &mut LightClient,
     ) -> Option<Message> {
-        let oldest = oldest.map(|batch| self.add_spacing(batch));
+        let oldest = oldest.map(|batch| self.add_allowance(batch));
         if self.compute_failure_time(oldest).is_some_and(|time| time <= now) {
             self.base_timeout.record_failure();
             self.depose_leader(now);

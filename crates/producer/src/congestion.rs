@@ -1,0 +1,55 @@
+//! The extra time that a leader gets while commits are slow.
+//!
+//! On saturated cores a probe often passes the queues that a block waits in, so the base timeout is too short.
+//! A turn's allowance is fixed when it starts, so no leader can raise its own.
+
+use std::time::Duration;
+
+/// A commit latency of up to this many configured block intervals shows a quiet machine.
+const FREE_LATENCY_FACTOR: f64 = 3.0;
+/// The allowance is this share of the mean latency above that,
+const ALLOWANCE_FACTOR: f64 = 0.7;
+/// to which a commit contributes at most this much.
+const MAX_EXCESS: Duration = Duration::from_millis(300);
+/// Of the latest commit in the mean.
+const SAMPLE_WEIGHT: f64 = 0.0625;
+
+#[derive(Default)]
+pub(crate) struct Congestion {
+    mean_latency: Duration,
+}
+
+impl Congestion {
+    /// `latency` is that of a commit's oldest record, and `block_interval` the configured one.
+    pub fn record_commit(&mut self, latency: Duration, block_interval: Duration) {
+        let sample = latency.min(block_interval.mul_f64(FREE_LATENCY_FACTOR) + MAX_EXCESS);
+        self.mean_latency = self.mean_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
+    }
+
+    pub fn compute_allowance(&self, block_interval: Duration) -> Duration {
+        self.mean_latency
+            .saturating_sub(block_interval.mul_f64(FREE_LATENCY_FACTOR))
+            .mul_f64(ALLOWANCE_FACTOR)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(30);
+
+    fn measure_allowance_ms(latency_ms: u64, commit_count: usize) -> u128 {
+        let mut congestion = Congestion::default();
+        (0..commit_count).for_each(|_| congestion.record_commit(Duration::from_millis(latency_ms), INTERVAL));
+        congestion.compute_allowance(INTERVAL).as_millis()
+    }
+
+    #[test]
+    fn only_many_slow_commits_give_an_allowance_and_it_is_bounded() {
+        assert_eq!(measure_allowance_ms(90, 200), 0);
+        assert_eq!(measure_allowance_ms(60_000, 3), 0);
+        assert_eq!(measure_allowance_ms(190, 200), 69);
+        assert_eq!(measure_allowance_ms(60_000, 200), 209);
+    }
+}
