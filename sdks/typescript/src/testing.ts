@@ -1,7 +1,7 @@
 /** Helpers for any test runner. */
 
-import { types } from "node:util";
 import { createHash, randomUUID } from "node:crypto";
+import { types } from "node:util";
 
 import { Network, type NetworkOptions } from "./network.js";
 import { activeKeySet, KeySet } from "./test-keys.js";
