@@ -24,6 +24,7 @@ const TARGET_SPREAD_FACTOR: u32 = 48;
 const MAX_REPLY_TIME_FACTOR: u32 = 2;
 
 struct Preview {
+    message: Message,
     /// That of the first entry, which replies name.
     round: Round,
     is_full: bool,
@@ -58,7 +59,10 @@ impl PreviewPacer {
             window.mul_f64(if is_full { INITIAL_FULL_SPREAD_FACTOR } else { INITIAL_SPREAD_FACTOR });
         let spread =
             (self.next_spread.take().unwrap_or(initial_spread)).min(timeout.mul_f64(CHECK_SPREAD_FRACTION));
+        let [spread_ms, timeout_ms] = [spread, timeout].map(|duration| duration.as_millis() as u32);
+        let message = Message::EntryPreview { entries, spread_ms, timeout_ms };
         self.preview = Some(Preview {
+            message: message.clone(),
             round,
             is_full,
             spread,
@@ -68,8 +72,13 @@ impl PreviewPacer {
             check_durations: BTreeMap::new(),
             quorum_duration: None,
         });
-        let [spread_ms, timeout_ms] = [spread, timeout].map(|duration| duration.as_millis() as u32);
-        Some(Message::EntryPreview { entries, spread_ms, timeout_ms })
+        Some(message)
+    }
+
+    /// The open preview, unless `validator` has replied to it.
+    pub fn get_unanswered_preview(&self, validator: ValidatorIndex) -> Option<&Message> {
+        let preview = self.preview.as_ref()?;
+        (!preview.check_durations.contains_key(&validator)).then_some(&preview.message)
     }
 
     pub fn record_reply(&mut self, now: Duration, sender: ValidatorIndex, round: Round) {

@@ -207,6 +207,7 @@ impl<Reply> Producer<Reply> {
 
     pub fn handle_connected(&mut self, now: Now, validator: ValidatorIndex) {
         self.poller.set_connected(validator, true);
+        self.output.messages.extend(self.beacon.build_preview_envelope(validator));
         if self.light_client.get_leader() == Some(validator) {
             self.resend_batches(now);
         }

@@ -94,6 +94,12 @@ impl BeaconDuties {
         self.entries.previews.record_reply(now.elapsed, sender, round);
     }
 
+    /// A validator that has just connected may have missed the open preview, which would then time out.
+    pub fn build_preview_envelope(&self, validator: ValidatorIndex) -> Option<Envelope> {
+        let message = self.entries.previews.get_unanswered_preview(validator)?.clone();
+        Some(Envelope { recipients: vec![Peer::Validator(validator)], message })
+    }
+
     /// Whether the commit of another writer's `header` would change this writer's draws.
     pub fn is_header_relevant(&self, ledger: &BeaconLedger, header: &BatchHeader) -> bool {
         !header.forced_outcomes.is_empty() || self.find_closed_round(header) > Some(ledger.get_clock_round())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use wildgate_simulator::{Cluster, LoadShape, Operation, OperatorMode};
+use wildgate_simulator::{Cluster, DiskFault, LoadShape, Operation, OperatorMode};
 use wildgate_types::*;
 
 use crate::measurement::*;
@@ -142,5 +142,17 @@ fn a_burst_of_rounds_on_demand_waits_for_no_preview() {
     (1..=12).for_each(|round| cluster.request_round(0, Round(round)));
     assert!(cluster.run_until(10 * SECOND, |cluster| !list_committed_rounds(cluster).is_empty()));
     assert!(cluster.run_until(SECOND, |cluster| list_committed_rounds(cluster).len() == 12));
+    assert!(cluster.get_failures().is_empty(), "{:?}", cluster.get_failures());
+}
+
+#[test]
+fn a_preview_that_found_no_quorum_does_not_wait_for_its_timeout() {
+    let mut cluster = create_old_cluster(1, VALIDATOR_COUNT);
+    cluster.run_for(2 * SECOND);
+    (60..VALIDATOR_COUNT).for_each(|endpoint| cluster.crash_validator(endpoint, DiskFault::Keep));
+    (1..=10).for_each(|round| cluster.request_round(0, Round(round)));
+    cluster.run_for(2 * SECOND);
+    (60..VALIDATOR_COUNT).for_each(|endpoint| cluster.restart_validator(endpoint));
+    assert!(cluster.run_until(6 * SECOND, |cluster| list_committed_rounds(cluster).contains(&Round(1))));
     assert!(cluster.get_failures().is_empty(), "{:?}", cluster.get_failures());
 }
