@@ -1,5 +1,7 @@
 //! Saves requests exactly once.
 
+use std::time::Duration;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -128,7 +130,7 @@ impl Client {
         let mut earlier_round = identity.round.or_else(|| *self.unresolved_rounds.lock().get(key)?);
         let mut records =
             [Record { draw: Some(DrawRequest { id: id.into(), round: Round(0), kind, count }), ..record }];
-        let mut refused_round = None;
+        let (mut refused_round, mut previous_duration) = (None, Duration::ZERO);
         loop {
             let start_time = std::time::Instant::now();
             let round = match earlier_round {
@@ -152,6 +154,9 @@ impl Client {
                 }
                 result => return Ok(result?.first_position),
             };
+            // The shorter of the last two attempts, because a single one may have waited through an outage.
+            let duration = start_time.elapsed();
+            let expected_duration = duration.min(std::mem::replace(&mut previous_duration, duration));
             if let Some(receipt) = problem.receipt {
                 // An earlier call saved a request with this key. If it differs only in its round,
                 // the gateway answers the next attempt with its receipt.
@@ -159,7 +164,7 @@ impl Client {
                 if earlier_round.is_none_or(|saved_round| saved_round == round) {
                     return Err(problem.into());
                 }
-            } else if deadline.get_remaining() <= 2 * FIRST_RETRY_DELAY.max(start_time.elapsed()) {
+            } else if deadline.get_remaining() <= 2 * FIRST_RETRY_DELAY.max(expected_duration) {
                 // A further attempt could reach the deadline in flight, with an unknown outcome.
                 let is_unsaved = problem.code == Some(ProblemCode::RoundDue);
                 let error = deadline.create_error(self.get_url(), problem.into());

@@ -100,10 +100,19 @@ fn create_status(round: u64) -> String {
 
 #[tokio::test]
 async fn a_draw_with_only_refused_attempts_is_not_an_unknown_result() {
-    let (client, _) = serve_responses(&[&create_status(3), SLOW_ROUND_DUE]).await;
-    let client = client.with_retry_timeout(Duration::from_millis(4_400));
+    let (client, _) =
+        serve_responses(&[&create_status(3), SLOW_ROUND_DUE, &create_status(4), SLOW_ROUND_DUE]).await;
+    let client = client.with_retry_timeout(Duration::from_millis(5_900));
     let result = client.request_draw(create_bet(), "hand-1", DrawKind::Shuffle { size: 2 }, 1).await;
     assert!(matches!(result, Err(Error::RetryTimeout { write: None, .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn a_draw_goes_on_after_one_refused_attempt_that_took_a_third_of_its_timeout() {
+    let (client, _) = serve_responses(&[&create_status(3), SLOW_ROUND_DUE, &create_status(4), RECEIPT]).await;
+    let client = client.with_retry_timeout(Duration::from_millis(4_400));
+    let result = client.request_draw(create_bet(), "hand-1", DrawKind::Shuffle { size: 2 }, 1).await;
+    assert_eq!(result.unwrap(), Position(5));
 }
 
 #[tokio::test]

@@ -117,6 +117,12 @@ def test_draw_changes_its_round_only_after_a_refusal() -> None:
     assert writes == [(3, False), (4, False), (4, True)]
 
 
+def test_draw_goes_on_after_one_refused_attempt_that_took_a_third_of_its_timeout() -> None:
+    responses = create_status(3), "503 Busy\r\nRetry-After: 2\r\n\r\n", ROUND_DUE, create_status(4), RECEIPT
+    with serve_responses(*responses, timeout_s=5.9) as (client, _):
+        assert client.submit_draw(BET, "hand-1", {"type": "shuffle", "size": 2, "count": 1}) == 5
+
+
 def test_draw_with_only_refused_attempts_is_not_an_unknown_result() -> None:
     with (
         serve_responses(create_status(3), ROUND_DUE, timeout_s=2) as (client, _),

@@ -109,6 +109,7 @@ export class Writer {
     const idempotencyKey = selectIdempotencyKey(options.idempotencyKey);
     let earlierRound = options.round ?? this.#unresolvedRounds.get(idempotencyKey);
     let refusedRound: number | undefined;
+    let previousDurationMs = 0;
     for (;;) {
       const startMs = performance.now();
       const round =
@@ -121,15 +122,16 @@ export class Writer {
         // After `round_due` no attempt is saved, so a later round does not repeat a draw.
         if (!(error instanceof ApiError)) throw error;
         if (error.code !== "round_due" && error.code !== "idempotency_key_reused") throw error;
+        // The shorter of the last two attempts, because a single one may have waited through an outage.
+        const durationMs = performance.now() - startMs;
+        const expectedDurationMs = Math.min(durationMs, previousDurationMs);
+        previousDurationMs = durationMs;
         if (error.receipt) {
           // An earlier call saved a request with this key. If it differs only in its round,
           // the gateway answers the next attempt with its receipt.
           earlierRound = await this.#readDrawRound(error.receipt.first_position, deadline);
           if (earlierRound === undefined || earlierRound === round) throw error;
-        } else if (
-          deadline.getRemainingMs() <=
-          2 * Math.max(FIRST_RETRY_DELAY_MS, performance.now() - startMs)
-        ) {
+        } else if (deadline.getRemainingMs() <= 2 * Math.max(FIRST_RETRY_DELAY_MS, expectedDurationMs)) {
           // A further attempt could reach the deadline in flight, with an unknown outcome.
           if (error.code !== "round_due") throw new UnknownOutcomeError(idempotencyKey, error, earlierRound);
           const message = `draw "${drawId}" was not saved, as each attempt was refused: ${error.message}`;

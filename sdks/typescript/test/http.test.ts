@@ -10,6 +10,7 @@ import { test, type TestContext } from "node:test";
 import { Client, type LogRecord } from "wildgate";
 
 const BET = { kind: "bet", data: 1 };
+const STATUS = '200 OK\r\n\r\n{"next_draw_round": 3}';
 const RECEIPT = '200 OK\r\n\r\n{"first_position": 5}';
 const ROUND_DUE = '422 Unprocessable Entity\r\n\r\n{"detail": "due", "code": "round_due"}';
 const [CLOSE, HANG, SLOW_ROUND_DUE] = ["close", "hang", "slow round_due"];
@@ -87,13 +88,14 @@ test("a draw changes its round only after a refusal", async (context) => {
 });
 
 test("a draw with only refused attempts is not an unknown result", async (context) => {
-  const { client } = await serveResponses(
-    context,
-    ['200 OK\r\n\r\n{"next_draw_round": 3}', SLOW_ROUND_DUE],
-    4_400,
-  );
+  const { client } = await serveResponses(context, [STATUS, SLOW_ROUND_DUE, STATUS, SLOW_ROUND_DUE], 5_900);
   const draw = client.submitDraw(BET, "hand-1", { type: "shuffle", size: 2, count: 1 });
   await assert.rejects(draw, { name: "TimeoutError", message: /was not saved/ });
+});
+
+test("a draw goes on after one refused attempt that took a third of its timeout", async (context) => {
+  const { client } = await serveResponses(context, [STATUS, SLOW_ROUND_DUE, STATUS, RECEIPT], 4_400);
+  assert.equal(await client.submitDraw(BET, "hand-1", { type: "shuffle", size: 2, count: 1 }), 5);
 });
 
 test("a stream with CRLF resumes after a partial event", async (context) => {

@@ -75,7 +75,7 @@ class Writer:
         deadline: Deadline,
     ) -> int:
         earlier_round = earlier_round or self._unresolved_rounds.get(key)
-        refused_round = None
+        refused_round, previous_duration_s = None, 0.0
         while True:
             start_time = time.monotonic()
             draw_round = earlier_round or self._endpoint.get_json("/v1/status", deadline)["next_draw_round"]
@@ -87,13 +87,16 @@ class Writer:
                 # After `round_due` no attempt is saved, so a later round does not repeat a draw.
                 if error.code not in ("round_due", "idempotency_key_reused"):
                     raise
+                # The shorter of the last two attempts, because a single one may have waited through an outage.
+                duration_s = time.monotonic() - start_time
+                expected_duration_s, previous_duration_s = min(duration_s, previous_duration_s), duration_s
                 if error.receipt:
                     # An earlier call saved a request with this key. If it differs only in its round,
                     # the gateway answers the next attempt with its receipt.
                     earlier_round = self._read_draw_round(error.receipt["first_position"], deadline)
                     if earlier_round in (None, draw_round):
                         raise
-                elif deadline.get_remaining_s() <= 2 * max(FIRST_RETRY_DELAY_S, time.monotonic() - start_time):
+                elif deadline.get_remaining_s() <= 2 * max(FIRST_RETRY_DELAY_S, expected_duration_s):
                     # A further attempt could reach the deadline in flight, with an unknown outcome.
                     if error.code != "round_due":
                         raise UnknownOutcomeError(key, error, earlier_round) from error
