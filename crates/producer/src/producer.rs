@@ -1,5 +1,6 @@
 //! Routes a writer's inputs to its parts, and sends its batches to the leader.
 
+mod handover;
 mod reports;
 
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use wildgate_types::{
 
 use crate::batcher::{Batcher, SealConditions};
 use crate::deferral::ReportDeferral;
-use crate::delivery::{Delivery, Standby};
+use crate::delivery::Delivery;
 use crate::forcing::assign_outcomes;
 use crate::monitor::LeaderMonitor;
 use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
@@ -312,43 +313,6 @@ impl<Reply> Producer<Reply> {
         let recipients = self.light_client.get_leader().into_iter().chain(standby);
         let recipients = recipients.map(Peer::Validator).collect();
         self.output.messages.push(Envelope { recipients, message: Message::Batch(batch) });
-    }
-
-    /// On a slow network, the leader's successor gets the batches too while the turn is likely to end. Its connection is
-    /// then past slow start, and the handover has no backlog.
-    fn update_standby(&mut self, now: Now) {
-        let is_needed = self.monitor.is_network_slow()
-            && self.stream.get_oldest().is_some_and(|oldest| {
-                self.light_client.has_outgoing_leader() || self.monitor.is_turn_at_risk(now.elapsed, oldest)
-            });
-        let successor =
-            is_needed.then(|| self.light_client.compute_successor()).flatten().filter(|&successor| {
-                Some(successor) != self.light_client.get_leader() && !self.poller.is_disconnected(successor)
-            });
-        if successor == self.delivery.standby.map(|standby| standby.validator) {
-            return;
-        }
-        self.delivery.standby = successor.map(|validator| Standby { validator, start_time: now.elapsed });
-        if let Some(successor) = successor {
-            self.output.messages.extend(self.stream.list_in_flight().map(|sent| Envelope {
-                recipients: vec![Peer::Validator(successor)],
-                message: Message::Batch(sent.batch.clone()),
-            }));
-        }
-    }
-
-    fn resend_batches(&mut self, now: Now) {
-        self.send_handover(now, false);
-    }
-
-    /// With `has_batches`, the leader has received them as the standby.
-    fn send_handover(&mut self, now: Now, has_batches: bool) {
-        let recipients: Vec<_> = self.light_client.get_leader().into_iter().map(Peer::Validator).collect();
-        let batches = self.stream.list_in_flight().filter(|_| !has_batches).map(|sent| &sent.batch);
-        for message in self.delivery.build_handover(now.elapsed, batches, self.light_client.get_sync_info()) {
-            self.counters.batches_resent += u64::from(matches!(message, Message::Batch(_)));
-            self.output.messages.push(Envelope { recipients: recipients.clone(), message });
-        }
     }
 
     /// No leader is known, and so none has a deadline, while the blocks that determine it are missing.
