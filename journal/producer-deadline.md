@@ -95,6 +95,14 @@ S3 has a price: under `timeout_flood`, whose leaders resign, p99 is 240 ms with 
 - All validators shared a budget of three requests for a gap, and `lie_to_clients` used it up for 3.6 s. Each claimant has its own.
 - A cached signature made probes faster than votes. A validator signs again after each proposal.
 - Probing as soon as a batch is due added load just when the machine was busy. A probe leaves `0.4 T` before the deadline.
+- An outage without a quorum was assumed to form no TC. But a producer reaches both sides of a partition, and ended 30 turns in a minute.
+  A faulty leader then used the whole backoff after the heal: 3.4 to 8.8 s in 3 of 8 runs, against 0.15 s in 0.2.0. With small steps
+  for failures that no slow reply explains, 20 runs took 0.15 to 1.46 s. A bound of three times the slowest reply broke a network with
+  5 s of delay, so it is eight times. The price: a delay that no reply shows takes much longer to overcome.
+- A reply could name a probe that was never sent, which made a result as long as the time since the last one.
+- The first probe measured the launch, and gave a hostile first leader a second: launches took up to 1.7 s instead of 0.9 s.
+- At 300,000 records/s with the leader killed every 5 s, the cores are saturated by repairs, and each uncommitted MiB adds `T` for a hostile leader too.
+  The versions above gave 0.35 s, 1.2 s, and 0.5 and 1.2 s.
 - A cap of `1.5 T` + 250 ms on the commit deadline was expected to shorten the gap under forged certificates. It changed nothing,
   because that gap is several hostile turns that each get `1.2 T` for their first certificate. It was removed.
 - A disk capped at 3,000 operations a second allows the floor 12 rounds a second, so three rounds take 250 ms before any view change. Probes add
