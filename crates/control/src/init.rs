@@ -125,7 +125,8 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
     let root = DataDir::new(path)?;
     let is_empty = std::fs::read_dir(path).map_or(true, |mut entries| entries.next().is_none());
     ensure!(is_empty, "{} is not empty; remove it, or use another --data-dir", path.display());
-    let scenario = options.network.create_scenario()?;
+    let source = options.network.read_source()?;
+    let scenario = source.create_scenario()?;
     let placement = create_placement(options, scenario.get_node_count(Role::Gateway))?;
     let mut settings = Settings::new(scenario, placement, options.network.port);
     ensure!(settings.port != Some(0), "--port is 0; the machines of one network need fixed ports");
@@ -138,7 +139,7 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
     })?;
     settings.apply_token_variables()?;
     settings.tuning = Some(compute_tuning(&settings, options.cores_per_machine));
-    if !options.network.has_seed()? {
+    if !source.has_seed() {
         // Every machine stores the scenario's seed, and must not be able to derive the others' keys.
         settings.key_seed = rand::random();
     }

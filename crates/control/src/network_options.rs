@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use wildgate_types::BeaconMode;
@@ -55,23 +55,14 @@ pub struct NetworkOptions {
 impl NetworkOptions {
     /// The scenario of a new network. Options take precedence over the keys of a file.
     pub fn create_scenario(&self) -> Result<Scenario> {
-        // 32 bits are exact in JavaScript and short enough to retype.
-        self.build_scenario(
-            &Scenario { seed: Some(rand::random::<u32>().into()), ..Scenario::default() },
-            validate_scenario,
-        )
-    }
-
-    /// Whether the option or the scenario file sets the seed.
-    pub(crate) fn has_seed(&self) -> Result<bool> {
-        Ok(self.build_scenario(&Scenario::default(), validate_scenario)?.seed.is_some())
+        self.read_source()?.create_scenario()
     }
 
     /// Fails if an option contradicts the `stored` scenario of the network in `data_dir`.
     pub(crate) fn check_resume(&self, stored: &Scenario, data_dir: &Path) -> Result<()> {
         let requested = match self.scenario {
             // The release that stored the scenario may have accepted more than this one.
-            Some(_) => self.build_scenario(stored, |_| Ok(()))?,
+            Some(_) => self.read_source()?.build_scenario(stored, |_| Ok(()))?,
             None => self.override_keys(stored.clone()),
         };
         let list_keys = |scenario: &Scenario| {
@@ -95,7 +86,7 @@ impl NetworkOptions {
     /// The scenario of a copy of the network in `source`. It keeps the keys that genesis has fixed.
     pub(crate) fn derive_scenario(&self, stored: &Scenario, source: &Path) -> Result<Scenario> {
         let mut requested = match &self.scenario {
-            Some(_) => self.build_scenario(stored, validate_scenario)?,
+            Some(_) => self.read_source()?.build_scenario(stored, validate_scenario)?,
             None => self.override_keys(stored.clone()),
         };
         if self.scenario.as_deref().is_some_and(|name| parse_name::<Preset>(name).is_ok()) {
@@ -144,36 +135,57 @@ impl NetworkOptions {
         }
     }
 
+    /// Call it once per command: the file may be a pipe.
+    pub(crate) fn read_source(&self) -> Result<ScenarioSource> {
+        let name = self.scenario.as_deref().unwrap_or("healthy");
+        let (scenario, file) = match parse_name::<Preset>(name) {
+            Ok(preset) => {
+                let beacon_mode = preset.get_beacon_mode();
+                (Scenario { preset: Some(preset), beacon_mode, ..Scenario::default() }, None)
+            }
+            Err(error) if !Path::new(name).exists() => {
+                bail!("--scenario is neither an existing file nor a preset: {error}")
+            }
+            Err(_) => {
+                let file = ScenarioFile::read_from(Path::new(name))?;
+                (file.parse_scenario()?, Some(file))
+            }
+        };
+        Ok(ScenarioSource { scenario: self.override_keys(scenario), file })
+    }
+}
+
+/// The keys that the options and their file or preset set, without defaults.
+pub(crate) struct ScenarioSource {
+    scenario: Scenario,
+    file: Option<ScenarioFile>,
+}
+
+impl ScenarioSource {
+    pub fn has_seed(&self) -> bool {
+        self.scenario.seed.is_some()
+    }
+
+    pub fn create_scenario(&self) -> Result<Scenario> {
+        // 32 bits are exact in JavaScript and short enough to retype.
+        let defaults = Scenario { seed: Some(rand::random::<u32>().into()), ..Scenario::default() };
+        self.build_scenario(&defaults, validate_scenario)
+    }
+
     /// `defaults` supplies the seed and the validator count if neither an option nor the file does.
     fn build_scenario(
         &self,
         defaults: &Scenario,
         check_scenario: fn(&Scenario) -> Result<(), FieldError>,
     ) -> Result<Scenario> {
-        let complete_scenario = |scenario: Scenario| {
-            let mut scenario = self.override_keys(scenario);
-            scenario.seed = scenario.seed.or(defaults.seed);
-            scenario.validators.get_or_insert(defaults.get_node_count(Role::Validator));
-            scenario.expand_preset()
-        };
-        let name = self.scenario.as_deref().unwrap_or("healthy");
-        match parse_name::<Preset>(name) {
-            Ok(preset) => {
-                let beacon_mode = preset.get_beacon_mode();
-                let scenario =
-                    complete_scenario(Scenario { preset: Some(preset), beacon_mode, ..Scenario::default() });
-                check_scenario(&scenario)?;
-                Ok(scenario)
-            }
-            Err(error) if !Path::new(name).exists() => {
-                Err(anyhow!("--scenario is neither an existing file nor a preset: {error}"))
-            }
-            Err(_) => {
-                let file = ScenarioFile::read_from(Path::new(name))?;
-                let scenario = complete_scenario(file.parse_scenario()?);
-                check_scenario(&scenario).map_err(|error| file.render_field_error(&error))?;
-                Ok(scenario)
-            }
-        }
+        let mut scenario = self.scenario.clone();
+        scenario.seed = scenario.seed.or(defaults.seed);
+        scenario.validators.get_or_insert(defaults.get_node_count(Role::Validator));
+        let scenario = scenario.expand_preset();
+        check_scenario(&scenario).map_err(|error| match &self.file {
+            Some(file) => file.render_field_error(&error),
+            None => error.into(),
+        })?;
+        Ok(scenario)
     }
 }

@@ -1,5 +1,7 @@
 //! Scenario files as users write them, and the machine directories that `init` derives from them.
 
+use std::io::Write;
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 
 use strum::VariantArray;
@@ -240,6 +242,18 @@ fn create_init_options(hosts: &str) -> InitOptions {
         cores_per_machine: None,
         network,
     }
+}
+
+#[test]
+fn init_reads_a_scenario_from_a_pipe() {
+    let (reader, mut writer) = std::io::pipe().unwrap();
+    writer.write_all(b"seed = 7").unwrap();
+    drop(writer);
+    let mut options = create_init_options("127.0.0.1,127.0.0.2");
+    options.network.scenario = Some(format!("/dev/fd/{}", reader.as_raw_fd()));
+    let directory = tempfile::tempdir().unwrap();
+    let summary = init_network(directory.path(), &options).unwrap();
+    assert_eq!(NetworkDescriptor::read_from(&summary.directories["127.0.0.1"]).unwrap().seed, 7);
 }
 
 #[test]
