@@ -1,11 +1,11 @@
-//! A hostile leader's copy of the producers' deadline, from the batches and probes that it receives.
+//! A hostile leader's copy of the producers' deadline, from the batches, proposals and probes that it receives.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
 use wildgate_consensus::Input;
-use wildgate_producer::{CommitDeadline, PendingBatch};
-use wildgate_types::{BatchHeader, Message, Probe, View};
+use wildgate_producer::{CommitDeadline, Congestion, PendingBatch};
+use wildgate_types::{BatchHeader, Block, Message, Probe, Proposal, Rank, View};
 
 use crate::attack::AttackContext;
 
@@ -16,6 +16,13 @@ pub(crate) struct ProducerDeadline {
     base_timeout: Duration,
     batches: VecDeque<(BatchHeader, PendingBatch)>,
     last_batch_time: Duration,
+    congestion: Congestion,
+    /// Of the current turn.
+    allowance: Duration,
+    /// The rank of the latest proposal that has arrived.
+    latest_rank: Rank,
+    /// The arrival times of the last two proposals, the latest first; `None` after a gap or for one without batches.
+    arrival_times: [Option<Duration>; 2],
 }
 
 impl ProducerDeadline {
@@ -27,8 +34,29 @@ impl ProducerDeadline {
             Input::Message(_, Message::Batch(batch)) => {
                 self.insert_batch(context, &batch.signed_header.header)
             }
+            Input::Message(_, Message::Proposal(Proposal { block, .. })) if block.rank > self.latest_rank => {
+                self.record_proposal(context, block)
+            }
             _ => {}
         }
+    }
+
+    /// The parent of `block` commits after now, and its first record arrived before the grandparent's proposal. That is a
+    /// lower bound on the latency, so the estimated allowance costs no turn.
+    fn record_proposal(&mut self, context: &AttackContext<'_>, block: &Block) {
+        let previous_rank = std::mem::replace(&mut self.latest_rank, block.rank);
+        if block.parent_certificate.vote.rank != previous_rank || block.rank.view != previous_rank.view {
+            self.arrival_times = [None; 2];
+        }
+        if let [Some(parent_time), Some(grandparent_time)] = self.arrival_times {
+            let start_time = grandparent_time.max(parent_time.saturating_sub(self.get_base_timeout(context)));
+            self.congestion.record_commit(context.now - start_time, context.block_interval);
+        }
+        self.arrival_times = [(!block.batches.is_empty()).then_some(context.now), self.arrival_times[0]];
+    }
+
+    fn add_allowance(&self, batch: PendingBatch) -> PendingBatch {
+        PendingBatch { start_time: batch.start_time + self.allowance, ..batch }
     }
 
     fn insert_batch(&mut self, context: &AttackContext<'_>, header: &BatchHeader) {
@@ -53,8 +81,9 @@ impl ProducerDeadline {
         if self.turn.take_if(|(turn_view, _)| *turn_view != view).is_some() {
             self.batches.clear();
         }
-        if context.is_leader() {
-            self.turn.get_or_insert_with(|| (view, CommitDeadline::new(context.now)));
+        if context.is_leader() && self.turn.is_none() {
+            self.allowance = self.congestion.compute_allowance(context.block_interval);
+            self.turn = Some((view, CommitDeadline::new(context.now + self.allowance)));
         }
         if let Some((_, deadline)) = self.turn.as_mut().filter(|(_, deadline)| !deadline.has_certificate())
             && context.replica.build_sync_info().highest_certificate.vote.rank.view == view
@@ -63,7 +92,8 @@ impl ProducerDeadline {
         }
         let is_committed = |header: &BatchHeader| header.number < chain.get_cursor(header.producer).next;
         let base_timeout = self.get_base_timeout(context);
-        if let Some(&(_, oldest)) = self.batches.iter().find(|(header, _)| is_committed(header))
+        let oldest = self.batches.iter().find(|(header, _)| is_committed(header));
+        if let Some(oldest) = oldest.map(|&(_, batch)| self.add_allowance(batch))
             && let Some((_, deadline)) = &mut self.turn
         {
             deadline.record_commit(context.now, oldest, base_timeout);
@@ -77,7 +107,9 @@ impl ProducerDeadline {
         let base_timeout = self.get_base_timeout(context);
         self.batches
             .iter()
-            .map(|(header, batch)| (header, deadline.compute_deadline(*batch, base_timeout)))
+            .map(|(header, batch)| {
+                (header, deadline.compute_deadline(self.add_allowance(*batch), base_timeout))
+            })
             .collect()
     }
 }

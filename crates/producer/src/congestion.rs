@@ -15,7 +15,7 @@ const MAX_EXCESS: Duration = Duration::from_millis(300);
 const SAMPLE_WEIGHT: f64 = 0.0625;
 
 #[derive(Default)]
-pub(crate) struct Congestion {
+pub struct Congestion {
     mean_latency: Duration,
 }
 

@@ -29,6 +29,7 @@ mod sealing;
 mod share;
 mod stream;
 
+pub use congestion::Congestion;
 pub use deadline::{CommitDeadline, PendingBatch};
 pub use forcing::MAX_PENDING_OUTCOME_BYTES;
 pub use model::{ChainEvent, ClientCounters, ClientStatus, Commit, Receipt, WriteError};
