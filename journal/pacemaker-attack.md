@@ -70,6 +70,51 @@ rotation at the same peer, so a new view reached three more validators per secon
 A wrong guess: invalid first votes were expected to depose every honest leader, since the search takes about as long as
 the deadline for a first certificate.
 
+## The final rules
+
+A second attack aimed at the rules that changed afterwards: the allowance, the slow backoff step, the rate limits and the
+choice of sync sources. Runs last 60 s or more.
+
+| Attack | Seeds | p99 | Longest gap |
+|---|---|---|---|
+| A validator restarts after 15 s, or wiped after 5 s. Members claim the latest certificate 8 times a second and serve nothing, then stop voting 2 or 10 s after the restart. | 3 each | 76-78 ms | 245 ms |
+| Slow leaders, and 100 ignored messages a second from each member to each honest leader | 3 | 109-123 ms | 82 ms |
+| Slow leaders, and 15 ignored messages from each member to all every 2 s | 3 | 499-665 ms | 576 ms |
+| Members in a row fail on purpose, and the last has `grind_schedule`; `raise_deadlines` | 3 each | 106-123; 520-885 ms | 248; 900 ms |
+| Silent leaders after a turn of `raise_deadlines` | 8 | 475-569 ms, and **1.03 s** with five silent leaders | 1.36 s |
+| `raise_deadlines`, and 6 ignored messages a second from each member to all | 8 | 710 ms to **1.00 s** | 797 ms |
+
+The last two rows miss the goal in one seed each, and an earlier build gave 1.47 s and a gap of 1.82 s in the first of them. The
+allowance adds to a base timeout that the coalition has already raised. Without it, their worst p99 is 911 and 875 ms. Counting only
+the latency above `3 T`, in place of `3 I`, gave 637-884 ms in the last row; it was not measured on saturated cores, which the allowance is for.
+
+**One reply undid the slow backoff step.** The step depends on the slowest reply to a probe, which a single member can choose, with a
+late reply or an invented id. In this script a partition lasts 30 s or more, and ends when the next two leaders are silent. The opposite case is a
+coalition that answers probes and never votes, with one honest validator 1 s away.
+
+| A single reply counts | Gap after the partition, 3 seeds | Gap with the distant validator |
+|---|---|---|
+| In full | 17 s to over 20 s | 8 s |
+| Not at all, only a quorum's time | 1.8-5.1 s | 53 s |
+| Up to 150 ms | 4.0-8.9 s | 8 s |
+
+**The standby** never runs in the simulator, which reports no round trip. With a round trip of 8 ms forced on every producer, and
+the real delays unchanged, all 34 coalition tests passed.
+
+**Slow leaders now estimate the allowance**, from the arrival times of the proposals before their turn. The estimate is a lower bound.
+Each figure is the median of 4 seeds of `--load hostile`.
+
+| Behavior | p99 before | p99 after | Timeout certificates |
+|---|---|---|---|
+| `slow_leader`, on 4 cores and on 1, where the estimate stays zero | 121, 581 ms | The same | 17, 4 |
+| `slow_leader`, on 2 cores with an interval of 30 ms | 189 ms | 192 ms | 3 before and after |
+| `grind_schedule`, the same | 208 ms | 205 ms | 3, then 4 |
+| `raise_deadlines`, on 4 cores | 472 ms | 502 ms | 2, then 3 |
+
+On 4 cores `slow_leader` lost 13 of 14 turns after 3 or 4 blocks: the probe that its delay causes makes its next vote take 22 ms
+in place of 14. With a further margin of 1.5 votes and an eighth of an interval it kept every turn in the median of 3 seeds, but the p99 fell to 98 ms. The
+narrow margin harms more, so it stays.
+
 ## Limits
 
 - Hostile leaders in a row raise the backoff. The gap is 0.4, 0.8, about 1, 2 and 5-6 s after 5, 8, 10, 12 and 16 of them.

@@ -2,6 +2,7 @@
 //!
 //! Each test asserts that its attack took place. `--nocapture` prints the measured values.
 
+mod backoff;
 mod coalition;
 mod hidden_certificates;
 mod lagging_validators;
@@ -13,6 +14,7 @@ mod messages;
 mod overload;
 mod producers;
 mod raised_deadlines;
+mod restarted_validators;
 #[path = "../simulation/support.rs"]
 #[expect(dead_code, reason = "shared with other tests")]
 mod support;

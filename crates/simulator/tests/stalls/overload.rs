@@ -3,11 +3,12 @@
 use std::time::Duration;
 
 use wildgate_consensus::Input;
+use wildgate_simulator::ServiceBounds;
 use wildgate_types::*;
 
 use crate::coalition::*;
 use crate::load::*;
-use crate::measurement::check_seeds;
+use crate::measurement::{check_seeds, count_actions};
 use crate::support::*;
 
 const DURATION: Duration = Duration::from_secs(20);
@@ -115,4 +116,65 @@ fn flood_of_all_validators_keeps_the_bounds() {
 #[test]
 fn flood_of_the_producer_keeps_the_bounds() {
     check_flood(&[ProducerId(0).into()], 10, 10 * MILLISECOND, "a flood of the producer");
+}
+
+/// Calls `send_messages` every `interval` for 60 s, while the members have `behavior`.
+fn check_flood_with_behavior(
+    behavior: Behavior,
+    interval: Duration,
+    attack: &str,
+    bounds: ServiceBounds,
+    send_messages: impl Fn(&mut Coalition) + Send + Sync,
+) {
+    check_seeds(1, |seed| {
+        let mut coalition = Coalition::start_seed(seed);
+        coalition.cluster.set_behaviors(&list_hostile(), &[behavior]);
+        while coalition.get_elapsed_time() < 3 * DURATION {
+            send_messages(&mut coalition);
+            coalition.cluster.run_for(interval);
+        }
+        assert!(count_actions(&coalition.cluster, behavior) > 0, "seed {seed}");
+        assert!(coalition.traffic.borrow().hostile_message_count > 150_000, "seed {seed}");
+        coalition.assert_service(&format!("{attack} with {behavior}"), bounds);
+    });
+}
+
+/// Each block of the leader allows each member four messages, of which its vote is one.
+#[test]
+fn flood_of_the_leader_with_its_block_credit_keeps_the_bounds() {
+    check_flood_with_behavior(
+        Behavior::SlowLeader,
+        10 * MILLISECOND,
+        "a flood of the leader",
+        BOUNDS,
+        |coalition| {
+            let (_, leader) = get_turn(&coalition.cluster);
+            send_ignored_messages(coalition, &[leader.into()], usize::from(!is_hostile(leader)));
+        },
+    );
+}
+
+/// Each burst takes the budget that 2 s have refilled, which makes commits and probes slow.
+#[test]
+fn periodic_bursts_with_slow_leaders_keep_the_bounds() {
+    check_flood_with_behavior(
+        Behavior::SlowLeader,
+        2 * SECOND,
+        "bursts at all validators",
+        BOUNDS,
+        |coalition| send_ignored_messages(coalition, &list_honest_peers(), 15),
+    );
+}
+
+/// The p99 is 0.7 to 1.0 s, so some seeds miss `BOUNDS`.
+#[test]
+fn flood_of_all_validators_with_raise_deadlines_keeps_the_p99_near_its_bound() {
+    let bounds = ServiceBounds { max_p99_latency: 1_200 * MILLISECOND, ..BOUNDS };
+    check_flood_with_behavior(
+        Behavior::RaiseDeadlines,
+        SECOND / 6,
+        "a flood of all validators",
+        bounds,
+        |coalition| send_ignored_messages(coalition, &list_honest_peers(), 1),
+    );
 }

@@ -1,0 +1,66 @@
+//! The coalition raises the producer's backoff or allowance, and its next leaders use the later deadlines.
+
+use wildgate_types::*;
+
+use crate::coalition::*;
+use crate::load::*;
+use crate::measurement::{check_seeds, count_actions};
+use crate::support::*;
+
+fn count_consecutive_members(coalition: &Coalition) -> usize {
+    list_leaders(&coalition.cluster).into_iter().take_while(|&leader| is_hostile(leader)).count()
+}
+
+/// Members have `behaviors`, but a member is silent as leader if a member is next, so that the last one has the backoff.
+fn check_failures_before_slow_leaders(behaviors: &[Behavior]) {
+    check_seeds(1, |seed| {
+        let (mut coalition, mut silent_count) = (Coalition::start_seed(seed), 0);
+        coalition.cluster.set_behaviors(&list_hostile(), behaviors);
+        while coalition.get_elapsed_time() < 60 * SECOND || silent_count == 0 {
+            let turn @ (view, leader) = get_turn(&coalition.cluster);
+            let is_silent = count_consecutive_members(&coalition) > 1;
+            silent_count += u32::from(is_silent);
+            coalition.set_policy(move |_, message| {
+                !matches!(message, Message::Proposal(Proposal { block, .. })
+                    if is_silent && block.rank.view == view && block.proposer == leader)
+            });
+            while get_turn(&coalition.cluster) == turn {
+                coalition.cluster.run_for(MILLISECOND);
+            }
+        }
+        assert!(behaviors.iter().all(|&behavior| count_actions(&coalition.cluster, behavior) > 0));
+        coalition.assert_service(&format!("{silent_count} failed turns before {behaviors:?}"), BOUNDS);
+    });
+}
+
+#[test]
+fn failed_turns_before_raise_deadlines_keep_the_bounds() {
+    check_failures_before_slow_leaders(&[Behavior::RaiseDeadlines]);
+}
+
+#[test]
+fn failed_turns_before_grind_schedule_keep_the_bounds() {
+    check_failures_before_slow_leaders(&[Behavior::GrindSchedule]);
+}
+
+/// Members are slow leaders with raised deadlines for one turn, which raises the allowance, and silent in the next epoch.
+#[test]
+fn silent_leaders_after_a_raised_allowance_keep_the_bounds() {
+    check_seeds(1, |seed| {
+        let (mut coalition, mut silent_count) = (Coalition::start_seed(seed), 0);
+        coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
+        while coalition.get_elapsed_time() < 60 * SECOND || silent_count == 0 {
+            let (view, leader) = get_turn(&coalition.cluster);
+            let leaders = coalition.cluster.get_leaders();
+            let previous_turn = leaders.range(..View::new(view.epoch, 0)).next_back();
+            let is_silent = previous_turn.is_some_and(|(_, &previous_leader)| is_hostile(previous_leader));
+            silent_count += u32::from(is_silent && is_hostile(leader));
+            coalition.set_policy(move |_, message| !(is_silent && matches!(message, Message::Proposal(_))));
+            while get_turn(&coalition.cluster).0 == view {
+                coalition.cluster.run_for(MILLISECOND);
+            }
+        }
+        assert!(coalition.get_max_base_timeout() > coalition.cluster.get_config().tuning.block_interval);
+        coalition.assert_service(&format!("{silent_count} silent leaders after slow ones"), BOUNDS);
+    });
+}
