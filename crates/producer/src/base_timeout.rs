@@ -22,6 +22,8 @@ const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
 const MAX_UNEXPLAINED_BACKOFF: Duration = Duration::from_millis(500);
 /// Well above `PROBE_FACTOR`, which a turn on a slow network can miss.
 const REPLY_BACKOFF_FACTOR: u32 = 8;
+/// A hostile validator chooses the delay of its reply, so a reply counts up to this much unless a quorum was as slow.
+const MAX_SINGLE_REPLY: Duration = Duration::from_millis(150);
 /// The step from there on. It keeps the growth unbounded, for delays that no reply shows.
 const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
 /// Of that count with each commit, and of the backoff with each early one.
@@ -68,10 +70,11 @@ impl BaseTimeout {
         let sample = if is_repeated { Duration::ZERO } else { duration.min(MAX_PEAK) };
         self.peak_probes = [first.max(sample), second.max(first.min(sample))];
         (self.latest_probe, self.peak_time) = (duration, now);
+        self.slowest_reply = self.slowest_reply.max(duration);
     }
 
     pub fn record_reply(&mut self, duration: Duration) {
-        self.slowest_reply = self.slowest_reply.max(duration);
+        self.slowest_reply = self.slowest_reply.max(duration.min(MAX_SINGLE_REPLY));
     }
 
     /// A leader has missed its deadline.

@@ -120,6 +120,11 @@ impl Coalition {
         self.traffic.borrow_mut().policy = Some(Box::new(policy));
     }
 
+    /// Excludes the earlier requests and turns from the results.
+    pub fn restart_measurement(&mut self) {
+        (self.start_time, self.first_view) = (self.cluster.get_time(), get_turn(&self.cluster).0);
+    }
+
     pub fn get_elapsed_time(&self) -> Duration {
         self.cluster.get_time() - self.start_time
     }

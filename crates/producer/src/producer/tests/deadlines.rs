@@ -171,20 +171,22 @@ fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
 
 /// The sides of a partition reach the producer, so it ends turn after turn. A faulty leader may have the last one.
 #[test]
-fn minute_of_failed_turns_raises_the_deadline_to_seconds_only_if_a_reply_is_that_slow() {
-    let deadlines = [PROMPT_REPLY, Duration::from_secs(3)].map(|slowest_delay| {
+fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_only_if_a_quorum_is_that_slow() {
+    let slow_reply = Duration::from_secs(3);
+    let delays = [(PROMPT_REPLY, PROMPT_REPLY), (PROMPT_REPLY, slow_reply), (slow_reply, slow_reply)];
+    let deadlines = delays.map(|(quorum_delay, slowest_delay)| {
         let mut fixture = Fixture::start_active();
         fixture.now.elapsed += slowest_delay;
-        fixture.measure_deadline(PROMPT_REPLY);
-        let (probe_id, view) = ((fixture.now.elapsed - slowest_delay).as_nanos() as u64, View::default());
-        let reply = Message::ProbeReply { probe_id, view, signature: fixture.sign_timeout(3, view) };
-        fixture.producer.handle_message(fixture.now, ValidatorIndex(3).into(), reply);
+        fixture.measure_deadline(quorum_delay);
+        let probe_id = (fixture.now.elapsed - slowest_delay).as_nanos() as u64;
+        fixture.deliver_probe_reply(3, View::default(), probe_id);
         while fixture.now.elapsed < Duration::from_secs(60) {
             fixture.wait_for_next_view(3, PROMPT_REPLY);
         }
         fixture.wait_for_next_view(3, PROMPT_REPLY).as_millis()
     });
-    assert!(deadlines[0] < 1_500 && deadlines[1] > 7_000, "{deadlines:?}");
+    assert!(deadlines[0] < 1_500, "{deadlines:?}");
+    assert!((1_500..2_500).contains(&deadlines[1]) && deadlines[2] > 5_000, "{deadlines:?}");
 }
 
 #[test]
