@@ -54,7 +54,15 @@ impl BaseTimeout {
 
     /// Without the backoff. It is the longest block interval that the producer expects.
     pub fn get_measured_value(&self) -> Duration {
-        let probe_time = self.latest_probe.max(self.peak_probes[1]);
+        self.convert_probe_time(self.latest_probe.max(self.peak_probes[1]))
+    }
+
+    /// The value without the part that `round_trip` alone would add.
+    pub fn compute_local_value(&self, round_trip: Duration) -> Duration {
+        self.minimum + self.get_value().saturating_sub(self.convert_probe_time(round_trip))
+    }
+
+    fn convert_probe_time(&self, probe_time: Duration) -> Duration {
         self.minimum
             + probe_time.saturating_sub(self.minimum.mul_f64(FREE_PROBE_FACTOR)).mul_f64(PROBE_FACTOR)
     }

@@ -100,6 +100,11 @@ impl CommitDeadline {
             + self.slack.unwrap_or_default().min(base_timeout.mul_f64(MAX_SLACK))
     }
 
+    /// Slack is for pauses of a machine, which distance does not lengthen. `local_timeout` excludes the wire's share.
+    pub fn limit_slack(&mut self, local_timeout: Duration) {
+        self.slack = self.slack.map(|slack| slack.min(local_timeout.mul_f64(MAX_SLACK)));
+    }
+
     /// `oldest` is the oldest of the batches that were committed together.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch, base_timeout: Duration) {
         if self.slack.is_none() {

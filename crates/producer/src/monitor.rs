@@ -149,6 +149,7 @@ impl LeaderMonitor {
         let Some(Turn { deadline, .. }) = &mut self.turn else { return };
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
         deadline.record_commit(now, oldest, base_timeout);
+        deadline.limit_slack(self.base_timeout.compute_local_value(self.round_trip));
         // The next honest leader needs as long to start as this one did.
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
         self.base_timeout.record_commit(now <= early_time && was_start_early);

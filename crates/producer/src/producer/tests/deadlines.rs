@@ -302,3 +302,17 @@ fn turn_starts_after_the_slow_start_that_its_time_as_standby_has_not_covered() {
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 33 / 10 + FIRST_DEADLINE);
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
 }
+
+#[test]
+fn round_trip_lengthens_the_base_timeout_but_not_the_slack() {
+    let slacks = [Duration::ZERO, INTERVAL].map(|round_trip| {
+        let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
+        base_timeout.record_probe(Duration::ZERO, INTERVAL, false);
+        let (value, mut deadline) = (base_timeout.get_value(), crate::CommitDeadline::new(Duration::ZERO));
+        let batch = crate::PendingBatch { start_time: Duration::ZERO, backlog_bytes: 0 };
+        (0..20).for_each(|_| deadline.record_commit(Duration::ZERO, batch, value));
+        deadline.limit_slack(base_timeout.compute_local_value(round_trip));
+        deadline.compute_deadline(batch, value) - deadline.compute_due_time(batch, value)
+    });
+    assert_eq!(slacks.map(|slack| slack.as_millis()), [600, 240]);
+}
