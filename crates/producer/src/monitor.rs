@@ -28,6 +28,8 @@ const EARLY_COMMIT_FACTOR: f64 = 0.85;
 const EARLY_START_FACTOR: f64 = 0.72;
 /// The round trips in which TCP's slow start brings an idle connection to a new leader up to speed.
 const SLOW_START_ROUND_TRIP_COUNT: u32 = 4;
+/// To the leader and back, and two votes. That part of a commit's latency is no congestion.
+const COMMIT_ROUND_TRIP_COUNT: u32 = 3;
 /// The share of a launch's probe time by which the leader may start later than a quorum.
 const START_SPREAD_FACTOR: f64 = 0.125;
 
@@ -143,7 +145,8 @@ impl LeaderMonitor {
     /// `oldest` is the oldest of this producer's batches in the commit.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch) {
         self.is_starting = false;
-        let latency = now.saturating_sub(oldest.start_time + self.spacing);
+        let latency =
+            now.saturating_sub(oldest.start_time + self.spacing + self.round_trip * COMMIT_ROUND_TRIP_COUNT);
         self.congestion.record_commit(latency, self.base_timeout.get_minimum());
         let (base_timeout, oldest) = (self.get_base_timeout(), self.add_allowance(oldest));
         let Some(Turn { deadline, .. }) = &mut self.turn else { return };

@@ -316,3 +316,19 @@ fn round_trip_lengthens_the_base_timeout_but_not_the_slack() {
     });
     assert_eq!(slacks.map(|slack| slack.as_millis()), [600, 240]);
 }
+
+#[test]
+fn round_trips_in_the_commit_latency_give_the_next_leader_no_allowance() {
+    let durations = [Duration::ZERO, INTERVAL].map(|round_trip| {
+        let mut fixture = Fixture::start_active();
+        fixture.producer.set_round_trip(round_trip);
+        let batch = crate::PendingBatch { start_time: Duration::ZERO, backlog_bytes: 0 };
+        fixture.now.elapsed = 5 * INTERVAL;
+        (0..100).for_each(|_| fixture.producer.monitor.record_commit(fixture.now.elapsed, batch));
+        fixture.measure_deadline(PROMPT_REPLY);
+        // The second turn waits for slow start.
+        fixture.wait_for_next_view(3, PROMPT_REPLY);
+        fixture.wait_for_next_view(3, PROMPT_REPLY)
+    });
+    assert!(durations[0] > FIRST_DEADLINE + INTERVAL && durations[1] == FIRST_DEADLINE, "{durations:?}");
+}
