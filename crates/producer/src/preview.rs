@@ -20,6 +20,8 @@ const INITIAL_FULL_SPREAD_FACTOR: f64 = 1.5;
 /// In median durations of a check: the target spread, at which two checks of 100 overlap. Linux gives each runnable
 /// idle thread some time slices even on a busy core, so many at once would delay the votes.
 const TARGET_SPREAD_FACTOR: u32 = 48;
+/// A preview that starts later than this after the last one belongs to a new backlog, and the load may have changed.
+const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(2);
 /// In times that a quorum took to reply. If a third of the validators lie, a quorum includes half of the others.
 const MAX_REPLY_TIME_FACTOR: u32 = 2;
 
@@ -27,7 +29,7 @@ struct Preview {
     message: Message,
     /// That of the first entry, which replies name.
     round: Round,
-    is_full: bool,
+    window: Duration,
     spread: Duration,
     start_time: Duration,
     timeout_time: Duration,
@@ -41,30 +43,31 @@ struct Preview {
 pub(crate) struct PreviewPacer {
     committee: Arc<Committee>,
     preview: Option<Preview>,
-    /// The result of the last preview, if that was full. Otherwise the backlog has ended, and the load may change.
-    next_spread: Option<Duration>,
+    /// In check windows: the spread that the last preview's replies call for.
+    spread_factor: Option<f64>,
+    last_end_time: Duration,
 }
 
 impl PreviewPacer {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { committee, preview: None, next_spread: None }
+        Self { committee, preview: None, spread_factor: None, last_end_time: Duration::ZERO }
     }
 
     /// Returns the message for the validators, unless `entries` is empty.
     pub fn start_preview(&mut self, now: Duration, entries: Vec<BeaconEntry>) -> Option<Message> {
         let round = entries.first()?.round;
         let window = RoundPolicy::new(&self.committee).compute_check_window(entries.len());
-        let (timeout, is_full) = (window * TIMEOUT_FACTOR, entries.len() == MAX_BATCH_BEACON_ENTRY_COUNT);
-        let initial_spread =
-            window.mul_f64(if is_full { INITIAL_FULL_SPREAD_FACTOR } else { INITIAL_SPREAD_FACTOR });
-        let spread =
-            (self.next_spread.take().unwrap_or(initial_spread)).min(timeout.mul_f64(CHECK_SPREAD_FRACTION));
+        let timeout = window * TIMEOUT_FACTOR;
+        let is_full = entries.len() == MAX_BATCH_BEACON_ENTRY_COUNT;
+        let factor = (self.spread_factor.take().filter(|_| now <= self.last_end_time + MEASUREMENT_LIFETIME))
+            .unwrap_or(if is_full { INITIAL_FULL_SPREAD_FACTOR } else { INITIAL_SPREAD_FACTOR });
+        let spread = window.mul_f64(factor).min(timeout.mul_f64(CHECK_SPREAD_FRACTION));
         let [spread_ms, timeout_ms] = [spread, timeout].map(|duration| duration.as_millis() as u32);
         let message = Message::EntryPreview { entries, spread_ms, timeout_ms };
         self.preview = Some(Preview {
             message: message.clone(),
             round,
-            is_full,
+            window,
             spread,
             start_time: now,
             timeout_time: now + timeout,
@@ -95,7 +98,8 @@ impl PreviewPacer {
             let mut durations: Vec<_> = preview.check_durations.values().copied().collect();
             let median = *durations.select_nth_unstable(reply_count / 2).1;
             let spread = (preview.spread + median * TARGET_SPREAD_FACTOR) / 2;
-            self.next_spread = preview.is_full.then(|| spread.min(elapsed * MAX_REPLY_TIME_FACTOR));
+            self.spread_factor =
+                Some(spread.min(elapsed * MAX_REPLY_TIME_FACTOR).div_duration_f64(preview.window));
         }
         if reply_count == self.committee.get_validator_count() {
             preview.end_time = now;
@@ -112,18 +116,13 @@ impl PreviewPacer {
 
     /// Returns whether a preview has ended.
     pub fn end_preview(&mut self, now: Duration) -> bool {
-        self.preview.take_if(|preview| preview.end_time <= now).is_some()
+        let preview = self.preview.take_if(|preview| preview.end_time <= now);
+        preview.inspect(|_| self.last_end_time = now).is_some()
     }
 
-    /// The most entries that the validators verify per `interval` at the current pace.
+    /// The most entries that the validators verify per `interval` at the open preview's pace.
     pub fn count_verified_entries(&self, interval: Duration) -> usize {
-        let spread = self
-            .preview
-            .as_ref()
-            .map(|preview| preview.spread)
-            .or(self.next_spread)
-            .unwrap_or_default()
-            .max(interval);
+        let spread = self.preview.as_ref().map_or(interval, |preview| preview.spread.max(interval));
         (interval * MAX_BATCH_BEACON_ENTRY_COUNT as u32).div_duration_f64(spread).ceil() as usize
     }
 }
@@ -141,14 +140,14 @@ mod tests {
         PreviewPacer::new(Arc::new(Committee::new(genesis).unwrap()))
     }
 
-    /// Opens a preview of rounds 1 to `entry_count` at time 0, and returns its spread.
-    fn start_preview(pacer: &mut PreviewPacer, entry_count: u64) -> Duration {
+    /// Opens a preview of rounds 1 to `entry_count` at `now`, and returns its spread.
+    fn start_preview(pacer: &mut PreviewPacer, now: Duration, entry_count: u64) -> Duration {
         let signers = [0, 1]
             .map(|index| OperatorSignature { operator: OperatorIndex(index), signature: Default::default() });
         let build_entry =
             |round| BeaconEntry { round: Round(round), group_signature: Default::default(), signers };
         let entries = (1..=entry_count).map(build_entry).collect();
-        pacer.start_preview(Duration::ZERO, entries).unwrap();
+        pacer.start_preview(now, entries).unwrap();
         pacer.preview.as_ref().unwrap().spread
     }
 
@@ -165,7 +164,7 @@ mod tests {
     /// The times of 12 full previews, if the machine completes one check per `check_interval`.
     fn measure_previews(pacer: &mut PreviewPacer, check_interval: Duration) -> Vec<Duration> {
         let measure_preview = |_| {
-            let spread = start_preview(pacer, 16);
+            let spread = start_preview(pacer, Duration::ZERO, 16);
             record_replies(
                 pacer,
                 (1..=100).map(|count| (spread / 100).max(check_interval) * count + MILLISECOND),
@@ -180,17 +179,20 @@ mod tests {
         assert!(measure_previews(&mut pacer, MILLISECOND / 2)[11] < 150 * MILLISECOND);
         let durations = measure_previews(&mut pacer, 60 * MILLISECOND);
         assert!(durations.iter().all(|&time| time > 6_000 * MILLISECOND && time < 12_000 * MILLISECOND));
-        assert!(start_preview(&mut pacer, 16) > 4_000 * MILLISECOND);
+        assert!(start_preview(&mut pacer, Duration::ZERO, 16) > 4_000 * MILLISECOND);
     }
 
     #[test]
-    fn a_new_backlog_does_not_inherit_the_spread() {
+    fn only_a_new_backlog_resets_the_spread() {
         let mut pacer = create_pacer();
-        let initial_spread = start_preview(&mut pacer, 16);
+        let initial_spread = start_preview(&mut pacer, Duration::ZERO, 16);
         measure_previews(&mut pacer, MILLISECOND);
-        assert!(start_preview(&mut pacer, 3) < initial_spread / 10);
-        record_replies(&mut pacer, [MILLISECOND; 100]);
-        assert_eq!(start_preview(&mut pacer, 16), initial_spread);
+        for entry_count in [3, 16] {
+            assert!(start_preview(&mut pacer, Duration::ZERO, entry_count) < initial_spread / 10);
+            record_replies(&mut pacer, [MILLISECOND; 100]);
+        }
+        assert!(pacer.end_preview(MILLISECOND));
+        assert_eq!(start_preview(&mut pacer, 3_000 * MILLISECOND, 16), initial_spread);
     }
 
     #[test]
@@ -198,7 +200,7 @@ mod tests {
         let list_honest_times = || (1..=67).map(|count| 10 * MILLISECOND * count);
         let measure_end_time = |reply_times: Vec<Duration>| {
             let mut pacer = create_pacer();
-            start_preview(&mut pacer, 16);
+            start_preview(&mut pacer, Duration::ZERO, 16);
             record_replies(&mut pacer, reply_times).as_millis()
         };
         assert_eq!(
@@ -213,7 +215,7 @@ mod tests {
     #[test]
     fn without_a_quorum_of_replies_a_preview_times_out() {
         let mut pacer = create_pacer();
-        start_preview(&mut pacer, 1);
+        start_preview(&mut pacer, Duration::ZERO, 1);
         record_replies(&mut pacer, [MILLISECOND; 66]);
         pacer.record_reply(MILLISECOND, ValidatorIndex(0), Round(1));
         pacer.record_reply(MILLISECOND, ValidatorIndex(99), Round(2));

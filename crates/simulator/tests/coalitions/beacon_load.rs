@@ -156,3 +156,21 @@ fn a_preview_that_found_no_quorum_does_not_wait_for_its_timeout() {
     assert!(cluster.run_until(6 * SECOND, |cluster| list_committed_rounds(cluster).contains(&Round(1))));
     assert!(cluster.get_failures().is_empty(), "{:?}", cluster.get_failures());
 }
+
+#[test]
+fn a_long_backlog_drains_quickly_on_an_idle_machine() {
+    let mut config = build_machine_config(1, VALIDATOR_COUNT);
+    config.parameters.beacon_genesis_time_s -= 3_600;
+    let mut cluster = Cluster::new(config);
+    cluster.set_batch_interval(None);
+    cluster.run_for(2 * SECOND);
+    let rounds: BTreeSet<_> = (1..=200).map(Round).collect();
+    rounds.iter().for_each(|&round| cluster.request_round(0, round));
+    let start_time = cluster.get_time();
+    while !rounds.is_subset(&list_committed_rounds(&cluster)) {
+        assert!(cluster.get_time() < start_time + 20 * SECOND, "the draws stay pending");
+        cluster.run_for(SECOND / 10);
+    }
+    println!("ready after {:.1?}", cluster.get_time() - start_time);
+    assert!(cluster.get_failures().is_empty(), "{:?}", cluster.get_failures());
+}
