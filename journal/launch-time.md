@@ -72,3 +72,19 @@ thin LTO, three alternating runs of each commit. The seeds include the slowest o
 
 Stopping took 0.13 to 0.21 s. Four silent leaders in a row still miss the goal; about 1 seed in 100 starts that way by
 calculation, although 2 of those 12 did.
+
+## A hostile first leader under the producer's deadline
+
+With [the producer's deadline](producer-deadline.md), `hostile` seeds 6 and 7 took 1.75 and 1.59 s, against 1.08 and 1.21 s in 0.2.0. The first probe leaves while
+the validators build their mesh, and usually took 270 to 360 ms. That raised the base timeout to about 1 s, and a hostile first leader kept its turn until the next
+periodic probe. Now a probe result before the producer's first commit restarts the leader's deadline, and leaves the base timeout alone.
+
+| First record (s), alternately on 4 cores of a shared virtual machine | Seed 6 | Seed 7 | Seeds 1 to 5 and 8 |
+|---|---|---|---|
+| Without the change | 1.59 | 1.25 | 0.80 to 0.89 |
+| With it | 0.87 | 0.91 | 0.79 to 0.90 |
+| Half an hour later, when the machine was slower: 0.2.0 | 1.19, 1.10, 1.22 | 1.24, 1.11, 1.29 | 1.05 to 1.22 |
+| With it, and an eighth of the probe's time for a leader that starts late | 1.07, 1.11, 1.19 | 1.06, 1.01, 0.96 | 1.07 to 1.24 |
+
+The price is that an honest first leader was deposed in 4 of 12 launches on the slower machine, which costs up to 0.1 s. Repeating every slow probe at once was
+not built, since it would add probes on a machine that is overloaded.

@@ -147,5 +147,26 @@ limit it stayed at 24% from minute 12 on, and without it fell to 18% and was sti
 minute 20 on, so that wipes are postponed: 548 faults started, against 557. An earlier run with the limit and the old pacemaker held a cumulative p99
 of 278 ms for 22 minutes and then slowed to a third of the block rate. That host also took much CPU time, but the cause was not proven.
 
-Memory is not flat: it gains 32%. The gateway has 30 MiB of that. A validator's median goes from 2.0 to 2.4 MiB, of which its beacon ledgers are 0.1; the
-rest was not isolated. The replay after a plain restart is still linear in the log, and has no limit.
+Memory is not flat: it gains 32%. The gateway has 30 MiB of that. A validator's median goes from 2.0 to 2.4 MiB, of which its beacon ledgers are 0.1; most
+of the rest is explained below. The replay after a plain restart is still linear in the log, and has no limit.
+
+## What grew in a validator
+
+The first guess was a structure that grows with the chain. But heaptrack, attached to three validators for three minutes, found only 140 to 180 KiB of new live
+allocations in each, of which the two beacon ledgers were 28. A walk over the heaps of 77 honest validators, after 10 minutes of `chaos`, found the rest: on average 847
+freed chunks in glibc's thread caches. They took 409 KiB, and kept another 117 KiB of their pages from a trim. A cache fills a size class only once its thread has freed
+that size, so it grows for minutes.
+
+The networks of each column ran at the same time on 8 cores, at 10,000 records/s:
+
+| `glibc.malloc` tunable | Healthy, 100 s: resident heap (KiB) | CPU per block (ms) | `hostile`, 150 s: resident heap (KiB) | CPU per block (ms) |
+|---|---|---|---|---|
+| The default | 984 | 38.8 | 1,135 | 39.1 |
+| `tcache_count=1` | 755 | 38.8 | | |
+| `tcache_max=256` | 738 | 38.9 | 852 | 39.0 |
+| **`tcache_count=0`** | 704 | 39.0 | 811 | 39.1 |
+
+The gateway keeps its caches, since its peak rate was not measured without them. `grind_schedule` also kept the committed batches of its last turn, and now drops
+them: the largest hostile validator fell from 11.7 MiB to about 3.
+
+With both changes, ten minutes of `hostile` went from 156 to 195 MiB in windows of 50 s, with a peak of 218. It had gone from 181 to 247, with a peak of 278.

@@ -60,6 +60,7 @@ time. By the mappings, the stack is 22 MiB of that.
 
 Ten minutes of `hostile` rose from 181 to 247 MiB in windows of 50 s, ever more slowly, with a peak of 278. The median validator's heap grew from 0.9 to
 1.2 MiB. Two validators had 9 MiB each; those that were found with 5 MiB in another run held all shards of a turn for `grind_schedule`.
+[The journal of long runs](long-runs.md#what-grew-in-a-validator) has the causes and their fixes.
 
 ## A disk capped at 3,000 operations a second
 
