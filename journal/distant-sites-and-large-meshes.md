@@ -1,0 +1,61 @@
+# Distant sites, large meshes and power loss
+
+## Problem
+
+The [producer's deadline](producer-deadline.md) was tuned on loopback. These are its first runs on several machines, at 20,000 records/s with
+a third of the validators hostile; see [the method](../docs/performance-machines.md). Ten machines met their goal of 250 ms at once (174, 233 and
+226 ms), and so did 100 one-core machines (226, 220 and 308 ms; goal 500). Three cases missed.
+
+## Three sites 80 ms apart: goal 1 s, not met in every run
+
+The logs showed honest leaders that certified 6 to 9 blocks at 85 ms each and were still deposed. Their batches arrived 300 to 550 ms
+late: a new leader gets about 2 MB of shards on an idle connection, and TCP's slow start takes 4 to 7 round trips for that.
+
+Each cell is one run of 60 s: the p99 in ms, and the timeout certificates for honest leaders. A seed fixes the hostile set, but not all of the
+schedule, and other commits landed between rows. So differences below about 200 ms are noise.
+
+| Step | Seed 1 | Seed 2 | Seed 3 | Kept |
+|---|---|---|---|---|
+| No term for the round trip | 1,276; 7 | 1,292; 7 | 3,535; 7 | |
+| A standby gets the batches too; 3 round trips after the first certificate | 679; 0 | 1,262; 1 | 1,031; 0 | The standby |
+| Instead, a turn starts 4 round trips after the leader's first batch | 825; 2 | 1,195; 0 | 1,020; 3 | Yes |
+| And the base timeout never decays below the round trip's | | 1,299; 2 | 1,179; 1 | No gain |
+| And 6 round trips, with a standby from 6 before the deadline | | 1,108; 0 | 1,295; 0 | No gain in p99 |
+| The third row, with the allowance for congestion, and slack without the round trip | 758; 1 | 1,445; 1 | 1,294; 1 | Yes |
+| And no allowance for three round trips of the latency | 831; 2 | 966; 1 | 1,296; 2 | Yes |
+| The same, with an initial receive buffer of 8 MiB in `tcp_rmem` | 517; 0 | 1,135; 0 | 1,092; 0 | A setting of the machine |
+
+The third row replaced the second because its allowance shrinks with the time as a standby, so hostile leaders get less of it. The standby adds about 90 MB a
+minute to what the gateway's machine sends, a quarter of its batches, and is off where four round trips take less than a block interval.
+
+The last row shows that the receive window causes the remaining failures of honest leaders, but not the miss.
+That is one event per run: two hostile leaders in a row, one that stalls after it has earned slack, or a hostile first leader at the launch. Each leaves a gap of 1 to 1.3 s at a
+base timeout of 220 ms, on top of a p50 of 360 ms. A shorter base timeout is no option: three of them barely cover an honest commit.
+
+| Option | Why not |
+|---|---|
+| A large `SO_RCVBUF` on validators | Linux caps it at 208 KiB by default and then stops its own tuning. At an MTU of 1,500 the sender's window is the limit. |
+| A standby all the time | It doubles the gateway's traffic, and does not help at an epoch change, whose leader is unknown until four blocks before it. |
+
+## 1,000 validators on 100 machines: goal 1.5 s, met
+
+Most windows of 5 s had a p99 of 600 to 850 ms, but 45 s into the load a validator's machine went from 8% to over 90% CPU for 6 s.
+The first guess was the end of the beacon's outage, which falls at the same time. But most of the time was the kernel's, and each machine had sent about 10,000
+keepalive probes per run: the mesh opens within seconds, and all its connections had the same idle time of 50 s.
+
+| Idle time | p99 (ms) of seeds 1, 2, 3 | Timeout certificates for honest leaders |
+|---|---|---|
+| 50 s | 3,033, 2,298, 811 | 3, 2, 0 |
+| A random 50 to 200 s | 806 (120 s), 880, 996 | 0, 0, 2 |
+
+The CPU peak is now under 40%. The two runs of 60 s end soon after the first probes, so the first run is the better evidence. Dropping the probes was
+rejected: a firewall that forgets an idle connection would then cost each new leader its turn. No tree for proposals and votes was needed.
+These runs predate the last changes to the producer's deadline: the allowance for congestion, the launch's probe and the backoff in a partition.
+
+## Power loss on all machines: goal 2 s, met in 4 of 7 restarts
+
+The first receipt took 2.9 s. The gateway spent 1.2 s of that on indexing a minute of its log again, because it never synced its idempotency index. It now does
+every 4 s, off the write path, and that step takes 0.05 to 0.2 s. Four restarts then took 1.8, 1.9, 2.4 and 1.9 s, and three on the final code 1.94, 2.12 and 2.04 s. In the fourth, the
+validators started for 0.9 s, three failed views and the fence took 0.4 s, and the first write waited 0.3 s behind the generator's retries.
+
+A power loss can leave `network.json` empty, since it is not synced. `up` writes it again, and needs nothing from it.
