@@ -39,6 +39,15 @@ const DECISION_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// A gateway that does not answer must not delay a stop.
 const STOP_TIMEOUT: Duration = Duration::from_millis(200);
 const DECISION_INTERVAL: Duration = Duration::from_millis(200);
+const FINDINGS_FORMAT_VERSION: u32 = 1;
+
+/// The content of `findings.json`.
+#[derive(serde::Serialize)]
+struct FindingsFile<'a> {
+    format_version: u32,
+    #[serde(flatten)]
+    list: &'a FindingList,
+}
 
 pub(crate) struct FindingState {
     inspector: Mutex<Inspector>,
@@ -229,8 +238,9 @@ impl Supervisor {
         }
         let _ = tokio::time::timeout(STOP_TIMEOUT, self.inspect_nodes(true)).await;
         let (data_dir, (list, _)) = (&self.environment.data_dir, self.list_findings(None, true));
+        let file = FindingsFile { format_version: FINDINGS_FORMAT_VERSION, list: &list };
         let result = std::fs::create_dir(data_dir.get_observation_dir())
-            .and_then(|()| std::fs::write(data_dir.get_findings_path(), serde_json::to_vec_pretty(&list)?));
+            .and_then(|()| std::fs::write(data_dir.get_findings_path(), serde_json::to_vec_pretty(&file)?));
         if let Err(error) = result {
             tracing::warn!(%error, "cannot write {}", data_dir.get_findings_path().display());
         }

@@ -88,7 +88,8 @@ fn consumers_the_dashboard_and_other_reads_hide_no_finding() {
     let names = summarize_findings(&list_findings(network, &["--key", "b/1"]));
     assert_eq!(names, json!([["unverified_read", [0], null]]));
 
-    let list = list_findings(network, &[]);
+    let mut list = list_findings(network, &[]);
+    list["format_version"] = 1.into();
     network.run_successfully(&["down"]);
     let stored = std::fs::read(network.get_data_dir().join("logs/observations/findings.json")).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&stored).unwrap(), list);
