@@ -72,6 +72,11 @@ from reading `next_draw_round` to its write got only 422 for 20 s.
 | Keep every round open for a fixed time | Each draw of a sequential test would wait for it, and on-demand rounds exist for that test. |
 | **Keep rounds open for twice the lateness of a recent draw** | It costs nothing until a draw is late. The same client now gets one 422 and then its receipt. |
 
+At first only a round that a draw had named had a lateness. Beside a client that named `next_draw_round + 1` in a loop, one with a delay of 150 ms
+got 422 for all 36 draws. The skipped rounds now count as taken too, and it gets one 422 in 31. The same loop on another gateway still refuses it 34 times
+in 36: that gateway never learns of the lateness. Advertising a later round would make two gateways outbid each other, and sharing the period needs a field
+in the header; neither was built.
+
 A draw can now be saved before its round is closed, so a crash could leave it open for good. Any gateway that knows of the draw closes it after 3 s.
 
 `withhold_round` told the operators before the admission, because on demand the commit releases the round. A draw that was then refused stranded other
