@@ -41,6 +41,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Beacon and draws
 
+- [backlog-pace](backlog-pace.md): Draining a beacon backlog as fast as idle CPU time allows
 - [beacon-load](beacon-load.md): Keeping backlogs, floods and each round's checks off the voting path
 - [late-flag](late-flag.md): The clock margin, and a leader's choice after a gateway's crash
 - [beacon-operators](beacon-operators.md): Stateless operators, and a pool that verifies late

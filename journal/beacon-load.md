@@ -49,11 +49,11 @@ gateway, which knows the draws' rounds, sends the validators a preview instead.
 | The same with a 30 s outage | 2529, 2963, 2978 | 412, 424, 495 |
 | From the end of that outage until its draws are ready | | 3.5, 3.6, 3.8, 4.0, 4.1 and 7.0 s. The last run had a p99 of 2.4 s, and was not traced. |
 | One core, 750 s with a 10-minute outage, and without, before the gateway paced its requests | | 419 and 421 ms. The worst 2 s of the recovery had 918 ms. |
-| The same on the final code, 690 s, on a machine that lost CPU time to its host | Over 22 s | 3152 and 905 ms: a miss. The run without an outage had 10 timeout certificates and 2 s windows too. `bench` failed the other, because draws were still pending when it stopped waiting. |
+| The same with those requests paced, 690 s, on a machine that lost CPU time to its host | Over 22 s | 3152 and 905 ms: a miss. The run without an outage had 10 timeout certificates and 2 s windows too. `bench` failed the other, because draws were still pending when it stopped waiting. |
 | 4 cores, 25 s: p99 with a healthy beacon, and with none | | 75, 75 and 75, 74 ms; the beacon takes 0.04 to 0.07 cores |
 | One core: a draw's median time under load | 4.7 s | 5.1 s, which is the price of the longer window |
 
-A long backlog keeps its slow pace when the load ends, although nothing would then be delayed. A faster one for that case was not built.
+These runs had a fixed pace, which [the validators' replies](backlog-pace.md) have replaced.
 
 Without previews, the simulator's test has a p99 of 0.9 s after 30 s and of 61 s after 10 minutes.
 
