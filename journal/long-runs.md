@@ -170,3 +170,14 @@ The gateway keeps its caches, since its peak rate was not measured without them.
 them: the largest hostile validator fell from 11.7 MiB to about 3.
 
 With both changes, ten minutes of `hostile` went from 156 to 195 MiB in windows of 50 s, with a peak of 218. It had gone from 181 to 247, with a peak of 278.
+A later build gave 159 to 194, with a peak of 214. One run of 30 minutes of `chaos` saved and audited all 36,000,000 records, and started 546 faults:
+
+| Window of 150 s | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 | 11 | 12 |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| p99 (ms) | 206 | 305 | 313 | 327 | 225 | 333 | 294 | 309 | 255 | 215 | 283 | 193 |
+| PSS (MiB) | 198 | 216 | 221 | 229 | 230 | 247 | 251 | 256 | 253 | 254 | 267 | 265 |
+| Of which the gateway | 38 | 45 | 44 | 46 | 47 | 48 | 49 | 49 | 46 | 47 | 50 | 49 |
+
+The p99 does not grow. Memory is 110 MiB lower at the end than before, but the last five minutes are still 29% above the first, and the peak is 336 MiB. Of those 59 MiB,
+the beacon ledgers are about 12 by calculation, the gateway 8 and the supervisor about 5. The rest is probably the buffers of the validators that sync or repair: their
+count rises from 1 to about 30 by minute 16, and from then on memory gains 4%. Sharing one ledger between a validator's replica and its read index would halve the first part, and was not built.
