@@ -98,7 +98,7 @@ coalition that answers probes and never votes, with one honest validator 1 s awa
 | Not at all, only a quorum's time | 1.8-5.1 s | 53 s |
 | Up to 150 ms | 4.0-8.9 s | 8 s |
 
-**The standby** never runs in the simulator, which reports no round trip. With a round trip of 8 ms forced on every producer, and
+**The standby** did not run in these simulations, which reported no round trip. With a round trip of 8 ms forced on every producer, and
 the real delays unchanged, all 34 coalition tests passed.
 
 **Slow leaders now estimate the allowance**, from the arrival times of the proposals before their turn. The estimate is a lower bound.
@@ -114,6 +114,26 @@ Each figure is the median of 4 seeds of `--load hostile`.
 On 4 cores `slow_leader` lost 13 of 14 turns after 3 or 4 blocks: the probe that its delay causes makes its next vote take 22 ms
 in place of 14. With a further margin of 1.5 votes and an eighth of an interval it kept every turn in the median of 3 seeds, but the p99 fell to 98 ms. The
 narrow margin harms more, so it stays.
+
+## With a round trip
+
+`ClusterConfig::round_trip` adds a uniform delay and reports it to producers and validators, so the standby, the slow-start time and
+the round trip's share of slack and congestion run in `tests/stalls/round_trips.rs`. The simulator has no TCP slow start, so it
+shows what those rules cost and not what they gain. Each row has 4 seeds of at least 35 s, with 33 members at 20,000 records/s on 4 cores.
+
+| Attack | p99 at 20 ms | Longest gap | p99 at 80 ms | Longest gap |
+|---|---|---|---|---|
+| `slow_leader` | 251-302 ms | 253 ms | 0.95-1.04 s | 672 ms |
+| `raise_deadlines` | 633-762 ms | 562 ms | 1.05-1.29 s | 853 ms |
+| `silent` | 239-420 ms | 449 ms | 0.99-1.28 s | 1.40 s |
+| `withhold_certificate` | 298-497 ms | 588 ms | 1.01-1.18 s | 1.02 s |
+| `stall_leader`, and the honest standby restarts | 0.34-1.31 s | 1.36 s | 1.03-1.25 s | 1.46 s |
+
+No honest leader was deposed in these runs. At 80 ms the median is 427 ms or more, and the p99 misses 1 s in most seeds.
+
+**A standby that reconnects without a disconnection**, as after a power loss, still counts as having its batches. Its handover has
+none, and 31 honest leaders were deposed in the 8 runs, with gaps of up to 2.24 s at 20 ms and 9.70 s at 80 ms. With the batches sent
+again on each new connection, none was deposed, and the longest gaps were 1.48 and 1.46 s. That change is not applied.
 
 ## Limits
 

@@ -69,6 +69,8 @@ pub struct ClusterConfig {
     pub twins: Vec<ValidatorIndex>,
     /// The upper bound of a link's one-way latency.
     pub max_latency: Duration,
+    /// Added to the round trip of every link, and reported to producers and validators as their transport would.
+    pub round_trip: Option<Duration>,
     /// Keeps a line of text for each delivery, event and fault.
     pub should_trace: bool,
     /// How long a validator repairs its shards after each restart.
@@ -92,6 +94,7 @@ impl ClusterConfig {
             tuning: Tuning { block_interval: Duration::from_millis(40) },
             twins: Vec::new(),
             max_latency: Duration::from_millis(4),
+            round_trip: None,
             should_trace: false,
             repair_durations: Duration::ZERO..Duration::from_millis(30),
             load: LoadShape {
@@ -152,7 +155,10 @@ impl Cluster {
             .chain((0..config.producer_count as u16).map(ProducerId).map(Peer::Producer))
             .chain((0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator))
             .collect();
-        let draw_latency = |_| generator.random_range(config.max_latency / 20..=config.max_latency / 2);
+        // A round trip has the latency of each of its two endpoints twice.
+        let base_latency = config.round_trip.unwrap_or_default() / 4;
+        let draw_latency =
+            |_| base_latency + generator.random_range(config.max_latency / 20..=config.max_latency / 2);
         let mut cluster = Self {
             network: SimulatedNetwork::new(identities.iter().map(draw_latency).collect()),
             filter: None,

@@ -93,8 +93,9 @@ impl Cluster {
         };
         let light_client = LightClient::new(self.committee.clone());
         let queue = WriteQueue::new(light_client.get_chain(), now.unix_ms);
-        let running =
-            RunningProducer { producer: Producer::new(config, light_client, now), queue, signed_hashes };
+        let mut producer = Producer::new(config, light_client, now);
+        producer.set_round_trip(self.config.round_trip.unwrap_or_default());
+        let running = RunningProducer { producer, queue, signed_hashes };
         self.producers[index] =
             ProducerProcess { running: Some(running), start_time: now.elapsed, ..Default::default() };
         self.notify_validators(Input::Connected(Peer::Producer(id)));

@@ -100,6 +100,9 @@ impl Cluster {
         }
         process.participant = Some(Box::new(participant));
         self.set_timer(endpoint, Duration::ZERO);
+        if let Some(round_trip) = self.config.round_trip {
+            self.queue_input(endpoint, Input::RoundTripMeasured(round_trip));
+        }
     }
 
     pub(super) fn run_validator(&mut self, endpoint: ProcessIndex, input: Input) {

@@ -48,6 +48,8 @@ pub struct Traffic {
     pub latest_rank: Rank,
     /// The id and the base timeout of each probe.
     pub probes: BTreeMap<u64, Duration>,
+    /// The recipients of batches in the order of delivery, without consecutive duplicates.
+    pub batch_recipients: Vec<ValidatorIndex>,
     /// The latest view that the producer has shown to be in.
     pub producer_view: View,
     /// The delivered messages of members.
@@ -72,6 +74,11 @@ impl Traffic {
             (_, Peer::Validator(recipient), Message::Proposal(proposal)) => {
                 self.latest_rank = self.latest_rank.max(proposal.block.rank);
                 self.proposals.insert(recipient, proposal.clone());
+            }
+            (Peer::Producer(_), Peer::Validator(recipient), Message::Batch(_))
+                if self.batch_recipients.last() != Some(&recipient) =>
+            {
+                self.batch_recipients.push(recipient);
             }
             (_, _, Message::Probe(probe)) => {
                 self.probes.insert(probe.probe_id, Duration::from_micros(probe.base_timeout_us.into()));

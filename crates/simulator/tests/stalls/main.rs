@@ -15,6 +15,7 @@ mod overload;
 mod producers;
 mod raised_deadlines;
 mod restarted_validators;
+mod round_trips;
 #[path = "../simulation/support.rs"]
 #[expect(dead_code, reason = "shared with other tests")]
 mod support;
