@@ -208,6 +208,8 @@ impl<Reply> Producer<Reply> {
 
     pub fn handle_connected(&mut self, now: Now, validator: ValidatorIndex) {
         self.poller.set_connected(validator, true);
+        // Batches may have been lost with an earlier connection, so `update_standby` sends them again.
+        self.delivery.standby.take_if(|standby| standby.validator == validator);
         self.output.messages.extend(self.beacon.build_preview_envelope(validator));
         if self.light_client.get_leader() == Some(validator) {
             self.resend_batches(now);
