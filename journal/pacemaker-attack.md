@@ -131,9 +131,9 @@ shows what those rules cost and not what they gain. Each row has 4 seeds of at l
 
 No honest leader was deposed in these runs. At 80 ms the median is 427 ms or more, and the p99 misses 1 s in most seeds.
 
-**A standby that reconnects without a disconnection**, as after a power loss, still counts as having its batches. Its handover has
+**A standby that reconnects without a disconnection**, as after a power loss, still counted as having its batches. Its handover had
 none, and 31 honest leaders were deposed in the 8 runs, with gaps of up to 2.24 s at 20 ms and 9.70 s at 80 ms. With the batches sent
-again on each new connection, none was deposed, and the longest gaps were 1.48 and 1.46 s. That change is not applied.
+again on each new connection, none was deposed, and the longest gaps were 1.48 and 1.46 s.
 
 ## Limits
 

@@ -118,3 +118,9 @@ fn check_standby_restarts(disk_fault: DiskFault) {
 fn crashed_standby_keeps_the_bounds() {
     check_standby_restarts(DiskFault::Keep);
 }
+
+/// The producer sees a new connection, and no end of the previous one.
+#[test]
+fn standby_after_a_power_loss_keeps_the_bounds() {
+    check_standby_restarts(DiskFault::PowerLoss);
+}
