@@ -87,6 +87,35 @@ The table has the case in which it matters most, as medians. Differences in the 
 
 S3 has a price: under `timeout_flood`, whose leaders resign, p99 is 240 ms with it and 187 ms without.
 
+## 300,000 records a second
+
+The goal is 600 ms with `hostile` on 4 cores, also with the leader killed every 5 s. Three runs of 60 s gave 293, 759 and 1,231 ms, and 468, 726 and
+1,453 ms with the kills; 0.2.0 had 2.1 to 9.0 s and 4.3 to 12.8 s. Each variant then ran five times for 30 s, in rotation. None was kept.
+
+| Variant | Median and worst p99 (ms) | With the kills |
+|---|---|---|
+| No change | 211; 554 | 322; 1,613 |
+| A `T` for each 4 MiB of backlog, not each 1 MiB | 389; 484 | 456; 1,116, and several times as many honest leaders deposed |
+| No allowance | 292; 899 | 373; 2,437 |
+| At most `T` of slack, and a peak of 40 ms | 228; 677 | 327; 607 |
+
+The last may shorten the worst runs, but five runs do not show that, and a lower peak, with a lower factor, deposed many honest leaders among eight networks.
+
+## The result
+
+Alternating runs of `hostile` on the same machines:
+
+| Build | Runs | Median p99 (ms) | Range |
+|---|---|---|---|
+| This design | 32 | 89 | 72 to 161 |
+| 0.2.0 | 16 | 131 | 102 to 221 |
+| 0.1.0 | 3 | 353 | 254 to 570 |
+| The baseline | 3 | 2,001 | 1,568 to 2,410 |
+
+On one 32-core machine, three runs gave 102, 114 and 157 ms against 137, 173 and 189 ms for 0.2.0. Eight networks on 8 cores have a median of 0.9 s,
+where 0.2.0 has 12 s on a disk and 27 s on tmpfs. But 24 networks on those 32 cores did not gain: the medians were 3.9, 4.2 and 4.2 s against 2.3, 3.0
+and 4.7 s. The new build's runs waited three to twenty times as long for the host's cores. The cause is not known, and no change was tried for it.
+
 ## Failures and wrong guesses
 
 - The block pacer's burst was a time, and broke when the interval shrank.
@@ -102,7 +131,7 @@ S3 has a price: under `timeout_flood`, whose leaders resign, p99 is 240 ms with 
 - A reply could name a probe that was never sent, which made a result as long as the time since the last one.
 - The first probe measured the launch, and gave a hostile first leader a second: launches took up to 1.7 s instead of 0.9 s.
 - At 300,000 records/s with the leader killed every 5 s, the cores are saturated by repairs, and each uncommitted MiB adds `T` for a hostile leader too.
-  The versions above gave 0.35 s, 1.2 s, and 0.5 and 1.2 s.
+  [Three changes](#300000-records-a-second) did not help.
 - A cap of `1.5 T` + 250 ms on the commit deadline was expected to shorten the gap under forged certificates. It changed nothing,
   because that gap is several hostile turns that each get `1.2 T` for their first certificate. It was removed.
 - A disk capped at 3,000 operations a second allows the floor 12 rounds a second, so three rounds take 250 ms before any view change. Probes add
