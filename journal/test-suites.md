@@ -81,7 +81,7 @@ Before the change to previews, at a load average of 70 to 180, all 20 also passe
 | Check, on 100 validators unless stated | Result |
 |---|---|
 | 13 defects, 20 seeds each, four runs at a time, at a load average of up to 250 | All 260 exposed. In 254, exactly the defect's usual tests failed; in 6, up to 11 more did. |
-| One seed, six runs at once, for each defect | The same tests failed for 12 defects. For `first_page`, two runs at a load average of about 160 failed 3 and 6 more; an earlier series had no such run. |
+| One seed, six runs at once, for each defect | The same tests failed for 12 defects. For `first_page`, two runs at a load average of about 160 failed 3 and 6 more; an earlier series had no such run, nor did two later ones on a quiet machine. |
 | Four tests alone and in the suite, for each defect; alone on 7 validators | The same result in all 52 pairs, of which 24 fail. |
 | Gateway cores without faults, 4 validators at 20,000 records/s, four alternating runs | 0.30-0.35 before the commit with the new faults, 0.29-0.35 after it |
 
