@@ -6,11 +6,10 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_types::{Block, Height, Peer};
+use wildgate_types::{Block, Height, Peer, TokenBucket};
 
 use crate::context::Context;
 use crate::interface::Violation;
-use crate::rate_limiter::RateLimiter;
 
 /// A peer that violated the protocol is ignored this long.
 const MUTE_DURATION: Duration = Duration::from_secs(1);
@@ -37,18 +36,18 @@ const LOG_LOSS_INTERVAL: Duration = Duration::from_secs(20);
 struct PeerBudget {
     mute_end_time: Duration,
     check_resume_time: Duration,
-    replies: RateLimiter,
-    blocks: RateLimiter,
+    replies: TokenBucket,
+    blocks: TokenBucket,
     /// The highest committed block that was sent since the peer last counted as having lost its log.
     served_height: Height,
-    log_losses: RateLimiter,
+    log_losses: TokenBucket,
 }
 
 #[derive(Default)]
 pub(crate) struct Budgets {
     peers: BTreeMap<Peer, PeerBudget>,
-    status_checks: RateLimiter,
-    read_commits: RateLimiter,
+    status_checks: TokenBucket,
+    read_commits: TokenBucket,
 }
 
 impl Budgets {

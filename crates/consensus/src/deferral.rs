@@ -4,11 +4,10 @@
 //! the certificate in between is valid, provided that a valid one binds it like a lock. `Safety` enforces that.
 //! The limits here bound the later checks, and keep the next epoch's leaders known.
 
-use wildgate_types::{QuorumCertificate, VoteData};
+use wildgate_types::{QuorumCertificate, TokenBucket, VoteData};
 
 use crate::certificates::Certificates;
 use crate::context::Context;
-use crate::rate_limiter::RateLimiter;
 
 /// Bounds the uncommitted chain if `epoch_length` does not.
 const MAX_DEFERRED_HEIGHT_COUNT: u64 = 80;
@@ -27,7 +26,7 @@ pub(crate) fn is_deferrable(context: &Context, certificates: &Certificates, vote
 #[derive(Default)]
 pub(crate) struct Deferral {
     /// Of the certificates since the last verified one.
-    pace: RateLimiter,
+    pace: TokenBucket,
 }
 
 impl Deferral {
@@ -42,7 +41,7 @@ impl Deferral {
             return true;
         }
         if certificates.get_safety().get_highest_deferred().is_none() {
-            self.pace = RateLimiter::default();
+            self.pace = TokenBucket::default();
         }
         let (committee, interval) = (&context.committee, context.timing.get_min_block_interval());
         let is_deferred = is_deferrable(context, certificates, &certificate.vote)

@@ -25,7 +25,6 @@ mod on_demand;
 mod open_proposal;
 mod pacemaker;
 mod proposer;
-mod rate_limiter;
 mod replica;
 mod round_checks;
 mod safety;

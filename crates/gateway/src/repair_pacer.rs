@@ -5,6 +5,8 @@
 
 use std::time::{Duration, Instant};
 
+use wildgate_types::TokenBucket;
+
 /// The serving thread waits this many times as long as it works.
 const WAIT_FACTOR: u32 = 5;
 /// The waiting time that a quiet period saves up, so that the repair after a restart is not delayed.
@@ -15,15 +17,22 @@ const MAX_QUEUE_WAIT: Duration = Duration::from_millis(500);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct RepairPacer {
-    /// The earliest time for the next response.
-    pub next_time: Instant,
+    start_time: Instant,
+    bucket: TokenBucket,
     record_count: u64,
     last_growth_time: Instant,
 }
 
 impl RepairPacer {
     pub fn new(now: Instant) -> Self {
-        Self { next_time: now, record_count: 0, last_growth_time: now }
+        let mut bucket = TokenBucket::FULL;
+        bucket.charge_cost(Duration::ZERO, MAX_CREDIT);
+        Self { start_time: now, bucket, record_count: 0, last_growth_time: now }
+    }
+
+    /// The earliest time for the next response.
+    pub fn get_ready_time(&self) -> Instant {
+        self.start_time + self.bucket.get_ready_time(MAX_CREDIT)
     }
 
     /// `record_count` is the log's, and `queued_count` is that of the requests that wait.
@@ -33,7 +42,7 @@ impl RepairPacer {
         }
         if now - self.last_growth_time < IDLE_TIMEOUT {
             let wait = (cost * WAIT_FACTOR).min(MAX_QUEUE_WAIT / (queued_count as u32 + 1));
-            self.next_time = self.next_time.max(now.checked_sub(MAX_CREDIT).unwrap_or(now)) + cost + wait;
+            self.bucket.charge_cost(now - self.start_time, cost + wait);
         }
     }
 }
@@ -47,7 +56,7 @@ mod tests {
         let (start_time, cost) = (Instant::now(), Duration::from_millis(1));
         let (mut pacer, mut now, mut response_count) = (RepairPacer::new(start_time), start_time, 0);
         while now < start_time + Duration::from_secs(60) {
-            now = now.max(pacer.next_time) + cost;
+            now = now.max(pacer.get_ready_time()) + cost;
             response_count += 1;
             pacer.record_response(now, cost, response_count * u64::from(has_writes), queued_count);
         }

@@ -64,7 +64,7 @@ pub(crate) async fn serve_shards(gateway: Arc<Gateway>) -> anyhow::Result<()> {
         lower_thread_priority(ThreadPriority::Service);
         let mut pacer = RepairPacer::new(Instant::now());
         loop {
-            let request = thread_requests.wait_for_request(pacer.next_time);
+            let request = thread_requests.wait_for_request(pacer.get_ready_time());
             let start_time = Instant::now();
             let response = build_response(&thread_gateway, &request);
             if matches!(request, CopyRequest::Shards(_)) {

@@ -1,43 +1,46 @@
 //! Bounds the rate of the work that a backlog or a peer causes. The current round is never paced.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use wildgate_types::Round;
+use wildgate_types::{Round, TokenBucket};
 
 use crate::Recipient;
 
 /// A token bucket on Unix time.
 #[derive(Clone, Copy)]
 pub struct Pace {
-    interval_ms: u64,
-    burst_count: u64,
-    /// When the bucket is full again.
-    refill_unix_ms: u64,
+    interval: Duration,
+    burst: Duration,
+    bucket: TokenBucket,
 }
 
 impl Pace {
     pub const fn new(interval_ms: u64, burst_count: u64) -> Self {
-        Self { interval_ms, burst_count, refill_unix_ms: 0 }
+        let burst = Duration::from_millis(interval_ms * (burst_count - 1));
+        Self { interval: Duration::from_millis(interval_ms), burst, bucket: TokenBucket::FULL }
     }
 
-    /// A refill time beyond one burst shows that the clock has stepped back, which fills the bucket.
-    fn get_debt_ms(&self, unix_ms: u64) -> u64 {
-        let debt_ms = self.refill_unix_ms.saturating_sub(unix_ms);
-        if debt_ms > self.interval_ms * self.burst_count { 0 } else { debt_ms }
+    /// A wait of more than one interval shows that the clock has stepped back, which fills the bucket.
+    fn get_bucket(&self, now: Duration) -> TokenBucket {
+        if self.bucket.compute_wait(now, self.burst) > self.interval {
+            TokenBucket::FULL
+        } else {
+            self.bucket
+        }
     }
 
     /// The time until the bucket has a token.
     pub fn get_delay_ms(&self, unix_ms: u64) -> u64 {
-        self.get_debt_ms(unix_ms).saturating_sub(self.interval_ms * (self.burst_count - 1))
+        let now = Duration::from_millis(unix_ms);
+        self.get_bucket(now).compute_wait(now, self.burst).as_millis() as u64
     }
 
     /// Returns whether there was a token.
     pub fn take_token(&mut self, unix_ms: u64) -> bool {
-        let has_token = self.get_delay_ms(unix_ms) == 0;
-        if has_token {
-            self.refill_unix_ms = unix_ms + self.get_debt_ms(unix_ms) + self.interval_ms;
-        }
-        has_token
+        let now = Duration::from_millis(unix_ms);
+        self.bucket = self.get_bucket(now);
+        self.bucket.reserve_cost(now, self.interval, self.burst)
     }
 }
 

@@ -1,11 +1,11 @@
 //! How fast a node takes each peer's input, on the caller's clock. See `docs/transport.md`.
 //!
-//! Each limit is a token bucket in units of time (the generic cell rate algorithm), and belongs to one peer. It
+//! Each limit is a token bucket, and belongs to one peer. It
 //! outlives that peer's connections. A peer above a limit is not read, so it loses time and no message.
 
 use std::time::Duration;
 
-use wildgate_types::{Committee, Message, Peer};
+use wildgate_types::{Committee, Message, Peer, TokenBucket};
 
 /// The nominal CPU time of a read, of a decryption and of a frame, besides their bytes.
 const OPERATION_COST: Duration = Duration::from_micros(3);
@@ -30,22 +30,6 @@ const MESSAGE_BURST_COUNT: u32 = 16;
 
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(250);
 const HANDSHAKE_BURST_COUNT: u32 = 8;
-
-#[derive(Clone, Copy, Default)]
-struct TokenBucket {
-    /// The time at which the bucket is full again.
-    refill_time: Duration,
-}
-
-impl TokenBucket {
-    fn charge_cost(&mut self, now: Duration, cost: Duration) {
-        self.refill_time = self.refill_time.max(now) + cost;
-    }
-
-    fn compute_wait(&self, now: Duration, burst: Duration) -> Duration {
-        self.refill_time.saturating_sub(now + burst)
-    }
-}
 
 /// What one peer has used. The default is unused.
 #[derive(Clone, Copy, Default)]
@@ -93,8 +77,7 @@ impl RateLimits {
 
     /// Allows a validator further messages, for one of its blocks that this node has stored.
     pub fn credit_proposer(&self, budget: &mut PeerBudget) {
-        let refill_time = &mut budget.messages.refill_time;
-        *refill_time = refill_time.saturating_sub(self.message_interval * MESSAGES_PER_BLOCK);
+        budget.messages.refund_cost(self.message_interval * MESSAGES_PER_BLOCK);
     }
 
     pub fn is_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
