@@ -3,7 +3,9 @@
 //! A draw whose round is at or below its cutoff is late. With a periodic beacon the cutoff is the round of
 //! a clock that a writer read after it had verified the draw's commit. No validator's claim enters it.
 
-use wildgate_types::{Height, Position, ProducerId, Round, WriterClock};
+use std::sync::Arc;
+
+use wildgate_types::{Height, PageStore, PagedMap, Position, ProducerId, Round, WriterClock};
 
 /// After this many rounds, any writer's clock gives the cutoff of a draw whose own writer is silent.
 pub const TAKEOVER_ROUND_COUNT: u64 = 20;
@@ -17,19 +19,23 @@ struct UncoveredBatch {
     round: Round,
 }
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug)]
 pub(crate) struct DrawCutoffs {
-    /// The first position of each run of draws with one cutoff, ascending. A run usually spans a round.
-    runs: Vec<(Position, Option<Round>)>,
+    /// The first position of each run of draws with one cutoff. A run usually spans a round.
+    runs: PagedMap<Position, Option<Round>>,
     /// Each has a run of its own, without a cutoff.
     uncovered: Vec<UncoveredBatch>,
 }
 
 impl DrawCutoffs {
+    pub fn new(store: Option<Arc<dyn PageStore>>) -> Self {
+        Self { runs: PagedMap::new(store), uncovered: Vec::new() }
+    }
+
     /// Adds a batch whose cutoff is known at its commit.
     pub fn push_covered_batch(&mut self, first_position: Position, cutoff: Round) {
-        if self.runs.last().is_none_or(|(_, last_cutoff)| *last_cutoff != Some(cutoff)) {
-            self.runs.push((first_position, Some(cutoff)));
+        if self.get_cutoff(first_position) != Some(cutoff) {
+            self.runs.insert_value(first_position, Some(cutoff));
         }
     }
 
@@ -41,7 +47,7 @@ impl DrawCutoffs {
         producer: ProducerId,
         round: Round,
     ) {
-        self.runs.push((first_position, None));
+        self.runs.insert_value(first_position, None);
         self.uncovered.push(UncoveredBatch { first_position, height, producer, round });
     }
 
@@ -52,19 +58,23 @@ impl DrawCutoffs {
             batch.height <= clock.verified_height && (batch.producer == producer || is_abandoned)
         };
         for batch in self.uncovered.extract_if(.., is_covered) {
-            let index = self.runs.partition_point(|(position, _)| *position < batch.first_position);
-            self.runs[index].1 = Some(clock.round);
-            for index in [index + 1, index] {
-                if (1..self.runs.len()).contains(&index) && self.runs[index].1 == self.runs[index - 1].1 {
-                    self.runs.remove(index);
-                }
+            let (position, cutoff) = (batch.first_position, Some(clock.round));
+            let (previous, next) =
+                (self.runs.list_up_to(position).nth(1), self.runs.list_after(position).next());
+            if let Some((next_position, _)) = next.filter(|&(_, next_cutoff)| next_cutoff == cutoff) {
+                self.runs.remove_value(next_position);
+            }
+            if previous.is_some_and(|(_, previous_cutoff)| previous_cutoff == cutoff) {
+                self.runs.remove_value(position);
+            } else {
+                self.runs.insert_value(position, cutoff);
             }
         }
     }
 
     /// `None` until a header covers the draw at `position`.
     pub fn get_cutoff(&self, position: Position) -> Option<Round> {
-        self.runs[..self.runs.partition_point(|(first_position, _)| *first_position <= position)].last()?.1
+        self.runs.list_up_to(position).next()?.1
     }
 
     pub fn has_uncovered_batch(&self) -> bool {

@@ -5,10 +5,12 @@
 //! decreases. The state is the candidate's value, or missing if the two are more than `MAX_AGE_PERIOD_COUNT` rounds apart.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_types::{
     BeaconEntry, Block, BlsSignature, Committee, Digest, ForcedOutcome, FormatVersion, Height, OperatorIndex,
-    Parameters, Position, ProducerId, Round, compute_beacon_value,
+    PageStore, PagedMap, Parameters, Position, ProducerId, Round, compute_beacon_value,
 };
 
 use crate::cutoffs::DrawCutoffs;
@@ -26,7 +28,7 @@ pub struct BeaconValue {
 }
 
 /// A round's first entry in the chain, without the operators' signatures: every node keeps all of these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CommittedRound {
     pub round: Round,
     pub group_signature: BlsSignature,
@@ -35,7 +37,7 @@ pub struct CommittedRound {
 }
 
 impl CommittedRound {
-    pub fn compute_value(&self) -> Digest {
+    pub fn compute_value(self) -> Digest {
         compute_beacon_value(&self.group_signature)
     }
 }
@@ -46,32 +48,40 @@ pub struct BeaconLedger {
     parameters: Parameters,
     policy: RoundPolicy,
     height: Height,
-    /// In ascending order of round. Rounds are committed nearly in that order, so an insertion moves few.
-    rounds: Vec<CommittedRound>,
+    rounds: PagedMap<Round, CommittedRound>,
     last_entry_height: Option<Height>,
     clock: ChainClock,
     /// The round that heights show unless it is too old.
     candidate: Option<Round>,
-    /// The deciding heights at which the shown round changes, in ascending order.
-    transitions: Vec<(Height, Option<Round>)>,
+    /// The deciding heights at which the shown round changes.
+    transitions: PagedMap<Height, Option<Round>>,
+    /// The last of `transitions`.
+    shown_round: Option<Round>,
     cutoffs: DrawCutoffs,
     forced: ForcedOutcomes,
 }
 
 impl BeaconLedger {
+    /// Keeps its whole history in memory.
     pub fn new(committee: &Committee) -> Self {
+        Self::with_store(committee, None)
+    }
+
+    /// Moves all but its recent history to `store`.
+    pub fn with_store(committee: &Committee, store: Option<Arc<dyn PageStore>>) -> Self {
         let policy = RoundPolicy::new(committee);
         Self {
             policy,
             format_version: committee.get_format_version(),
             parameters: *committee.get_parameters(),
             height: Height(0),
-            rounds: Vec::new(),
+            rounds: PagedMap::new(store.clone()),
             last_entry_height: None,
             clock: ChainClock::new(policy),
             candidate: None,
-            transitions: Vec::new(),
-            cutoffs: DrawCutoffs::default(),
+            transitions: PagedMap::new(store.clone()),
+            shown_round: None,
+            cutoffs: DrawCutoffs::new(store),
             forced: ForcedOutcomes::default(),
         }
     }
@@ -80,10 +90,12 @@ impl BeaconLedger {
     pub fn append_block(&mut self, block: &Block) {
         self.height = block.get_height();
         for &BeaconEntry { round, group_signature, signers } in block.list_beacon_entries() {
-            if let Err(index) = self.find_round(round) {
+            if !self.contains_round(round) {
                 let operators = signers.map(|signer| signer.operator);
-                self.rounds
-                    .insert(index, CommittedRound { round, group_signature, operators, height: self.height });
+                self.rounds.insert_value(
+                    round,
+                    CommittedRound { round, group_signature, operators, height: self.height },
+                );
                 self.last_entry_height = Some(self.height);
             }
         }
@@ -92,8 +104,8 @@ impl BeaconLedger {
             FormatVersion::V1 => self.select_round_by_leader_time(block),
             FormatVersion::V2 => self.select_round_by_writer_clocks(block),
         };
-        if shown != self.transitions.last().and_then(|(_, round)| *round) {
-            self.transitions.push((self.height, shown));
+        if std::mem::replace(&mut self.shown_round, shown) != shown {
+            self.transitions.insert_value(self.height, shown);
         }
     }
 
@@ -192,8 +204,7 @@ impl BeaconLedger {
     /// `None` is the missing state. `height` may be up to `beacon_lag` above the last appended block.
     pub fn get_state(&self, height: Height) -> Option<BeaconValue> {
         let deciding_height = Height(height.0.checked_sub(self.parameters.beacon_lag.into())?);
-        let transition_count = self.transitions.partition_point(|(first, _)| *first <= deciding_height);
-        let round = self.transitions[..transition_count].last()?.1?;
+        let round = self.transitions.list_up_to(deciding_height).next()?.1?;
         let committed = self.get_round(round)?;
         Some(BeaconValue {
             round,
@@ -203,43 +214,40 @@ impl BeaconLedger {
         })
     }
 
-    fn find_round(&self, round: Round) -> Result<usize, usize> {
-        self.rounds.binary_search_by_key(&round, |committed| committed.round)
-    }
-
-    pub fn get_round(&self, round: Round) -> Option<&CommittedRound> {
-        self.rounds.get(self.find_round(round).ok()?)
+    pub fn get_round(&self, round: Round) -> Option<CommittedRound> {
+        self.rounds.get_value(round)
     }
 
     pub fn contains_round(&self, round: Round) -> bool {
-        self.find_round(round).is_ok()
+        self.get_round(round).is_some()
     }
 
     /// The highest committed round up to `last_round`. The bound excludes far-future rounds, which
     /// two operators and a leader can commit.
-    pub fn get_latest_round(&self, last_round: Round) -> Option<&CommittedRound> {
-        self.rounds[..self.rounds.partition_point(|committed| committed.round <= last_round)].last()
+    pub fn get_latest_round(&self, last_round: Round) -> Option<CommittedRound> {
+        self.rounds.list_up_to(last_round).next().map(|(_, committed)| committed)
     }
 
     /// The committed rounds above `round`, ascending.
     pub fn list_rounds_after(&self, round: Round) -> impl Iterator<Item = Round> {
-        let start = self.rounds.partition_point(|committed| committed.round <= round);
-        self.rounds[start..].iter().map(|committed| committed.round)
+        self.rounds.list_after(round).map(|(round, _)| round)
     }
 
     pub fn count_rounds(&self) -> usize {
-        self.rounds.len()
+        self.rounds.count_entries()
     }
 
     /// The committed `round`, once its entry is `beacon_lag` deep.
-    pub fn get_published_round(&self, round: Round) -> Option<&CommittedRound> {
+    pub fn get_published_round(&self, round: Round) -> Option<CommittedRound> {
         self.get_round(round).filter(|committed| !self.is_shallow(committed.height))
     }
 
     /// The highest round up to `last_round` that `get_published_round` returns.
-    pub fn get_latest_published_round(&self, last_round: Round) -> Option<&CommittedRound> {
-        let end = self.rounds.partition_point(|committed| committed.round <= last_round);
-        self.rounds[..end].iter().rfind(|committed| !self.is_shallow(committed.height))
+    pub fn get_latest_published_round(&self, last_round: Round) -> Option<CommittedRound> {
+        self.rounds
+            .list_up_to(last_round)
+            .map(|(_, committed)| committed)
+            .find(|committed| !self.is_shallow(committed.height))
     }
 
     /// The state, as of the last appended block, of the draw on `round` that was saved at `position` and `height`.

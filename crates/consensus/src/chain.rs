@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wildgate_beacon::{AttestationPool, BeaconLedger, ChainClock, EntryError, verify_entries};
 use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_BLOCK_BEACON_ENTRY_COUNT, MAX_BLOCK_PAYLOAD_BYTES};
 use wildgate_types::{
-    BatchError, BatchHeader, BatchNumber, BeaconEntry, Block, Committee, Digest, Epoch, Height, Position,
-    ProducerId, Rank, Round, Shard, SignedBatchHeader, ValidatorIndex, View, WriterMacKey,
+    BatchError, BatchHeader, BatchNumber, BeaconEntry, Block, Committee, Digest, Epoch, Height, PageStore,
+    Position, ProducerId, Rank, Round, Shard, SignedBatchHeader, ValidatorIndex, View, WriterMacKey,
 };
 
 use crate::schedule::{Schedule, get_epoch_start, get_schedule_seed};
@@ -74,12 +74,17 @@ pub struct ChainState {
 
 impl ChainState {
     pub fn new(committee: Arc<Committee>) -> Self {
+        Self::with_store(committee, None)
+    }
+
+    /// See [`BeaconLedger::with_store`].
+    pub fn with_store(committee: Arc<Committee>, store: Option<Arc<dyn PageStore>>) -> Self {
         Self {
             height: Height(0),
             hash: committee.get_network_id(),
             next_position: Position(0),
             cursors: vec![ProducerCursor::default(); committee.get_genesis().writers.len()],
-            ledger: BeaconLedger::new(&committee),
+            ledger: BeaconLedger::with_store(&committee, store),
             committee,
         }
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wildgate_types::{
-    Block, CertificateError, CommittedSegment, Committee, Height, QuorumCertificate, SegmentError, SyncInfo,
-    TimeoutCertificate, ValidatorIndex, Verified, View, VoteData,
+    Block, CertificateError, CommittedSegment, Committee, Height, PageStore, QuorumCertificate, SegmentError,
+    SyncInfo, TimeoutCertificate, ValidatorIndex, Verified, View, VoteData,
 };
 
 use crate::chain::{BlockError, ChainState};
@@ -32,8 +32,13 @@ pub struct LightClient {
 
 impl LightClient {
     pub fn new(committee: Arc<Committee>) -> Self {
+        Self::with_store(committee, None)
+    }
+
+    /// See [`ChainState::with_store`].
+    pub fn with_store(committee: Arc<Committee>, store: Option<Arc<dyn PageStore>>) -> Self {
         let sync_info = SyncInfo::create_genesis(&committee);
-        let (chain, view) = (ChainState::new(committee), View::default());
+        let (chain, view) = (ChainState::with_store(committee, store), View::default());
         Self { leader: chain.compute_leader(view), chain, view, outgoing: None, sync_info }
     }
 

@@ -51,7 +51,8 @@ use wildgate_payload::seal_batch;
 use wildgate_server::{
     ChainIndex, ObservedNode, ReadLimits, WriteRoute, build_read_router, observe_app_reads, serve_with_writes,
 };
-use wildgate_types::{Block, Committee, Peer};
+use wildgate_storage::PageFile;
+use wildgate_types::{Block, Committee, PageStore, Peer};
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
@@ -138,8 +139,9 @@ fn start_gateway(
     let Peer::Producer(producer) = identity else {
         anyhow::bail!("the identity of a gateway is {identity}; expected a producer");
     };
-    let (chain_index, mut light_client) =
-        (Arc::new(ChainIndex::new(committee.clone())), LightClient::new(committee.clone()));
+    let store: Arc<dyn PageStore> = Arc::new(PageFile::new(&data_dir));
+    let chain_index = Arc::new(ChainIndex::with_store(committee.clone(), Some(store.clone())));
+    let mut light_client = LightClient::with_store(committee.clone(), Some(store));
     let log = Arc::new(LocalLog::open(&data_dir, committee.get_network_id(), |block| {
         light_client.apply_trusted_block(block).expect("the log commits only blocks that extend its chain");
         chain_index.append_block(block);

@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 use wildgate_beacon::BeaconLedger;
-use wildgate_types::{Block, Committee, Height, Position, ValidatorIndex, View};
+use wildgate_types::{Block, Committee, Height, PageStore, Position, ValidatorIndex, View};
 
 use crate::signer_counts::SignerCounts;
 use crate::view_history::ViewHistory;
@@ -45,13 +45,18 @@ pub(crate) struct IndexState {
 impl ChainIndex {
     /// An index at height 0 that is not ready.
     pub fn new(committee: Arc<Committee>) -> Self {
+        Self::with_store(committee, None)
+    }
+
+    /// Moves all but the recent history to `store`.
+    pub fn with_store(committee: Arc<Committee>, store: Option<Arc<dyn PageStore>>) -> Self {
         let state = IndexState {
             committed_height: Height(0),
             totals: vec![Totals::default()],
-            ledger: BeaconLedger::new(&committee),
+            ledger: BeaconLedger::with_store(&committee, store.clone()),
             view: View::default(),
             leader: None,
-            view_history: ViewHistory::default(),
+            view_history: ViewHistory::new(store),
         };
         Self {
             committee,

@@ -9,6 +9,7 @@ mod frame;
 mod height_table;
 mod index;
 mod log;
+mod page_file;
 mod reader;
 mod replay;
 
@@ -16,5 +17,6 @@ pub use directory::LOG_FILE_NAME;
 pub use error::StorageError;
 pub use frame::LOG_FORMAT_VERSION;
 pub use log::{Log, roll_back};
+pub use page_file::PageFile;
 pub use reader::LogReader;
 pub use replay::Damage;

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use wildgate_consensus::ChainState;
 use wildgate_node::run_at_low_priority;
 use wildgate_server::ChainIndex;
-use wildgate_storage::{LOG_FILE_NAME, Log, StorageError};
-use wildgate_types::Committee;
+use wildgate_storage::{LOG_FILE_NAME, Log, PageFile, StorageError};
+use wildgate_types::{Committee, PageStore};
 
 /// About 20 ms of work. A shorter replay is not worth the stack and allocator arena of a thread.
 const MAX_INLINE_LOG_BYTES: u64 = 8 << 20;
@@ -26,7 +26,9 @@ pub(crate) fn restore_log(directory: &Path, committee: &Arc<Committee>) -> anyho
 }
 
 fn replay_log(directory: &Path, committee: &Arc<Committee>) -> Result<RestoredLog, StorageError> {
-    let (mut chain, chain_index) = (ChainState::new(committee.clone()), ChainIndex::new(committee.clone()));
+    let store: Arc<dyn PageStore> = Arc::new(PageFile::new(directory));
+    let mut chain = ChainState::with_store(committee.clone(), Some(store.clone()));
+    let chain_index = ChainIndex::with_store(committee.clone(), Some(store));
     let log = Log::open_and_visit(directory, committee.get_network_id(), |block| {
         chain.append_block(block);
         chain_index.append_block(block);

@@ -8,6 +8,8 @@ use wildgate_control::timeline::{Sample, SlowWrite};
 pub(super) const SAMPLE_INTERVAL_MS: u64 = 1_000;
 /// Beyond this count, neighbors in the older half of the series are merged.
 const MAX_SAMPLE_COUNT: usize = 3_600;
+/// Only this many samples keep their latency histograms, which take about 3 kB each under load.
+const MAX_HISTOGRAM_COUNT: usize = 120;
 
 /// Keeps the higher latency, so that merging hides no spike.
 fn merge_pair(first: Sample, next: Sample) -> Sample {
@@ -34,7 +36,7 @@ fn merge_pair(first: Sample, next: Sample) -> Sample {
     }
 }
 
-fn add_counts<Key: Ord>(totals: &mut BTreeMap<Key, u64>, counts: BTreeMap<Key, u64>) {
+fn add_counts<Key: Ord>(totals: &mut BTreeMap<Key, u64>, counts: impl IntoIterator<Item = (Key, u64)>) {
     counts.into_iter().for_each(|(key, count)| *totals.entry(key).or_default() += count);
 }
 
@@ -54,6 +56,15 @@ fn find_quantile_ms(latency_counts: &BTreeMap<u64, u64>, quantile: f64) -> Optio
         remaining_count <= 0.0
     };
     latency_counts.iter().find(reaches_quantile).map(|(latency_ms, _)| *latency_ms as f64)
+}
+
+/// A histogram with the receipt count and the two quantiles of `sample`, whose own has been dropped.
+fn estimate_histogram(sample: &Sample) -> BTreeMap<u64, u64> {
+    let (mut latency_counts, upper_count) = (BTreeMap::new(), sample.receipt_count / 2);
+    let bins =
+        [(sample.latency_p50_ms, sample.receipt_count - upper_count), (sample.latency_p99_ms, upper_count)];
+    add_counts(&mut latency_counts, bins.into_iter().filter_map(|(ms, count)| Some((ms? as u64, count))));
+    latency_counts
 }
 
 /// Never empty. Only the last sample can be shorter than `SAMPLE_INTERVAL_MS`.
@@ -82,9 +93,10 @@ impl SampleSeries {
                 self.samples.push(Sample { start_ms, end_ms: start_ms, ..Sample::default() });
             }
         }
+        let first_start_ms = self.samples[self.samples.len().saturating_sub(MAX_HISTOGRAM_COUNT)].start_ms;
+        self.latency_counts = self.latency_counts.split_off(&first_start_ms);
         if self.samples.len() > MAX_SAMPLE_COUNT {
             let merged = merge_samples(&self.samples[..MAX_SAMPLE_COUNT / 2], 2);
-            self.latency_counts = self.latency_counts.split_off(&self.samples[MAX_SAMPLE_COUNT / 2].start_ms);
             self.samples.splice(..MAX_SAMPLE_COUNT / 2, merged);
         }
     }
@@ -105,9 +117,10 @@ impl SampleSeries {
         let sample = &mut self.samples[index];
         let slowest_write = SlowWrite { latency_ms: group.max_latency_ms, send_ms: group.send_ms };
         sample.slowest_write = sample.slowest_write.max(Some(slowest_write));
+        let latency_counts =
+            self.latency_counts.entry(sample.start_ms).or_insert_with(|| estimate_histogram(sample));
         sample.receipt_count += group.latency_counts.values().sum::<u64>();
         add_counts(&mut sample.failed_write_counts, group.failure_counts);
-        let latency_counts = self.latency_counts.entry(sample.start_ms).or_default();
         add_counts(latency_counts, group.latency_counts);
         sample.latency_p50_ms = find_quantile_ms(latency_counts, 0.5);
         sample.latency_p99_ms = find_quantile_ms(latency_counts, 0.99);
@@ -138,13 +151,27 @@ mod tests {
     }
 
     #[test]
+    fn receipts_after_the_histogram_was_dropped_count_by_their_share() {
+        for (late_count, expected_p99_ms) in [(1, 90.0), (30, 500_000.0)] {
+            let mut series = SampleSeries::default();
+            series.add_writes(create_group(0, 40, 900));
+            series.add_writes(create_group(0, 90, 100));
+            series.extend_to(500_000);
+            assert!(series.latency_counts.is_empty());
+            series.add_writes(create_group(0, 500_000, late_count));
+            assert_eq!(series.samples[0].latency_p99_ms, Some(expected_p99_ms));
+        }
+    }
+
+    #[test]
     fn long_series_stays_bounded_and_keeps_totals_and_spikes() {
         let mut series = SampleSeries::default();
         for index in 0..20_000 {
             series.extend_to(index * 1000 + 1000);
             series.add_writes(create_group(index * 1000, if index == 7 { 900 } else { 10 }, 3));
         }
-        assert!(series.samples.len().max(series.latency_counts.len()) <= MAX_SAMPLE_COUNT);
+        assert!(series.samples.len() <= MAX_SAMPLE_COUNT);
+        assert!(series.latency_counts.len() <= MAX_HISTOGRAM_COUNT);
         let total = sum_samples(&series.samples);
         assert_eq!((total.receipt_count, total.latency_p99_ms), (60_000, Some(900.0)));
     }

@@ -80,7 +80,7 @@ pub(super) async fn get_metrics(State(reader): State<ReadState>) -> Result<Respo
 
 pub(super) async fn list_timed_out_views(State(reader): State<ReadState>) -> Result<Response, Problem> {
     let read = async |reader: ReadState| {
-        let entries = reader.index.read_state().view_history.entries.clone();
+        let entries = reader.index.read_state().view_history.list_entries();
         reader.encode_response(&entries)
     };
     reader.schedule_read(ReadSize::Small, read).await
