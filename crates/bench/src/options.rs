@@ -30,6 +30,8 @@ pub enum Workload {
     Single,
     /// Every record is a draw
     Draws,
+    /// Like `mixed`, with short bets that take half the disk space, for long runs
+    Compact,
 }
 
 #[derive(Clone, Debug, clap::Args)]
@@ -129,7 +131,10 @@ impl LoadOptions {
         let fixed_size = self.batch_size.map(|size| size as usize).or(is_single.then_some(1));
         let max_size = MAX_DEFAULT_BATCH_SIZE.min(self.get_max_batch_size());
         let batch_size = fixed_size.unwrap_or(((self.rate / BATCH_REQUEST_RATE) as usize).clamp(1, max_size));
-        if self.workload != Workload::Mixed || fixed_size.is_some() || batch_size == 1 {
+        if !matches!(self.workload, Workload::Mixed | Workload::Compact)
+            || fixed_size.is_some()
+            || batch_size == 1
+        {
             return vec![RequestSeries { record_rate: self.rate, batch_size }];
         }
         let single_rate = (self.rate * SINGLE_RECORD_SHARE).min(MAX_SINGLE_RECORD_RATE);

@@ -106,6 +106,8 @@ impl RecordWriter<'_> {
             self.write_result(100..1_000);
         } else if share < DRAW_SHARE + LARGE_RESULT_SHARE + RESULT_SHARE {
             self.write_result(2..10);
+        } else if workload == Workload::Compact {
+            self.write_opening("bet");
         } else {
             self.write_bet();
         }
@@ -221,6 +223,12 @@ mod tests {
     fn mixed_records_average_200_to_400_bytes() {
         let sizes = generate_sizes(Workload::Mixed, None);
         assert!((200..400).contains(&(sizes.iter().sum::<usize>() / sizes.len())));
+    }
+
+    #[test]
+    fn compact_records_average_100_to_150_bytes() {
+        let sizes = generate_sizes(Workload::Compact, None);
+        assert!((100..150).contains(&(sizes.iter().sum::<usize>() / sizes.len())));
     }
 
     #[test]
