@@ -43,7 +43,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 - [backlog-pace](backlog-pace.md): Draining a beacon backlog as fast as idle CPU time allows
 - [beacon-load](beacon-load.md): Keeping backlogs, floods and each round's checks off the voting path
-- [late-flag](late-flag.md): The clock margin, and a leader's choice after a gateway's crash
+- [late-flag](late-flag.md): The clock margin, and a leader's choice after the loss of a gateway
 - [beacon-operators](beacon-operators.md): Stateless operators, and a pool that verifies late
 - [leader-grinding](leader-grinding.md): What a grinding leader gains under format version 1
 - [time-from-the-writers](time-from-the-writers.md): Why format version 2 takes the chain's time from batch headers

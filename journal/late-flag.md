@@ -9,7 +9,7 @@ Reading the rules showed three gaps. None had appeared in a run.
    then knows the value, commits the first header or drops it, and so chooses the flag.
 3. The manual promised the flag without its condition. Two operators that leak leave no trace in the log.
 
-Stored chains had to keep their flags, so no rule of the ledger could change. Both fixes are in what a writer states.
+Stored chains had to keep their flags, so no rule for their headers could change.
 
 ## The margin
 
@@ -17,7 +17,7 @@ Stored chains had to keep their flags, so no rule of the ledger could change. Bo
 |---|---|
 | The ledger adds a round to each cutoff | It changes stored flags, and makes most draws late: a round is named only 2 s ahead. |
 | Every header states the round of 0.5 s from now | An idle gateway's header would precede the entry by 0.5 s, so the two would no longer share blocks. |
-| **Only a header that covers a draw does** | The gate refuses the same rounds, since a 422 is better than a draw that is certain to be late. |
+| **Only a reading that covers a draw does** | The gate refuses the same rounds, since a 422 is better than a draw that is certain to be late. |
 
 The margin takes a quarter of the 2 s that a draw has to be saved. Synchronized clocks differ by much less, and a larger margin would flag draws on a loaded
 core.
@@ -25,7 +25,7 @@ core.
 ## The leader's choice
 
 The first idea was to count the covering header only if a further timely header follows it. That moves the choice to the further header. It generalizes:
-the flag is `late` with no message and timely with all of them, so some last message decides, and a leader can hold that one.
+the flag is `late` with no message and timely with all of them, so some last message decides. A design can only choose whose message that is.
 
 | Option | Why not, or why |
 |---|---|
@@ -33,6 +33,45 @@ the flag is `late` with no message and timely with all of them, so some last mes
 | Send the header to all validators | 100 messages per block with a draw, and a hostile leader's turn can outlast the restart. |
 | **The successor repeats the reading** | The two headers then say the same, so holding one changes nothing. |
 
-The reading is written to a file before the header leaves, in one system call. An fsync would put a disk write on the path of every batch that follows a
-draw. So the choice remains after a power loss or a wipe, and when another gateway takes over. By the argument above it must remain whenever the reading is
-lost. Either flag is then true, and the outcome is the same.
+The first version kept the reading in a file of the gateway, without an fsync. That left the choice after a power loss, a wipe and a takeover, and we
+wrongly concluded that it had to remain there. On real processes, a draw that was saved 8 s before its round came back `late` after a wipe, once its covering
+header was lost. With that header committed it is timely.
+
+## Who else holds the reading
+
+| Option | Why not, or why |
+|---|---|
+| An fsync of the gateway's file | It covers a power loss only. |
+| Operators release a round only on a committed header, as on demand | The flag would need no clock at all. But the beacon would stop with the quorum, and a periodic one must not. |
+| A covering header expires after some heights | Heights have no lower bound on their rate, so a leader can still hold it past the due time. |
+| No takeover | The draws of an embedded client that has exited would stay pending for good. |
+| A quorum of validators stores it | 200 messages and 100 fsyncs per reading, which is a second round of consensus for each block with a draw. |
+| Operators hold a signed fence with the reading | It needs no new field, but one hostile operator could then stop a running gateway. |
+| **Two operators store it before any header states it** | Six small messages per block with a draw, off the path of the batches. A draw needs two operators anyway. |
+
+The operators form a replicated register. A writer sends its readings, each operator replies with all that it has durably, and the writer states what two
+have, after it has merged the replies. A reading is signed, so an operator can hide one but not invent one. Two quorums may share only the hostile operator,
+so a new process waits for the third reply, for at most 2 s. An operator writes at most twice a second, whatever the number of gateways.
+
+A writer that takes over has to state another's reading, which a header's clock cannot express. Hence the header's `notice`. A header without one keeps
+the old rule, so stored chains keep their flags. The field also replaced the repetition of old clocks, which had needed one commit per reading.
+
+## What no design removes
+
+Suppose that the gateway may lose its state at any time, that any one other node may be hostile or silent, and that a draw must resolve without those two. Order
+the messages that follow the draw's commit. Let run `k` deliver the first `k` of them, wipe the gateway, and deliver nothing more until the value is public.
+
+- Run 0 must end `late`, since it looks like a run in which the commit followed the due time.
+- With all messages delivered, the run must end timely, or every draw would be late.
+- Runs `k` and `k + 1` differ in one node. If that node then stays silent, nobody can tell them apart, so both can end with the same flag.
+
+So in some run both flags are still possible when the value is public. The design puts that run where it is shortest, and takes it from the validators:
+
+| State when the gateway is lost | Flag |
+|---|---|
+| Two honest operators have the reading | Fixed. So it is with one, if it answers the successor within 2 s of the others. |
+| No operator has it, and the gateway's file is lost | Fixed: late if the round is due by the successor's reading. That is the safe answer. |
+| Only a hostile or an unreachable operator has it | That operator's reply decides. The gateway sends to all three in one step, so this takes a loss between those sends, or a partition. |
+| The gateway is cut off from two operators for 20 rounds, and returns while another's takeover is uncommitted | The order of the two headers decides. |
+
+Either flag is true in the last two rows, and the outcome is the same: a draw is timely only on a signed reading from before its round.

@@ -73,9 +73,20 @@ from reading `next_draw_round` to its write got only 422 for 20 s.
 | **Keep rounds open for twice the lateness of a recent draw** | It costs nothing until a draw is late. The same client now gets one 422 and then its receipt. |
 
 At first only a round that a draw had named had a lateness. Beside a client that named `next_draw_round + 1` in a loop, one with a delay of 150 ms
-got 422 for all 36 draws. The skipped rounds now count as taken too, and it gets one 422 in 31. The same loop on another gateway still refuses it 34 times
-in 36: that gateway never learns of the lateness. Advertising a later round would make two gateways outbid each other, and sharing the period needs a field
-in the header; neither was built.
+got 422 for all 36 draws. The skipped rounds now count as taken too, and it gets one 422 in 31.
+
+Clients of another gateway still starved it: 36 of 36 attempts got 422, because that gateway never learned of the lateness.
+
+| Option | Why not, or why |
+|---|---|
+| The gateway chooses the round at admission | The round is in the record's text, which decides the outcome and identifies a retry. |
+| Offer the slow client a later round | Its draw closes the rounds below, so the other gateway's clients are refused in turn, and the two outbid each other. |
+| Tell the other gateways directly, or through the operators | Gateways have no connections to each other, and the period has to be ordered with the closures. |
+| **A `reservation` in the header** | Every writer reads every header already. It shares the `notice` that [the `late` flag](late-flag.md) needed. |
+
+The period alone is not enough: the slow client's gateway would go on offering a round until its closure, and so with any part of the period left. The
+reservation therefore also names the taken round, and the shared period starts at that header's commit. A gateway requests it only while another writer
+takes rounds, so one gateway, or draws in sequence, pay nothing. With 4 validators and a delay of 150 ms, 1 or 2 of 36 attempts now get 422, and no saved draw is late.
 
 A draw can now be saved before its round is closed, so a crash could leave it open for good. Any gateway that knows of the draw closes it after 3 s.
 

@@ -13,6 +13,9 @@ from violation import require
 U8, U16, U32, U64 = (("uint", size) for size in (1, 2, 4, 8))
 BYTES, BYTES32, BYTES48, BYTES64, BYTES96 = (("bytes", size) for size in (None, 32, 48, 64, 96))
 VERSION_2_FLAG = 1 << 15
+NOTICE_FLAG = 1 << 14
+# The variants of a header's notice, in the order of their tags.
+NOTICE_TYPES: dict[str, Any] = {"cutoffs": ("list", "Cutoff", None), "reservation": "Reservation"}
 STRUCTURES: dict[str, dict[str, Any]] = {
     "Genesis": {
         "format_version": U32,
@@ -61,6 +64,8 @@ STRUCTURES: dict[str, dict[str, Any]] = {
     },
     "BatchHeaderExtension": {"clock": "Clock", "forced_outcomes": ("list", "ForcedOutcome", None)},
     "Clock": {"round": U64, "verified_height": U64},
+    "Cutoff": {"producer": U16, "clock": "Clock"},
+    "Reservation": {"taken_round": U64, "grace_ms": U32},
     "ForcedOutcome": {"key": ("string", None), "outcome": ("list", ("int", 8), None), "record_index": ("option", U32)},
     "BatchNumber": {"generation": U64, "sequence": U64},
     "CommitProof": {"child": "Block", "certificate": "Certificate"},
@@ -95,6 +100,10 @@ def encode_structure(name: str, value: Any) -> bytes:
     if name == "BatchHeader" and "clock" in value:
         extension = encode_structure("BatchHeaderExtension", {"forced_outcomes": []} | value)
         value = value | {"producer": value["producer"] + VERSION_2_FLAG}
+    if name == "BatchHeader" and "notice" in value:
+        [(variant, content)] = value["notice"].items()
+        extension += bytes([list(NOTICE_TYPES).index(variant)]) + encode_value(NOTICE_TYPES[variant], content)
+        value = value | {"producer": value["producer"] + NOTICE_FLAG}
     if name == "Genesis" and value["format_version"] >= 2:
         parameters = value["parameters"]
         extension = bytes([parameters.get("beacon_mode") == "on_demand", parameters.get("allow_forced_draws", False)])
@@ -107,6 +116,10 @@ def read_structure(name: str, stream: io.BytesIO) -> Any:
     value = {field: read_value(field_type, stream) for field, field_type in STRUCTURES[name].items()}
     if name == "BatchHeader" and value["producer"] >= VERSION_2_FLAG:
         value |= {"producer": value["producer"] - VERSION_2_FLAG} | read_structure("BatchHeaderExtension", stream)
+    if name == "BatchHeader" and value["producer"] >= NOTICE_FLAG:
+        variant = list(NOTICE_TYPES)[read_value(U8, stream)]
+        notice = {variant: read_value(NOTICE_TYPES[variant], stream)}
+        value |= {"producer": value["producer"] - NOTICE_FLAG, "notice": notice}
     return value
 
 

@@ -56,10 +56,15 @@ class DrawBatch:
     header: Any
     cutoff: int | None
 
-    def is_covered_by(self, header: Any) -> bool:
-        is_abandoned = header["clock"]["round"] >= self.header["clock"]["round"] + TAKEOVER_ROUND_COUNT
-        is_eligible = header["producer"] == self.header["producer"] or is_abandoned
-        return bool(is_eligible and header["clock"]["verified_height"] >= self.height)
+    def list_cutoffs(self, header: Any) -> list[int]:
+        """Returns the rounds that a later header gives this batch, of which the first counts."""
+        if "cutoffs" in header.get("notice", {}):
+            cutoffs = header["notice"]["cutoffs"]
+            clocks = [cutoff["clock"] for cutoff in cutoffs if cutoff["producer"] == self.header["producer"]]
+        else:
+            is_abandoned = header["clock"]["round"] >= self.header["clock"]["round"] + TAKEOVER_ROUND_COUNT
+            clocks = [header["clock"]] if header["producer"] == self.header["producer"] or is_abandoned else []
+        return [clock["round"] for clock in clocks if clock["verified_height"] >= self.height]
 
 
 class BeaconLedger:
@@ -98,7 +103,7 @@ class BeaconLedger:
 
     def append_draws(self, height: int, position: int, headers: list[Any]) -> None:
         for batch in self.uncovered_batches:
-            batch.cutoff = next((header["clock"]["round"] for header in headers if batch.is_covered_by(header)), None)
+            batch.cutoff = next((cutoff for header in headers for cutoff in batch.list_cutoffs(header)), None)
         cutoff = None if self.has_writer_clocks and not self.is_on_demand else self.clock_round
         for header in headers:
             if header["draw_count"]:

@@ -5,18 +5,21 @@
 
 use std::sync::Arc;
 
-use wildgate_types::{Height, PageStore, PagedMap, Position, ProducerId, Round, WriterClock};
+use wildgate_types::{
+    BatchHeader, DrawNotice, Height, PageStore, PagedMap, Position, ProducerId, Round, WriterClock,
+};
 
-/// After this many rounds, any writer's clock gives the cutoff of a draw whose own writer is silent.
+/// After this many rounds, any writer gives the cutoff of a draw whose own writer is silent.
 pub const TAKEOVER_ROUND_COUNT: u64 = 20;
 
 /// A batch with draws that no header covers yet.
 #[derive(Clone, Copy, Debug)]
-struct UncoveredBatch {
+pub(crate) struct UncoveredBatch {
     first_position: Position,
-    height: Height,
-    producer: ProducerId,
-    round: Round,
+    pub height: Height,
+    pub producer: ProducerId,
+    /// That of the batch's own clock.
+    pub round: Round,
 }
 
 #[derive(Clone, Debug)]
@@ -51,12 +54,26 @@ impl DrawCutoffs {
         self.uncovered.push(UncoveredBatch { first_position, height, producer, round });
     }
 
-    /// Takes the clock of a header whose block is above those of all pushed batches.
-    pub fn cover_batches(&mut self, producer: ProducerId, clock: WriterClock) {
-        let is_covered = |batch: &mut UncoveredBatch| {
-            let is_abandoned = clock.round.0.saturating_sub(batch.round.0) >= TAKEOVER_ROUND_COUNT;
-            batch.height <= clock.verified_height && (batch.producer == producer || is_abandoned)
-        };
+    /// Takes a header whose block is above those of all pushed batches.
+    pub fn append_header(&mut self, header: &BatchHeader) {
+        match (&header.notice, header.clock) {
+            (Some(DrawNotice::Cutoffs(cutoffs)), _) => {
+                for cutoff in cutoffs {
+                    self.cover_batches(cutoff.clock, |batch| batch.producer == cutoff.producer);
+                }
+            }
+            // The chains of release 0.2.0 have their cutoffs in the headers' clocks.
+            (_, Some(clock)) => self.cover_batches(clock, |batch| {
+                batch.producer == header.producer
+                    || clock.round.0.saturating_sub(batch.round.0) >= TAKEOVER_ROUND_COUNT
+            }),
+            (_, None) => {}
+        }
+    }
+
+    fn cover_batches(&mut self, clock: WriterClock, is_eligible: impl Fn(&UncoveredBatch) -> bool) {
+        let is_covered =
+            |batch: &mut UncoveredBatch| batch.height <= clock.verified_height && is_eligible(batch);
         for batch in self.uncovered.extract_if(.., is_covered) {
             let (position, cutoff) = (batch.first_position, Some(clock.round));
             let (previous, next) =
@@ -77,12 +94,8 @@ impl DrawCutoffs {
         self.runs.list_up_to(position).next()?.1
     }
 
-    pub fn has_uncovered_batch(&self) -> bool {
-        !self.uncovered.is_empty()
-    }
-
-    /// The heights of the draws of `producer` that no header covers, ascending.
-    pub fn list_uncovered_heights(&self, producer: ProducerId) -> impl DoubleEndedIterator<Item = Height> {
-        self.uncovered.iter().filter(move |batch| batch.producer == producer).map(|batch| batch.height)
+    /// In ascending order of height.
+    pub fn list_uncovered_batches(&self) -> &[UncoveredBatch] {
+        &self.uncovered
     }
 }

@@ -1,20 +1,12 @@
 //! Decides which rounds a writer's new draws may name, and which rounds its headers close on demand.
-//!
-//! On demand, a round is *taken* when its first draw leaves the queue: new draws are then given the next one. It is
-//! closed a *grace period* later. That period is zero until a draw arrives for a taken round, and then twice
-//! that draw's lateness, so a distant client is refused about once however often others draw.
 
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_types::Round;
 
-use crate::{BeaconLedger, DRAW_MARGIN_MS, RoundPolicy};
-
-/// A draw has as long to reach its writer as with a periodic beacon.
-pub const MAX_GRACE_MS: u64 = DRAW_MARGIN_MS;
-/// A grace period lasts this long after the last draw that needed half of it.
-const GRACE_LIFETIME_MS: u64 = 5_000;
+use crate::taken_rounds::TakenRounds;
+use crate::{BeaconLedger, RoundClaim, RoundPolicy};
 
 /// Why a draw cannot name its round. Each holds the highest closed round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -23,13 +15,6 @@ pub enum RoundRefusal {
     Public(Round),
     /// The draw would close too many rounds.
     Distant(Round),
-}
-
-/// A draw takes every free round up to its own.
-struct TakenRounds {
-    first_round: Round,
-    last_round: Round,
-    unix_ms: u64,
 }
 
 pub struct DrawGate {
@@ -43,11 +28,7 @@ pub struct DrawGate {
     round_count: usize,
     /// On demand: the number of holds on each round.
     hold_counts: BTreeMap<Round, usize>,
-    /// On demand: the rounds that were taken in the last `MAX_GRACE_MS`, ascending.
-    taken_rounds: VecDeque<TakenRounds>,
-    grace_ms: u64,
-    /// When a draw last needed that period.
-    grace_unix_ms: u64,
+    taken_rounds: TakenRounds,
 }
 
 impl DrawGate {
@@ -59,9 +40,7 @@ impl DrawGate {
             early_rounds: BTreeSet::new(),
             round_count: 0,
             hold_counts: BTreeMap::new(),
-            taken_rounds: VecDeque::new(),
-            grace_ms: 0,
-            grace_unix_ms: unix_ms,
+            taken_rounds: TakenRounds::default(),
         };
         gate.update_rounds(ledger, unix_ms);
         gate
@@ -76,19 +55,24 @@ impl DrawGate {
         if std::mem::replace(&mut self.round_count, ledger.count_rounds()) != self.round_count {
             self.early_rounds = ledger.list_rounds_after(self.closed_round).collect();
         }
-        if unix_ms.abs_diff(self.grace_unix_ms) > GRACE_LIFETIME_MS {
-            self.grace_ms = 0;
-        }
+        self.taken_rounds.expire_state(self.closed_round, unix_ms);
         self.close_taken_rounds();
-        while self.taken_rounds.pop_front_if(|taken| unix_ms.abs_diff(taken.unix_ms) > MAX_GRACE_MS).is_some()
-        {
-        }
+    }
+
+    /// Takes the claim of each committed header, before `update_rounds` gets a ledger with that header.
+    pub fn record_claim(&mut self, claim: RoundClaim, unix_ms: u64) {
+        self.taken_rounds.record_claim(self.closed_round, claim, unix_ms);
+    }
+
+    /// The grace period that the next header should request of all writers.
+    pub fn take_grace_request(&mut self) -> Option<u64> {
+        self.taken_rounds.take_grace_request()
     }
 
     fn close_taken_rounds(&mut self) {
-        let has_expired = |taken: &&TakenRounds| self.unix_ms.abs_diff(taken.unix_ms) >= self.grace_ms;
-        if let Some(taken) = self.taken_rounds.iter().rfind(has_expired) {
-            self.close_round(taken.last_round);
+        let delays = self.taken_rounds.list_closure_delays(self.closed_round, self.unix_ms);
+        if let Some((round, _)) = delays.filter(|(_, delay_ms)| *delay_ms == 0).last() {
+            self.close_round(round);
         }
     }
 
@@ -98,13 +82,15 @@ impl DrawGate {
 
     /// The time from the last update until a grace period ends.
     pub fn get_closure_delay_ms(&self) -> Option<u64> {
-        let taken = self.taken_rounds.iter().find(|taken| taken.last_round > self.closed_round)?;
-        Some(self.grace_ms.saturating_sub(self.unix_ms.abs_diff(taken.unix_ms)))
+        self.taken_rounds
+            .list_closure_delays(self.closed_round, self.unix_ms)
+            .map(|(_, delay_ms)| delay_ms)
+            .min()
     }
 
     /// The highest round that is closed or taken. New draws are given a later one.
     pub fn get_taken_round(&self) -> Round {
-        self.taken_rounds.back().map_or(self.closed_round, |taken| self.closed_round.max(taken.last_round))
+        self.closed_round.max(self.taken_rounds.get_last_round())
     }
 
     /// A round's value may be public once it is closed or committed, so it decides a draw only with `allow_late`.
@@ -116,21 +102,9 @@ impl DrawGate {
         if allow_late {
             return Ok(());
         }
-        self.record_lateness(round, unix_ms);
+        self.taken_rounds.record_lateness(round, unix_ms);
         let is_public = round <= closed_round || self.early_rounds.contains(&round);
         if is_public { Err(RoundRefusal::Public(closed_round)) } else { Ok(()) }
-    }
-
-    fn record_lateness(&mut self, round: Round, unix_ms: u64) {
-        let index = self.taken_rounds.partition_point(|taken| taken.last_round < round);
-        let Some(taken) = self.taken_rounds.get(index).filter(|taken| taken.first_round <= round) else {
-            return;
-        };
-        let lateness_ms = unix_ms.abs_diff(taken.unix_ms) + 1;
-        if lateness_ms <= MAX_GRACE_MS && 4 * lateness_ms >= self.grace_ms {
-            self.grace_ms = self.grace_ms.max(2 * lateness_ms).min(MAX_GRACE_MS);
-            self.grace_unix_ms = unix_ms;
-        }
     }
 
     /// Takes the round for a request that closes one without a draw; `None` if only the clock closes rounds.
@@ -162,14 +136,7 @@ impl DrawGate {
             return;
         }
         for round in rounds {
-            if round > self.get_taken_round() {
-                let first_round = self.get_taken_round().get_next();
-                self.taken_rounds.push_back(TakenRounds {
-                    first_round,
-                    last_round: round,
-                    unix_ms: self.unix_ms,
-                });
-            }
+            self.taken_rounds.take_rounds(self.closed_round, round, true, self.unix_ms);
             self.release_rounds([round].into_iter());
         }
         self.close_taken_rounds();

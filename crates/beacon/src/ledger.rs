@@ -10,7 +10,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wildgate_types::{
     BeaconEntry, Block, BlsSignature, Committee, Digest, ForcedOutcome, FormatVersion, Height, OperatorIndex,
-    PageStore, PagedMap, Parameters, Position, ProducerId, Round, compute_beacon_value,
+    PageStore, PagedMap, Parameters, Position, Round, compute_beacon_value,
 };
 
 use crate::cutoffs::DrawCutoffs;
@@ -112,9 +112,7 @@ impl BeaconLedger {
     /// Must precede the update of `clock`.
     fn append_draws(&mut self, block: &Block) {
         for header in block.list_headers() {
-            if let Some(clock) = header.clock {
-                self.cutoffs.cover_batches(header.producer, clock);
-            }
+            self.cutoffs.append_header(header);
         }
         for (position, header) in block.locate_headers() {
             self.forced.append_header(position, header);
@@ -264,13 +262,12 @@ impl BeaconLedger {
     }
 
     /// Whether a draw of any writer waits for a header that covers it.
-    pub(crate) fn has_uncovered_draw(&self) -> bool {
-        self.cutoffs.has_uncovered_batch()
+    pub fn has_uncovered_draw(&self) -> bool {
+        !self.cutoffs.list_uncovered_batches().is_empty()
     }
 
-    /// The heights of the draws of `producer` that wait for a further header of that writer, ascending.
-    pub fn list_uncovered_heights(&self, producer: ProducerId) -> impl DoubleEndedIterator<Item = Height> {
-        self.cutoffs.list_uncovered_heights(producer)
+    pub(crate) fn get_cutoffs(&self) -> &DrawCutoffs {
+        &self.cutoffs
     }
 
     /// By record key: the committed instructions that no committed draw has used.

@@ -69,7 +69,7 @@ impl Client {
         Self::start_with_clock_file(config, light_client, observer, None)
     }
 
-    /// Like `start`. With the same `clock_file` in each process, a crash does not let a leader decide whether a draw is late.
+    /// Like `start`. With the same `clock_file` in each process, a crash while the operators are unreachable makes no draw late.
     pub fn start_with_clock_file(
         config: ClientConfig,
         light_client: LightClient,

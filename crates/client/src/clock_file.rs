@@ -1,7 +1,7 @@
 //! Keeps a writer's covering clocks across a crash of its process. `docs/formats.md` has the format.
 //!
-//! The file is not fsynced, since each header with a draw would wait for that. An old or damaged one makes no flag
-//! false: it only lets a leader that holds the last header choose between two true ones.
+//! The file is not fsynced, since the operators store a reading before a header states it. It keeps the readings
+//! that have not reached them: without it, those draws can become late.
 
 use std::fs::File;
 use std::io::{self, Read};

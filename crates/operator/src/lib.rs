@@ -2,8 +2,9 @@
 //!
 //! When a round is due, each operator sends its partial signature to the other two, combines any two
 //! into the group signature, and sends every validator its attestation of the value. An operator
-//! stores nothing: it computes an old round again when a producer or an HTTP client asks for it.
-//! On demand, a round is due once a producer has proved the commit of a header that closes it.
+//! stores no round: it computes an old round again when a producer or an HTTP client asks for it.
+//! On demand, a round is due once a producer has proved the commit of a header that closes it. Operators also store
+//! the clock readings that decide whether draws are late.
 //!
 //! [`Operator`] has all of the logic and no IO; [`run_operator`] connects it to sockets and a clock.
 
@@ -15,6 +16,7 @@ mod operator;
 mod outbox;
 mod pacing;
 mod process;
+mod reading_store;
 mod selected_rounds;
 mod selection_route;
 mod threshold;

@@ -13,13 +13,15 @@ use wildgate_node::{
 };
 use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
-use wildgate_types::{BlsSignature, Peer, Round};
+use wildgate_types::{BlsSignature, Message, Peer, ReadingList, Round};
 
+use crate::reading_store::{MAX_QUEUED_LIST_COUNT, ReadingStore};
 use crate::selection_route::build_selection_router;
 use crate::{Operator, OperatorKeys, Recipient};
 
 /// Further HTTP requests for uncached rounds wait for a free slot.
 const MAX_QUEUED_REQUEST_COUNT: usize = 64;
+const READING_FILE_NAME: &str = "readings.json";
 
 /// What the event loop shares with the HTTP handlers.
 struct SharedState {
@@ -72,6 +74,7 @@ struct EventLoop {
     transport: Transport,
     events: EventReceiver,
     requests: mpsc::Receiver<Round>,
+    reading_lists: mpsc::Sender<(Peer, ReadingList)>,
     faults: watch::Receiver<NodeFaults>,
     report: watch::Sender<NodeReport>,
 }
@@ -97,6 +100,9 @@ impl EventLoop {
                     operator.lock().set_faults(get_unix_time_ms(), faults.beacon.clone());
                 }
                 event = self.events.recv() => match event.context("the transport has stopped")? {
+                    TransportEvent::Message(peer @ Peer::Producer(_), Message::Readings(list)) => {
+                        _ = self.reading_lists.try_send((peer, list));
+                    }
                     TransportEvent::Message(peer, message) => operator.lock().handle_message(get_unix_time_ms(), peer, &message),
                     TransportEvent::Connected(peer) => operator.lock().handle_connection(get_unix_time_ms(), peer),
                     TransportEvent::Disconnected(_) => {}
@@ -134,6 +140,9 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
         faults.clone(),
     )
     .context("cannot listen for peers")?;
+    let (reading_lists, list_receiver) = mpsc::channel(MAX_QUEUED_LIST_COUNT);
+    let store = ReadingStore::open(config.data_dir.join(READING_FILE_NAME), committee.get_network_id());
+    tokio::spawn(store.serve_writers(list_receiver, transport.clone()));
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
@@ -148,7 +157,7 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
         selection_state.select_round(fault, round)
     }));
     tokio::select! {
-        result = EventLoop { state, transport, events, requests, faults, report }.run_forever() => result,
+        result = EventLoop { state, transport, events, requests, reading_lists, faults, report }.run_forever() => result,
         result = serve_http(http_listener, router, &config.http_access) => result.context("cannot serve HTTP"),
     }
 }

@@ -118,6 +118,8 @@ impl<Reply> Producer<Reply> {
 
     /// Takes the batches that are due from `queue`, and returns all effects since the last call.
     pub fn poll_output(&mut self, now: Now, queue: &mut impl QueueAccess<Reply>) -> ProducerOutput<Reply> {
+        let (ledger, signer) = (self.light_client.get_chain().get_ledger(), self.stream.get_signer());
+        self.beacon.update_readings(now, ledger, signer, &mut self.output.messages);
         // Another writer may already have done what an empty batch would.
         if self.compute_empty_batch_delay(now) == Some(Duration::ZERO) {
             self.verify_deferred_report(now);
@@ -149,7 +151,7 @@ impl<Reply> Producer<Reply> {
         let queue = &mut *queue.lock_queue();
         self.batcher.start_seal_jobs(conditions, queue, &mut self.output.seal_jobs);
         self.beacon.update_gate(now, self.light_client.get_chain().get_ledger(), &mut queue.gate);
-        self.output.covering_clocks = self.beacon.clock.take_covering_clocks();
+        self.output.covering_clocks = self.beacon.readings.take_covering_clocks();
         std::mem::take(&mut self.output)
     }
 
@@ -260,6 +262,9 @@ impl<Reply> Producer<Reply> {
                 if attestation.signer.operator == sender =>
             {
                 self.beacon.insert_attestation(now, attestation);
+            }
+            (Peer::Operator(sender), Message::Readings(list)) => {
+                self.beacon.readings.record_reply(now.elapsed, sender, list);
             }
             _ => {}
         }
@@ -388,7 +393,7 @@ impl<Reply> Producer<Reply> {
         self.beacon.insert_draw_round(self.light_client.get_chain().get_ledger(), round);
     }
 
-    /// Call when an operator connects: it stores nothing, so it has to learn which on-demand rounds are closed.
+    /// Call when an operator connects: it stores no closure, so it has to learn which on-demand rounds are closed.
     pub fn send_closure(&mut self) {
         self.output.messages.extend(self.beacon.build_closure_envelope());
     }

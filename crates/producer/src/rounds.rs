@@ -4,14 +4,17 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{BeaconLedger, DrawGate, HeaderClock, MAX_GRACE_MS, RoundPolicy};
+use wildgate_beacon::{
+    BeaconLedger, DrawGate, DrawReadings, HeaderClock, MAX_GRACE_MS, RoundClaim, RoundPolicy,
+};
 use wildgate_consensus::{Envelope, Now};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, Message, OperatorIndex, Peer,
-    ProducerId, Round, ValidatorIndex, WriterClock,
+    BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, DrawNotice, Message, OperatorIndex,
+    Peer, ProducerId, Reservation, Round, ValidatorIndex, WriterClock,
 };
 
+use crate::HeaderSigner;
 use crate::entries::EntryQueue;
 
 /// The time between two searches for rounds to request and to submit.
@@ -27,6 +30,7 @@ pub(crate) struct BeaconDuties {
     policy: RoundPolicy,
     producer: ProducerId,
     pub clock: HeaderClock,
+    pub readings: DrawReadings,
     entries: EntryQueue,
     /// The uncommitted rounds that draws name.
     draw_rounds: BTreeSet<Round>,
@@ -44,6 +48,10 @@ pub(crate) struct BeaconDuties {
     /// What the gate last allowed a header to close, and when that changes.
     releasable_round: Round,
     release_time: Option<Duration>,
+    /// On demand: those of the committed headers that the gate has not seen.
+    claims: Vec<RoundClaim>,
+    /// On demand: the gate's state for the next header.
+    reservation: Reservation,
 }
 
 fn build_operator_envelope(message: Message) -> Envelope {
@@ -58,7 +66,8 @@ impl BeaconDuties {
         Self {
             policy: RoundPolicy::new(&committee),
             producer,
-            clock: HeaderClock::new(&committee, producer, covering_clocks),
+            clock: HeaderClock::new(&committee, producer),
+            readings: DrawReadings::new(committee.clone(), producer, covering_clocks),
             entries: EntryQueue::new(committee.clone(), producer),
             committee,
             draw_rounds: BTreeSet::new(),
@@ -70,6 +79,8 @@ impl BeaconDuties {
             open_round: None,
             releasable_round: Round(0),
             release_time: None,
+            claims: Vec::new(),
+            reservation: Reservation { taken_round: Round(0), grace_ms: 0 },
         }
     }
 
@@ -102,7 +113,9 @@ impl BeaconDuties {
 
     /// Whether the commit of another writer's `header` would change this writer's draws.
     pub fn is_header_relevant(&self, ledger: &BeaconLedger, header: &BatchHeader) -> bool {
-        !header.forced_outcomes.is_empty() || self.find_closed_round(header) > Some(ledger.get_clock_round())
+        !header.forced_outcomes.is_empty()
+            || header.get_reservation().is_some()
+            || self.find_closed_round(header) > Some(ledger.get_clock_round())
     }
 
     fn find_closed_round(&self, header: &BatchHeader) -> Option<Round> {
@@ -114,6 +127,12 @@ impl BeaconDuties {
         for entry in segment.blocks.iter().flat_map(|block| ledger.list_first_entries(block)) {
             self.entries.remove_committed(entry);
             self.last_draw_round = self.draw_rounds.take(&entry.round).or(self.last_draw_round);
+        }
+        if self.policy.is_draw_urgent() {
+            let headers = segment.blocks.iter().flat_map(Block::list_headers);
+            let build_claim =
+                |header: &BatchHeader| RoundClaim::from_header(header, header.producer == self.producer);
+            self.claims.extend(headers.filter_map(build_claim));
         }
         let previous_round = self.closure.as_ref().map_or(Round(0), CommittedSegment::find_closed_round);
         let is_closing = |header: &BatchHeader| self.find_closed_round(header) > Some(previous_round);
@@ -140,7 +159,14 @@ impl BeaconDuties {
         if let Some((round, _)) = self.open_round.take_if(|(_, time)| *time <= now.elapsed) {
             gate.close_round(round);
         }
+        for claim in self.claims.drain(..) {
+            gate.record_claim(claim, now.unix_ms);
+        }
         gate.update_rounds(ledger, now.unix_ms);
+        self.reservation.taken_round = gate.get_taken_round();
+        if let Some(grace_ms) = gate.take_grace_request() {
+            self.reservation.grace_ms = grace_ms as u32;
+        }
         if self.policy.is_draw_urgent() && self.open_round.is_none() {
             let last_round = self.draw_rounds.last().filter(|round| **round > ledger.get_clock_round());
             self.open_round = last_round.map(|&round| (round, now.elapsed + CLOSURE_TIMEOUT));
@@ -150,9 +176,24 @@ impl BeaconDuties {
             gate.get_closure_delay_ms().map(|delay_ms| now.elapsed + Duration::from_millis(delay_ms));
     }
 
+    /// Must follow each commit at once, since the time of a reading decides whether a draw is late.
+    pub fn update_readings(
+        &mut self,
+        now: Now,
+        ledger: &BeaconLedger,
+        signer: &HeaderSigner,
+        messages: &mut Vec<Envelope>,
+    ) {
+        let lists = self.readings.update_readings(now.elapsed, now.unix_ms, ledger, &signer.sign_hash);
+        messages.extend(lists.into_iter().map(|list| build_operator_envelope(Message::Readings(list))));
+    }
+
     /// Whether an entry or a draw needs a header now, even without records.
     pub fn is_header_needed(&self, ledger: &BeaconLedger) -> bool {
-        self.entries.has_ready_entry() || self.clock.is_header_needed(ledger, self.releasable_round)
+        self.entries.has_ready_entry()
+            || self.readings.has_ready_cutoff()
+            || self.reservation.grace_ms > 0
+            || self.clock.is_closure_needed(ledger, self.releasable_round)
     }
 
     /// Whether a draw lacks only the `beacon_lag` blocks above its round's entry.
@@ -160,7 +201,7 @@ impl BeaconDuties {
         self.last_draw_round.is_some_and(|round| ledger.get_published_round(round).is_none())
     }
 
-    /// Adds the clock and the entries. `releasable_round` is the gate's when the batch left the queue.
+    /// Adds the clock, the entries and the notice. `releasable_round` is the gate's when the batch left the queue.
     pub fn complete_header(
         &mut self,
         now: Now,
@@ -170,6 +211,19 @@ impl BeaconDuties {
     ) {
         header.beacon_entries = self.entries.take_ready_entries();
         header.clock = self.clock.read_clock(ledger, now.unix_ms, releasable_round);
+        header.notice = self.take_notice(ledger, header);
+    }
+
+    fn take_notice(&mut self, ledger: &BeaconLedger, header: &BatchHeader) -> Option<DrawNotice> {
+        if let Some(closed_round) = self.find_closed_round(header) {
+            let reservation = self.reservation;
+            self.reservation.grace_ms = 0;
+            let is_needed = reservation.taken_round > closed_round || reservation.grace_ms > 0;
+            return is_needed.then_some(DrawNotice::Reservation(reservation));
+        }
+        // A fence is replaced if an earlier process's is committed first.
+        let cutoffs = if header.number.sequence == 0 { Vec::new() } else { self.readings.take_cutoffs() };
+        ledger.has_uncovered_draw().then_some(DrawNotice::Cutoffs(cutoffs))
     }
 
     pub fn get_next_deadline(&self) -> Duration {
@@ -230,7 +284,7 @@ impl BeaconDuties {
         newest_round.into_iter().chain(draw_rounds).collect()
     }
 
-    /// Operators store nothing, so each new connection has to learn which on-demand rounds are closed.
+    /// Operators store no closure, so each new connection has to learn which on-demand rounds are closed.
     pub fn build_closure_envelope(&self) -> Option<Envelope> {
         Some(build_operator_envelope(Message::RoundClosure(self.closure.clone()?)))
     }

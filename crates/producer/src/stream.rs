@@ -18,7 +18,7 @@ use crate::deadline::PendingBatch;
 
 /// A writer's keys.
 pub struct HeaderSigner {
-    /// Signs the hash of a batch header.
+    /// Signs the hash of a batch header or of a clock reading.
     pub sign_hash: Box<dyn Fn(&Digest) -> Ed25519Signature + Send>,
     /// By validator.
     pub mac_keys: Vec<WriterMacKey>,
@@ -81,6 +81,10 @@ impl<Attachment> BatchStream<Attachment> {
         let next_number = BatchNumber { generation: committed_generation + 1, sequence: 0 };
         let (phase, in_flight) = (ProducerPhase::Fencing, VecDeque::new());
         Self { committee, producer, signer, nonce, phase, next_number, previous: nonce, in_flight }
+    }
+
+    pub fn get_signer(&self) -> &HeaderSigner {
+        &self.signer
     }
 
     pub fn get_phase(&self) -> ProducerPhase {

@@ -19,8 +19,11 @@ pub(crate) const MAX_CHUNK_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTE
 const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
 const CHUNK_PREFIX_BYTES: usize = size_of::<u16>();
 
-/// Operators send and receive only single signatures, apart from the proof that closes a round on demand.
+/// Operators send and receive only single signatures, apart from their traffic with producers.
 const MAX_OPERATOR_FRAME_BYTES: usize = 1 << 10;
+/// A full `ReadingList`.
+const MAX_READING_FRAME_BYTES: usize =
+    wildgate_types::limits::MAX_READING_COUNT * size_of::<wildgate_types::SignedReading>();
 /// The largest shard, which is a whole payload under full replication, or a segment of full blocks.
 const MAX_VALIDATOR_FRAME_BYTES: usize = 2 * MAX_BATCH_PAYLOAD_BYTES;
 /// A batch's header and the length prefixes of its shards.
@@ -38,6 +41,9 @@ pub(crate) fn compute_frame_limit(committee: &Committee, sender: Peer, receiver:
             if committee.get_parameters().beacon_mode == wildgate_types::BeaconMode::OnDemand =>
         {
             MAX_VALIDATOR_FRAME_BYTES
+        }
+        (Peer::Producer(_), Peer::Operator(_)) | (Peer::Operator(_), Peer::Producer(_)) => {
+            MAX_READING_FRAME_BYTES
         }
         _ => MAX_OPERATOR_FRAME_BYTES,
     }

@@ -7,13 +7,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_bounded_list;
 use crate::limits::{
-    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT, MAX_FORCED_OUTCOME_BYTES,
-    MAX_VALIDATOR_COUNT,
+    MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BATCH_PAYLOAD_BYTES, MAX_BATCH_RECORD_COUNT, MAX_CUTOFF_COUNT,
+    MAX_FORCED_OUTCOME_BYTES, MAX_VALIDATOR_COUNT,
 };
 use crate::merkle::{MerkleTree, compute_root, hash_leaf};
 use crate::{
-    BeaconEntry, Blob, Committee, Digest, Domain, Ed25519Signature, FormatVersion, Height, ProducerId, Round,
-    ValidatorIndex, WriterMac, WriterMacKey,
+    BeaconEntry, Blob, Committee, Digest, Domain, DrawNotice, Ed25519Signature, FormatVersion, Height,
+    ProducerId, Reservation, Round, ValidatorIndex, WriterMac, WriterMacKey,
 };
 
 /// A batch's index in its producer's stream. Generations start at 1.
@@ -98,21 +98,29 @@ pub struct BatchHeader {
     /// Empty unless genesis allows forced draws.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forced_outcomes: Vec<ForcedOutcome>,
+    /// Only in a header with a `clock`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub notice: Option<DrawNotice>,
 }
 
 /// Set in the encoded `producer` if the fields of version 2 follow, so that decoding needs no genesis.
 const VERSION_2_FLAG: u16 = 1 << 15;
+/// The same for `notice`.
+const NOTICE_FLAG: u16 = 1 << 14;
 
 impl BorshSerialize for BatchHeader {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let producer = self.producer.0 | self.clock.map_or(0, |_| VERSION_2_FLAG);
+        let producer = self.producer.0
+            | self.clock.map_or(0, |_| VERSION_2_FLAG)
+            | self.notice.as_ref().map_or(0, |_| NOTICE_FLAG);
         let Self { number, previous, record_count, draw_count, payload_size, .. } = self;
         borsh::to_writer(
             &mut *writer,
             &(producer, number, previous, record_count, draw_count, payload_size),
         )?;
         borsh::to_writer(&mut *writer, &(self.records_root, self.shards_root, &self.beacon_entries))?;
-        self.clock.map_or(Ok(()), |clock| borsh::to_writer(writer, &(clock, &self.forced_outcomes)))
+        self.clock.map_or(Ok(()), |clock| borsh::to_writer(&mut *writer, &(clock, &self.forced_outcomes)))?;
+        self.notice.as_ref().map_or(Ok(()), |notice| borsh::to_writer(writer, notice))
     }
 }
 
@@ -124,8 +132,10 @@ impl BorshDeserialize for BatchHeader {
         let has_clock = flagged_producer & VERSION_2_FLAG != 0;
         let (clock, forced_outcomes) =
             has_clock.then(|| <(_, _)>::deserialize_reader(reader)).transpose()?.unzip();
+        let has_notice = flagged_producer & NOTICE_FLAG != 0;
+        let notice = has_notice.then(|| DrawNotice::deserialize_reader(reader)).transpose()?;
         Ok(Self {
-            producer: ProducerId(flagged_producer & !VERSION_2_FLAG),
+            producer: ProducerId(flagged_producer & !(VERSION_2_FLAG | NOTICE_FLAG)),
             number,
             previous,
             record_count,
@@ -136,6 +146,7 @@ impl BorshDeserialize for BatchHeader {
             beacon_entries,
             clock,
             forced_outcomes: forced_outcomes.unwrap_or_default(),
+            notice,
         })
     }
 }
@@ -152,14 +163,23 @@ impl BatchHeader {
         if self.payload_size as usize > MAX_BATCH_PAYLOAD_BYTES
             || self.record_count > MAX_BATCH_RECORD_COUNT
             || self.beacon_entries.len() > MAX_BATCH_BEACON_ENTRY_COUNT
+            || matches!(&self.notice, Some(DrawNotice::Cutoffs(cutoffs)) if cutoffs.len() > MAX_CUTOFF_COUNT)
             || self.forced_outcomes.iter().map(ForcedOutcome::count_bytes).sum::<usize>()
                 > MAX_FORCED_OUTCOME_BYTES
         {
             return Err(BatchError::Limit { producer, number });
         }
         let has_expected_fields = self.clock.is_some() == WriterClock::create_initial(committee).is_some()
+            && (self.notice.is_none() || self.clock.is_some())
             && (self.forced_outcomes.is_empty() || committee.get_parameters().allow_forced_draws);
         has_expected_fields.then_some(()).ok_or(BatchError::Fields { producer, number })
+    }
+
+    pub fn get_reservation(&self) -> Option<Reservation> {
+        match self.notice {
+            Some(DrawNotice::Reservation(reservation)) => Some(reservation),
+            _ => None,
+        }
     }
 
     /// The length of each shard: even, as the erasure code has 16-bit symbols, and never 0.
@@ -183,7 +203,7 @@ pub struct SignedBatchHeader {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BatchError {
     #[error(
-        "batch {number} of producer {producer} exceeds a limit on its size, records, beacon entries or forced outcomes"
+        "batch {number} of producer {producer} exceeds a limit on its size, records, beacon entries, cutoffs or forced outcomes"
     )]
     Limit { producer: ProducerId, number: BatchNumber },
     #[error(

@@ -8,7 +8,7 @@ use crate::encoding::decode_bounded_list;
 use crate::limits::{MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
     Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee, Height,
-    QuorumCertificate, Rank, Round, Shard, TimeoutCertificate, View, VoteData,
+    QuorumCertificate, Rank, ReadingList, Round, Shard, TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -105,6 +105,8 @@ pub enum Message {
     PreviewVerified {
         round: Round,
     },
+    /// From a producer to the operators, each of which stores them and replies with all that it has.
+    Readings(ReadingList),
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

@@ -1,9 +1,12 @@
 //! Which rounds a writer admits and closes.
 
-use wildgate_beacon::{BeaconLedger, CLOCK_MARGIN_MS, DrawGate, MAX_GRACE_MS};
-use wildgate_types::{BeaconMode, Parameters, Round};
+use std::collections::VecDeque;
+
+use wildgate_beacon::{BeaconLedger, CLOCK_MARGIN_MS, DrawGate, MAX_GRACE_MS, RoundClaim};
+use wildgate_types::{BatchHeader, BeaconMode, DrawNotice, Parameters, Reservation, Round};
 
 use crate::fixture::{build_block, create_ledger, get_parameters, get_time_ms};
+use crate::ledger::build_header;
 
 #[test]
 fn a_round_is_refused_once_it_is_committed_or_due_within_the_margin() {
@@ -77,4 +80,48 @@ fn a_held_round_is_not_closed_until_its_release() {
     assert_eq!(gate.get_releasable_round(), Round(1));
     gate.release_rounds([Round(2)].into_iter());
     assert_eq!(gate.get_releasable_round(), Round(3));
+}
+
+#[test]
+fn a_distant_client_gets_its_draws_saved_while_others_draw_through_another_writer() {
+    const COMMIT_DELAY_MS: u64 = 40;
+    for (delay_ms, round_step) in [(150, 1), (150, 2), (1_500, 1)] {
+        let (mut near_gate, mut ledger) = create_on_demand_gate();
+        let (mut distant_gate, mut headers) =
+            (DrawGate::new(&ledger, 0), VecDeque::<(u64, BatchHeader)>::new());
+        let (mut distant_round, mut results) = (Round(1), Vec::new());
+        for unix_ms in (10..=12 * delay_ms).step_by(10) {
+            while let Some((_, header)) = headers.pop_front_if(|(time_ms, _)| *time_ms <= unix_ms) {
+                for (index, gate) in [&mut near_gate, &mut distant_gate].into_iter().enumerate() {
+                    let is_own = header.producer.to_usize() == index;
+                    gate.record_claim(RoundClaim::from_header(&header, is_own).unwrap(), unix_ms);
+                }
+                ledger.append_block(&build_block(&ledger, &[], vec![header]));
+            }
+            near_gate.update_rounds(&ledger, unix_ms);
+            distant_gate.update_rounds(&ledger, unix_ms);
+            let near_round = Round(near_gate.get_taken_round().0 + round_step);
+            assert!(submit_draw(&mut near_gate, near_round, unix_ms));
+            if unix_ms % delay_ms == 0 {
+                // A draw on a round that the other writer has closed is admitted, and then late.
+                let is_open = distant_round > near_gate.get_releasable_round();
+                results.push(submit_draw(&mut distant_gate, distant_round, unix_ms) && is_open);
+                distant_round = distant_gate.get_taken_round().get_next();
+            }
+            for (index, gate) in [&mut near_gate, &mut distant_gate].into_iter().enumerate() {
+                let grace_ms = gate.take_grace_request().unwrap_or(0) as u32;
+                let notice = Some(DrawNotice::Reservation(Reservation {
+                    taken_round: gate.get_taken_round(),
+                    grace_ms,
+                }));
+                let header =
+                    BatchHeader { notice, ..build_header(index as u16, gate.get_releasable_round().0, 0) };
+                headers.push_back((unix_ms + COMMIT_DELAY_MS, header));
+            }
+        }
+        assert_eq!((results[0], &results[2..]), (false, &[true; 10][..]), "delay_ms is {delay_ms}");
+        assert!(
+            ledger.get_clock_round() > Round(0) && near_gate.get_closure_delay_ms() <= Some(MAX_GRACE_MS)
+        );
+    }
 }

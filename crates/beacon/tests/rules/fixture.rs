@@ -6,7 +6,7 @@ use proptest::test_runner::{Config, RngSeed};
 use wildgate_beacon::{BeaconLedger, get_due_time_ms, sign_attestation};
 use wildgate_types::*;
 
-const SEED: u64 = 3;
+pub const SEED: u64 = 3;
 
 pub fn build_proptest_config() -> Config {
     Config { rng_seed: RngSeed::Fixed(SEED), ..Config::default() }
@@ -30,7 +30,7 @@ pub fn sign_round(round: u64) -> BlsSignature {
 }
 
 pub fn create_committee() -> Arc<Committee> {
-    let mut genesis = generate_genesis(SEED, Digest::default(), get_parameters(), 4, 1);
+    let mut genesis = generate_genesis(SEED, Digest::default(), get_parameters(), 4, 2);
     genesis.beacon_public_key = create_group_signer().derive_public_key();
     Arc::new(Committee::new(genesis).unwrap())
 }

@@ -103,16 +103,27 @@ fn a_draw_is_pending_until_its_writer_has_read_the_clock_after_the_commit() {
         chain.append_block(&[], [build_draw_header(0, 4, 0)]);
         chain.append_block(&[], [build_header(0, 4, 0), build_header(1, 4, 1)]);
         chain.publish_round(5);
-        assert_eq!(
-            (chain.get_lateness(5, 1), chain.0.list_uncovered_heights(ProducerId(0)).next_back()),
-            (None, Some(Height(1)))
-        );
+        assert_eq!((chain.get_lateness(5, 1), chain.0.has_uncovered_draw()), (None, true));
         chain.append_block(&[], [build_header(0, covering_round, 1), build_header(0, 9, 2)]);
-        assert_eq!(
-            (chain.get_lateness(5, 1), chain.0.list_uncovered_heights(ProducerId(0)).next_back()),
-            (Some(expected), None)
-        );
+        assert_eq!((chain.get_lateness(5, 1), chain.0.has_uncovered_draw()), (Some(expected), false));
     }
+}
+
+#[test]
+fn a_header_with_cutoffs_covers_only_the_draws_that_they_name() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    for producer in [0, 1, 0] {
+        chain.append_block(&[], [build_draw_header(producer, 4, 0)]);
+    }
+    chain.publish_round(5);
+    let cutoffs = [(4, 1), (5, 2)].map(|(round, height)| Cutoff {
+        producer: ProducerId(0),
+        clock: WriterClock { round: Round(round), verified_height: Height(height) },
+    });
+    let header =
+        BatchHeader { notice: Some(DrawNotice::Cutoffs(cutoffs.to_vec())), ..build_header(1, 99, 8) };
+    chain.append_block(&[], [header]);
+    assert_eq!([1, 2, 3].map(|height| chain.get_lateness(5, height)), [Some(false), None, None]);
 }
 
 #[test]

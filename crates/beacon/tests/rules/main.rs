@@ -2,10 +2,10 @@
 
 mod drand;
 mod draw_gate;
+mod draw_readings;
 mod draws;
 mod entries;
 mod fixture;
-mod header_clock;
 mod ledger;
 mod ledger_version_1;
 mod pool;

@@ -7,18 +7,18 @@ use std::time::Duration;
 use serde_json::{Value, json};
 
 use crate::beacon::{submit_draw, wait_for_draw};
-use crate::harness::{TestNetwork, create_http_client, expect_failure, expect_success, wait_until};
+use crate::harness::{TestNetwork, create_http_client, expect_failure, expect_success, get_json, wait_until};
 
 const WRITE_TOKEN: &str = "a-write-token-for-this-test";
-const PERIODIC_SCENARIO: &str = "validators = 4\nbeacon_period = \"1s\"\n";
+pub const PERIODIC_SCENARIO: &str = "validators = 4\nbeacon_period = \"1s\"\n";
 const ON_DEMAND_SCENARIO: &str =
     "seed = 3\nvalidators = 4\nbeacon_mode = \"On-Demand\"\nallow_forced_draws = true\ngateways = 2\n";
 
-fn get_next_draw_round(network: &TestNetwork) -> u64 {
+pub fn get_next_draw_round(network: &TestNetwork) -> u64 {
     network.get_json("/v1/status")["next_draw_round"].as_u64().unwrap()
 }
 
-fn build_draw(key: &str, round: u64) -> Value {
+pub fn build_draw(key: &str, round: u64) -> Value {
     let draw = json!({"id": "spin", "round": round, "type": "weighted", "weights": [1, 0, 5, 9], "count": 3});
     json!({"records": [{"kind": "spin", "key": key, "data": {}, "draw": draw}]})
 }
@@ -29,7 +29,7 @@ fn post_json(url: &str, token: &str, body: &Value) -> (u16, Value) {
     (response.status().as_u16(), response.json().unwrap())
 }
 
-fn post_draw(network: &TestNetwork, gateway_index: usize, query: &str, body: &Value) -> (u16, Value) {
+pub fn post_draw(network: &TestNetwork, gateway_index: usize, query: &str, body: &Value) -> (u16, Value) {
     post_json(
         &format!("{}/v1/records{query}", network.read_descriptor().gateways[gateway_index].url),
         "",
@@ -38,7 +38,7 @@ fn post_draw(network: &TestNetwork, gateway_index: usize, query: &str, body: &Va
 }
 
 /// Waits until the first gateway has the draw of `receipt`, and then until it is ready.
-fn resolve_draw(network: &TestNetwork, (status, receipt): (u16, Value)) -> Value {
+pub fn resolve_draw(network: &TestNetwork, (status, receipt): (u16, Value)) -> Value {
     assert_eq!(status, 200, "{receipt}");
     wait_until("the draw is visible", || {
         network.get_json("/v1/status")["committed_height"].as_u64() >= receipt["height"].as_u64()
@@ -53,13 +53,13 @@ fn make_draw(network: &TestNetwork, gateway_index: usize, key: &str) -> Value {
     )
 }
 
-fn wait_for_operator_round(network: &TestNetwork, round: u64) {
+pub fn wait_for_operator_round(network: &TestNetwork, round: u64) {
     let url = format!("{}/public/{round}", network.read_descriptor().operators[0].url);
     wait_until("the round is public", || create_http_client().get(&url).send().unwrap().status() == 200);
 }
 
 /// The draw totals of the audit, which must be the same for the export.
-fn audit_draws(network: &TestNetwork) -> Value {
+pub fn audit_draws(network: &TestNetwork) -> Value {
     let path = network.get_data_dir().join("export.jsonl");
     let [exported, audited] = ["export", "audit"].map(|command| {
         let report = network.run_successfully(&[command, "--json", path.to_str().unwrap()]);
@@ -307,28 +307,36 @@ fn a_refused_draw_withholds_no_round() {
 }
 
 #[test]
-fn a_distant_client_saves_an_on_demand_draw_while_others_draw() {
-    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
-    let (is_stopped, url) = (AtomicBool::new(false), network.read_descriptor().gateway_url + "/v1/records");
-    let submit_after = |delay| {
-        let body = build_draw("a", get_next_draw_round(&network));
-        std::thread::sleep(delay);
-        post_json(&url, "", &body)
-    };
-    let answer = std::thread::scope(|scope| {
-        for _ in 0..4 {
-            scope.spawn(|| {
-                while !is_stopped.load(Ordering::Relaxed) {
-                    submit_after(Duration::ZERO);
-                }
+fn a_distant_client_saves_on_demand_draws_while_others_draw_through_any_gateway() {
+    for (near_gateway_index, round_step) in [(0, 0), (1, 0), (1, 1)] {
+        let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+        let (is_stopped, gateways) = (AtomicBool::new(false), network.read_descriptor().gateways);
+        let submit_after = |gateway_index: usize, round_step, delay| {
+            let url = &gateways[gateway_index].url;
+            let round = get_json(&format!("{url}/v1/status"))["next_draw_round"].as_u64().unwrap();
+            std::thread::sleep(delay);
+            post_json(&format!("{url}/v1/records"), "", &build_draw("a", round + round_step))
+        };
+        let timely_count = std::thread::scope(|scope| {
+            for _ in 0..4 {
+                scope.spawn(|| {
+                    while !is_stopped.load(Ordering::Relaxed) {
+                        submit_after(near_gateway_index, round_step, Duration::ZERO);
+                    }
+                });
+            }
+            let distant_client = scope.spawn(|| {
+                wait_until("the others draw", || get_next_draw_round(&network) > 2);
+                let answers = Vec::from_iter((0..10).map(|_| submit_after(0, 0, Duration::from_millis(500))));
+                let saved = answers.into_iter().filter(|(status, _)| *status == 200);
+                saved.filter(|answer| resolve_draw(&network, answer.clone())["late"] == false).count()
             });
-        }
-        let answer =
-            (0..6).map(|_| submit_after(Duration::from_millis(500))).find(|(status, _)| *status == 200);
-        is_stopped.store(true, Ordering::Relaxed);
-        answer
-    });
-    assert_eq!(resolve_draw(&network, answer.expect("every attempt was refused"))["late"], false);
+            let result = distant_client.join();
+            is_stopped.store(true, Ordering::Relaxed);
+            result.unwrap()
+        });
+        assert!(timely_count >= 5, "{timely_count} of 10 beside clients of gateway {near_gateway_index}");
+    }
 }
 
 #[test]
@@ -376,22 +384,4 @@ fn a_draw_resolves_after_an_outage_although_its_gateway_has_stopped() {
     });
     network.end_fault(stall_id);
     assert_eq!(resolve_draw(&network, answer)["round"], round);
-}
-
-#[test]
-fn a_timely_draw_is_not_late_although_its_covering_header_is_lost_in_a_crash() {
-    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
-    // The covering header then takes over a second to commit.
-    network.start_fault(json!({"type": "delay", "validators": [0, 1, 2, 3], "delay": "300ms"}));
-    let round = get_next_draw_round(&network) + 12;
-    let answer = post_draw(&network, 0, "", &build_draw("a", round));
-    let path = network.get_data_dir().join("gateways/0/clocks.bin");
-    wait_until("the reading is stored", || path.metadata().unwrap().len() > 0);
-    network.start_fault(json!({"type": "crash", "validators": [0, 1, 2, 3]}));
-    network.start_fault(json!({"type": "gateway_crash"}));
-    wait_for_operator_round(&network, round);
-    network.run_successfully(&["heal"]);
-    network.wait_until_settled();
-    assert_eq!(resolve_draw(&network, answer)["late"], false);
-    assert_eq!(audit_draws(&network)["late_count"], 0);
 }

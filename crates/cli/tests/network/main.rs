@@ -16,6 +16,7 @@ mod filtered_reads;
 mod findings;
 mod gateways;
 mod harness;
+mod late_flag;
 mod lifecycle;
 mod live_findings;
 mod load;

@@ -1,9 +1,9 @@
 use wildgate_payload::{Record, Request, seal_batch};
 use wildgate_types::{
-    AggregateSignature, BeaconEntry, Block, BlsSignature, CommitProof, CommittedSegment, Epoch,
-    FormatVersion, NodeKeys, OperatorIndex, OperatorSignature, Parameters, Position, QuorumCertificate, Rank,
-    ShareSigner, SignedBatchHeader, SignerSet, SyncInfo, TimeoutCertificate, View, VoteSigner, WriterClock,
-    generate_genesis,
+    AggregateSignature, BeaconEntry, Block, BlsSignature, CommitProof, CommittedSegment, Cutoff, DrawNotice,
+    Epoch, FormatVersion, NodeKeys, OperatorIndex, OperatorSignature, Parameters, Position,
+    QuorumCertificate, Rank, ShareSigner, SignedBatchHeader, SignerSet, SyncInfo, TimeoutCertificate, View,
+    VoteSigner, WriterClock, generate_genesis,
 };
 
 use super::*;
@@ -326,14 +326,25 @@ fn an_idle_writer_states_each_round_once_and_never_a_lower_one() {
 }
 
 #[test]
-fn a_draw_is_covered_at_once_and_its_lag_blocks_get_a_deadline() {
+fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline() {
     let mut fixture = Fixture::start_active();
     fixture.queue_draw(2);
     let batches = fixture.send_due_batches(INTERVAL, 1);
     fixture.now.elapsed += INTERVAL;
     let output = fixture.commit_batches(batches);
+    assert!(output.seal_jobs.is_empty());
+    for Envelope { recipients, message } in output.messages {
+        let operators = recipients.into_iter().filter(|_| matches!(message, Message::Readings(_)));
+        operators
+            .for_each(|operator| fixture.producer.handle_message(fixture.now, operator, message.clone()));
+    }
+    let output = fixture.poll_output();
     let batches = fixture.seal_batches(output);
-    assert_eq!(list_clocks(&batches), [(1, 3)]);
+    let cutoff = Cutoff {
+        producer: ProducerId(0),
+        clock: WriterClock { round: Round(1), verified_height: Height(3) },
+    };
+    assert_eq!(batches[0].header.notice, Some(DrawNotice::Cutoffs(vec![cutoff])));
     fixture.commit_batches(batches);
     assert!(fixture.send_due_batches(10 * INTERVAL, 1).is_empty());
 

@@ -1,0 +1,186 @@
+//! The clock readings that decide whether a draw is late.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use proptest::prelude::*;
+use wildgate_beacon::*;
+use wildgate_types::*;
+
+use crate::fixture::{
+    SEED, build_block, build_proptest_config, create_committee, create_ledger, get_parameters, get_time_ms,
+};
+use crate::ledger::{build_draw_header, build_header};
+
+const ALL_OPERATORS: &[u8] = &[0, 1, 2];
+
+/// A chain, and the readings that each operator stores.
+struct TestNetwork {
+    ledger: BeaconLedger,
+    operators: [BTreeMap<ProducerId, ReadingSet>; 3],
+    now: Duration,
+}
+
+struct TestWriter {
+    producer: ProducerId,
+    readings: DrawReadings,
+}
+
+fn start_writer(index: u16, covering_clocks: Vec<WriterClock>) -> TestWriter {
+    let producer = ProducerId(index);
+    TestWriter { producer, readings: DrawReadings::new(create_committee(), producer, covering_clocks) }
+}
+
+impl TestNetwork {
+    fn new() -> Self {
+        Self {
+            ledger: create_ledger(2, get_parameters()),
+            operators: Default::default(),
+            now: Duration::ZERO,
+        }
+    }
+
+    fn append_header(&mut self, header: BatchHeader) {
+        self.ledger.append_block(&build_block(&self.ledger, &[], vec![header]));
+    }
+
+    /// Lets `INQUIRY_TIMEOUT` pass, and exchanges the lists of `writer` with `operators`.
+    fn exchange_readings(&mut self, writer: &mut TestWriter, unix_ms: u64, operators: &[u8]) {
+        self.now += INQUIRY_TIMEOUT;
+        let signer =
+            Ed25519Signer::new(&NodeKeys::derive_from_seed(SEED, Peer::Producer(writer.producer)).ed25519);
+        for list in
+            writer.readings.update_readings(self.now, unix_ms, &self.ledger, &|hash| signer.sign_digest(hash))
+        {
+            for &operator in operators {
+                let set = self.operators[usize::from(operator)].entry(list.producer).or_default();
+                set.remove_covered(list.covered_height);
+                list.readings.iter().for_each(|&reading| _ = set.insert_reading(reading));
+                let reply = ReadingList { readings: set.get_readings().to_vec(), ..list.clone() };
+                writer.readings.record_reply(self.now, OperatorIndex(operator), reply);
+            }
+        }
+    }
+
+    fn build_cutoff_header(&self, writer: &mut TestWriter, round: u64) -> BatchHeader {
+        let notice = Some(DrawNotice::Cutoffs(writer.readings.take_cutoffs()));
+        BatchHeader { notice, ..build_header(writer.producer.0, round, self.ledger.get_height().0) }
+    }
+
+    fn cover_draws(&mut self, writer: &mut TestWriter, round: u64, operators: &[u8]) {
+        for _ in 0..3 {
+            self.exchange_readings(writer, get_time_ms(round), operators);
+            self.append_header(self.build_cutoff_header(writer, round));
+        }
+        assert!(!self.ledger.has_uncovered_draw() && !writer.readings.has_ready_cutoff());
+    }
+
+    fn is_late(&self, round: u64, height: u64) -> bool {
+        self.ledger.get_draw_state(Round(round), Position(100 * height), Height(height)).is_late
+    }
+}
+
+#[test]
+fn a_draw_is_late_if_an_operator_that_is_slightly_ahead_had_reached_its_round() {
+    for (lead_ms, expected) in [(CLOCK_MARGIN_MS + 1, false), (CLOCK_MARGIN_MS, true), (1, true)] {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        network.append_header(build_draw_header(0, 4, 0));
+        network.exchange_readings(&mut writer, get_time_ms(5) - lead_ms, ALL_OPERATORS);
+        network.cover_draws(&mut writer, 9, ALL_OPERATORS);
+        assert_eq!(network.is_late(5, 1), expected, "lead_ms is {lead_ms}");
+    }
+}
+
+#[test]
+fn a_header_states_a_reading_only_once_two_operators_have_stored_it() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    network.append_header(build_draw_header(0, 4, 0));
+    for operators in [&[][..], &[1], &[1], &[2]] {
+        network.exchange_readings(&mut writer, get_time_ms(4), operators);
+        network.append_header(network.build_cutoff_header(&mut writer, 4));
+        assert!(network.ledger.has_uncovered_draw());
+    }
+    // The last step has started the wait for the third operator.
+    network.cover_draws(&mut writer, 9, &[]);
+    assert!(!network.is_late(5, 1));
+}
+
+#[test]
+fn a_restarted_writer_keeps_the_readings_that_reached_no_operator() {
+    for (is_file_kept, expected) in [(true, false), (false, true)] {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        network.append_header(build_draw_header(0, 4, 0));
+        network.exchange_readings(&mut writer, get_time_ms(4), &[]);
+        let clocks = writer.readings.take_covering_clocks().filter(|_| is_file_kept).unwrap_or_default();
+        network.cover_draws(&mut start_writer(0, clocks), 9, ALL_OPERATORS);
+        assert_eq!(network.is_late(5, 1), expected);
+    }
+}
+
+#[test]
+fn an_operator_can_neither_invent_a_reading_nor_move_one_to_another_writer() {
+    let mut network = TestNetwork::new();
+    network.append_header(build_draw_header(1, 4, 0));
+    network.append_header(build_draw_header(0, 4, 0));
+    network.append_header(build_draw_header(1, 4, 0));
+    network.exchange_readings(&mut start_writer(1, Vec::new()), get_time_ms(4), &[0]);
+    let moved = network.operators[0][&ProducerId(1)].get_readings()[0];
+    for reading in [moved, SignedReading { author: ProducerId(9), ..moved }] {
+        let mut writer = start_writer(0, Vec::new());
+        network.operators[0].insert(ProducerId(0), ReadingSet::default());
+        network.operators[0].get_mut(&ProducerId(0)).unwrap().insert_reading(reading);
+        (0..2).for_each(|_| network.exchange_readings(&mut writer, get_time_ms(9), ALL_OPERATORS));
+        assert_eq!(
+            writer.readings.take_cutoffs().iter().map(|cutoff| cutoff.clock.round.0).collect::<Vec<_>>(),
+            [9]
+        );
+    }
+}
+
+#[test]
+fn another_writer_takes_over_only_old_draws() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(1, Vec::new()));
+    [4, 5].into_iter().for_each(|round| network.append_header(build_draw_header(0, round, 0)));
+    for (round, expected) in [(3, None), (4, Some(Height(1))), (5, Some(Height(2)))] {
+        (0..2).for_each(|_| {
+            network.exchange_readings(&mut writer, get_time_ms(round + TAKEOVER_ROUND_COUNT), ALL_OPERATORS)
+        });
+        assert_eq!(writer.readings.take_cutoffs().pop().map(|cutoff| cutoff.clock.verified_height), expected);
+    }
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 48, ..build_proptest_config() })]
+
+    /// Each draw has a round increment and the operators that its reading reaches. Operator 0 may hide all that it
+    /// has from the successor; otherwise any one operator may be down.
+    #[test]
+    fn a_leader_that_holds_a_lost_writers_headers_cannot_change_a_cutoff(
+        draws in prop::collection::vec((0..2_u64, prop::sample::subsequence(ALL_OPERATORS, 0..=3)), 1..6),
+        successor_index in 0..2_u16,
+        absent_operator in prop::option::of(0..3_u8),
+    ) {
+        let list_flags = |included_count: usize| {
+            let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+            let (mut round, mut held_headers) = (4, Vec::new());
+            for (increment, operators) in &draws {
+                round += increment;
+                network.append_header(build_draw_header(0, 4, 0));
+                network.exchange_readings(&mut writer, get_time_ms(round), operators);
+                held_headers.push(network.build_cutoff_header(&mut writer, round));
+            }
+            held_headers.into_iter().take(included_count).for_each(|header| network.append_header(header));
+            if absent_operator.is_none() {
+                network.operators[0].clear();
+            }
+            let operators: Vec<_> = (0..3).filter(|&operator| Some(operator) != absent_operator).collect();
+            network.cover_draws(&mut start_writer(successor_index, Vec::new()), 40, &operators);
+            let list_draw_flags = |height| Vec::from_iter((4..12).map(|round| network.is_late(round, height)));
+            Vec::from_iter((1..=draws.len() as u64).map(list_draw_flags))
+        };
+        let expected = list_flags(0);
+        for included_count in 1..=draws.len() {
+            prop_assert_eq!(&list_flags(included_count), &expected, "included_count is {}", included_count);
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! A draw's `late` flag does not depend on whether a leader commits the last header of a gateway that is lost.
+
+use serde_json::{Value, json};
+
+use crate::draws::{
+    PERIODIC_SCENARIO, audit_draws, build_draw, get_next_draw_round, post_draw, resolve_draw,
+    wait_for_operator_round,
+};
+use crate::harness::{TestNetwork, wait_until};
+
+/// Saves a timely draw through `gateway_index`, and stops all validators and that gateway before the draw has a
+/// cutoff in the chain. Returns once its round is public, with the answer and the ids of the validators' faults.
+fn lose_covering_header(network: &TestNetwork, gateway_index: usize, disk: &str) -> ((u16, Value), [u64; 2]) {
+    // The covering header then takes over a second to commit.
+    let delay_id =
+        network.start_fault(json!({"type": "delay", "validators": [0, 1, 2, 3], "delay": "300ms"}));
+    let round = get_next_draw_round(network) + 12;
+    let answer = post_draw(network, gateway_index, "", &build_draw("a", round));
+    wait_until("the operators have stored the reading", || {
+        (0..3).all(|index| network.get_data_dir().join(format!("operators/{index}/readings.json")).exists())
+    });
+    let crash_id = network.start_fault(json!({"type": "crash", "validators": [0, 1, 2, 3]}));
+    network.start_fault(json!({"type": "gateway_crash", "gateways": [gateway_index], "disk": disk}));
+    wait_for_operator_round(network, round);
+    (answer, [delay_id, crash_id])
+}
+
+fn expect_timely_draw(network: &TestNetwork, answer: (u16, Value)) {
+    assert_eq!(resolve_draw(network, answer)["late"], false);
+    assert_eq!(audit_draws(network)["late_count"], 0);
+}
+
+#[test]
+fn a_timely_draw_is_not_late_although_its_covering_header_is_lost_in_a_crash_or_a_wipe() {
+    for disk in ["keep", "wipe"] {
+        let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+        let (answer, _) = lose_covering_header(&network, 0, disk);
+        network.run_successfully(&["heal"]);
+        network.wait_until_settled();
+        expect_timely_draw(&network, answer);
+    }
+}
+
+#[test]
+fn a_timely_draw_is_not_late_although_all_processes_restart_and_the_gateway_and_an_operator_are_wiped() {
+    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+    let (answer, _) = lose_covering_header(&network, 0, "wipe");
+    network.run_successfully(&["down"]);
+    std::fs::write(network.get_data_dir().join("operators/0/readings.json"), "damaged").unwrap();
+    network.run_successfully(&["up", "--detach"]);
+    expect_timely_draw(&network, answer);
+}
+
+#[test]
+fn a_timely_draw_is_not_late_although_another_gateway_takes_over() {
+    let network = TestNetwork::start_scenario(&format!("{PERIODIC_SCENARIO}gateways = 2\n"));
+    let (answer, fault_ids) = lose_covering_header(&network, 1, "wipe");
+    fault_ids.into_iter().for_each(|fault_id| network.end_fault(fault_id));
+    assert_eq!(resolve_draw(&network, answer)["late"], false);
+}

@@ -1,0 +1,102 @@
+//! Stores the writers' clock readings, so that a writer's loss does not let a leader choose whether a draw is late.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
+use wildgate_beacon::ReadingSet;
+use wildgate_node::data_dir::{FORMAT_VERSION, read_versioned_json, write_json_durably};
+use wildgate_transport::Transport;
+use wildgate_types::{Digest, Height, Message, Peer, ProducerId, ReadingList, SignedReading};
+
+/// Bounds the fsyncs under a stream of draws, each of which has 2 s until its round.
+const WRITE_INTERVAL: Duration = Duration::from_millis(500);
+/// A further list is dropped, and its writer sends it again.
+pub(crate) const MAX_QUEUED_LIST_COUNT: usize = 1_024;
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ReadingFile {
+    format_version: u32,
+    network_id: Digest,
+    /// By the writer of the draws.
+    readings: BTreeMap<u16, Vec<SignedReading>>,
+}
+
+pub(crate) struct ReadingStore {
+    path: PathBuf,
+    network_id: Digest,
+    sets: BTreeMap<ProducerId, ReadingSet>,
+    has_unsaved_reading: bool,
+}
+
+impl ReadingStore {
+    /// Starts empty if the file is absent, damaged or of another network: the other operators have the readings too.
+    pub fn open(path: PathBuf, network_id: Digest) -> Self {
+        let mut store = Self { path, network_id, sets: BTreeMap::new(), has_unsaved_reading: false };
+        match read_versioned_json::<ReadingFile>(&store.path) {
+            Ok(file) if file.network_id == network_id => {
+                for (producer, readings) in file.readings {
+                    store.insert_list(ReadingList {
+                        producer: ProducerId(producer),
+                        covered_height: Height(0),
+                        readings,
+                    });
+                }
+            }
+            Err(error) if store.path.exists() => tracing::warn!("ignoring the stored readings: {error:#}"),
+            _ => {}
+        }
+        store
+    }
+
+    /// `list` must be from a writer's connection. Writers are trusted, so its signatures are not checked.
+    fn insert_list(&mut self, list: ReadingList) {
+        let set = self.sets.entry(list.producer).or_default();
+        set.remove_covered(list.covered_height);
+        for reading in list.readings {
+            self.has_unsaved_reading |= set.insert_reading(reading);
+        }
+    }
+
+    async fn write_file(&mut self) -> anyhow::Result<()> {
+        let readings =
+            self.sets.iter().map(|(producer, set)| (producer.0, set.get_readings().to_vec())).collect();
+        let file = ReadingFile { format_version: FORMAT_VERSION, network_id: self.network_id, readings };
+        let path = self.path.clone();
+        tokio::task::spawn_blocking(move || write_json_durably(&path, &file)).await??;
+        self.has_unsaved_reading = false;
+        Ok(())
+    }
+
+    /// Answers each list with all readings on that writer's draws, once they are durable.
+    pub async fn serve_writers(
+        mut self,
+        mut lists: mpsc::Receiver<(Peer, ReadingList)>,
+        transport: Transport,
+    ) {
+        let mut requests = Vec::new();
+        while lists.recv_many(&mut requests, MAX_QUEUED_LIST_COUNT).await > 0 {
+            let mut recipients = BTreeSet::new();
+            for (sender, list) in requests.drain(..) {
+                recipients.insert((sender, list.producer));
+                self.insert_list(list);
+            }
+            let needs_write = self.has_unsaved_reading;
+            if needs_write && let Err(error) = self.write_file().await {
+                tracing::warn!("cannot store the writers' readings: {error:#}");
+                recipients.clear();
+            }
+            for (recipient, producer) in recipients {
+                let readings = self.sets[&producer].get_readings().to_vec();
+                let list = ReadingList { producer, covered_height: Height(0), readings };
+                transport.send(recipient, &Message::Readings(list));
+            }
+            if needs_write {
+                tokio::time::sleep(WRITE_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! What writers state about draws: in their headers, and to the operators.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::encoding::decode_bounded_list;
+use crate::limits::{MAX_CUTOFF_COUNT, MAX_READING_COUNT};
+use crate::{Committee, Digest, Domain, Ed25519Signature, Height, ProducerId, Round, WriterClock};
+
+/// Gives `clock.round` as the cutoff to the draws of `producer` up to `clock.verified_height` that have none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cutoff {
+    pub producer: ProducerId,
+    pub clock: WriterClock,
+}
+
+/// On demand: how the other writers keep rounds open for slow clients. No rule of the chain reads it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reservation {
+    /// The writer gives new draws a later round than this one.
+    pub taken_round: Round,
+    /// The grace period that the writer's clients need of all writers; 0 requests none.
+    pub grace_ms: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DrawNotice {
+    /// With these, even if there are none, the header's own clock gives no cutoff.
+    Cutoffs(#[borsh(deserialize_with = "decode_cutoffs")] Vec<Cutoff>),
+    Reservation(Reservation),
+}
+
+fn decode_cutoffs(reader: &mut impl io::Read) -> io::Result<Vec<Cutoff>> {
+    decode_bounded_list(reader, MAX_CUTOFF_COUNT, Cutoff::deserialize_reader)
+}
+
+/// A clock that `author` read after the commit of a writer's draws. The signature keeps an operator from inventing one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SignedReading {
+    pub author: ProducerId,
+    pub clock: WriterClock,
+    pub signature: Ed25519Signature,
+}
+
+impl SignedReading {
+    /// The digest that is signed for a reading on the draws of `producer`.
+    pub fn hash_clock(committee: &Committee, producer: ProducerId, clock: WriterClock) -> Digest {
+        committee.hash_message(Domain::Reading, &Cutoff { producer, clock })
+    }
+
+    pub fn verify_signature(&self, committee: &Committee, producer: ProducerId) -> bool {
+        let hash = Self::hash_clock(committee, producer, self.clock);
+        committee.get_scheme().verify_writer(self.author, &hash, &self.signature)
+    }
+}
+
+/// The readings on the draws of `producer` that the sender has.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ReadingList {
+    pub producer: ProducerId,
+    /// From a writer: the committed chain has a cutoff for each of those draws up to this height.
+    pub covered_height: Height,
+    #[borsh(deserialize_with = "decode_readings")]
+    pub readings: Vec<SignedReading>,
+}
+
+fn decode_readings(reader: &mut impl io::Read) -> io::Result<Vec<SignedReading>> {
+    decode_bounded_list(reader, MAX_READING_COUNT, SignedReading::deserialize_reader)
+}
