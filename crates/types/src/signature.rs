@@ -113,6 +113,16 @@ impl GenesisKeys {
             prepared_beacon: OnceLock::new(),
         })
     }
+
+    /// Computes outside the lock, or a voting thread could wait for a thread that gets only idle CPU time.
+    fn prepare_beacon_key(&self) -> Option<&PreparedKey> {
+        if self.prepared_beacon.get().is_none() {
+            _ = self
+                .prepared_beacon
+                .set(self.beacon.validate().ok().map(|()| PreparedKey::new(self.beacon.into())));
+        }
+        self.prepared_beacon.get()?.as_ref()
+    }
 }
 
 impl SignatureScheme for GenesisKeys {
@@ -154,8 +164,6 @@ impl SignatureScheme for GenesisKeys {
     fn verify_beacon_rounds(&self, claims: &[(Round, BlsSignature)]) -> bool {
         let claims: Vec<_> =
             claims.iter().map(|&(round, signature)| (crate::hash_round(round), signature)).collect();
-        let prepare_key = || self.beacon.validate().ok().map(|()| PreparedKey::new(self.beacon.into()));
-        let key = self.prepared_beacon.get_or_init(prepare_key);
-        key.as_ref().is_some_and(|key| verify_signatures(key, &claims, BEACON_DST))
+        self.prepare_beacon_key().is_some_and(|key| verify_signatures(key, &claims, BEACON_DST))
     }
 }
