@@ -2,15 +2,40 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use wildgate_findings::{FindingSettings, NodeObserver};
 
-use crate::{BEACON_USE_COUNTER, DIRECT_READ_COUNTER, FaultId, format_request_counter, get_unix_time_ms};
+use crate::{
+    BEACON_USE_COUNTER, DIRECT_READ_COUNTER, FaultId, RequestFault, format_request_counter, get_unix_time_ms,
+};
+
+/// How long the reports keep the count of an ended fault. Nodes report, and machines exchange reports, once a second.
+const ENDED_FAULT_RETENTION: Duration = Duration::from_secs(5);
+
+struct RequestCount {
+    count: u64,
+    /// The fault was in force at this time.
+    active_time: Instant,
+}
+
+#[derive(Default)]
+pub(crate) struct AppCounters {
+    totals: BTreeMap<&'static str, u64>,
+    requests: BTreeMap<FaultId, RequestCount>,
+}
+
+impl AppCounters {
+    pub fn list_counts(&self) -> impl Iterator<Item = (String, u64)> {
+        let requests = self.requests.iter().map(|(&id, entry)| (format_request_counter(id), entry.count));
+        self.totals.iter().map(|(&name, &count)| (name.to_owned(), count)).chain(requests)
+    }
+}
 
 #[derive(Clone, Default)]
 pub struct AppRecorder {
-    counters: watch::Sender<BTreeMap<String, u64>>,
+    counters: watch::Sender<AppCounters>,
     pub observer: Arc<NodeObserver>,
 }
 
@@ -23,13 +48,12 @@ impl AppRecorder {
     pub fn record_direct_read(&self, target: &str) {
         if self.observer.observe_direct_read(target, get_unix_time_ms()) {
             self.counters
-                .send_modify(|counters| *counters.entry(DIRECT_READ_COUNTER.to_owned()).or_default() += 1);
+                .send_modify(|counters| *counters.totals.entry(DIRECT_READ_COUNTER).or_default() += 1);
         }
     }
 
     pub fn record_beacon_use(&self) {
-        self.counters
-            .send_if_modified(|counters| counters.insert(BEACON_USE_COUNTER.to_owned(), 1).is_none());
+        self.counters.send_if_modified(|counters| counters.totals.insert(BEACON_USE_COUNTER, 1).is_none());
     }
 
     /// The supervisor learns of the first request at once, and of the others at once only if `is_urgent`.
@@ -37,7 +61,8 @@ impl AppRecorder {
     pub fn count_request(&self, fault_id: FaultId, is_urgent: bool) -> u64 {
         let mut request_count = 0;
         self.counters.send_if_modified(|counters| {
-            let count = counters.entry(format_request_counter(fault_id)).or_default();
+            let create_entry = || RequestCount { count: 0, active_time: Instant::now() };
+            let count = &mut counters.requests.entry(fault_id).or_insert_with(create_entry).count;
             *count += 1;
             request_count = *count;
             is_urgent || *count == 1
@@ -45,7 +70,43 @@ impl AppRecorder {
         request_count
     }
 
-    pub(crate) fn watch_counters(&self) -> watch::Receiver<BTreeMap<String, u64>> {
+    /// Call before each change of the faults, so that a report does not grow with every fault that has ended.
+    pub(crate) fn remove_ended_counts(&self, active_faults: &[RequestFault], now: Instant) {
+        self.counters.send_if_modified(|AppCounters { requests, .. }| {
+            for fault in active_faults {
+                requests.entry(fault.id).and_modify(|entry| entry.active_time = now);
+            }
+            requests.retain(|_, entry| now < entry.active_time + ENDED_FAULT_RETENTION);
+            false
+        });
+    }
+
+    pub(crate) fn watch_counters(&self) -> watch::Receiver<AppCounters> {
         self.counters.subscribe()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RequestAction;
+
+    #[test]
+    fn count_of_a_fault_is_removed_only_some_time_after_its_end() {
+        let recorder = AppRecorder::default();
+        let faults = [1, 2].map(|id| {
+            recorder.count_request(id, false);
+            let (filter, action) = (Default::default(), RequestAction::SplitEvent);
+            RequestFault { id, seed: 0, is_from_scenario: false, filter, action, is_exhausted: false }
+        });
+        let end_time = Instant::now() + 10 * ENDED_FAULT_RETENTION;
+        let list_names = |active_faults, now| {
+            recorder.remove_ended_counts(active_faults, now);
+            Vec::from_iter(recorder.watch_counters().borrow().list_counts().map(|(name, _)| name))
+        };
+        let names = [1, 2].map(format_request_counter);
+        assert_eq!(list_names(&faults[..], end_time), names);
+        assert_eq!(list_names(&faults[..1], end_time + ENDED_FAULT_RETENTION / 2), names);
+        assert_eq!(list_names(&faults[..1], end_time + ENDED_FAULT_RETENTION), names[..1]);
     }
 }

@@ -171,7 +171,7 @@ impl DataDir {
         self.get_log_dir().join("supervisor.log")
     }
 
-    /// Exists only after a launch by `wildgate run`.
+    /// Exists only while the network is stopped.
     pub fn get_observation_dir(&self) -> PathBuf {
         self.get_log_dir().join("observations")
     }

@@ -4,12 +4,12 @@
 //! the HTTP listener and the directory lock. JSON lines follow: one `NodeLaunch` and then `NodeFaults`
 //! to the child, which acknowledges each, and `NodeEvent`s to the supervisor.
 
-use std::collections::BTreeMap;
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
 use rustix::net::{
@@ -26,6 +26,7 @@ use tokio::sync::watch;
 use wildgate_findings::FindingSettings;
 use wildgate_types::{Committee, Peer};
 
+use crate::app_recorder::AppCounters;
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
@@ -159,14 +160,21 @@ async fn serve_role(
     let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());
     let recorder = AppRecorder::new(finding_settings);
     let heap = HeapTrimmer::new(config.identity);
-    let app_counters = recorder.watch_counters();
+    let (relay_recorder, app_counters) = (recorder.clone(), recorder.watch_counters());
     let (confirmed, confirmations) = watch::channel(ConfirmedBlock::default());
     let context =
         NodeContext { config, committee, peer_listener, http_listener, faults, report, recorder, confirmed };
     channel.send_message(&NodeEvent::Acknowledgement).await?;
     // A separate task, so that the relay is not polled whenever the role wakes.
-    let relay =
-        tokio::spawn(relay_messages(channel, fault_sender, reports, app_counters, confirmations, heap));
+    let relay = tokio::spawn(relay_messages(
+        channel,
+        fault_sender,
+        reports,
+        relay_recorder,
+        app_counters,
+        confirmations,
+        heap,
+    ));
     tokio::select! {
         result = run_role(context) => result,
         result = relay => result?,
@@ -175,10 +183,10 @@ async fn serve_role(
 
 fn create_report_event(
     reports: &watch::Receiver<NodeReport>,
-    app_counters: &watch::Receiver<BTreeMap<String, u64>>,
+    app_counters: &watch::Receiver<AppCounters>,
 ) -> NodeEvent {
     let mut report = reports.borrow().clone();
-    report.counters.extend(app_counters.borrow().clone());
+    report.counters.extend(app_counters.borrow().list_counts());
     NodeEvent::Report(report)
 }
 
@@ -186,13 +194,15 @@ async fn relay_messages(
     mut channel: Channel,
     faults: watch::Sender<NodeFaults>,
     mut reports: watch::Receiver<NodeReport>,
-    mut app_counters: watch::Receiver<BTreeMap<String, u64>>,
+    recorder: AppRecorder,
+    mut app_counters: watch::Receiver<AppCounters>,
     mut confirmations: watch::Receiver<ConfirmedBlock>,
     mut heap: HeapTrimmer,
 ) -> Result<()> {
     loop {
         let event = tokio::select! {
             update = channel.receive_message() => {
+                recorder.remove_ended_counts(&faults.borrow().requests, Instant::now());
                 faults.send_replace(update?);
                 // The tasks that watch the faults run before the acknowledgement leaves.
                 tokio::task::yield_now().await;
