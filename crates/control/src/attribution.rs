@@ -1,6 +1,6 @@
 //! Which requests each fault has selected, and which test sent them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -11,7 +11,7 @@ use crate::fault::{FaultId, FaultRecord};
 
 /// The latest selections, among which a test finds its own.
 const MAX_RECENT_SELECTION_COUNT: usize = 20_000;
-/// The latest faults that keep their first requests.
+/// The latest faults that keep their first requests after their end.
 const MAX_FAULT_COUNT: usize = 1_000;
 /// The names and keys of the latest tests.
 const MAX_TEST_BYTES: usize = 2 << 20;
@@ -59,12 +59,18 @@ impl TestRun {
 #[derive(Default)]
 pub struct AttributionLog {
     first_selections: BTreeMap<FaultId, Vec<SelectionEvent>>,
+    active_fault_ids: BTreeSet<FaultId>,
     recent_selections: VecDeque<SelectionEvent>,
     tests: VecDeque<TestRun>,
     test_bytes: usize,
 }
 
 impl AttributionLog {
+    /// The faults in force keep their first requests, however many later ones there are.
+    pub fn set_active_faults(&mut self, ids: impl IntoIterator<Item = FaultId>) {
+        self.active_fault_ids = ids.into_iter().collect();
+    }
+
     pub fn add_selection(&mut self, event: SelectionEvent) {
         let first_selections = self.first_selections.entry(event.fault_id).or_default();
         if let Some(position) = event.request.position {
@@ -80,8 +86,8 @@ impl AttributionLog {
         if self.recent_selections.len() > MAX_RECENT_SELECTION_COUNT {
             self.recent_selections.pop_front();
         }
-        if self.first_selections.len() > MAX_FAULT_COUNT {
-            self.first_selections.pop_first();
+        if self.first_selections.len() > MAX_FAULT_COUNT + self.active_fault_ids.len() {
+            self.first_selections.extract_if(.., |id, _| !self.active_fault_ids.contains(id)).next();
         }
     }
 
@@ -163,6 +169,16 @@ mod tests {
         let named_count =
             log.first_selections[&1].iter().filter(|event| event.request.test.is_some()).count();
         assert_eq!((log.first_selections[&1].len(), named_count), (100, 11));
+    }
+
+    #[test]
+    fn fault_in_force_keeps_its_requests_beside_any_number_of_later_faults() {
+        let mut log = AttributionLog::default();
+        log.set_active_faults([1]);
+        for id in 1..=3_000 {
+            log.add_selection(SelectionEvent { fault_id: id, ..create_event(id, None) });
+        }
+        assert!(log.first_selections.into_keys().eq([1].into_iter().chain(2_001..=3_000)));
     }
 
     #[test]
