@@ -36,8 +36,8 @@ const MIN_INQUIRY_COUNT: usize = 3;
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a request waits for the observations that the app's next request may explain.
 const DECISION_TIMEOUT: Duration = Duration::from_millis(2_500);
-/// A gateway that does not answer must not delay a stop.
-const STOP_TIMEOUT: Duration = Duration::from_millis(200);
+/// A gateway that does not answer delays a stop by at most this, and then counts as unchecked.
+const STOP_TIMEOUT: Duration = Duration::from_secs(1);
 const DECISION_INTERVAL: Duration = Duration::from_millis(200);
 const FINDINGS_FORMAT_VERSION: u32 = 1;
 
@@ -236,7 +236,9 @@ impl Supervisor {
         if self.sampler.get().is_none() {
             return FindingList::default();
         }
-        let _ = tokio::time::timeout(STOP_TIMEOUT, self.inspect_nodes(true)).await;
+        if tokio::time::timeout(STOP_TIMEOUT, self.inspect_nodes(true)).await.is_err() {
+            self.findings.silent_gateway_count.fetch_max(1, Ordering::Relaxed);
+        }
         let (data_dir, (list, _)) = (&self.environment.data_dir, self.list_findings(None, true));
         let file = FindingsFile { format_version: FINDINGS_FORMAT_VERSION, list: &list };
         let result = std::fs::create_dir(data_dir.get_observation_dir())

@@ -187,3 +187,14 @@ fn gateway_that_does_not_answer_leaves_the_requests_unchecked() {
     assert_eq!(output.status.code(), Some(3), "{}", String::from_utf8_lossy(&output.stdout));
     assert_eq!(list_findings(network, &[])["unchecked_request_count"], 0);
 }
+
+#[test]
+fn gateway_that_does_not_answer_at_the_stop_counts_as_unchecked() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let pid = network.read_descriptor().gateways[0].pid.unwrap();
+    send_signal(pid, rustix::process::Signal::STOP);
+    wait_until("the gateway is stopped", || read_process_state(pid) == Some('T'));
+    network.run_successfully(&["down"]);
+    let stored = std::fs::read(network.get_data_dir().join("logs/observations/findings.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&stored).unwrap()["unchecked_request_count"], 1);
+}
