@@ -10,9 +10,9 @@ use wildgate_types::BeaconMode;
 use crate::input::{FieldError, parse_name};
 use crate::plan::validate_scenario;
 use crate::role::Role;
-use crate::scenario::Scenario;
 use crate::scenario::file::ScenarioFile;
 use crate::scenario::presets::Preset;
+use crate::scenario::{MAX_HOSTILE, Scenario};
 
 /// The scenario keys that a copy of a network can change.
 const COPY_KEYS: [&str; 8] = [
@@ -36,7 +36,7 @@ pub struct NetworkOptions {
     #[arg(long, value_name = "N")]
     pub validators: Option<u16>,
     /// The count of hostile validators, with an even mix of behaviors [default: 0]
-    #[arg(long, value_name = "N")]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(..i64::from(MAX_HOSTILE)))]
     pub hostile: Option<u16>,
     /// Fixes keys, beacon values, the hostile set and the fault schedule [default: random]
     #[arg(long, value_name = "N")]
@@ -71,7 +71,9 @@ impl NetworkOptions {
             keys
         };
         let (stored, requested) = (list_keys(stored), list_keys(&requested));
-        let other_keys = stored.as_object().into_iter().flat_map(|object| object.keys().map(String::as_str));
+        // A table that has only defaults is absent, from either side.
+        let objects = [&stored, &requested].into_iter().filter_map(Value::as_object);
+        let other_keys = objects.flat_map(|object| object.keys().map(String::as_str));
         let mut keys = ["validators", "seed", "hostile"].into_iter().chain(other_keys);
         let Some(key) = keys.find(|key| stored[key] != requested[key]) else { return Ok(()) };
         bail!(

@@ -146,15 +146,12 @@ fn file_extends_a_preset() {
 
 #[test]
 fn printed_preset_gives_the_same_scenario() {
-    for (preset, validators) in Preset::VARIANTS.iter().flat_map(|preset| [(preset, None), (preset, Some(7))])
-    {
-        let options = NetworkOptions {
-            scenario: Some(preset.to_string()),
-            seed: Some(5),
-            validators,
-            ..Default::default()
-        };
-        let text = preset.format_file(Some(5), validators).unwrap();
+    let list_cases =
+        |preset| [(preset, Some(5), None), (preset, Some(5), Some(7)), (preset, Some(u64::MAX), None)];
+    for (preset, seed, validators) in Preset::VARIANTS.iter().flat_map(list_cases) {
+        let options =
+            NetworkOptions { scenario: Some(preset.to_string()), seed, validators, ..Default::default() };
+        let text = preset.format_file(seed, validators).unwrap();
         assert_eq!(load_bytes(&text).unwrap(), options.create_scenario().unwrap(), "{text}");
     }
     let text = Preset::AppSuite.format_file(None, None).unwrap();

@@ -49,6 +49,11 @@ fn resume_after_sigkill_keeps_receipts_and_the_hostile_set() {
         "has validators = 4, but the options require 7",
     );
     expect_failure(network.run_command(&["up", "--scenario", "hostile"]), "has hostile = 0");
+    expect_failure(network.run_command(&["run", "--hostile", "65535", "--", "true"]), "for '--hostile <N>'");
+    let scenario = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&scenario, "[findings]\nignore = ['redraw']").unwrap();
+    let arguments = ["up", "--detach", "--scenario", scenario.path().to_str().unwrap()];
+    expect_failure(network.run_command(&arguments), "has findings = null");
 
     network.run_successfully(&["up", "--detach", "--seed", "5"]);
     assert_eq!(network.submit_bet("first"), receipt);

@@ -21,7 +21,7 @@ const SPARE_WRITER_COUNT: u16 = 4;
 pub const MAX_GATEWAY_COUNT: u16 = MAX_WRITER_COUNT as u16 - SPARE_WRITER_COUNT;
 
 /// Stands for `hostile = "max"` until the count of validators is known.
-const MAX_HOSTILE: u16 = u16::MAX;
+pub(crate) const MAX_HOSTILE: u16 = u16::MAX;
 
 /// A Wildgate scenario.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

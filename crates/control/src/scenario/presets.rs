@@ -90,10 +90,12 @@ impl Preset {
         };
         let scenario = options.create_scenario()?;
         let Some((title, body)) = self.get_file().and_then(|text| text.split_once("\n\n")) else {
-            let mut keys = toml::Table::try_from(&scenario)?;
-            keys.retain(|key, _| ["seed", "validators", "hostile", "epoch_length", "faults"].contains(&key));
+            // A `toml::Table` holds no integer above 2^63 - 1.
+            let seed = scenario.get_seed();
+            let mut keys = toml::Table::try_from(Scenario { seed: None, ..scenario })?;
+            keys.retain(|key, _| ["validators", "hostile", "epoch_length", "faults"].contains(&key));
             return Ok(format!(
-                "# {self}: its schedule for this seed and this count of validators.\n\n{keys}"
+                "# {self}: its schedule for this seed and this count of validators.\n\nseed = {seed}\n{keys}"
             ));
         };
         let keys = [("seed", seed), ("validators", validator_count.map(u64::from))];
