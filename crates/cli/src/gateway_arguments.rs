@@ -19,6 +19,11 @@ pub struct GatewayArguments {
     target: TargetArguments,
 }
 
+fn create_client(url: &str, write_token: Option<String>) -> Result<Client> {
+    let client = Client::new(url)?;
+    Ok(if let Some(token) = write_token { client.with_token(&token) } else { client })
+}
+
 impl GatewayArguments {
     /// Fails at once, not after the retry timeout, if nothing serves the address.
     pub async fn connect_client(&self) -> Result<Client> {
@@ -28,11 +33,10 @@ impl GatewayArguments {
             if self.target.get_control_url().is_some() {
                 locate_gateway(&mut descriptor, None).await?;
             }
-            let client = Client::new(&descriptor.gateway_url)?;
-            return Ok(descriptor.write_token.iter().fold(client, |client, token| client.with_token(token)));
+            return create_client(&descriptor.gateway_url, descriptor.write_token);
         };
         let token = self.token.clone().or(read_token_variable(WRITE_TOKEN_VARIABLE)?);
-        let client = token.iter().fold(Client::new(url)?, |client, token| client.with_token(token));
+        let client = create_client(url, token)?;
         client.clone().with_retry_timeout(std::time::Duration::from_secs(2)).get_status().await?;
         Ok(client)
     }

@@ -138,10 +138,14 @@ impl ControlClient {
         path: &str,
         body: Option<&Value>,
     ) -> reqwest::Result<Response> {
-        let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
-        let request =
-            self.instance_id.iter().fold(request, |request, id| request.header(INSTANCE_HEADER, id));
-        body.into_iter().fold(request, |request, body| request.json(body)).send().await
+        let mut request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
+        if let Some(instance_id) = &self.instance_id {
+            request = request.header(INSTANCE_HEADER, instance_id);
+        }
+        if let Some(body) = body {
+            request = request.json(body);
+        }
+        request.send().await
     }
 
     async fn request_json<T: DeserializeOwned>(

@@ -39,7 +39,7 @@ impl Supervisor {
         drop(state);
         if is_affected {
             self.change_plan(|plan, now| plan.apply_app_counters(&counters, now.clock_ms));
-            self.spawn_sync_round();
+            self.spawn_replication();
         }
     }
 }

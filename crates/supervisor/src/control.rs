@@ -19,7 +19,7 @@ use wildgate_control::{ProcessState, Timeline, translate_type_names};
 
 use crate::attribution::{list_faults, report_test};
 use crate::dashboard::create_dashboard_routes;
-use crate::machines::SYNC_PATH;
+use crate::machines::PLAN_PATH;
 use crate::openapi::build_openapi_document;
 use crate::registration::REGISTRATION_PATH;
 use crate::test_controls::create_test_control_routes;
@@ -57,8 +57,8 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
 
 fn create_machine_routes() -> Router<Arc<Supervisor>> {
     let convert_error = |error| create_problem(StatusCode::UNPROCESSABLE_ENTITY, &error);
-    let sync_plan = async move |State(supervisor): SupervisorExtractor, Json(message)| {
-        supervisor.handle_sync(message).await.map(Json).map_err(convert_error)
+    let update_plan = async move |State(supervisor): SupervisorExtractor, Json(message)| {
+        supervisor.handle_plan_update(message).await.map(Json).map_err(convert_error)
     };
     let register_machine = async move |State(supervisor): SupervisorExtractor, Json(message)| {
         supervisor.handle_registration(&message).map(Json).map_err(convert_error)
@@ -70,7 +70,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         .route("/v1/descriptor", get(get_descriptor))
         .route("/v1/machine", delete(stop_machine))
         .route("/v1/machine/gateways", post(adopt_gateway))
-        .route(SYNC_PATH, post(sync_plan))
+        .route(PLAN_PATH, post(update_plan))
         .route(REGISTRATION_PATH, post(register_machine))
         .layer(DefaultBodyLimit::max(MAX_MACHINE_MESSAGE_BYTES))
 }
@@ -130,14 +130,14 @@ async fn forward_to_coordinator(
                 ));
             }
         }
-        supervisor.sync_machines().await;
+        supervisor.replicate_plan().await;
     }
     Ok(next.run(Request::from_parts(parts, body.into())).await)
 }
 
 impl Supervisor {
     async fn apply_plan_everywhere(&self) -> Result<(), Problem> {
-        let (result, ()) = tokio::join!(self.apply_plan(), self.sync_machines());
+        let (result, ()) = tokio::join!(self.apply_plan(), self.replicate_plan());
         result.map_err(|error| create_problem(StatusCode::INTERNAL_SERVER_ERROR, &error))
     }
 }

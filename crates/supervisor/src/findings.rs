@@ -111,7 +111,7 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Collects the evidence about everything that the nodes have observed before the call.
+    /// Collects everything that the nodes have observed before the call.
     pub(crate) async fn inspect_nodes(&self, includes_old: bool) {
         let mut direct_read_counts = self.findings.direct_read_counts.lock().await;
         let state = self.get_network_state();
@@ -182,10 +182,11 @@ impl Supervisor {
     pub(crate) fn create_node_request(&self, url: String) -> RequestBuilder {
         let settings = self.get_settings();
         let request = self.http.post(url).header(CONTROL_TOKEN_HEADER, &settings.control_token);
-        self.addresses.get_http_access().write_token.into_iter().fold(request, RequestBuilder::bearer_auth)
+        let Some(write_token) = self.addresses.get_http_access().write_token else { return request };
+        request.bearer_auth(write_token)
     }
 
-    /// From the evidence that is collected. Also returns whether a further finding may follow from it soon.
+    /// From the observations that are collected. Also returns whether a further finding may follow from them soon.
     pub(crate) fn list_findings(&self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {
         let fault_limit = self.get_settings().scenario.get_fault_limit().into();
         let convert_fault = |record: &FaultRecord| FaultSpan {

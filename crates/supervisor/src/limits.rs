@@ -87,13 +87,13 @@ impl Supervisor {
                 if changed.lasting == state.plan.lasting || replicated.as_ref() == Some(&hostile) {
                     break;
                 }
-                // The first round only finds a majority, so that a refused change reserves nothing.
+                // The first exchange only finds a majority, so that a refused change reserves nothing.
                 if replicated.is_some() {
                     state.plan.lasting.reserved_hostile = hostile;
                 }
                 state.plan.lasting.list_hostile()
             };
-            is_in_minority = !self.sync_majority().await;
+            is_in_minority = !self.replicate_to_majority().await;
             replicated = Some(sent);
         }
         self.change_plan(|plan, now| change(plan, Moment { leader, is_in_minority, ..now }))

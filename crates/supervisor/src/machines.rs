@@ -28,7 +28,7 @@ use crate::node::NodeStatus;
 use crate::sockets::Listeners;
 use crate::{NetworkClock, State, Supervisor};
 
-pub(crate) const SYNC_PATH: &str = "/v1/machine/sync";
+pub(crate) const PLAN_PATH: &str = "/v1/machine/plan";
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
@@ -136,7 +136,7 @@ impl Supervisor {
     async fn repeat_exchange(self: &Arc<Self>) -> Result<()> {
         loop {
             if self.state.lock().links.get_coordinator().is_none() {
-                self.spawn_sync_round();
+                self.spawn_replication();
             }
             tokio::time::sleep(EXCHANGE_INTERVAL).await;
             self.register_machine().await?;
@@ -148,7 +148,7 @@ impl Supervisor {
     async fn wait_for_adoptions(&self) {
         let has_gateway =
             self.state.lock().nodes.keys().any(|identity| matches!(identity, Peer::Producer(_)));
-        while has_gateway && !self.sync_majority().await {
+        while has_gateway && !self.replicate_to_majority().await {
             tokio::time::sleep(MAJORITY_RETRY_DELAY).await;
         }
         self.state.lock().links.knows_adoptions = true;
@@ -202,21 +202,21 @@ impl Supervisor {
 
     /// Updates the remote statuses, so that `leader` selects the present one. A slow machine is not awaited.
     pub(crate) async fn refresh_statuses(&self) {
-        let _ = tokio::time::timeout(REFRESH_TIMEOUT, self.sync_machines()).await;
+        let _ = tokio::time::timeout(REFRESH_TIMEOUT, self.replicate_plan()).await;
     }
 
-    pub(crate) fn spawn_sync_round(self: &Arc<Self>) {
+    pub(crate) fn spawn_replication(self: &Arc<Self>) {
         let supervisor = Arc::clone(self);
-        tokio::spawn(async move { supervisor.sync_machines().await });
+        tokio::spawn(async move { supervisor.replicate_plan().await });
     }
 
     /// Returns once the plan is in force on every machine that responds.
-    pub(crate) async fn sync_machines(&self) {
+    pub(crate) async fn replicate_plan(&self) {
         self.exchange_plan(|| {}).await;
     }
 
     /// Returns `true` as soon as machines with more than half of the validators have stored the plan.
-    pub(crate) async fn sync_majority(&self) -> bool {
+    pub(crate) async fn replicate_to_majority(&self) -> bool {
         let (sender, mut has_majority) = watch::channel(false);
         let exchange = self.exchange_plan(|| _ = sender.send_replace(true));
         tokio::select! {
@@ -263,11 +263,14 @@ impl Supervisor {
             }
             count_machine(state, machine);
         };
-        self.call_machines(SYNC_PATH, update, handle_response).await;
+        self.call_machines(PLAN_PATH, update, handle_response).await;
         self.environment.status_changed.notify_one();
     }
 
-    pub(crate) async fn handle_sync(&self, message: MachineMessage<PlanUpdate>) -> Result<PlanResponse> {
+    pub(crate) async fn handle_plan_update(
+        &self,
+        message: MachineMessage<PlanUpdate>,
+    ) -> Result<PlanResponse> {
         self.check_sender(&message)?;
         let MachineMessage { machine, body: PlanUpdate { clock_ms, plan }, .. } = message;
         {
@@ -316,7 +319,7 @@ impl Supervisor {
             adoptions.insert(index, Adoption { sequence, machine: settings.machine });
         }
         self.apply_plan().await?;
-        self.sync_machines().await;
+        self.replicate_plan().await;
         Ok(self.addresses.get_node_url(identity, &self.state.lock().plan.lasting))
     }
 }

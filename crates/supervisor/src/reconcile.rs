@@ -62,7 +62,9 @@ impl State {
         let mut history = MachineHistory { lasting: self.plan.lasting.clone(), ..self.history.clone() };
         for status in self.nodes.values().map(|node| node.handle.status.borrow()) {
             history.has_committed |= status.report.committed_height.0 > 0;
-            status.past_confirmed.into_iter().for_each(|block| history.record_confirmation(block));
+            if let Some(block) = status.past_confirmed {
+                history.record_confirmation(block);
+            }
         }
         history
     }
@@ -172,7 +174,7 @@ impl Supervisor {
                 plan.fire_due(&self.get_settings().scenario, now);
             };
             self.start_faults(start_due_faults).await;
-            self.spawn_sync_round();
+            self.spawn_replication();
         }
         self.sampler.get_or_init(|| {
             tracing::info!("coordinating the network");

@@ -174,7 +174,9 @@ impl Transport {
 
     /// Drops the messages of several kilobytes that are queued for `peer`, unless their transfer has begun.
     pub fn discard_large_messages(&self, peer: Peer) {
-        self.endpoint.links.get(peer).into_iter().for_each(Link::discard_large_frames);
+        if let Some(link) = self.endpoint.links.get(peer) {
+            link.discard_large_frames();
+        }
     }
 
     /// Stops dialing and receiving for good, although clones of this handle remain.

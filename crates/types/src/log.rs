@@ -21,7 +21,7 @@ pub struct VotingState {
     pub last_voted: Rank,
     /// The highest verified certificate whose block is in the log. A start locks on it.
     pub highest_certificate: QuorumCertificate,
-    /// The evidence for the current view, if no quorum certificate proves it.
+    /// Proves the current view, if no quorum certificate does.
     pub timeout_certificate: Option<TimeoutCertificate>,
     pub recovery: Recovery,
 }
