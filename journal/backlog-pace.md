@@ -66,5 +66,26 @@ Three machines, with the control runs at the same time or alternately. The first
 | Final code, no load: from the end of 10 minutes until all draws are checked | 18 s on 4 cores, 33 s on one | |
 
 The misses are the 4805 ms, the three late draws and the three runs above 1.8 s. All but the 6.9 s fell into the same few minutes, in which two 11-minute runs on each of those machines
-ended and audited their logs on the same disk. That is the suspect, but they were not traced or repeated. A 10-minute run on a fourth machine, without such neighbors, had at most 485 ms
+ended and audited their logs on the same disk. That fits [the cause](#the-late-draws) of the late draws. A 10-minute run on a fourth machine, without such neighbors, had at most 485 ms
 in any 2 s of its recovery.
+
+## The late draws
+
+The simulator reproduced them. The 10 rounds of a 30 s outage are one preview, whose timeout was 20 s, and whose checks moved to the voting threads only from
+8 s on. So the draws waited for idle time as long as there was none. Silent validators doubled any shorter wait, since a preview ends at twice a quorum's time.
+
+A preview that is not full, and so ends its backlog, now has a timeout of 1.4 windows instead of 8. A token bucket limits such previews to the share of the
+CPU time that the long timeout has. The table gives the time until the draws are ready, and the p99 of the 12 s after the outage, over 3 seeds on one simulated core.
+
+| The core | p99 without an outage (s) | 8 windows | 1.4 windows |
+|---|---|---|---|
+| 58% busy | 0.31 | 3.3 s; 0.33 | 3.3 s; 0.32-0.35 |
+| 79% busy | 0.44-0.46 | 5.1 s; 0.47-0.50 | 4.6 s; 0.43-0.50 |
+| 79% busy, 10 silent validators | 0.47-0.61 | 8.7-9.2 s; 0.47-0.53 | 4.7 s; 0.46-0.53 |
+| A third more load than that | 0.61-0.65 | 13-16 s; 1.5-2.0 | 4.9-5.4 s; 2.1-3.1 |
+| Half of it, beside a busy neighbor, at 2,000 records/s | 0.71-0.80 | 21 s; 1.1-1.2 | 5.8 s; 1.2-1.9 |
+| The same at 8,000 records/s, which overloads it | 1.2-1.5 | 21-22 s; 1.7-2.2 | 6.7-7.4 s; 3.3-4.1 |
+
+The last three rows are a real trade-off: the checks take 0.54 s of CPU time that the core does not have. Timeouts of 1.75 to 4 windows cost ordering about as
+much there, and only delayed the draws. Running all checks on the voting threads, evenly over 1.25 windows, avoids their repetition, but raised the second row's
+p99 to 0.7-0.8 s and gained nothing in the others.

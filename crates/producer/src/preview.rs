@@ -9,10 +9,16 @@ use std::time::Duration;
 
 use wildgate_beacon::{CHECK_SPREAD_FRACTION, RoundPolicy, compute_check_offset};
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
-use wildgate_types::{BeaconEntry, Committee, Message, Round, ValidatorIndex};
+use wildgate_types::{BeaconEntry, Committee, Message, Round, TokenBucket, ValidatorIndex};
 
 /// In check windows. Without idle CPU time the checks run on the voting threads, and this bounds their share there.
 const TIMEOUT_FACTOR: u32 = 8;
+/// In check windows: the timeout of a preview that ends its backlog. The draws of a 30 s outage then resolve in about
+/// 5 s even without idle CPU time.
+const SHORT_TIMEOUT_FACTOR: f64 = 1.4;
+/// The windows of such previews take at most 1 / `TIMEOUT_FACTOR` of the time, and run ahead of that by this many
+/// windows of one entry.
+const SHORT_BURST_WINDOW_COUNT: u32 = 2;
 /// In check windows: the spread without a measurement. It lets the draws of a 30 s outage resolve within 5 s.
 const INITIAL_SPREAD_FACTOR: f64 = 0.75;
 /// The same for a full preview, whose successors will be measured.
@@ -46,19 +52,30 @@ pub(crate) struct PreviewPacer {
     /// In check windows: the spread that the last preview's replies call for.
     spread_factor: Option<f64>,
     last_end_time: Duration,
+    short_timeouts: TokenBucket,
 }
 
 impl PreviewPacer {
     pub fn new(committee: Arc<Committee>) -> Self {
-        Self { committee, preview: None, spread_factor: None, last_end_time: Duration::ZERO }
+        Self {
+            committee,
+            preview: None,
+            spread_factor: None,
+            last_end_time: Duration::ZERO,
+            short_timeouts: TokenBucket::FULL,
+        }
     }
 
     /// Returns the message for the validators, unless `entries` is empty.
     pub fn start_preview(&mut self, now: Duration, entries: Vec<BeaconEntry>) -> Option<Message> {
         let round = entries.first()?.round;
-        let window = RoundPolicy::new(&self.committee).compute_check_window(entries.len());
-        let timeout = window * TIMEOUT_FACTOR;
+        let policy = RoundPolicy::new(&self.committee);
+        let window = policy.compute_check_window(entries.len());
         let is_full = entries.len() == MAX_BATCH_BEACON_ENTRY_COUNT;
+        let burst = policy.compute_check_window(1) * SHORT_BURST_WINDOW_COUNT * TIMEOUT_FACTOR;
+        let timeout = window * TIMEOUT_FACTOR;
+        let is_short = !is_full && self.short_timeouts.reserve_cost(now, timeout, burst);
+        let timeout = if is_short { window.mul_f64(SHORT_TIMEOUT_FACTOR) } else { timeout };
         let factor = (self.spread_factor.take().filter(|_| now <= self.last_end_time + MEASUREMENT_LIFETIME))
             .unwrap_or(if is_full { INITIAL_FULL_SPREAD_FACTOR } else { INITIAL_SPREAD_FACTOR });
         let spread = window.mul_f64(factor).min(timeout.mul_f64(CHECK_SPREAD_FRACTION));
@@ -213,12 +230,25 @@ mod tests {
     }
 
     #[test]
+    fn short_timeouts_take_a_bounded_share_of_the_time() {
+        let mut pacer = create_pacer();
+        let mut measure_timeout_ms = |time_s, entry_count| {
+            let now = Duration::from_secs(time_s);
+            start_preview(&mut pacer, now, entry_count);
+            (pacer.get_end_time().unwrap() - now).as_millis()
+        };
+        let timeouts = [(0, 16), (0, 7), (3, 13), (7, 1), (23, 1), (24, 1)]
+            .map(|(time_s, count)| measure_timeout_ms(time_s, count));
+        assert_eq!(timeouts, [28_000, 2_800, 4_200, 8_000, 8_000, 1_400]);
+    }
+
+    #[test]
     fn without_a_quorum_of_replies_a_preview_times_out() {
         let mut pacer = create_pacer();
         start_preview(&mut pacer, Duration::ZERO, 1);
         record_replies(&mut pacer, [MILLISECOND; 66]);
         pacer.record_reply(MILLISECOND, ValidatorIndex(0), Round(1));
         pacer.record_reply(MILLISECOND, ValidatorIndex(99), Round(2));
-        assert_eq!([7_999, 8_000].map(|time_ms| pacer.end_preview(time_ms * MILLISECOND)), [false, true]);
+        assert_eq!([1_399, 1_400].map(|time_ms| pacer.end_preview(time_ms * MILLISECOND)), [false, true]);
     }
 }

@@ -14,9 +14,10 @@ const VALIDATOR_COUNT: usize = 100;
 const REQUEST_INTERVAL: Duration = Duration::from_micros(2_500);
 const MEASURED_DURATION: Duration = Duration::from_secs(12);
 
-fn create_one_core_cluster(seed: u64) -> Cluster {
+fn create_one_core_cluster(seed: u64, busy_neighbor_count: usize) -> Cluster {
     let mut config = build_machine_config(seed, VALIDATOR_COUNT);
     config.machine.as_mut().unwrap().core_count = 1;
+    config.machine.as_mut().unwrap().busy_neighbor_count = busy_neighbor_count;
     config.tuning = Tuning::new(VALIDATOR_COUNT, 1);
     config.load = LoadShape { records_per_request: 20, payload_bytes_per_record: 90, ..config.load };
     let mut cluster = Cluster::new(config);
@@ -33,16 +34,21 @@ fn list_committed_rounds(cluster: &Cluster) -> BTreeSet<Round> {
     cluster.list_committed_blocks().flat_map(Block::list_beacon_entries).map(|entry| entry.round).collect()
 }
 
-/// Stalls `stalled_count` operators for `outage`, with a draw on each round, and full load from its last 10 s.
+/// Stalls `stalled_count` operators for `outage`, with a draw on each round, and load from its last 10 s.
 /// Returns the p99 latency after the outage, and the time until the draws' rounds were `beacon_lag` deep.
-fn measure_recovery(seed: u64, stalled_count: usize, outage: Duration) -> (Duration, Duration) {
-    let mut cluster = create_one_core_cluster(seed);
+fn measure_recovery(
+    mut cluster: Cluster,
+    request_interval: Duration,
+    stalled_count: usize,
+    outage: Duration,
+) -> (Duration, Duration) {
+    let seed = cluster.get_config().seed;
     set_modes(&mut cluster, stalled_count, OperatorMode::Stalled);
     let first_round = cluster.get_due_round().get_next();
     let rounds: BTreeSet<_> = (first_round.0..first_round.0 + outage.as_secs() / 3).map(Round).collect();
     rounds.iter().for_each(|&round| cluster.request_round(0, round));
     cluster.run_for(outage - 10 * SECOND);
-    cluster.set_batch_interval(Some(REQUEST_INTERVAL));
+    cluster.set_batch_interval(Some(request_interval));
     cluster.run_for(10 * SECOND);
     assert_eq!(rounds.is_disjoint(&list_committed_rounds(&cluster)), stalled_count > 1);
 
@@ -72,7 +78,12 @@ fn the_end_of_an_outage_barely_slows_ordering_on_one_core() {
         let latencies = std::thread::scope(|scope| {
             let measure_case = |(stalled_count, outage_s, max_ready_delay_s): (usize, u32, u32)| {
                 scope.spawn(move || {
-                    let (p99_latency, ready_delay) = measure_recovery(seed, stalled_count, outage_s * SECOND);
+                    let (p99_latency, ready_delay) = measure_recovery(
+                        create_one_core_cluster(seed, 0),
+                        REQUEST_INTERVAL,
+                        stalled_count,
+                        outage_s * SECOND,
+                    );
                     assert!(ready_delay <= max_ready_delay_s * SECOND, "seed {seed}: {ready_delay:?}");
                     p99_latency
                 })
@@ -83,6 +94,29 @@ fn the_end_of_an_outage_barely_slows_ordering_on_one_core() {
             latencies.iter().all(|&latency| latency <= latencies[0] * 5 / 4),
             "seed {seed}: {latencies:?}"
         );
+    });
+}
+
+#[test]
+fn the_draws_of_a_short_outage_do_not_wait_for_idle_time() {
+    check_seeds(1, |seed| {
+        // The core is 79% busy, and silent validators double the wait for the replies.
+        let measure_busy_core = |stalled_count| {
+            let mut cluster = create_one_core_cluster(seed, 0);
+            cluster.set_behaviors(&list_validators(0..10), &[Behavior::Silent]);
+            measure_recovery(cluster, SECOND / 1_000, stalled_count, 30 * SECOND)
+        };
+        let ((usual_latency, _), (p99_latency, ready_delay)) =
+            rayon::join(|| measure_busy_core(0), || measure_busy_core(3));
+        assert!(ready_delay <= 5 * SECOND, "seed {seed}: {ready_delay:?}");
+        assert!(
+            p99_latency <= usual_latency * 3 / 2,
+            "seed {seed}: {p99_latency:?} against {usual_latency:?}"
+        );
+        // A busy neighbor leaves no idle time at all, and only half of the core.
+        let (_, ready_delay) =
+            measure_recovery(create_one_core_cluster(seed, 1), SECOND / 100, 3, 30 * SECOND);
+        assert!(ready_delay <= 8 * SECOND, "seed {seed}: {ready_delay:?} beside a busy neighbor");
     });
 }
 
