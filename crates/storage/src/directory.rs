@@ -4,6 +4,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, Write as _};
 use std::path::{Path, PathBuf};
 
+use rustix::fs::{Mode, OFlags};
 use wildgate_types::Digest;
 
 use crate::StorageError;
@@ -43,6 +44,12 @@ impl LockedDirectory {
 
     pub fn open_log(&self) -> Result<File, StorageError> {
         File::options().read(true).write(true).open(&self.log_path).name_operation("open", &self.log_path)
+    }
+
+    /// `None` if the file system has no direct IO.
+    pub fn open_direct_log(&self) -> Option<File> {
+        let flags = OFlags::WRONLY | OFlags::DIRECT | OFlags::CLOEXEC;
+        rustix::fs::open(&self.log_path, flags, Mode::empty()).ok().map(File::from)
     }
 
     pub fn create_height_table(&self) -> Result<HeightTable, StorageError> {

@@ -7,6 +7,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
+use parking_lot::RwLock;
 use wildgate_types::{
     Block, BlockData, Digest, Height, LogRecord, QuorumCertificate, Rank, Recovery, TimeoutCertificate,
     VotingState, encode_value,
@@ -14,6 +15,7 @@ use wildgate_types::{
 
 use crate::StorageError;
 use crate::error::IoContext as _;
+use crate::tail::Tail;
 
 pub const LOG_FORMAT_VERSION: u32 = 1;
 const MAGIC: [u8; 8] = *b"wildgate";
@@ -223,9 +225,14 @@ impl BodyCodec {
 pub struct FrameFile {
     pub file: File,
     pub salt: u32,
+    pub tail: RwLock<Tail>,
 }
 
 impl FrameFile {
+    pub fn new(file: File, salt: u32) -> Self {
+        Self { file, salt, tail: RwLock::default() }
+    }
+
     /// Whether a valid frame header is at `offset`.
     pub fn has_frame(&self, offset: u64) -> bool {
         let mut bytes = [0; FRAME_HEADER_BYTES];
@@ -235,8 +242,12 @@ impl FrameFile {
 
     /// The body of the frame at `location`; `None` if it is damaged or cannot be read.
     pub fn read_body<T: BorshDeserialize>(&self, location: Location) -> Option<T> {
-        let mut bytes = vec![0; FRAME_HEADER_BYTES + location.body_size as usize];
-        self.file.read_exact_at(&mut bytes, location.offset).ok()?;
+        let size = FRAME_HEADER_BYTES + location.body_size as usize;
+        let tail_bytes = self.tail.read().get_bytes(location.offset, size).map(<[u8]>::to_vec);
+        let bytes = tail_bytes.or_else(|| {
+            let mut bytes = vec![0; size];
+            self.file.read_exact_at(&mut bytes, location.offset).ok().map(|()| bytes)
+        })?;
         let body = &bytes[FRAME_HEADER_BYTES..];
         FrameHeader::decode_header(self.salt, location.offset, &bytes)
             .filter(|header| header.matches_body(body))?;

@@ -3,6 +3,7 @@
 //! [`Log`] is the only writer. [`LogReader`] reads the committed chain from any thread, or from another
 //! process. `docs/storage.md` specifies the format and the handling of damage.
 
+mod appender;
 mod directory;
 mod error;
 mod frame;
@@ -12,6 +13,7 @@ mod log;
 mod page_file;
 mod reader;
 mod replay;
+mod tail;
 
 pub use directory::LOG_FILE_NAME;
 pub use error::StorageError;

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use wildgate_types::{Block, CommitProof, Digest, Height, History, LogRecord};
 
+use crate::appender::Appender;
 use crate::directory::LockedDirectory;
 use crate::error::IoContext as _;
 use crate::frame::{
@@ -17,13 +18,6 @@ use crate::index::Index;
 use crate::replay::{Replay, ReplayEvent};
 use crate::{LogReader, StorageError};
 
-/// A sync that extends the file also writes its metadata, which costs more than writing zeros ahead
-/// once per chunk. See `journal/fsync-method.md`.
-const ZEROED_CHUNK_PAGE_COUNT: u64 = 64;
-/// Zeroing doubles the bytes written, so it stops paying once a sync covers more than this.
-const MAX_ZEROING_SYNC_BYTES: u64 = 16 << 10;
-const PAGE_BYTES: u64 = 4 << 10;
-
 /// Dereferences to its [`LogReader`].
 #[derive(derive_more::Deref)]
 pub struct Log {
@@ -31,10 +25,7 @@ pub struct Log {
     reader: LogReader,
     directory: LockedDirectory,
     codec: BodyCodec,
-    end_offset: u64,
-    synced_offset: u64,
-    /// The file has zeros from `end_offset` up to here, if this is higher.
-    zeroed_offset: u64,
+    appender: Appender,
     /// After a failed write or sync the file's content is unknown, and a later sync could falsely succeed.
     has_failed: bool,
 }
@@ -75,48 +66,40 @@ impl Log {
             }
             result => result?,
         };
-        let mut log = Self {
-            reader,
-            directory,
-            codec,
-            end_offset,
-            synced_offset: 0,
-            zeroed_offset: 0,
-            has_failed: false,
-        };
-        log.drop_invalid_frames().name_operation("truncate", &log.directory.log_path)?;
-        Ok(log)
-    }
-
-    fn drop_invalid_frames(&mut self) -> io::Result<()> {
-        let FrameFile { file, salt } = &self.reader.0.frames;
-        if let Some(offset) = self.get_damage().corrupt_offset {
-            tracing::error!(path = %self.directory.log_path.display(), offset, "the log is corrupt; its voting state and later frames are lost");
-            // Truncating first would leave an old voting state that looks intact after a crash. This frame
-            // is no longer than any other, so it overwrites none of the evidence of the corruption.
-            let header = FrameHeader::new(FrameKind::VotingStateLost, true, &[]);
-            file.write_all_at(&header.encode_header(*salt, offset), offset)?;
-            file.sync_data()?;
-            self.end_offset += FRAME_HEADER_BYTES as u64;
-        }
-        self.synced_offset = self.end_offset;
-        file.set_len(self.end_offset)?;
-        file.sync_data()
+        let appender = drop_invalid_frames(&reader, path, end_offset)
+            .and_then(|end_offset| Appender::new(&reader.0.frames, directory.open_direct_log(), end_offset))
+            .name_operation("truncate", path)?;
+        Ok(Self { reader, directory, codec, appender, has_failed: false })
     }
 
     pub fn get_reader(&self) -> LogReader {
         self.reader.clone()
     }
 
-    /// Writes `records` with one system call. They are durable after the next [`Self::sync`].
+    /// Writes `records` to the page cache. They are durable after the next [`Self::sync`].
     pub fn append(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
+        self.append_with(records, |appender, frames, bytes| {
+            appender.push_bytes(frames, bytes)?;
+            appender.write_buffered(frames)
+        })
+    }
+
+    /// Like [`Self::append`] for a caller that is about to sync, which then takes one direct write. Until then, only
+    /// the readers of this process see `records`, and its exit loses them.
+    pub fn append_before_sync(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
+        self.append_with(records, Appender::push_bytes)
+    }
+
+    fn append_with(
+        &mut self,
+        records: &[LogRecord],
+        store_bytes: fn(&mut Appender, &FrameFile, &[u8]) -> io::Result<()>,
+    ) -> Result<(), StorageError> {
         if records.is_empty() {
             return Ok(());
         }
         let (bytes, frames) = self.encode_frames(records);
-        let offset = self.end_offset;
-        self.run_operation("write", |frames| frames.file.write_all_at(&bytes, offset))?;
-        self.end_offset += bytes.len() as u64;
+        self.run_operation(|appender, frames| store_bytes(appender, frames, &bytes))?;
 
         let mut index = self.reader.0.index.lock();
         let mut result = Ok(());
@@ -127,35 +110,15 @@ impl Log {
     }
 
     pub fn count_unsynced_bytes(&self) -> u64 {
-        self.end_offset - self.synced_offset
+        self.appender.count_unsynced_bytes()
     }
 
     /// Makes all appended records durable. Makes no system call if there are none.
     pub fn sync(&mut self) -> Result<(), StorageError> {
-        let unsynced_size = self.count_unsynced_bytes();
-        if unsynced_size == 0 && !self.has_failed {
+        if self.count_unsynced_bytes() == 0 && !self.has_failed {
             return Ok(());
         }
-        if self.end_offset > self.zeroed_offset && unsynced_size <= MAX_ZEROING_SYNC_BYTES {
-            self.zero_next_chunk()?;
-        }
-        self.run_operation("sync", |frames| frames.file.sync_data())?;
-        self.synced_offset = self.end_offset;
-        Ok(())
-    }
-
-    fn zero_next_chunk(&mut self) -> Result<(), StorageError> {
-        let first_page = self.end_offset.div_ceil(PAGE_BYTES);
-        // All validators' logs grow in step; the salt keeps them from zeroing in the same block.
-        let phase = u64::from(self.reader.0.frames.salt);
-        let end_page = (first_page + 1 + phase).next_multiple_of(ZEROED_CHUNK_PAGE_COUNT) - phase;
-        // One large write would make Linux cache the chunk as one folio, dirtied as a whole by each append.
-        self.run_operation("write", |frames| {
-            let zeros = [0; PAGE_BYTES as usize];
-            (first_page..end_page).try_for_each(|page| frames.file.write_all_at(&zeros, page * PAGE_BYTES))
-        })?;
-        self.zeroed_offset = end_page * PAGE_BYTES;
-        Ok(())
+        self.run_operation(Appender::sync_file)
     }
 
     fn encode_frames<'a>(&mut self, records: &'a [LogRecord]) -> (Vec<u8>, Vec<(Location, &'a LogRecord)>) {
@@ -170,8 +133,11 @@ impl Log {
             bytes.extend([0; FRAME_HEADER_BYTES]);
             let kind = self.codec.encode_record(record, &mut bytes);
             let (header_bytes, body) = bytes[start..].split_at_mut(FRAME_HEADER_BYTES);
-            let header = FrameHeader::new(kind, start == 0 && self.synced_offset == self.end_offset, body);
-            let location = Location { offset: self.end_offset + start as u64, body_size: header.body_size };
+            let header = FrameHeader::new(kind, start == 0 && self.count_unsynced_bytes() == 0, body);
+            let location = Location {
+                offset: self.appender.get_end_offset() + start as u64,
+                body_size: header.body_size,
+            };
             header_bytes.copy_from_slice(&header.encode_header(self.reader.0.frames.salt, location.offset));
             frames.push((location, record));
         }
@@ -180,16 +146,32 @@ impl Log {
 
     fn run_operation(
         &mut self,
-        name: &'static str,
-        operation: impl FnOnce(&FrameFile) -> io::Result<()>,
+        operation: impl FnOnce(&mut Appender, &FrameFile) -> io::Result<()>,
     ) -> Result<(), StorageError> {
         if self.has_failed {
             return Err(StorageError::Failed { path: self.directory.log_path.clone() });
         }
-        let result = operation(&self.reader.0.frames);
+        let result = operation(&mut self.appender, &self.reader.0.frames);
         self.has_failed = result.is_err();
-        result.name_operation(name, &self.directory.log_path)
+        result.name_operation("write", &self.directory.log_path)
     }
+}
+
+/// Truncates the file after its valid frames, and syncs it. Returns its size.
+fn drop_invalid_frames(reader: &LogReader, path: &Path, mut end_offset: u64) -> io::Result<u64> {
+    let FrameFile { file, salt, .. } = &reader.0.frames;
+    if let Some(offset) = reader.get_damage().corrupt_offset {
+        tracing::error!(path = %path.display(), offset, "the log is corrupt; its voting state and later frames are lost");
+        // Truncating first would leave an old voting state that looks intact after a crash. This frame
+        // is no longer than any other, so it overwrites none of the evidence of the corruption.
+        let header = FrameHeader::new(FrameKind::VotingStateLost, true, &[]);
+        file.write_all_at(&header.encode_header(*salt, offset), offset)?;
+        file.sync_data()?;
+        end_offset += FRAME_HEADER_BYTES as u64;
+    }
+    file.set_len(end_offset)?;
+    file.sync_data()?;
+    Ok(end_offset)
 }
 
 impl History for Log {
@@ -214,7 +196,7 @@ pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
     }
     let file = directory.open_log()?;
     let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
-    let frames = FrameFile { file, salt };
+    let frames = FrameFile::new(file, salt);
     let mut sync_points = Vec::new();
     let replay = Replay::read_log(&frames, Index::new(network_id, HeightTable::default()), |event| {
         if let ReplayEvent::SyncPoint { offset, committed_height } = event {

@@ -45,7 +45,7 @@ impl LogReader {
         if network_id != expected {
             return Err(StorageError::Network { path: path.to_owned(), actual: network_id, expected });
         }
-        let frames = FrameFile { file, salt };
+        let frames = FrameFile::new(file, salt);
         let visit_event = |event: ReplayEvent<'_>| {
             if let ReplayEvent::Committed(block) = event {
                 visit_block(block);

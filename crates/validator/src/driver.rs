@@ -15,7 +15,7 @@ use wildgate_node::{
     NodeConfig, NodeFaults, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority,
 };
 use wildgate_shards::{RequestQueue, ShardRequest};
-use wildgate_storage::LogReader;
+use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Poller, RoundTripSampler, TransportEvent};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
@@ -271,7 +271,9 @@ impl Driver {
             self.entry_checks.start_check(self.validator.clone(), entries);
         }
         if !records.is_empty() {
-            self.validator.log.lock().append(&records)?;
+            let append_records =
+                if self.group_commit.is_pending() { Log::append_before_sync } else { Log::append };
+            append_records(&mut self.validator.log.lock(), &records)?;
         }
         for record in &records {
             if let LogRecord::Block(block) = record {

@@ -2,11 +2,13 @@
 
 use std::path::Path;
 
-use wildgate_storage::{Log, LogReader};
+use wildgate_storage::{Log, LogReader, StorageError};
 use wildgate_types::*;
 
 pub const NETWORK_ID: Digest = ByteArray([7; 32]);
 pub const RECORDS_PER_BATCH: u32 = 10;
+
+pub type AppendFunction = fn(&mut Log, &[LogRecord]) -> Result<(), StorageError>;
 
 /// Block `i` is height `i + 1`. Every third height has no batch.
 pub struct Chain {
@@ -88,8 +90,12 @@ impl Chain {
 
     /// Votes for every block above the log's committed height, with one sync each.
     pub fn append_votes(&self, log: &mut Log) {
+        self.append_votes_with(log, Log::append_before_sync);
+    }
+
+    pub fn append_votes_with(&self, log: &mut Log, append_records: AppendFunction) {
         for block in &self.blocks[log.get_committed_height().to_usize()..] {
-            log.append(&build_vote_records(block)).unwrap();
+            append_records(log, &build_vote_records(block)).unwrap();
             log.sync().unwrap();
         }
     }

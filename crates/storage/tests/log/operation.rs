@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use proptest::prelude::*;
 use tempfile::tempdir;
 use wildgate_storage::*;
 use wildgate_types::*;
@@ -117,19 +118,71 @@ fn a_rollback_leaves_an_earlier_intact_state() {
 
 #[test]
 fn snapshots_of_a_log_that_is_being_written_are_valid_prefixes() {
+    check_concurrent_snapshots(Log::append, 0);
+    // The file lacks the one vote that waits for its sync.
+    check_concurrent_snapshots(Log::append_before_sync, 1);
+}
+
+fn check_concurrent_snapshots(append_records: AppendFunction, max_lag: u64) {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(600));
     let mut log = Log::open(directory.path(), NETWORK_ID).unwrap();
     let reader = log.get_reader();
     std::thread::scope(|scope| {
-        let writer = scope.spawn(|| chain.append_votes(&mut log));
+        let writer = scope.spawn(|| chain.append_votes_with(&mut log, append_records));
         while !writer.is_finished() {
             let height = reader.get_committed_height();
             assert_eq!(reader.read_block(height).as_ref(), chain.blocks[..height.to_usize()].last());
             let snapshot = LogReader::open(directory.path(), NETWORK_ID).unwrap();
             chain.assert_prefix(&snapshot);
-            assert!(snapshot.get_committed_height() >= height);
+            assert!(snapshot.get_committed_height().0 + max_lag >= height.0);
             assert_eq!((snapshot.get_damage().corrupt_offset, snapshot.count_missing_heights()), (None, 0));
         }
     });
     chain.assert_complete(&reader);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn direct_and_buffered_writes_of_any_size_read_the_same(
+        votes in prop::collection::vec(
+            (prop_oneof![0..5_000_usize, 0..50_000_usize, 0..300_000_usize], any::<bool>(), 0..6),
+            3..24,
+        ),
+    ) {
+        let (directory, chain) = (tempdir().unwrap(), Chain::new(votes.len() as u32));
+        let mut log = Log::open(directory.path(), NETWORK_ID).unwrap();
+        let mut expected = Vec::new();
+        let read_all_data = |log: &LogReader| -> Vec<_> {
+            (1..=log.get_committed_height().0).map(|height| log.read_data(Height(height))).collect()
+        };
+        for (block, (shard_size, is_buffered, next_operation)) in chain.blocks.iter().zip(votes) {
+            let (mut records, bytes) = (build_vote_records(block), (0..shard_size).map(|index| (index % 251) as u8));
+            let data = BlockData::Shards(vec![Shard::new(Vec::from_iter(bytes).into(), vec![block.get_parent()])]);
+            for record in &mut records {
+                if let LogRecord::Data { data: stored, .. } = record {
+                    *stored = data.clone();
+                }
+            }
+            expected.push((!block.batches.is_empty()).then_some(data));
+            let append_records: AppendFunction = if is_buffered { Log::append } else { Log::append_before_sync };
+            append_records(&mut log, &records).unwrap();
+            let committed = &expected[..expected.len().saturating_sub(2)];
+            prop_assert!(read_all_data(&log) == committed);
+            if next_operation > 1 {
+                log.sync().unwrap();
+            }
+            if next_operation > 1 || is_buffered {
+                let snapshot = LogReader::open(directory.path(), NETWORK_ID).unwrap();
+                prop_assert_eq!(snapshot.get_damage(), Damage::default());
+                prop_assert_eq!(snapshot.get_voting_state(), Some(build_voting_state(block)));
+                prop_assert!(read_all_data(&snapshot) == committed);
+            }
+            if next_operation == 5 {
+                drop(log);
+                log = Log::open(directory.path(), NETWORK_ID).unwrap();
+            }
+        }
+    }
 }

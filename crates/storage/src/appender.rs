@@ -1,0 +1,128 @@
+//! Brings a log's new bytes to the disk with few operations. See `journal/fsync-method.md`.
+
+use std::fs::File;
+use std::io::{self, IoSlice};
+use std::os::unix::fs::FileExt as _;
+
+use crate::frame::FrameFile;
+use crate::tail::{PAGE_BYTES, Page, Tail};
+
+/// A sync that extends the file also changes its extents, which costs more than writing zeros ahead once per chunk.
+const ZEROED_CHUNK_PAGE_COUNT: u64 = 64;
+/// Zeroing doubles the bytes written, so it stops paying once a sync covers more than this.
+const MAX_ZEROING_SYNC_BYTES: u64 = 32 << 10;
+/// A larger append goes to the page cache at once, which bounds the memory of the tail.
+const MAX_TAIL_APPEND_BYTES: usize = 128 << 10;
+
+static ZERO_PAGE: Page = Page([0; PAGE_BYTES]);
+
+pub struct Appender {
+    /// The log with `O_DIRECT`; `None` if the file system has refused that.
+    direct_file: Option<File>,
+    synced_offset: u64,
+    /// The later bytes are only in the tail.
+    written_offset: u64,
+    end_offset: u64,
+    /// The file has zeros from `written_offset` up to here, if this is higher.
+    zeroed_offset: u64,
+}
+
+fn find_page_start(offset: u64) -> u64 {
+    offset - offset % PAGE_BYTES as u64
+}
+
+impl Appender {
+    /// The file must be durable, and have the size `end_offset`.
+    pub fn new(frames: &FrameFile, direct_file: Option<File>, end_offset: u64) -> io::Result<Self> {
+        let mut partial_page = vec![0; end_offset as usize % PAGE_BYTES];
+        frames.file.read_exact_at(&mut partial_page, find_page_start(end_offset))?;
+        *frames.tail.write() = Tail::new(end_offset, &partial_page);
+        Ok(Self {
+            direct_file,
+            synced_offset: end_offset,
+            written_offset: end_offset,
+            end_offset,
+            zeroed_offset: 0,
+        })
+    }
+
+    pub fn get_end_offset(&self) -> u64 {
+        self.end_offset
+    }
+
+    pub fn count_unsynced_bytes(&self) -> u64 {
+        self.end_offset - self.synced_offset
+    }
+
+    /// Readers of `frames` see `bytes` at once. The file may lack them until the next write or sync.
+    pub fn push_bytes(&mut self, frames: &FrameFile, bytes: &[u8]) -> io::Result<()> {
+        let end_offset = self.end_offset + bytes.len() as u64;
+        if bytes.len() <= MAX_TAIL_APPEND_BYTES {
+            frames.tail.write().push_bytes(bytes);
+        } else {
+            self.write_buffered(frames)?;
+            frames.file.write_all_at(bytes, self.end_offset)?;
+            let partial_page = &bytes[bytes.len() - end_offset as usize % PAGE_BYTES..];
+            *frames.tail.write() = Tail::new(end_offset, partial_page);
+            self.written_offset = end_offset;
+        }
+        self.end_offset = end_offset;
+        Ok(())
+    }
+
+    pub fn write_buffered(&mut self, frames: &FrameFile) -> io::Result<()> {
+        if self.written_offset < self.end_offset {
+            // Whole pages, as far as the file has them: Linux would first read a partial one from the disk.
+            let start = find_page_start(self.written_offset);
+            let end = self
+                .zeroed_offset
+                .clamp(self.end_offset, self.end_offset.next_multiple_of(PAGE_BYTES as u64));
+            let size = (end - start) as usize;
+            frames.file.write_all_at(&frames.tail.read().get_padded_bytes(start)[..size], start)?;
+            self.finish_write(frames);
+        }
+        Ok(())
+    }
+
+    pub fn sync_file(&mut self, frames: &FrameFile) -> io::Result<()> {
+        // A direct write would first write a dirty page back, as an operation of its own.
+        if self.written_offset == self.synced_offset
+            && let Err(error) = self.write_direct(frames)
+        {
+            // The buffered write covers the same bytes, and reports a full or failed disk.
+            tracing::warn!(%error, "a direct write to the log failed; further writes are buffered");
+            self.direct_file = None;
+        }
+        self.write_buffered(frames)?;
+        frames.file.sync_data()?;
+        self.synced_offset = self.end_offset;
+        Ok(())
+    }
+
+    /// Writes the new pages and the zeros ahead of them as one request. Does nothing without `direct_file`.
+    fn write_direct(&mut self, frames: &FrameFile) -> io::Result<()> {
+        let Some(file) = &self.direct_file else { return Ok(()) };
+        let (start, tail) = (find_page_start(self.written_offset), frames.tail.read());
+        let mut slices = vec![IoSlice::new(tail.get_padded_bytes(start))];
+        if self.end_offset > self.zeroed_offset && self.count_unsynced_bytes() <= MAX_ZEROING_SYNC_BYTES {
+            // All validators' logs grow in step; the salt keeps them from zeroing in the same block.
+            let page_index = self.end_offset.div_ceil(PAGE_BYTES as u64) + u64::from(frames.salt);
+            let zero_page_count = ZEROED_CHUNK_PAGE_COUNT - page_index % ZEROED_CHUNK_PAGE_COUNT;
+            slices.resize(1 + zero_page_count as usize, IoSlice::new(&ZERO_PAGE.0));
+        }
+        let size = slices.iter().map(|slice| slice.len()).sum();
+        let written_size = rustix::io::pwritev(file, &slices, start)?;
+        if written_size < size {
+            return Err(io::Error::other(format!("wrote {written_size} of {size} bytes")));
+        }
+        drop(tail);
+        self.zeroed_offset = self.zeroed_offset.max(start + size as u64);
+        self.finish_write(frames);
+        Ok(())
+    }
+
+    fn finish_write(&mut self, frames: &FrameFile) {
+        self.written_offset = self.end_offset;
+        frames.tail.write().drop_old_pages();
+    }
+}
