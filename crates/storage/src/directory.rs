@@ -52,9 +52,8 @@ impl LockedDirectory {
         rustix::fs::open(&self.log_path, flags, Mode::empty()).ok().map(File::from)
     }
 
-    pub fn create_height_table(&self) -> Result<HeightTable, StorageError> {
-        let file = tempfile::tempfile_in(self.log_path.with_file_name("."));
-        file.map(HeightTable::with_file).name_operation("create an index for", &self.log_path)
+    pub fn create_height_table(&self) -> HeightTable {
+        HeightTable::with_directory(self.log_path.with_file_name("."))
     }
 
     /// Atomically replaces the log with an empty one.

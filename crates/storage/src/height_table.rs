@@ -4,6 +4,7 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt as _;
+use std::path::PathBuf;
 
 use bytemuck::{Pod, Zeroable};
 
@@ -30,6 +31,8 @@ struct CachedPage {
 /// The default has no file, and keeps every entry in memory. So does a table whose disk is full.
 #[derive(Default)]
 pub struct HeightTable {
+    /// Where `file` is created for the first full page.
+    directory: Option<PathBuf>,
     file: Option<File>,
     /// The entries in `file`; a multiple of the page size.
     written_count: usize,
@@ -44,9 +47,9 @@ fn locate_entry(index: usize) -> u64 {
 }
 
 impl HeightTable {
-    /// `file` must be empty.
-    pub fn with_file(file: File) -> Self {
-        Self { file: Some(file), ..Self::default() }
+    /// Creates no file yet, so the logs of a launch get adjacent inodes, whose fsyncs can share a metadata write.
+    pub fn with_directory(directory: PathBuf) -> Self {
+        Self { directory: Some(directory), ..Self::default() }
     }
 
     pub fn count_entries(&self) -> usize {
@@ -55,19 +58,19 @@ impl HeightTable {
 
     pub fn push_entry(&mut self, entry: HeightEntry) {
         // A page stays, so that reads of recent heights need no system call.
-        if self.newest.len() >= 2 * PAGE_ENTRY_COUNT
-            && let Some(file) = &self.file
-            && file
-                .write_all_at(
-                    bytemuck::cast_slice(&self.newest[..PAGE_ENTRY_COUNT]),
-                    locate_entry(self.written_count),
-                )
-                .is_ok()
-        {
+        if self.newest.len() >= 2 * PAGE_ENTRY_COUNT && self.write_oldest_page().is_some() {
             self.newest.drain(..PAGE_ENTRY_COUNT);
             self.written_count += PAGE_ENTRY_COUNT;
         }
         self.newest.push(entry);
+    }
+
+    fn write_oldest_page(&mut self) -> Option<()> {
+        if self.file.is_none() {
+            self.file = tempfile::tempfile_in(self.directory.as_ref()?).ok();
+        }
+        let bytes = bytemuck::cast_slice(&self.newest[..PAGE_ENTRY_COUNT]);
+        self.file.as_ref()?.write_all_at(bytes, locate_entry(self.written_count)).ok()
     }
 
     /// `None` if `index` is beyond the table, or its page cannot be read.
@@ -122,8 +125,8 @@ mod tests {
             operations in prop::collection::vec((0..3, 0..40_usize), 0..300),
         ) {
             let read_only = tempfile::NamedTempFile::new().unwrap();
-            let files = [tempfile::tempfile().unwrap(), File::open(&read_only).unwrap()];
-            let [spilling, unwritable] = files.map(HeightTable::with_file);
+            let spilling = HeightTable::with_directory(std::env::temp_dir());
+            let unwritable = HeightTable { file: File::open(&read_only).ok(), ..HeightTable::default() };
             let (mut tables, mut expected) = ([spilling, unwritable, HeightTable::default()], Vec::new());
             for (step, (operation, index)) in operations.into_iter().enumerate() {
                 let location = create_location(step);

@@ -10,7 +10,7 @@ use crate::appender::Appender;
 use crate::directory::LockedDirectory;
 use crate::error::IoContext as _;
 use crate::frame::{
-    BodyCodec, Entry, FRAME_HEADER_BYTES, FileHeader, FrameFile, FrameHeader, FrameKind, Location,
+    BodyCodec, Entry, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FileHeader, FrameFile, FrameHeader, FrameKind, Location,
     estimate_frame_size,
 };
 use crate::height_table::HeightTable;
@@ -54,7 +54,7 @@ impl Log {
                 directory.open_log()?,
                 path,
                 network_id,
-                directory.create_height_table()?,
+                directory.create_height_table(),
                 &mut visit_block,
             )
         };
@@ -169,8 +169,11 @@ fn drop_invalid_frames(reader: &LogReader, path: &Path, mut end_offset: u64) -> 
         file.sync_data()?;
         end_offset += FRAME_HEADER_BYTES as u64;
     }
-    file.set_len(end_offset)?;
-    file.sync_data()?;
+    // A new log's header is durable already.
+    if file.metadata()?.len() > FILE_HEADER_BYTES as u64 {
+        file.set_len(end_offset)?;
+        file.sync_data()?;
+    }
     Ok(end_offset)
 }
 
