@@ -33,7 +33,7 @@ fn write_log_file() {
             LogRecord::VotingState(state.clone()),
             LogRecord::Commit(state.highest_certificate.clone()),
         ];
-        log.append(&records).and_then(|()| log.sync()).unwrap();
+        log.append(&records).and_then(|()| log.fsync_file()).unwrap();
         state.highest_certificate.vote = vote;
     }
     let file = std::fs::read(directory.path().join(LOG_FILE_NAME)).unwrap();

@@ -88,7 +88,7 @@ impl LocalLog {
     }
 
     pub fn sync_file(&self) -> Result<(), StorageError> {
-        self.use_writer(Log::sync)
+        self.use_writer(Log::fsync_file)
     }
 
     fn use_writer(

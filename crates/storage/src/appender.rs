@@ -7,10 +7,10 @@ use std::os::unix::fs::FileExt as _;
 use crate::frame::FrameFile;
 use crate::tail::{PAGE_BYTES, Page, Tail};
 
-/// A sync that extends the file also changes its extents, which costs more than writing zeros ahead once per chunk.
+/// An fsync that extends the file also changes its extents, which costs more than writing zeros ahead once per chunk.
 const ZEROED_CHUNK_PAGE_COUNT: u64 = 64;
-/// Zeroing doubles the bytes written, so it stops paying once a sync covers more than this.
-const MAX_ZEROING_SYNC_BYTES: u64 = 32 << 10;
+/// Zeroing doubles the bytes written, so it stops paying once an fsync covers more than this.
+const MAX_ZEROING_FSYNC_BYTES: u64 = 32 << 10;
 /// A larger append goes to the page cache at once, which bounds the memory of the tail.
 const MAX_TAIL_APPEND_BYTES: usize = 128 << 10;
 
@@ -19,7 +19,7 @@ static ZERO_PAGE: Page = Page([0; PAGE_BYTES]);
 pub struct Appender {
     /// The log with `O_DIRECT`; `None` if the file system has refused that.
     direct_file: Option<File>,
-    synced_offset: u64,
+    durable_offset: u64,
     /// The later bytes are only in the tail.
     written_offset: u64,
     end_offset: u64,
@@ -39,7 +39,7 @@ impl Appender {
         *frames.tail.write() = Tail::new(end_offset, &partial_page);
         Ok(Self {
             direct_file,
-            synced_offset: end_offset,
+            durable_offset: end_offset,
             written_offset: end_offset,
             end_offset,
             zeroed_offset: 0,
@@ -50,11 +50,11 @@ impl Appender {
         self.end_offset
     }
 
-    pub fn count_unsynced_bytes(&self) -> u64 {
-        self.end_offset - self.synced_offset
+    pub fn count_volatile_bytes(&self) -> u64 {
+        self.end_offset - self.durable_offset
     }
 
-    /// Readers of `frames` see `bytes` at once. The file may lack them until the next write or sync.
+    /// Readers of `frames` see `bytes` at once. The file may lack them until the next write or fsync.
     pub fn push_bytes(&mut self, frames: &FrameFile, bytes: &[u8]) -> io::Result<()> {
         let end_offset = self.end_offset + bytes.len() as u64;
         if bytes.len() <= MAX_TAIL_APPEND_BYTES {
@@ -84,9 +84,9 @@ impl Appender {
         Ok(())
     }
 
-    pub fn sync_file(&mut self, frames: &FrameFile) -> io::Result<()> {
+    pub fn fsync_file(&mut self, frames: &FrameFile) -> io::Result<()> {
         // A direct write would first write a dirty page back, as an operation of its own.
-        if self.written_offset == self.synced_offset
+        if self.written_offset == self.durable_offset
             && let Err(error) = self.write_direct(frames)
         {
             // The buffered write covers the same bytes, and reports a full or failed disk.
@@ -95,7 +95,7 @@ impl Appender {
         }
         self.write_buffered(frames)?;
         frames.file.sync_data()?;
-        self.synced_offset = self.end_offset;
+        self.durable_offset = self.end_offset;
         Ok(())
     }
 
@@ -104,7 +104,7 @@ impl Appender {
         let Some(file) = &self.direct_file else { return Ok(()) };
         let (start, tail) = (find_page_start(self.written_offset), frames.tail.read());
         let mut slices = vec![IoSlice::new(tail.get_padded_bytes(start))];
-        if self.end_offset > self.zeroed_offset && self.count_unsynced_bytes() <= MAX_ZEROING_SYNC_BYTES {
+        if self.end_offset > self.zeroed_offset && self.count_volatile_bytes() <= MAX_ZEROING_FSYNC_BYTES {
             // All validators' logs grow in step; the salt keeps them from zeroing in the same block.
             let page_index = self.end_offset.div_ceil(PAGE_BYTES as u64) + u64::from(frames.salt);
             let zero_page_count = ZEROED_CHUNK_PAGE_COUNT - page_index % ZEROED_CHUNK_PAGE_COUNT;

@@ -20,7 +20,7 @@ pub(crate) struct LockedDirectory {
     pub log_path: PathBuf,
 }
 
-/// A new directory survives power loss only once its parent is synced.
+/// A new directory survives power loss only once its parent is fsynced.
 fn create_directories(path: &Path) -> io::Result<()> {
     let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
     create_directories(parent)?;
@@ -65,7 +65,7 @@ impl LockedDirectory {
             file.sync_all()?;
             fs::rename(&temporary_path, &self.log_path)?;
             self.handle.sync_all()?;
-            // Whoever created the directory may not have synced its entry.
+            // Whoever created the directory may not have fsynced its entry.
             File::open(self.log_path.with_file_name(".."))?.sync_all()
         };
         create_file().name_operation("create", &self.log_path)

@@ -84,7 +84,7 @@ pub enum FrameKind {
 pub struct FrameHeader {
     pub kind: FrameKind,
     /// Every earlier byte was durable when this frame was written, so none of them can be torn.
-    pub follows_sync: bool,
+    pub follows_fsync: bool,
     pub body_size: u32,
     body_checksum: u32,
 }
@@ -97,9 +97,9 @@ fn compute_header_checksum(salt: u32, offset: u64, fields: &[u8]) -> [u8; 4] {
 }
 
 impl FrameHeader {
-    pub fn new(kind: FrameKind, follows_sync: bool, body: &[u8]) -> Self {
+    pub fn new(kind: FrameKind, follows_fsync: bool, body: &[u8]) -> Self {
         let body_size = u32::try_from(body.len()).expect("the block limits keep a record under 4 GiB");
-        Self { kind, follows_sync, body_size, body_checksum: crc32fast::hash(body) }
+        Self { kind, follows_fsync, body_size, body_checksum: crc32fast::hash(body) }
     }
 
     pub fn encode_header(&self, salt: u32, offset: u64) -> [u8; FRAME_HEADER_BYTES] {

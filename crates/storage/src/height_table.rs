@@ -1,6 +1,6 @@
 //! Where each committed height's frames are, in a table whose memory does not grow with the log.
 //!
-//! The table is derived from the log at every start, so its file has no name and needs no sync.
+//! The table is derived from the log at every start, so its file has no name and needs no fsync.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt as _;

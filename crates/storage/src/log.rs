@@ -1,4 +1,4 @@
-//! The writer of a log: opening with recovery, appending, syncing and rolling back.
+//! The writer of a log: opening with recovery, appending, fsyncing and rolling back.
 
 use std::io;
 use std::os::unix::fs::FileExt as _;
@@ -10,8 +10,8 @@ use crate::appender::Appender;
 use crate::directory::LockedDirectory;
 use crate::error::IoContext as _;
 use crate::frame::{
-    BodyCodec, Entry, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FileHeader, FrameFile, FrameHeader, FrameKind, Location,
-    estimate_frame_size,
+    BodyCodec, Entry, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FileHeader, FrameFile, FrameHeader, FrameKind,
+    Location, estimate_frame_size,
 };
 use crate::height_table::HeightTable;
 use crate::index::Index;
@@ -26,7 +26,7 @@ pub struct Log {
     directory: LockedDirectory,
     codec: BodyCodec,
     appender: Appender,
-    /// After a failed write or sync the file's content is unknown, and a later sync could falsely succeed.
+    /// After a failed write or fsync the file's content is unknown, and a later fsync could falsely succeed.
     has_failed: bool,
 }
 
@@ -76,7 +76,7 @@ impl Log {
         self.reader.clone()
     }
 
-    /// Writes `records` to the page cache. They are durable after the next [`Self::sync`].
+    /// Writes `records` to the page cache. They are durable after the next [`Self::fsync_file`].
     pub fn append(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
         self.append_with(records, |appender, frames, bytes| {
             appender.push_bytes(frames, bytes)?;
@@ -84,9 +84,9 @@ impl Log {
         })
     }
 
-    /// Like [`Self::append`] for a caller that is about to sync, which then takes one direct write. Until then, only
+    /// Like [`Self::append`] for a caller that is about to fsync, which then takes one direct write. Until then, only
     /// the readers of this process see `records`, and its exit loses them.
-    pub fn append_before_sync(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
+    pub fn append_before_fsync(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
         self.append_with(records, Appender::push_bytes)
     }
 
@@ -109,16 +109,16 @@ impl Log {
         result
     }
 
-    pub fn count_unsynced_bytes(&self) -> u64 {
-        self.appender.count_unsynced_bytes()
+    pub fn count_volatile_bytes(&self) -> u64 {
+        self.appender.count_volatile_bytes()
     }
 
     /// Makes all appended records durable. Makes no system call if there are none.
-    pub fn sync(&mut self) -> Result<(), StorageError> {
-        if self.count_unsynced_bytes() == 0 && !self.has_failed {
+    pub fn fsync_file(&mut self) -> Result<(), StorageError> {
+        if self.count_volatile_bytes() == 0 && !self.has_failed {
             return Ok(());
         }
-        self.run_operation(Appender::sync_file)
+        self.run_operation(Appender::fsync_file)
     }
 
     fn encode_frames<'a>(&mut self, records: &'a [LogRecord]) -> (Vec<u8>, Vec<(Location, &'a LogRecord)>) {
@@ -133,7 +133,7 @@ impl Log {
             bytes.extend([0; FRAME_HEADER_BYTES]);
             let kind = self.codec.encode_record(record, &mut bytes);
             let (header_bytes, body) = bytes[start..].split_at_mut(FRAME_HEADER_BYTES);
-            let header = FrameHeader::new(kind, start == 0 && self.count_unsynced_bytes() == 0, body);
+            let header = FrameHeader::new(kind, start == 0 && self.count_volatile_bytes() == 0, body);
             let location = Location {
                 offset: self.appender.get_end_offset() + start as u64,
                 body_size: header.body_size,
@@ -157,7 +157,7 @@ impl Log {
     }
 }
 
-/// Truncates the file after its valid frames, and syncs it. Returns its size.
+/// Truncates the file after its valid frames, and fsyncs it. Returns its size.
 fn drop_invalid_frames(reader: &LogReader, path: &Path, mut end_offset: u64) -> io::Result<u64> {
     let FrameFile { file, salt, .. } = &reader.0.frames;
     if let Some(offset) = reader.get_damage().corrupt_offset {
@@ -187,7 +187,7 @@ impl History for Log {
     }
 }
 
-/// Returns the log in `directory` to an earlier synced state, as a restore from an old backup would:
+/// Returns the log in `directory` to an earlier fsynced state, as a restore from an old backup would:
 /// the last one with at most half of the committed heights. The node must be stopped.
 ///
 /// Returns the height that is then committed. A directory without a log is left as it is.
@@ -200,14 +200,14 @@ pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
     let file = directory.open_log()?;
     let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
     let frames = FrameFile::new(file, salt);
-    let mut sync_points = Vec::new();
+    let mut fsync_points = Vec::new();
     let replay = Replay::read_log(&frames, Index::new(network_id, HeightTable::default()), |event| {
-        if let ReplayEvent::SyncPoint { offset, committed_height } = event {
-            sync_points.push((offset, committed_height));
+        if let ReplayEvent::FsyncPoint { offset, committed_height } = event {
+            fsync_points.push((offset, committed_height));
         }
     });
     let committed_height = replay.name_operation("read", path)?.index.get_committed_height();
-    let Some(&(offset, height)) = sync_points.iter().rfind(|(_, height)| height.0 <= committed_height.0 / 2)
+    let Some(&(offset, height)) = fsync_points.iter().rfind(|(_, height)| height.0 <= committed_height.0 / 2)
     else {
         return Ok(committed_height);
     };

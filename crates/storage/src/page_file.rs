@@ -1,5 +1,5 @@
 //! The old pages of a node's `PagedMap`s. They are derived from the log at every start, so the file has no name and
-//! needs no sync.
+//! needs no fsync.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt as _;

@@ -20,7 +20,7 @@ pub(crate) struct SharedLog {
     damage: Damage,
 }
 
-/// A cheap handle. One from [`crate::Log::get_reader`] sees each append at once, synced or not.
+/// A cheap handle. One from [`crate::Log::get_reader`] sees each append at once, fsynced or not.
 #[derive(Clone)]
 pub struct LogReader(pub(crate) Arc<SharedLog>);
 

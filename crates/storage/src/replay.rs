@@ -15,7 +15,7 @@ const READ_BUFFER_BYTES: usize = 64 << 10;
 /// What was wrong with a log when it was opened.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Damage {
-    /// The offset of a damaged frame that had been synced. The voting state and all later frames are lost.
+    /// The offset of a damaged frame that had been fsynced. The voting state and all later frames are lost.
     pub corrupt_offset: Option<u64>,
     /// The offset of an incomplete write, which no vote depended on.
     pub torn_offset: Option<u64>,
@@ -33,8 +33,8 @@ pub struct Replay {
 
 /// What a replay passes, in file order.
 pub enum ReplayEvent<'a> {
-    /// A frame that follows a sync, before it is applied.
-    SyncPoint {
+    /// A frame that follows an fsync, before it is applied.
+    FsyncPoint {
         offset: u64,
         committed_height: Height,
     },
@@ -45,8 +45,8 @@ pub enum ReplayEvent<'a> {
 enum Remainder {
     Zeros,
     Torn,
-    /// A later frame proves that the first invalid one had been synced.
-    Synced,
+    /// A later frame proves that the first invalid one had been fsynced.
+    Durable,
 }
 
 impl Replay {
@@ -79,7 +79,7 @@ impl Replay {
                     replay.damage.torn_offset = offset;
                     return Ok(replay);
                 }
-                Remainder::Synced => {}
+                Remainder::Durable => {}
             }
         }
     }
@@ -105,8 +105,8 @@ impl Replay {
             if !read_bytes(&mut bytes, header.body_size as usize)? {
                 break;
             }
-            if header.follows_sync {
-                visit_event(ReplayEvent::SyncPoint {
+            if header.follows_fsync {
+                visit_event(ReplayEvent::FsyncPoint {
                     offset,
                     committed_height: self.index.get_committed_height(),
                 });
@@ -138,12 +138,12 @@ fn classify_remainder(frames: &FrameFile, invalid_offset: u64) -> io::Result<Rem
         let size = frames.file.read_at(&mut buffer, offset)?;
         if buffer[..size].iter().any(|&byte| byte != 0) {
             remainder = Remainder::Torn;
-            let is_sync_point = |(offset, bytes): (u64, &[u8])| {
+            let is_fsync_point = |(offset, bytes): (u64, &[u8])| {
                 let header = FrameHeader::decode_header(frames.salt, offset, bytes);
-                offset > invalid_offset && header.is_some_and(|header| header.follows_sync)
+                offset > invalid_offset && header.is_some_and(|header| header.follows_fsync)
             };
-            if (offset..).zip(buffer[..size].windows(FRAME_HEADER_BYTES)).any(is_sync_point) {
-                return Ok(Remainder::Synced);
+            if (offset..).zip(buffer[..size].windows(FRAME_HEADER_BYTES)).any(is_fsync_point) {
+                return Ok(Remainder::Durable);
             }
         }
         if size < FRAME_HEADER_BYTES {

@@ -272,7 +272,7 @@ impl Driver {
         }
         if !records.is_empty() {
             let append_records =
-                if self.group_commit.is_pending() { Log::append_before_sync } else { Log::append };
+                if self.group_commit.is_pending() { Log::append_before_fsync } else { Log::append };
             append_records(&mut self.validator.log.lock(), &records)?;
         }
         for record in &records {
@@ -298,7 +298,7 @@ impl Driver {
     fn finish_group_commit(&mut self) -> anyhow::Result<()> {
         let mut proposal_time = self.proposal_time.take();
         while let Some(envelopes) = self.group_commit.take_envelopes() {
-            self.validator.log.lock().sync()?;
+            self.validator.log.lock().fsync_file()?;
             self.send_envelopes(envelopes);
             if let Some(delay) = proposal_time.take().map(|time| self.start_time.elapsed() - time) {
                 self.validator.vote_delays.lock().record_delay(delay);

@@ -188,7 +188,7 @@ fn write_genesis_state(log: &mut Log, config: &mut NodeConfig, committee: &Commi
     config.is_first_start &= log.get_voting_state().is_none() && log.get_damage().corrupt_offset.is_none();
     if config.is_first_start {
         log.append(&[LogRecord::VotingState(VotingState::create_genesis(committee))])?;
-        log.sync()?;
+        log.fsync_file()?;
     }
     Ok(())
 }

@@ -32,7 +32,7 @@ const MAX_PASS_DELAY: Duration = Duration::from_secs(16);
 const SPREAD_PER_VALIDATOR: Duration = Duration::from_millis(40);
 
 /// Writing a whole repaired log back at once would delay the fsyncs of the other validators on the disk.
-const MAX_UNSYNCED_BYTES: u64 = 2 << 20;
+const MAX_VOLATILE_BYTES: u64 = 2 << 20;
 
 /// The signals from the driver to the repair.
 #[derive(Default)]
@@ -146,5 +146,5 @@ fn store_shards(validator: &Validator, blocks: Vec<(Block, Vec<Shard>)>) -> Resu
     let mut log = validator.log.lock();
     log.append(&records)?;
     validator.counters.add_count("heights_repaired", "", records.len() as u64);
-    if log.count_unsynced_bytes() > MAX_UNSYNCED_BYTES { log.sync() } else { Ok(()) }
+    if log.count_volatile_bytes() > MAX_VOLATILE_BYTES { log.fsync_file() } else { Ok(()) }
 }

@@ -236,7 +236,7 @@ impl TestChain {
         }
         let mut log = Log::open(&directory, self.committee.get_network_id()).unwrap();
         log.append(&records).unwrap();
-        log.sync().unwrap();
+        log.fsync_file().unwrap();
     }
 
     /// A stopped network without a gateway's log, in which validator 3 has been hostile.

@@ -88,15 +88,15 @@ impl Chain {
         Self { blocks }
     }
 
-    /// Votes for every block above the log's committed height, with one sync each.
+    /// Votes for every block above the log's committed height, with one fsync each.
     pub fn append_votes(&self, log: &mut Log) {
-        self.append_votes_with(log, Log::append_before_sync);
+        self.append_votes_with(log, Log::append_before_fsync);
     }
 
     pub fn append_votes_with(&self, log: &mut Log, append_records: AppendFunction) {
         for block in &self.blocks[log.get_committed_height().to_usize()..] {
             append_records(log, &build_vote_records(block)).unwrap();
-            log.sync().unwrap();
+            log.fsync_file().unwrap();
         }
     }
 

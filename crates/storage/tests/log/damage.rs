@@ -28,7 +28,7 @@ impl Fixture {
         let (directory, chain) = (tempdir().unwrap(), Chain::new(BLOCK_COUNT));
         let path = directory.path().join(LOG_FILE_NAME);
         let append_vote = |block| {
-            // Opening syncs the previous vote, and an unsynced append zeroes nothing ahead.
+            // Opening fsyncs the previous vote, and an append without an fsync zeroes nothing ahead.
             Log::open(directory.path(), NETWORK_ID).unwrap().append(&build_vote_records(block)).unwrap();
             fs::metadata(&path).unwrap().len() as usize
         };
@@ -80,7 +80,7 @@ fn truncation_at_any_offset_keeps_exactly_the_complete_votes() {
 }
 
 #[test]
-fn a_flipped_bit_before_the_last_sync_never_restores_an_old_voting_state() {
+fn a_flipped_bit_before_the_last_fsync_never_restores_an_old_voting_state() {
     let fixture = Fixture::new();
     for offset in FILE_HEADER_BYTES..fixture.get_last_vote_offset() {
         let snapshot = fixture.read_snapshot(&fixture.flip_byte(offset));

@@ -119,8 +119,8 @@ fn a_rollback_leaves_an_earlier_intact_state() {
 #[test]
 fn snapshots_of_a_log_that_is_being_written_are_valid_prefixes() {
     check_concurrent_snapshots(Log::append, 0);
-    // The file lacks the one vote that waits for its sync.
-    check_concurrent_snapshots(Log::append_before_sync, 1);
+    // The file lacks the one vote that waits for its fsync.
+    check_concurrent_snapshots(Log::append_before_fsync, 1);
 }
 
 fn check_concurrent_snapshots(append_records: AppendFunction, max_lag: u64) {
@@ -166,12 +166,12 @@ proptest! {
                 }
             }
             expected.push((!block.batches.is_empty()).then_some(data));
-            let append_records: AppendFunction = if is_buffered { Log::append } else { Log::append_before_sync };
+            let append_records: AppendFunction = if is_buffered { Log::append } else { Log::append_before_fsync };
             append_records(&mut log, &records).unwrap();
             let committed = &expected[..expected.len().saturating_sub(2)];
             prop_assert!(read_all_data(&log) == committed);
             if next_operation > 1 {
-                log.sync().unwrap();
+                log.fsync_file().unwrap();
             }
             if next_operation > 1 || is_buffered {
                 let snapshot = LogReader::open(directory.path(), NETWORK_ID).unwrap();
