@@ -1,14 +1,22 @@
 //! Signing.
 
+use std::sync::LazyLock;
+
 use ark_bn254::{Fr, g1};
+use ark_ec::PrimeGroup;
+use ark_ec::scalar_mul::BatchMulPreprocessing;
 use ark_ec::scalar_mul::glv::GLVConfig;
-use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{AdditiveGroup, Field, PrimeField};
 
-use crate::curve::{G1Affine, G2Affine};
+use crate::curve::{G1Affine, G2Projective};
 use crate::hashing::HashedMessage;
 use crate::multiplication::RecodedScalar;
 use crate::{PublicKey, Signature};
+
+/// The table is sized for a genesis of this many validators, whose keys every launch derives on one thread.
+const EXPECTED_KEY_COUNT: usize = 100;
+static GENERATOR_TABLE: LazyLock<BatchMulPreprocessing<G2Projective>> =
+    LazyLock::new(|| BatchMulPreprocessing::new(G2Projective::generator(), EXPECTED_KEY_COUNT));
 
 pub struct SigningKey {
     scalar: Fr,
@@ -26,7 +34,7 @@ impl SigningKey {
     }
 
     pub fn derive_public_key(&self) -> PublicKey {
-        PublicKey((G2Affine::generator() * self.scalar).into_affine())
+        PublicKey(GENERATOR_TABLE.batch_mul(&[self.scalar])[0])
     }
 
     /// Multiplies the image of the hashed point `(x, y)` under the scaling by `y`, which needs only `y^2`. One
