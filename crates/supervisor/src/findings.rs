@@ -100,7 +100,7 @@ fn count_direct_reads(node: &NodeState) -> u64 {
 }
 
 impl Supervisor {
-    /// Never returns. Only a coordinator has a sampler.
+    /// Never returns. Only a present or former coordinator has a sampler.
     pub(crate) async fn inspect_periodically(&self) -> anyhow::Result<()> {
         for inspection_index in 0_u64.. {
             sleep(INSPECTION_INTERVAL).await;
@@ -114,6 +114,10 @@ impl Supervisor {
     /// Collects everything that the nodes have observed before the call.
     pub(crate) async fn inspect_nodes(&self, includes_old: bool) {
         let mut direct_read_counts = self.findings.direct_read_counts.lock().await;
+        // A node forgets what an inquiry acknowledges, so a former coordinator would take it from the present one.
+        if self.state.lock().links.get_coordinator().is_some() {
+            return;
+        }
         let state = self.get_network_state();
         let mut nodes = Vec::from_iter(state.list_nodes().filter(|node| {
             node.process == ProcessState::Running

@@ -47,7 +47,7 @@ struct Supervisor {
     pid_file: PidFile,
     http: reqwest::Client,
     state: Mutex<State>,
-    /// Starts at ready, on the coordinator.
+    /// Starts when this machine first coordinates a ready network.
     sampler: OnceLock<wildgate_report::Sampler>,
     findings: findings::FindingState,
     stop_requested: Notify,

@@ -8,6 +8,7 @@ use serde_json::json;
 use wildgate_control::{NetworkDescriptor, NetworkState, ProcessState};
 
 use crate::harness::*;
+use crate::request_faults::{attempt_write, create_bet};
 
 const MACHINE_COUNT: usize = 4;
 
@@ -224,4 +225,32 @@ fn gateway_has_a_machine_of_its_own_and_the_least_busy_machine_coordinates() {
     cluster.root.start_fault(json!({"type": "hostile", "validators": [0], "behaviors": ["silent"]}));
     assert_eq!(cluster.root.get_state().validators[3].process, ProcessState::Unreachable);
     assert_eq!(cluster.root.submit_bet("second")["first_position"], 1);
+}
+
+#[test]
+fn former_coordinator_takes_no_observations_from_the_present_one() {
+    const WRITE_COUNT: u64 = 12;
+    let cluster = Cluster::initialize_with_gateway_hosts("validators = 7", 1);
+    cluster.start_all();
+    let has_coordinated = |index: usize| {
+        let log = std::fs::read_to_string(cluster.machines[index].get_data_dir().join("logs/supervisor.log"));
+        log.unwrap().contains("coordinating")
+    };
+    wait_until("machine 3 coordinates", || has_coordinated(3));
+    let pid = cluster.machines[3].read_descriptor().supervisor_pid.unwrap();
+    send_signal(pid, Signal::STOP);
+    wait_until("another machine takes over", || (0..3).any(has_coordinated));
+    send_signal(pid, Signal::CONT);
+
+    let coordinator = &cluster.machines[3];
+    coordinator.start_fault(json!({"type": "lose_response"}));
+    for index in 0..WRITE_COUNT {
+        assert_eq!(attempt_write(coordinator, &format!("key {index}"), &create_bet("table", index)), 0);
+        // The writes span more than one period of the inspections.
+        std::thread::sleep(std::time::Duration::from_millis(100));
+    }
+    let output = coordinator.run_command(&["findings", "--json"]);
+    let list: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(list["finding_counts"], json!({"abandoned_write": WRITE_COUNT}));
+    assert_eq!(list["unchecked_request_count"], 0);
 }

@@ -249,10 +249,13 @@ impl Inspector {
             answer;
         let progress =
             NodeProgress { process_id, observation_count, dropped_count, unix_ms, committed_height };
-        let previous =
-            self.nodes.insert(node, progress).unwrap_or(NodeProgress { dropped_count: 0, ..progress });
-        let is_restarted = previous.process_id != process_id;
-        let new_dropped_count = dropped_count - if is_restarted { 0 } else { previous.dropped_count };
+        let previous = self.nodes.insert(node, progress);
+        let is_restarted = previous.is_some_and(|previous| previous.process_id != process_id);
+        let previous = previous.filter(|_| !is_restarted).unwrap_or_default();
+        // The inspector of another machine has acknowledged these.
+        let taken_count =
+            observation_count.saturating_sub(previous.observation_count + answer.observations.len() as u64);
+        let new_dropped_count = dropped_count - previous.dropped_count + taken_count;
         self.dropped_count += new_dropped_count;
         if is_restarted || new_dropped_count > 0 {
             // The answer to a retry, or a read, may be among what is lost.

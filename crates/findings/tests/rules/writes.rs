@@ -227,6 +227,19 @@ fn list_counts_the_findings_beyond_its_limit() {
 }
 
 #[test]
+fn observations_that_another_inspector_took_are_unchecked_and_give_no_false_finding() {
+    let mut network = lose_first_bets(&[1]);
+    network.list_findings(None, false);
+    let other = wildgate_findings::Inspector::new(Default::default(), 1);
+    let first = std::mem::replace(&mut network.inspector, other);
+    network.answer_retry("first");
+    assert_eq!(network.list_findings(None, false).0.unchecked_request_count, 1);
+    network.inspector = first;
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!((list.unchecked_request_count, summarize_list(list)), (1, vec![]));
+}
+
+#[test]
 fn exhausted_memory_keeps_the_earlier_findings_and_counts_the_unchecked_requests() {
     let mut network = lose_first_bets(&[1]);
     network.advance_time(2_000);
