@@ -1,10 +1,10 @@
 //! Start-up: learns the highest sync info of a quorum, bounds the votes of a lost voting state, and decides when
 //! the committed chain is fresh enough for reads.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wildgate_types::{Height, Message, Rank, Recovery, ValidatorIndex, View};
+use wildgate_types::{Height, Message, ProducerId, Rank, Recovery, ValidatorIndex, View};
 
 use crate::certificates::Certificates;
 use crate::context::Context;
@@ -32,6 +32,8 @@ pub(crate) struct Startup {
     repair_height: Height,
     /// The last view whose leader was told that this validator is recovering.
     announced_view: Option<View>,
+    /// The id of each producer's latest probe before `Phase::Active`.
+    held_probes: BTreeMap<ProducerId, u64>,
 }
 
 impl Startup {
@@ -44,6 +46,7 @@ impl Startup {
             resend_time: Duration::ZERO,
             repair_height: Height(0),
             announced_view: None,
+            held_probes: BTreeMap::new(),
         }
     }
 
@@ -76,6 +79,18 @@ impl Startup {
         if self.phase == Phase::Repairing {
             self.phase = Phase::Active;
         }
+    }
+
+    /// After a restart of all validators, a producer can depose no leader without their replies, and would probe
+    /// again only after `RETRANSMISSION_INTERVAL`.
+    pub fn hold_probe(&mut self, producer: ProducerId, probe_id: u64) {
+        if self.phase != Phase::Active {
+            self.held_probes.insert(producer, probe_id);
+        }
+    }
+
+    pub fn take_held_probe(&mut self) -> Option<(ProducerId, u64)> {
+        self.held_probes.pop_first()
     }
 
     pub fn can_vote(&self, certificates: &Certificates) -> bool {

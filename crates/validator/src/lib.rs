@@ -102,7 +102,8 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
     )
     .context("cannot listen for peers")?;
     let mut poller = AsyncPoller::new(poller)?;
-    let early_events = wait_for_connections(&transport, &mut poller, committee.get_validator_count()).await?;
+    let early_events =
+        wait_for_connections(&transport, &mut poller, &committee, config.is_first_start).await?;
     let start_time = std::time::Instant::now();
     let participant = driver::create_participant(&config, &committee, index, &log, chain, start_time)?;
     let validator = Arc::new(Validator {
@@ -163,22 +164,28 @@ async fn forward_faults(validator: Arc<Validator>, mut faults: watch::Receiver<N
     }
 }
 
-/// Holds back the state machine, whose timers would otherwise expire during the handshakes of a launch.
+/// Holds back the state machine, whose timers would otherwise expire during the handshakes of a launch. After a restart
+/// a quorum suffices, so that one machine that starts late or stays down does not delay all others.
 async fn wait_for_connections(
     transport: &Transport,
     poller: &mut AsyncPoller,
-    validator_count: usize,
+    committee: &Committee,
+    is_first_start: bool,
 ) -> std::io::Result<Vec<TransportEvent>> {
     // Both limits are per 100 validators.
     const MAX_WAIT: Duration = Duration::from_millis(1_500);
     const MAX_EVENT_COUNT: usize = 512;
-    let scale = validator_count.div_ceil(100);
+    let scale = committee.get_validator_count().div_ceil(100);
     let (deadline, mut early_events) = (Instant::now() + MAX_WAIT * scale as u32, Vec::new());
+    let mut connected_count = 1;
     while transport.is_connecting()
+        && (is_first_start || connected_count < committee.get_quorum())
         && early_events.len() < MAX_EVENT_COUNT * scale
         && let Ok(event) = timeout_at(deadline, poller.receive_event()).await
     {
-        early_events.push(event?);
+        let event = event?;
+        connected_count += usize::from(matches!(event, TransportEvent::Connected(Peer::Validator(_))));
+        early_events.push(event);
     }
     Ok(early_events)
 }

@@ -20,6 +20,8 @@ impl Replica {
                 [producer],
                 signature.map(|signature| Message::ProbeReply { probe_id, view, signature }),
             );
+        } else {
+            self.startup.hold_probe(producer, probe_id);
         }
     }
 

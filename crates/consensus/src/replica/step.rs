@@ -42,6 +42,9 @@ impl Replica {
         self.startup.advance_phase(&self.context, &mut self.certificates, is_catching_up, &mut self.effects);
         if self.startup.can_vote(&self.certificates) {
             self.voter.cast_vote(&self.context, &mut self.certificates, &mut self.effects);
+            while let Some((producer, probe_id)) = self.startup.take_held_probe() {
+                self.answer_probe(producer, probe_id, self.context.view);
+            }
         }
         let Pools { round_checks, attestations, .. } = &mut self.pools;
         round_checks.advance_window(

@@ -50,3 +50,19 @@ fn restarted_validator_votes_at_once_and_is_fresh_after_a_commit_at_the_last_vot
     assert!(fixture.replica.is_fresh());
     assert_eq!(fixture.replica.get_chain().get_height(), Height(2));
 }
+
+#[test]
+fn restarted_validator_answers_the_latest_probe_once_it_can_vote() {
+    let setup = Setup { is_first_start: false, last_voted: Some(Rank::default()), ..Setup::new(4, 3) };
+    let mut fixture = Fixture::new(setup);
+    for peer in 0..3 {
+        fixture.deliver_probe(0, INTERVAL, None);
+        let sync_info = fixture.replica.build_sync_info();
+        fixture.deliver_message(peer, Message::Status { nonce: 0, sync_info, last_voted: Rank::default() });
+    }
+    assert!(fixture.list_sent("probe_reply").is_empty());
+    fixture.handle_input(Input::ShardsRepaired);
+    assert_eq!(fixture.list_sent("probe_reply").len(), 1);
+    fixture.run_for(2 * SECOND);
+    assert_eq!(fixture.list_sent("probe_reply").len(), 1);
+}
