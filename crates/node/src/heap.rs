@@ -110,8 +110,9 @@ fn set_trim_threshold(byte_count: i32) {
     }
 }
 
+/// For the end of a burst of allocations that will not recur soon.
 #[allow(unsafe_code)]
-fn trim_heap() {
+pub fn trim_heap() {
     // SAFETY: `malloc_trim` has no preconditions, takes the arena locks and touches only free chunks.
     #[cfg(target_env = "gnu")]
     unsafe {

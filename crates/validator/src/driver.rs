@@ -11,6 +11,7 @@ use wildgate_adversary::Participant;
 use wildgate_consensus::{
     ChainState, Envelope, GroupCommit, Input, Now, Output, Phase, ReplicaConfig, Restored,
 };
+use wildgate_node::heap::trim_heap;
 use wildgate_node::{
     NodeConfig, NodeFaults, ThreadPriority, get_unix_time_ms, run_at_low_priority, run_at_priority,
 };
@@ -52,6 +53,11 @@ pub(crate) struct Driver {
 
 fn read_clock(start_time: Instant) -> Now {
     Now { elapsed: start_time.elapsed(), unix_ms: get_unix_time_ms() }
+}
+
+fn has_full_segment(message: &Message) -> bool {
+    matches!(message, Message::SyncResponse(SyncResponse { committed: Some(segment), .. })
+        if segment.blocks.len() as u64 >= SEGMENT_BLOCK_COUNT)
 }
 
 pub(crate) fn create_participant(
@@ -250,10 +256,7 @@ impl Driver {
 
     /// Whether `message` is a full segment for a validator that is starting. No vote waits for that work.
     fn is_bulk_sync(&self, message: &Message) -> bool {
-        let Message::SyncResponse(SyncResponse { committed: Some(segment), .. }) = message else {
-            return false;
-        };
-        self.participant.get_phase() < Phase::Repairing && segment.blocks.len() as u64 >= SEGMENT_BLOCK_COUNT
+        has_full_segment(message) && self.participant.get_phase() < Phase::Repairing
     }
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
@@ -327,8 +330,13 @@ impl Driver {
     }
 
     fn send_envelopes(&self, envelopes: Vec<Envelope>) {
+        let is_bulk = envelopes.iter().any(|envelope| has_full_segment(&envelope.message));
         for Envelope { recipients, message } in envelopes {
             self.validator.transport.multicast(recipients, &message);
+        }
+        // A long sync asks every validator in turn, and each would keep a segment's pages until its next trim.
+        if is_bulk {
+            trim_heap();
         }
     }
 
