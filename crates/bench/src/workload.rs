@@ -107,7 +107,7 @@ impl RecordWriter<'_> {
         } else if share < DRAW_SHARE + LARGE_RESULT_SHARE + RESULT_SHARE {
             self.write_result(2..10);
         } else if workload == Workload::Compact {
-            self.write_opening("bet");
+            self.write_compact_bet();
         } else {
             self.write_bet();
         }
@@ -142,6 +142,13 @@ impl RecordWriter<'_> {
         append_text!(body, r#","currency":"EUR","seat":"#, rng.random_range(1..10_u64));
         append_text!(body, r#","region":""#, choose_text(rng, &REGIONS));
         append_text!(body, r#"","balance_cents":"#, rng.random_range(0..10_000_000_u64));
+    }
+
+    fn write_compact_bet(&mut self) {
+        let Self { generator, rng, body } = self;
+        let table = rng.sample(&generator.tables) as u64 + 1;
+        append_text!(body, r#"{"kind":"bet","key":"table/"#, table);
+        append_text!(body, r#"","data":{"id":""#, generator.get_tag(), Hex(rng.next_u64()), "\"");
     }
 
     fn write_result(&mut self, player_counts: Range<u64>) {
@@ -226,9 +233,9 @@ mod tests {
     }
 
     #[test]
-    fn compact_records_average_100_to_150_bytes() {
+    fn compact_records_average_70_to_120_bytes() {
         let sizes = generate_sizes(Workload::Compact, None);
-        assert!((100..150).contains(&(sizes.iter().sum::<usize>() / sizes.len())));
+        assert!((70..120).contains(&(sizes.iter().sum::<usize>() / sizes.len())));
     }
 
     #[test]

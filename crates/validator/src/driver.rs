@@ -236,7 +236,10 @@ impl Driver {
             }
             TransportEvent::Message(peer, message) if self.is_bulk_sync(&message) => {
                 self.announce_bulk_sync();
-                return run_at_low_priority(|| self.handle_input(Input::Message(peer, message)))?;
+                // A segment takes about 4 MiB, which would otherwise stay resident until the end of the sync.
+                return run_at_low_priority(|| {
+                    self.handle_input(Input::Message(peer, message)).map(|()| trim_heap())
+                })?;
             }
             TransportEvent::Message(peer, message) => Input::Message(peer, message),
             TransportEvent::Connected(peer) => Input::Connected(peer),

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use wildgate_consensus::{GroupCommit, Input, Phase};
-use wildgate_simulator::{Cluster, CrashPoint, DiskFault, Noise};
+use wildgate_simulator::{Cluster, ClusterConfig, CrashPoint, DiskFault, Noise};
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Behavior, Message, Peer, Timeout, ValidatorIndex};
 
@@ -34,6 +34,30 @@ fn validators_that_restart_in_scattered_views_commit_again() {
     }
     cluster.heal_faults();
     assert_live_and_safe(&mut cluster);
+}
+
+/// The producer's first probe arrives while the validators are starting, and its next one a second later.
+#[test]
+fn restart_of_all_processes_without_the_leader_commits_before_the_next_probe() {
+    for seed in 0..8 {
+        let mut config = ClusterConfig::new(seed, 10);
+        config.repair_durations = SECOND / 5..SECOND / 4;
+        let mut cluster = Cluster::new(config);
+        wait_for_height(&mut cluster, 3);
+        let leader = get_leader(&cluster).to_usize();
+        cluster.crash_producer(0);
+        (0..10).for_each(|endpoint| cluster.crash_validator(endpoint, DiskFault::PowerLoss));
+        cluster.run_for(SECOND);
+        (0..10)
+            .filter(|&endpoint| endpoint != leader)
+            .for_each(|endpoint| cluster.restart_validator(endpoint));
+        cluster.start_producer(0);
+        let (start_time, receipt_count) = (cluster.get_time(), cluster.get_receipts().len());
+        wait_until(&mut cluster, |cluster| cluster.get_receipts().len() > receipt_count);
+        let delay = cluster.get_time() - start_time;
+        eprintln!("{delay:?}");
+        assert!(delay < 9 * SECOND, "seed {seed}: {delay:?}");
+    }
 }
 
 #[test]
