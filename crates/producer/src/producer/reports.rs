@@ -10,7 +10,7 @@ use wildgate_types::{
 
 use super::{Attachment, Producer};
 use crate::deferral::list_blocks;
-use crate::{ChainEvent, Commit, Receipt};
+use crate::{ChainEvent, Commit, ProducerPhase, Receipt};
 
 impl<Reply> Producer<Reply> {
     pub(super) fn handle_progress(&mut self, now: Now, sender: ValidatorIndex, progress: Progress) {
@@ -80,7 +80,10 @@ impl<Reply> Producer<Reply> {
         segment.blocks.drain(..segment.blocks.len() - new_count);
         let (oldest, previous_count) = (self.stream.get_oldest(), self.stream.list_in_flight().count());
         let payloads = segment.blocks.iter().map(|block| self.apply_block(block)).collect();
-        if let Some(oldest) = oldest.filter(|_| self.stream.list_in_flight().count() < previous_count) {
+        // An earlier process's batch can void this one's fence, and says nothing about the present leader.
+        let has_own_commit = self.stream.list_in_flight().count() < previous_count
+            && self.stream.get_phase() != ProducerPhase::Fencing;
+        if let Some(oldest) = oldest.filter(|_| has_own_commit) {
             self.monitor.record_commit(now.elapsed, oldest);
             self.batcher.record_progress();
             self.delivery.restart_timer(now.elapsed);

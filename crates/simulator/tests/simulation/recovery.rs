@@ -55,8 +55,7 @@ fn restart_of_all_processes_without_the_leader_commits_before_the_next_probe() {
         let (start_time, receipt_count) = (cluster.get_time(), cluster.get_receipts().len());
         wait_until(&mut cluster, |cluster| cluster.get_receipts().len() > receipt_count);
         let delay = cluster.get_time() - start_time;
-        eprintln!("{delay:?}");
-        assert!(delay < 9 * SECOND, "seed {seed}: {delay:?}");
+        assert!(delay < SECOND * 3 / 4, "seed {seed}: {delay:?}");
     }
 }
 
