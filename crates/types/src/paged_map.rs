@@ -56,8 +56,8 @@ where
         self.entry_count
     }
 
-    /// The entries that are in memory.
-    pub fn count_resident_entries(&self) -> usize {
+    #[cfg(test)]
+    fn count_resident_entries(&self) -> usize {
         let count_entries = |(_, page): &(Key, Page<Key, Value>)| match page {
             Page::Resident(entries) => entries.len(),
             Page::Stored(_) => 0,

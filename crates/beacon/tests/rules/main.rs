@@ -8,4 +8,5 @@ mod entries;
 mod fixture;
 mod ledger;
 mod ledger_version_1;
+mod paged_ledger;
 mod pool;
