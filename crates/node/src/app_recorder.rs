@@ -44,11 +44,14 @@ impl AppRecorder {
         Self { counters: watch::Sender::default(), observer: Arc::new(NodeObserver::new(settings)) }
     }
 
-    /// The supervisor sends a validator or operator an inquiry only once this counter has changed.
-    pub fn record_direct_read(&self, target: &str) {
+    /// The supervisor sends a validator or operator an inquiry only once this counter has changed. So the report
+    /// leaves before the response: the app's next request may be for its findings.
+    pub async fn record_direct_read(&self, target: &str) {
         if self.observer.observe_direct_read(target, get_unix_time_ms()) {
             self.counters
                 .send_modify(|counters| *counters.totals.entry(DIRECT_READ_COUNTER).or_default() += 1);
+            // The task that sends the reports runs on this thread.
+            tokio::task::yield_now().await;
         }
     }
 

@@ -132,7 +132,7 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         observer.observe_served_round(round);
     }
     if let Some(target) = target.filter(|_| is_content && !is_gateway) {
-        state.recorder.record_direct_read(&target);
+        state.recorder.record_direct_read(&target).await;
     }
     response
 }

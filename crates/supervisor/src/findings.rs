@@ -118,6 +118,8 @@ impl Supervisor {
         if self.state.lock().links.get_coordinator().is_some() {
             return;
         }
+        // The nodes' tasks read the reports that have arrived, whose counters select the nodes to ask.
+        tokio::task::yield_now().await;
         let state = self.get_network_state();
         let mut nodes = Vec::from_iter(state.list_nodes().filter(|node| {
             node.process == ProcessState::Running
@@ -222,6 +224,7 @@ impl Supervisor {
         keys: &[Option<&str>],
         is_final: bool,
     ) -> Vec<FindingList> {
+        self.refresh_statuses().await;
         let deadline = Instant::now() + DECISION_TIMEOUT;
         loop {
             // A task of its own, so that a client that leaves cancels no inquiry.
