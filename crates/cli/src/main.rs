@@ -54,6 +54,8 @@ fn report_thread_failures_as_errors() {
     let print_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         let Some(message) = describe_thread_failure(panic) else { return print_panic(panic) };
+        // No other thread may write after the error, which a launcher reads from the log's last line.
+        let _standard_error = std::io::stderr().lock();
         print_error(message);
         std::process::exit(1);
     }));

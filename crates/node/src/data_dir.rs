@@ -196,8 +196,10 @@ pub fn flush_paths(paths: &[PathBuf]) -> std::io::Result<()> {
     let flush_file = |path: &PathBuf| fs::File::open(path)?.sync_all();
     std::thread::scope(|scope| {
         let chunks = paths.chunks(paths.len().div_ceil(FLUSH_THREAD_COUNT));
-        let threads: Vec<_> =
-            chunks.map(|chunk| scope.spawn(move || chunk.iter().try_for_each(flush_file))).collect();
+        let threads = chunks.map(|chunk| {
+            std::thread::Builder::new().spawn_scoped(scope, move || chunk.iter().try_for_each(flush_file))
+        });
+        let threads = threads.collect::<std::io::Result<Vec<_>>>()?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("fsync does not panic"))
     })
 }
