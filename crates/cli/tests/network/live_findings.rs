@@ -198,3 +198,16 @@ fn gateway_that_does_not_answer_at_the_stop_counts_as_unchecked() {
     let stored = std::fs::read(network.get_data_dir().join("logs/observations/findings.json")).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&stored).unwrap()["unchecked_request_count"], 1);
 }
+
+#[test]
+fn request_for_findings_does_not_overtake_the_preceding_read() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let (descriptor, client) = (network.read_descriptor(), create_http_client());
+    for index in 0..100 {
+        let read_url = format!("{}/v1/records?key={index}", descriptor.validators[index % 4].url);
+        client.get(read_url).send().unwrap().error_for_status().unwrap();
+        let request = client.get(format!("{}/v1/findings?key={index}&final=true", descriptor.control_url));
+        let list = request.bearer_auth(&descriptor.control_token).send().unwrap().json().unwrap();
+        assert_eq!(summarize_findings(&list), json!([["unverified_read", [0], null]]), "read {index}");
+    }
+}
