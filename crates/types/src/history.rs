@@ -12,8 +12,11 @@ pub trait History {
     /// The certificate for the committed block at `height`.
     fn read_certificate(&self, height: Height) -> Option<QuorumCertificate> {
         let is_latest = |proof: &CommitProof| proof.get_committed_height() == height;
-        let child = self.read_block(height.get_next());
-        let child = child.or_else(|| self.get_latest_proof().filter(is_latest).map(|proof| proof.child))?;
+        let read_child = || self.read_block(height.get_next());
+        let child = read_child()
+            .or_else(|| self.get_latest_proof().filter(is_latest).map(|proof| proof.child))
+            // Another thread may have committed the child between the two reads.
+            .or_else(read_child)?;
         Some(child.parent_certificate)
     }
 
@@ -41,5 +44,61 @@ pub trait History {
             blocks.push(block);
         }
         (!blocks.is_empty()).then_some(CommittedSegment { blocks, proof: latest })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+    use crate::*;
+
+    /// Has committed height 1, and commits height 2 after `remaining_read_count` reads.
+    struct GrowingChain {
+        blocks: [Block; 3],
+        remaining_read_count: Cell<i32>,
+    }
+
+    impl GrowingChain {
+        fn read_committed_count(&self) -> usize {
+            let remaining_count = self.remaining_read_count.replace(self.remaining_read_count.get() - 1);
+            if remaining_count > 0 { 1 } else { 2 }
+        }
+    }
+
+    impl History for GrowingChain {
+        fn get_latest_proof(&self) -> Option<CommitProof> {
+            let child = self.blocks[self.read_committed_count()].clone();
+            Some(CommitProof { certificate: child.parent_certificate.clone(), child })
+        }
+
+        fn read_block(&self, height: Height) -> Option<Block> {
+            self.blocks[..self.read_committed_count()].get(height.0 as usize - 1).cloned()
+        }
+    }
+
+    #[test]
+    fn certificate_is_readable_whenever_the_next_block_commits() {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
+        let certificate = QuorumCertificate::create_genesis(&Committee::new(genesis).unwrap()).into_inner();
+        let blocks = [0, 1, 2].map(|parent_height| {
+            let mut parent_certificate = certificate.clone();
+            parent_certificate.vote.height = Height(parent_height);
+            Block {
+                rank: Rank::default(),
+                proposer: ValidatorIndex(0),
+                proposer_time_ms: 0,
+                first_position: Position(0),
+                parent_certificate,
+                beacon_entries: Vec::new(),
+                batches: Vec::new(),
+            }
+        });
+        for read_count in 0..4 {
+            let chain = GrowingChain { blocks: blocks.clone(), remaining_read_count: read_count.into() };
+            let expected = Some(blocks[1].parent_certificate.clone());
+            assert_eq!(chain.read_certificate(Height(1)), expected, "read_count is {read_count}");
+        }
     }
 }
