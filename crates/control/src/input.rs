@@ -22,10 +22,6 @@ impl TimeSpan {
         Self { milliseconds }
     }
 
-    pub const fn from_seconds(seconds: i64) -> Self {
-        Self { milliseconds: seconds * 1_000 }
-    }
-
     /// A negative span yields zero.
     pub fn to_duration(self) -> Duration {
         Duration::from_millis(self.milliseconds.max(0).unsigned_abs())
@@ -157,7 +153,7 @@ mod tests {
         for text in
             ["90s", "90 S", " 90 seconds ", "1m30s", "1m 30s", "1.5 min", "90000ms", "PT1M30S", "00:01:30"]
         {
-            assert_eq!(text.parse(), Ok(TimeSpan::from_seconds(90)), "{text}");
+            assert_eq!(text.parse(), Ok(TimeSpan::from_milliseconds(90_000)), "{text}");
         }
         assert_eq!("-250ms".parse(), Ok(TimeSpan::from_milliseconds(-250)));
     }
