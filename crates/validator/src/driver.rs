@@ -351,7 +351,7 @@ impl Driver {
             BlockData::Payloads(_) => None,
         });
         let byte_count = blocks.iter().flat_map(|(_, shards)| shards).map(|shard| shard.data.len()).sum();
-        self.poller.charge_response(request.peer, blocks.len(), byte_count);
+        self.poller.charge_response(request.peer, request.heights.len(), byte_count);
         if self.validator.reader.count_missing_heights() > 0 {
             self.validator.repair.request_repair();
         }

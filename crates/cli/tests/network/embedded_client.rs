@@ -15,7 +15,7 @@ use crate::writes::{build_bet_body, post_body};
 
 const RECORD: &[u8] = br#"{"kind":"bet","data":{"id":"embedded"}}"#;
 
-fn read_committee(network: &TestNetwork) -> Committee {
+pub fn read_committee(network: &TestNetwork) -> Committee {
     Committee::new(DataDir::new(network.get_data_dir()).unwrap().read_genesis().unwrap()).unwrap()
 }
 

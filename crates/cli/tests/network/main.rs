@@ -31,6 +31,7 @@ mod run_report;
 mod run_signals;
 mod rust_sdk;
 mod sandboxes;
+mod shard_requests;
 mod suite_faults;
 mod validator_api;
 mod verify;
