@@ -60,6 +60,12 @@ Wrong at first:
 - A gateway can notice a timed-out wait only after the second draw, which would hide the redraw. A wait that is not answered now counts as ending 0.5 s earlier.
 - Each lost attempt got a task that waited for the commit. Retries during an outage have no bound, so only a first attempt has one.
 - After `down`, the run sometimes noticed its command's SIGKILL before the supervisor's exit, and still said that the command had failed.
+- A node reported its first 256 distinct direct reads. An app that compared later ones with a validator that it had not asked before got
+  `unverified_read`, and a later unchecked read got none. Nodes now report every read, and the supervisor keeps one per node, resource and key.
+- Nine concurrent requests with one key, which were all sent before the first refusal, were a `retry_storm`. Other connections now count after 0.1 s,
+  so a loop with a connection per attempt is missed if its refusals end sooner.
+- An app that ignored a 504 and exited at once passed. Its requests equal those of an app that is stopped during its backoff, so the run is now inconclusive.
+- The 30 s after a gateway's restart, in which no bet is late, also applied to the launch of a resumed network, and so to the whole of a short suite.
 
 ## Measurements
 

@@ -29,6 +29,7 @@ pub use crate::observer::{
     DrawContext, INTERNAL_USER_AGENT, Moment, NodeObserver, NotableRecords, ReadCursor, ReadFilter, Refusal,
     RefusedRequest, is_app_request,
 };
+pub use crate::recent_map::RecentMap;
 pub use crate::settings::FindingSettings;
 
 /// A hash of a record's canonical text, of a label or of an idempotency key.

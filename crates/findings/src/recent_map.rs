@@ -5,7 +5,7 @@ use std::hash::Hash;
 use foldhash::HashMap;
 
 /// Holds at least the `CAPACITY` entries that were written last, and at most twice as many.
-pub(crate) struct RecentMap<Key, Value, const CAPACITY: usize> {
+pub struct RecentMap<Key, Value, const CAPACITY: usize> {
     newer: HashMap<Key, Value>,
     older: HashMap<Key, Value>,
 }

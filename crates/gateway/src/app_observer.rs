@@ -72,8 +72,8 @@ impl DrawContext for AppObserver {
 }
 
 impl AppObserver {
-    pub fn new(recorder: AppRecorder, chain_index: Arc<ChainIndex>, is_first_start: bool) -> Arc<Self> {
-        let complete_unix_ms = if is_first_start { 0 } else { get_unix_time_ms() + UNSEEN_RETRY_PERIOD_MS };
+    pub fn new(recorder: AppRecorder, chain_index: Arc<ChainIndex>, is_restart: bool) -> Arc<Self> {
+        let complete_unix_ms = if is_restart { get_unix_time_ms() + UNSEEN_RETRY_PERIOD_MS } else { 0 };
         Arc::new(Self {
             recorder,
             policy: RoundPolicy::new(chain_index.get_committee()),

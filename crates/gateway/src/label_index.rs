@@ -19,6 +19,8 @@ use crate::label_pages::{self, LabelPages};
 use crate::local_log::LocalLog;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
+/// The index stops at a payload that the gateway has not fetched, and then takes no filter from `sealed`.
+const MAX_SEALED_COUNT: usize = 256;
 
 /// `records` are canonical text.
 fn build_filter<'a>(records: impl Iterator<Item = &'a [u8]>) -> BloomFilter {
@@ -60,7 +62,11 @@ impl LabelIndex {
         if sealed.record_count > 0 {
             let filter =
                 build_filter(requests.iter().flat_map(|request| &request.records).map(Record::as_bytes));
-            self.sealed.lock().insert(sealed.records_root, filter);
+            let mut filters = self.sealed.lock();
+            if filters.len() == MAX_SEALED_COUNT {
+                filters.clear();
+            }
+            filters.insert(sealed.records_root, filter);
         }
     }
 
@@ -97,11 +103,27 @@ impl LabelIndex {
 
 #[cfg(test)]
 mod tests {
+    use wildgate_types::{Committee, Parameters, generate_genesis};
+
     use super::*;
     use crate::label_pages::skip_all_misses;
 
     const BATCH_COUNT: u64 = 200;
     const RECORDS_PER_BATCH: u64 = 50;
+
+    #[test]
+    fn filters_of_sealed_batches_are_bounded_while_the_index_does_not_advance() {
+        let index = LabelIndex::create(&std::env::temp_dir()).unwrap();
+        let committee =
+            Committee::new(generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1)).unwrap();
+        for amount in 0..=MAX_SEALED_COUNT {
+            let record =
+                Record::parse_json(format!(r#"{{"kind":"bet","data":{amount}}}"#).as_bytes()).unwrap();
+            let requests = [Request { idempotency_key: None, records: vec![record] }];
+            index.observe_seal(&requests, &wildgate_payload::seal_batch(&committee, &requests).unwrap());
+        }
+        assert!(index.sealed.lock().len() <= MAX_SEALED_COUNT);
+    }
 
     #[test]
     fn skips_no_match_and_nearly_every_batch_without_one() {

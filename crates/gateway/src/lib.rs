@@ -134,8 +134,9 @@ fn start_gateway(
     request_faults: Arc<RequestFaults>,
     recorder: AppRecorder,
 ) -> anyhow::Result<Gateway> {
-    let NodeConfig { identity, keys, data_dir, addresses, tuning, trusted_validator, is_first_start, .. } =
-        config;
+    let NodeConfig {
+        identity, keys, data_dir, addresses, tuning, trusted_validator, is_launch_complete, ..
+    } = config;
     let Peer::Producer(producer) = identity else {
         anyhow::bail!("the identity of a gateway is {identity}; expected a producer");
     };
@@ -156,7 +157,7 @@ fn start_gateway(
     let activity = request_faults.activity.clone();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
     let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), recorder.clone())?;
-    let app_observer = AppObserver::new(recorder, chain_index.clone(), is_first_start);
+    let app_observer = AppObserver::new(recorder, chain_index.clone(), is_launch_complete);
     let clock_path = data_dir.join(CLOCK_FILE_NAME);
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
         .with_context(|| format!("cannot open {}", clock_path.display()))?;

@@ -3,6 +3,7 @@
 //! Reads and receipts come from that validator unverified, so an app sees whatever it makes up.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use axum::body::Body;
@@ -10,8 +11,11 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderMap, HeaderName, Method, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
+use futures::TryStreamExt;
+use memchr::memmem::rfind;
 use wildgate_api::{Problem, Receipt, Status};
+use wildgate_findings::{ReadCursor, is_app_request};
 use wildgate_types::{Height, ValidatorIndex};
 
 const FORWARDED_REQUEST_HEADERS: [&str; 4] =
@@ -22,6 +26,8 @@ const FORWARDED_RESPONSE_HEADERS: [HeaderName; 4] =
 const WRITE_TIMEOUT: Duration = Duration::from_secs(2);
 /// Above the longest `wait` of a draw and the keep-alive interval of a stream.
 const READ_TIMEOUT: Duration = Duration::from_secs(90);
+/// The routes whose responses have a `ReadCursor`.
+const CURSOR_PATHS: [&str; 3] = ["/v1/records", "/v1/records/stream", "/v1/draws"];
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(crate) struct TrustedValidator {
@@ -90,6 +96,39 @@ pub(crate) async fn intercept_read(
     if request.method() != Method::GET || !(path.starts_with("/v1/") || path.starts_with("/drand/")) {
         return next.run(request).await;
     }
-    let (path, headers) = (path.to_owned(), request.into_parts().0.headers);
-    validator.forward_read(&path, &headers).await.into_response()
+    let (path, headers) = (path.to_owned(), request.headers().clone());
+    let has_cursor = CURSOR_PATHS.contains(&request.uri().path()) && is_app_request(&headers);
+    let mut response = validator.forward_read(&path, &headers).await.into_response();
+    if !has_cursor || !response.status().is_success() {
+        return response;
+    }
+    // The findings need the positions that the app has read, so the gateway's own answer stands in for the validator's.
+    let cursor = next.run(request).await.extensions_mut().remove::<ReadCursor>();
+    let position = match &cursor {
+        Some(ReadCursor::Stream { position, .. }) => position.clone(),
+        _ => Arc::default(),
+    };
+    if let Some(cursor) = cursor {
+        response.extensions_mut().insert(cursor);
+    }
+    match response.headers().get(header::CONTENT_TYPE).is_some_and(|value| value == "text/event-stream") {
+        true => response.map(|body| align_events(body, position)),
+        false => response,
+    }
+}
+
+/// Gives each chunk whole events, as the request faults expect, and sets `position` to the one after the last event.
+fn align_events(body: Body, position: Arc<AtomicU64>) -> Body {
+    let mut buffer = BytesMut::new();
+    Body::from_stream(body.into_data_stream().map_ok(move |chunk| {
+        let search_start = buffer.len().saturating_sub(1);
+        buffer.extend_from_slice(&chunk);
+        let byte_count = rfind(&buffer[search_start..], b"\n\n").map_or(0, |index| search_start + index + 2);
+        let events = buffer.split_to(byte_count).freeze();
+        let last_id = events.rsplit(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(b"id: "));
+        if let Some(id) = last_id.and_then(|id| str::from_utf8(id).ok()?.parse::<u64>().ok()) {
+            position.store(id.saturating_add(1), Ordering::Relaxed);
+        }
+        events
+    }))
 }

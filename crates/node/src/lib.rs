@@ -70,6 +70,8 @@ pub struct NodeConfig {
     pub is_first_start: bool,
     /// The network has been ready, so even a first start has confirmed records to catch up on.
     pub was_network_ready: bool,
+    /// The network has been ready since its latest launch, so the app may have sent requests before this process started.
+    pub is_launch_complete: bool,
     pub http_access: HttpAccess,
     /// Makes a gateway believe this validator without verifying anything.
     pub trusted_validator: Option<ValidatorIndex>,

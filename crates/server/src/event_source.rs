@@ -4,6 +4,8 @@ use axum::http::{HeaderMap, HeaderName, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 
 const EVENT_STREAM_TYPE: &str = "text/event-stream";
+/// A browser keeps this delay for its later reconnections too.
+const MIN_RETRY_MS: u64 = 100;
 pub(crate) const EVENT_STREAM_HEADERS: [(HeaderName, &str); 2] =
     [(header::CONTENT_TYPE, EVENT_STREAM_TYPE), (header::CACHE_CONTROL, "no-cache")];
 
@@ -17,8 +19,9 @@ pub(crate) fn convert_unavailable(response: Response) -> Response {
     if response.status() != StatusCode::SERVICE_UNAVAILABLE {
         return response;
     }
-    let is_immediate = response.headers().get(header::RETRY_AFTER).is_some_and(|value| value == "0");
-    let retry_ms = if is_immediate { 100 } else { 1_000 };
+    let retry_after_s =
+        response.headers().get(header::RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+    let retry_ms = (retry_after_s.unwrap_or(1_u64).saturating_mul(1_000)).max(MIN_RETRY_MS);
     let body = format!(": the node is unavailable; GET /readyz names the cause\nretry: {retry_ms}\n\n");
     (EVENT_STREAM_HEADERS, body).into_response()
 }

@@ -41,6 +41,8 @@ pub(crate) struct Directive {
     pub is_first_start: bool,
     /// At the time of that start.
     pub was_network_ready: bool,
+    /// Set only for a gateway.
+    pub is_launch_complete: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -249,6 +251,7 @@ impl NodeTask {
         let config = NodeConfig {
             is_first_start,
             was_network_ready: self.directive.was_network_ready,
+            is_launch_complete: self.directive.is_launch_complete,
             addresses: address_book.clone(),
             ..self.config.clone()
         };

@@ -112,6 +112,7 @@ impl Supervisor {
             tuning: self.tuning,
             is_first_start: false,
             was_network_ready: false,
+            is_launch_complete: false,
             http_access: self.addresses.get_http_access(),
             trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
         };
@@ -216,6 +217,8 @@ impl Supervisor {
                 next.is_first_start = history.is_replacement == Some(false);
                 next.was_network_ready = history.was_ready;
             }
+            next.is_launch_complete =
+                matches!(identity, Peer::Producer(_)) && state.plan.ready_clock_ms.is_some();
             updates.push((effects, is_enabled, next));
         }
         // A node's first start, and a validator's hostility, are durable before they take effect.

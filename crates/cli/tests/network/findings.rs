@@ -231,6 +231,16 @@ fn write_that_is_being_retried_at_the_exit_is_not_abandoned() {
 }
 
 #[test]
+fn exit_right_after_a_lost_receipt_does_not_pass() {
+    let run = Run::start(TestNetwork::new(), "", &["--fail-on-findings", "--fail-on-inconclusive"]);
+    lose_write(&run.network, "a", &create_bet("a", 1));
+    let RunResult { exit_code, report, .. } = run.finish();
+    // On a busy machine the exit can be late enough for `abandoned_write`.
+    let result = (exit_code, report["unchecked_request_count"].as_u64().unwrap());
+    assert!([(3, 1), (4, 0)].contains(&result), "{report}");
+}
+
+#[test]
 fn findings_fail_a_run_only_on_request_and_can_be_ignored() {
     let run = Run::start(TestNetwork::new(), "[findings]\nignore = ['unverified-read']", &[]);
     lose_write(&run.network, "a", &create_bet("a", 1));

@@ -96,7 +96,38 @@ fn consumers_the_dashboard_and_other_reads_hide_no_finding() {
 }
 
 #[test]
-fn evidence_on_another_gateway_counts() {
+fn reads_through_a_trusting_gateway_resolve_their_writes() {
+    let network = &TestNetwork::start_scenario("validators = 4\ntrusted_validator = 1");
+    for key in ["page", "stream", "unread"] {
+        lose_write(network, key, &create_bet(key, 1));
+    }
+    wait_until("the page has the record", || {
+        network.get_json("/v1/records?key=page")["records"] != json!([])
+    });
+    for key in ["stream", "unread&from=3"] {
+        let url = format!("{}/v1/records/stream?key={key}", network.read_descriptor().gateway_url);
+        let mut stream = create_http_client().get(url).send().unwrap();
+        if key == "stream" {
+            stream.read_exact(&mut [0]).unwrap();
+        }
+    }
+    let expected = json!([["abandoned_write", [2], "lose_response"]]);
+    assert_eq!(summarize_findings(&list_findings(network, &[])), expected);
+}
+
+#[test]
+fn late_bet_is_found_at_once_on_a_resumed_network() {
+    let network = &TestNetwork::start(&["--validators", "4"]);
+    network.run_successfully(&["down"]);
+    network.run_successfully(&["up", "--detach"]);
+    network.start_fault(json!({"type": "withhold_round"}));
+    save_record(network, "draw", &create_draw(network, "a", "1"));
+    save_record(network, "late bet", &create_bet("a", 1));
+    assert_eq!(list_findings(network, &[])["finding_counts"], json!({"bet_after_draw": 1}));
+}
+
+#[test]
+fn requests_to_another_gateway_count() {
     let network =
         &TestNetwork::start_scenario("validators = 4\ngateways = 2\nfaults = [{type = 'withhold_round'}]");
     let other_url = network.read_descriptor().gateways[1].url.clone();

@@ -1,6 +1,6 @@
 //! What a suite of tests on one network needs: faults for each key, on reads and draws too, and their attribution.
 
-use std::io::Read;
+use std::io::{BufRead, BufReader, Read};
 
 use reqwest::Method;
 use reqwest::blocking::Response;
@@ -147,6 +147,29 @@ fn split_events_keep_their_bytes_and_a_break_can_wait_for_an_event() {
     network.submit_bet("b");
     assert_eq!(String::from_utf8(read_pieces(stream).concat()).unwrap().matches("id: ").count(), 2);
     assert_eq!(get_break_count(), 3);
+}
+
+#[test]
+fn stream_faults_on_a_trusting_gateway_lose_no_event() {
+    let network = TestNetwork::start_scenario("validators = 4\ntrusted_validator = 1");
+    let create_record = |_| json!({"kind": "bet", "data": "x".repeat(20_000)});
+    network.submit_records("a", (0..100).map(create_record).collect());
+    network.start_fault(json!({"type": "break_stream", "after_events": 90}));
+    let mut lines = BufReader::new(send_read(&network, "/v1/records/stream")).lines().map(Result::unwrap);
+    for position in 0..90 {
+        assert_eq!(lines.next(), Some(format!("id: {position}")));
+        assert!(lines.next().unwrap().ends_with("x\"}") && lines.next().unwrap().is_empty());
+    }
+    assert_eq!(lines.next(), None);
+}
+
+#[test]
+fn event_source_is_told_the_retry_after_of_a_refusal() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    network.start_fault(json!({"type": "refuse_read", "retry_after": "90s"}));
+    let request = create_http_client().get(network.read_descriptor().gateway_url + "/v1/records/stream");
+    let text = request.header("accept", "text/event-stream").send().unwrap().text().unwrap();
+    assert!(text.ends_with("retry: 90000\n\n"), "{text}");
 }
 
 #[test]

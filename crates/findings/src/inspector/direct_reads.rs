@@ -5,17 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 use wildgate_types::Peer;
 
 use super::{Judgement, ListOptions};
-use crate::{Finding, FindingName, FindingSettings};
+use crate::{Finding, FindingName, FindingSettings, RecentMap, compute_fingerprint};
 
 /// The time that an app has to ask further nodes, or for a proof.
 const COMPARISON_TIME_MS: u64 = 1_200;
 /// One more operator than can lie.
 const OPERATOR_THRESHOLD: usize = 2;
+const MAX_READ_CLASS_COUNT: usize = 1 << 17;
 
 /// A path and query.
 pub(crate) struct ReadTarget<'a> {
     /// `records`, `heights`, `draws`, `proofs` or `rounds`.
-    pub resource: &'static str,
+    resource: &'static str,
     path: &'a str,
     query: &'a str,
 }
@@ -51,14 +52,21 @@ impl<'a> ReadTarget<'a> {
     }
 }
 
-/// By target, the nodes that have answered it, each with the time.
-#[derive(Default)]
-pub(super) struct DirectReads(BTreeMap<String, BTreeMap<Peer, u64>>);
+/// The key in a read's filter, the node that answered it, and its resource. One checked read covers its whole class.
+type ReadClass = (Option<String>, Peer, &'static str);
 
-struct DirectRead<'a> {
+#[derive(Default)]
+pub(super) struct DirectReads {
+    /// By the fingerprint of a target, the nodes that have answered it.
+    answering_nodes: RecentMap<u64, Vec<Peer>, { 1 << 15 }>,
+    /// The first read of each class; `None` once the app has checked one, by a comparison or by a proof.
+    first_reads: BTreeMap<ReadClass, Option<DirectRead>>,
+}
+
+struct DirectRead {
     unix_ms: u64,
     node: Peer,
-    target: &'a str,
+    target: String,
 }
 
 fn is_operator(node: Peer) -> bool {
@@ -66,69 +74,70 @@ fn is_operator(node: Peer) -> bool {
 }
 
 impl DirectReads {
-    pub fn add_read(&mut self, node: Peer, target: String, unix_ms: u64) {
-        self.0.entry(target).or_default().insert(node, unix_ms);
-    }
-
-    /// The nodes of which the app has checked a resource, with a key or none, by a comparison or by a proof.
-    fn list_checked(&self, fault_limit: usize) -> BTreeSet<(Peer, &'static str, Option<String>)> {
-        let mut checked = BTreeSet::new();
-        for (target, nodes) in &self.0 {
-            let target = ReadTarget::parse_target(target);
-            let threshold =
-                if nodes.keys().copied().any(is_operator) { OPERATOR_THRESHOLD } else { fault_limit + 1 };
-            if nodes.len() >= threshold || target.resource == "proofs" {
-                checked
-                    .extend(nodes.keys().map(|node| (*node, target.resource, target.find_parameter("key"))));
-            }
+    /// Returns false if there is no memory for it.
+    pub fn add_read(
+        &mut self,
+        (node, target, unix_ms): (Peer, &str, u64),
+        fault_limit: usize,
+        settings: &FindingSettings,
+    ) -> bool {
+        let parsed = ReadTarget::parse_target(target);
+        let key = parsed.find_parameter("key");
+        let create_class = |node| (key.clone(), node, parsed.resource);
+        let nodes = self.answering_nodes.get_or_insert(compute_fingerprint(target.as_bytes()), Vec::new);
+        if !nodes.contains(&node) {
+            nodes.push(node);
         }
-        checked
+        let has_space = self.first_reads.len() < MAX_READ_CLASS_COUNT;
+        let is_stored = has_space || self.first_reads.contains_key(&create_class(node));
+        let threshold = if is_operator(node) { OPERATOR_THRESHOLD } else { fault_limit + 1 };
+        if nodes.len() >= threshold || parsed.resource == "proofs" {
+            // Beyond the threshold, the other nodes are checked already.
+            let checked_nodes = if nodes.len() == threshold { &nodes[..] } else { &[node][..] };
+            for class in checked_nodes.iter().copied().map(create_class) {
+                if has_space || self.first_reads.contains_key(&class) {
+                    self.first_reads.insert(class, None);
+                }
+            }
+        } else if is_stored
+            && !parsed.find_parameter("kind").is_some_and(|kind| settings.is_ignored_kind(&kind))
+        {
+            let create_read = || Some(DirectRead { unix_ms, node, target: target.to_owned() });
+            self.first_reads.entry(create_class(node)).or_insert_with(create_read);
+        }
+        is_stored
     }
 
     /// One for each role and each key in a read's filter.
     pub fn judge_reads(
         &self,
-        fault_limit: usize,
-        settings: &FindingSettings,
         options: &ListOptions,
         unix_ms: u64,
     ) -> impl Iterator<Item = (Option<String>, Judgement)> {
-        let (checked, mut trusted) = (self.list_checked(fault_limit), BTreeMap::<_, Vec<DirectRead>>::new());
-        for (target, nodes) in &self.0 {
-            let parsed = ReadTarget::parse_target(target);
-            let key = parsed.find_parameter("key");
-            let is_ignored =
-                parsed.find_parameter("kind").is_some_and(|kind| settings.is_ignored_kind(&kind));
-            for (&node, &unix_ms) in nodes {
-                let has_proof = matches!(parsed.resource, "records" | "draws")
-                    && checked.contains(&(node, "proofs", None));
-                if !is_ignored && !has_proof && !checked.contains(&(node, parsed.resource, key.clone())) {
-                    trusted.entry((is_operator(node), key.clone())).or_default().push(DirectRead {
-                        unix_ms,
-                        node,
-                        target,
-                    });
-                }
+        let mut trusted = BTreeMap::<_, Vec<&DirectRead>>::new();
+        for ((key, node, resource), read) in &self.first_reads {
+            let has_proof = || {
+                matches!(*resource, "records" | "draws")
+                    && self.first_reads.contains_key(&(None, *node, "proofs"))
+            };
+            if let Some(read) = read.as_ref().filter(|_| !has_proof()) {
+                trusted.entry((is_operator(*node), key)).or_default().push(read);
             }
         }
         let is_final = options.is_final;
         trusted.into_iter().map(move |((_, key), mut reads)| {
             reads.sort_by_key(|read| read.unix_ms);
-            let is_decided = is_final || unix_ms >= reads[0].unix_ms + COMPARISON_TIME_MS;
-            (
-                key,
-                if is_decided {
-                    Judgement::Defect(Box::new(create_finding(&reads)))
-                } else {
-                    Judgement::Undecided
-                },
-            )
+            let judgement = match is_final || unix_ms >= reads[0].unix_ms + COMPARISON_TIME_MS {
+                true => Judgement::Defect(Box::new(create_finding(&reads))),
+                false => Judgement::Undecided,
+            };
+            (key.clone(), judgement)
         })
     }
 }
 
 /// No fault provokes it: the app would trust the node on a healthy network too.
-fn create_finding(reads: &[DirectRead]) -> Finding {
+fn create_finding(reads: &[&DirectRead]) -> Finding {
     let DirectRead { unix_ms, node, target } = reads[0];
     let others = match BTreeSet::from_iter(reads.iter().map(|read| read.node)).len() - 1 {
         0 => String::new(),
@@ -137,5 +146,5 @@ fn create_finding(reads: &[DirectRead]) -> Finding {
     let event = format!("The app read {target} from {node}, which may lie{others}");
     let target = ReadTarget::parse_target(target);
     let finding = Finding::new(FindingName::UnverifiedRead, target.parse_position(), event);
-    target.add_filter(Finding { time_unix_ms: Some(unix_ms), ..finding })
+    target.add_filter(Finding { time_unix_ms: Some(*unix_ms), ..finding })
 }

@@ -21,8 +21,8 @@ use crate::inquiry::format_record;
 use crate::observer::MAX_ANSWERED_COUNT;
 use crate::observer::readers::READER_RETENTION_MS;
 use crate::{
-    FaultId, Finding, FindingList, FindingSettings, Inquiry, InquiryAnswer, Observation, ReadProbe,
-    ReadSummary, WriteDescription,
+    FaultId, Finding, FindingList, FindingName, FindingSettings, Inquiry, InquiryAnswer, Observation,
+    ReadProbe, ReadSummary, WriteDescription,
 };
 
 /// The fingerprints and filters of the descriptions in memory. A finding takes about five.
@@ -55,6 +55,8 @@ enum Judgement {
     Correct,
     /// The app's next request may still explain it.
     Undecided,
+    /// The app exited so soon after losing a receipt that it may have been about to retry, or not.
+    Interrupted,
     Defect(Box<Finding>),
     /// Its evidence is not collected. It was observed on this gateway at this time.
     Unchecked(Peer, u64),
@@ -312,8 +314,7 @@ impl Inspector {
                 has_space
             }
             Observation::DirectRead { target } => {
-                self.direct_reads.add_read(node, target, unix_ms);
-                true
+                self.direct_reads.add_read((node, &target, unix_ms), self.fault_limit, &self.settings)
             }
         };
         self.dropped_count += u64::from(!is_stored);
@@ -327,7 +328,7 @@ impl Inspector {
         });
         let judgements = (self.writes.judge_writes(options))
             .chain(self.draws.judge_draws(&self.writes, options))
-            .chain(self.direct_reads.judge_reads(self.fault_limit, &self.settings, options, unix_ms))
+            .chain(self.direct_reads.judge_reads(options, unix_ms))
             .chain(storms);
         let mut list = FindingList { unchecked_request_count: self.dropped_count, ..FindingList::default() };
         let mut has_undecided = false;
@@ -338,6 +339,9 @@ impl Inspector {
                     list.add_finding(*finding)
                 }
                 Judgement::Undecided => has_undecided |= is_match,
+                Judgement::Interrupted if !self.settings.ignore.contains(&FindingName::AbandonedWrite) => {
+                    list.unchecked_request_count += u64::from(is_match);
+                }
                 // Its key may be unknown. The latest observations wait for the next inquiries.
                 Judgement::Unchecked(gateway, unix_ms)
                     if self.get_time(gateway) > unix_ms + MAX_EVIDENCE_DELAY_MS =>

@@ -117,7 +117,12 @@ impl LostWrite {
         let is_replaced =
             self.is_replaced() && (options.is_final || self.has_no_attempt_for(MIN_RETRY_WAIT_MS));
         if !is_replaced && !self.has_stopped_retrying() {
-            return Judgement::Undecided;
+            let has_retry = self.retries.open_count > 0 || self.retries.first_start_unix_ms.is_some();
+            return if options.is_final && !has_retry {
+                Judgement::Interrupted
+            } else {
+                Judgement::Undecided
+            };
         }
         let subject = self.describe_loss();
         let finding = if let Some(copy) = self.copies.values().next().filter(|_| is_duplicated) {

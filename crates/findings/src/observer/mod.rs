@@ -4,7 +4,7 @@ mod draws;
 pub(crate) mod readers;
 mod refusals;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
 
 use http::{HeaderMap, header};
@@ -18,16 +18,13 @@ use self::readers::ReaderTable;
 pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
 pub use self::refusals::{Refusal, RefusedRequest};
-use crate::inspector::ReadTarget;
-use crate::{FindingSettings, Inquiry, InquiryAnswer, Observation};
+use crate::{FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
 
 /// The `User-Agent` of Wildgate's own clients.
 pub const INTERNAL_USER_AGENT: &str = "wildgate-internal";
 /// The observations between two inquiries. It exceeds the writes that can wait for a receipt at one time.
 const MAX_QUEUED_COUNT: usize = 1 << 20;
 pub(crate) const MAX_ANSWERED_COUNT: usize = 1 << 16;
-/// The distinct reads of one resource that a validator or operator reports.
-const MAX_TARGET_COUNT: usize = 256;
 const MAX_TARGET_BYTES: usize = 2_048;
 
 /// Whether a read is the app's. Those of the dashboard, the timeline, the benchmark and other nodes are not: they are
@@ -49,6 +46,8 @@ struct ObservationQueue {
     observations: VecDeque<(u64, Observation)>,
     acknowledged_count: u64,
     dropped_count: u64,
+    /// Whether a direct read was observed since the last inquiry.
+    has_direct_read: bool,
 }
 
 pub struct NodeObserver {
@@ -60,8 +59,8 @@ pub struct NodeObserver {
     draws: Mutex<DrawTable>,
     refusals: Mutex<RefusalTable>,
     readers: Mutex<ReaderTable>,
-    /// By resource.
-    direct_reads: Mutex<BTreeMap<String, BTreeSet<String>>>,
+    /// The fingerprints of the targets that were reported recently.
+    direct_reads: Mutex<RecentMap<u64, bool, { 1 << 10 }>>,
 }
 
 impl Default for NodeObserver {
@@ -101,22 +100,23 @@ impl NodeObserver {
         }
     }
 
-    /// This validator or operator has answered the app's `GET` of `target`. Returns whether that is a new observation.
+    /// This validator or operator has answered the app's `GET` of `target`. Returns whether the supervisor must be told
+    /// to send an inquiry.
     pub fn observe_direct_read(&self, target: &str, unix_ms: u64) -> bool {
         let target = &target[..target.floor_char_boundary(MAX_TARGET_BYTES)];
-        let mut direct_reads = self.direct_reads.lock();
-        let targets = direct_reads.entry(ReadTarget::parse_target(target).resource.to_owned()).or_default();
-        let is_new = targets.len() < MAX_TARGET_COUNT && targets.insert(target.to_owned());
-        if is_new {
-            self.record_observation(Observation::DirectRead { target: target.to_owned() }, unix_ms);
+        let fingerprint = compute_fingerprint(target.as_bytes());
+        if std::mem::replace(self.direct_reads.lock().get_or_insert(fingerprint, || false), true) {
+            return false;
         }
-        is_new
+        self.record_observation(Observation::DirectRead { target: target.to_owned() }, unix_ms);
+        !std::mem::replace(&mut self.queue.lock().has_direct_read, true)
     }
 
     /// The caller adds the parts that need the log.
     pub fn answer_inquiry(&self, inquiry: &Inquiry, now: Moment) -> InquiryAnswer {
         let reads = self.readers.lock().answer_probes(&inquiry.probes, now.unix_ms);
         let mut queue = self.queue.lock();
+        queue.has_direct_read = false;
         if let Some((_, count)) =
             inquiry.acknowledged.filter(|(process_id, _)| *process_id == self.process_id)
         {

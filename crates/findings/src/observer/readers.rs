@@ -191,16 +191,20 @@ impl FilterReaders {
         }
     }
 
-    /// Returns whether any reader is left.
-    fn remove_expired(&mut self, unix_ms: u64) -> bool {
-        if !self.streams.is_empty() {
-            self.last_unix_ms = unix_ms;
-        }
+    fn remove_closed_streams(&mut self) {
         let closed =
             Vec::from_iter(self.streams.extract_if(.., |(_, position)| Arc::strong_count(position) == 1));
         for (start, position) in closed {
             self.add_served(start..position.load(Ordering::Relaxed));
         }
+    }
+
+    /// Returns whether any reader is left.
+    fn remove_expired(&mut self, unix_ms: u64) -> bool {
+        if !self.streams.is_empty() {
+            self.last_unix_ms = unix_ms;
+        }
+        self.remove_closed_streams();
         self.page_readers.retain(|reader| reader.last_unix_ms + READER_RETENTION_MS > unix_ms);
         self.last_unix_ms + READER_RETENTION_MS > unix_ms
     }
@@ -287,7 +291,12 @@ impl NodeObserver {
         let mut table = self.readers.lock();
         match cursor {
             ReadCursor::Stream { filter, start, position } => {
-                table.get_readers(filter, now.unix_ms).streams.push((start, position));
+                let readers = table.get_readers(filter, now.unix_ms);
+                // A validator gets no inquiry while the app repeats one read.
+                if readers.streams.len() == readers.streams.capacity() {
+                    readers.remove_closed_streams();
+                }
+                readers.streams.push((start, position));
             }
             ReadCursor::Page { filter, positions, entry_end, is_at_end } if positions.end < u64::MAX => {
                 let readers = table.get_readers(filter, now.unix_ms);
@@ -332,5 +341,22 @@ impl NodeObserver {
             (wait.last_unix_ms, *open_count) =
                 (wait.last_unix_ms.max(end_unix_ms), open_count.saturating_sub(1));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn closed_streams_do_not_accumulate_without_an_inquiry() {
+        let (observer, filter) = (NodeObserver::default(), ReadFilter(0));
+        for _ in 0..1_000 {
+            observer.observe_read(
+                ReadCursor::Stream { filter, start: 0, position: Arc::default() },
+                Moment::default(),
+            );
+        }
+        assert!(observer.readers.lock().by_filter[&filter].streams.len() < 10);
     }
 }

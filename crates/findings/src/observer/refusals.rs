@@ -12,6 +12,8 @@ use crate::{FaultId, Finding, FindingName, Observation, compute_fingerprint};
 const KEY_REPEAT_COUNT: u32 = 8;
 /// Of equal requests on one connection. It is higher, because the tasks of an app share their connections.
 const CONNECTION_REPEAT_COUNT: u32 = 50;
+/// A request on another connection within this time of the refusal is a concurrent duplicate, and no repeat.
+const CONCURRENCY_PERIOD_MS: u64 = 100;
 
 #[derive(Clone, Copy)]
 pub enum RefusedRequest<'a> {
@@ -54,6 +56,11 @@ impl RefusalTable {
             self.0.get_or_insert(request_hash, || RetryPeriod { first, repeat_count: 0, is_reported: false });
         if refusal.unix_ms >= period.first.unix_ms + u64::from(period.first.retry_after_s) * 1_000 {
             (period.first, period.repeat_count) = (refusal, 0);
+            return None;
+        }
+        if refusal.connection_id != period.first.connection_id
+            && refusal.unix_ms < period.first.unix_ms + CONCURRENCY_PERIOD_MS
+        {
             return None;
         }
         period.repeat_count += 1;

@@ -39,3 +39,14 @@ fn comparison_of_another_resource_or_key_hides_no_direct_read() {
         );
     }
 }
+
+#[test]
+fn any_number_of_compared_reads_neither_gives_a_finding_nor_hides_one() {
+    let targets = Vec::from_iter((0..10_000).map(|index| format!("/v1/records?key=a&from={index}")));
+    // The app replaces validator 1 by validator 2 for its last reads.
+    let list_pair = |index: usize| [0, 1 + u8::from(index >= 9_000)].map(|node| (node, &targets[index][..]));
+    let mut reads = Vec::from_iter((0..targets.len()).flat_map(list_pair));
+    assert_eq!(read_validators(&reads).exit_app(), []);
+    reads.push((0, "/v1/records?key=b&from=7"));
+    assert_eq!(read_validators(&reads).exit_app(), [(UnverifiedRead, vec![7])]);
+}

@@ -61,7 +61,12 @@ fn write_that_is_still_being_retried_is_not_abandoned() {
     let mut network = lose_first_bets(&[1]);
     for pause_ms in [1_000, 2_000, 4_000, 8_000] {
         network.advance_time(pause_ms);
-        assert_eq!(network.exit_app(), []);
+        let (list, _) = network.list_findings(None, true);
+        // Before the first retry, an exit leaves open whether the app retries at all.
+        assert_eq!(
+            (list.unchecked_request_count, summarize_list(list)),
+            ((pause_ms == 1_000).into(), vec![])
+        );
         network.observe(Observation::RetryLost {
             attempt: network.create_attempt("first", 0),
             was_withheld: false,
@@ -282,6 +287,9 @@ fn storm_needs_many_repeats_of_one_client_within_retry_after() {
     assert_eq!(list_storms(100, 1, 0, 1, 1), 0);
     assert_eq!(list_storms(100, 1, 1, 100, 1), 0, "equal writes with different keys");
     assert_eq!(list_storms(100, 1, 1, 0, 100), 0, "equal writes of different clients");
+    assert_eq!(list_storms(100, 1, 1, 1, 100), 0, "concurrent requests with one key");
+    assert_eq!(list_storms(9, 1, 1, 1, 1), 1);
+    assert_eq!(list_storms(108, 1, 1, 1, 108), 1, "a loop with a connection per attempt");
 }
 
 proptest! {

@@ -48,6 +48,7 @@ impl Operators {
                 tuning: Tuning::new(VALIDATOR_COUNT.into(), 1),
                 is_first_start: true,
                 was_network_ready: false,
+                is_launch_complete: false,
                 http_access: HttpAccess::default(),
                 trusted_validator: None,
             };
