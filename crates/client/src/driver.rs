@@ -150,7 +150,9 @@ impl ClientDriver {
             let (committee, observer) = (self.committee.clone(), self.seal_observer.clone());
             let seal_requests = move |requests: &[Request]| {
                 let sealed = seal_batch(&committee, requests)?;
-                observer.get().inspect(|observe| observe(requests, &sealed));
+                if let Some(observe) = observer.get() {
+                    observe(requests, &sealed);
+                }
                 Ok(sealed)
             };
             self.sealing.push_back(tokio::task::spawn_blocking(|| job.seal_writes_with(seal_requests)));

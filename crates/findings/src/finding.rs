@@ -150,7 +150,7 @@ pub struct FindingList {
     /// The number of findings of each name, including those that are not listed.
     #[schemars(with = "BTreeMap<String, u64>")]
     pub finding_counts: BTreeMap<FindingName, u64>,
-    /// The requests that may be a defect, and whose evidence could not be collected.
+    /// The requests that may be a defect, and could not be checked.
     pub unchecked_request_count: u64,
 }
 

@@ -2,9 +2,9 @@
 //!
 //! Each node has a [`NodeObserver`], which queues the few requests that may be a defect, and summarizes recent reads.
 //! The coordinating supervisor has an [`Inspector`]. It sends each node an [`Inquiry`] for those observations and for
-//! the evidence about them, and derives the findings. [`LogInspector`] finds what a log alone shows.
+//! their records, reads and copies, and derives the findings. [`LogInspector`] finds what a log alone shows.
 //!
-//! A finding follows from the evidence about one write or draw, and no rule reports without such evidence.
+//! A finding follows from the requests that concern one write or draw, and no rule reports without them.
 //! `docs/findings.md` states the rules for users.
 
 mod draw;

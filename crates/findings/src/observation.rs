@@ -54,7 +54,7 @@ pub enum Observation {
         unix_ms: u64,
         is_overdue: bool,
     },
-    /// The finding needs no further evidence.
+    /// The finding needs no further inquiry.
     RetryStorm {
         finding: Box<Finding>,
         fault_id: Option<FaultId>,

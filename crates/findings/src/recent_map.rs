@@ -29,6 +29,13 @@ impl<Key: Hash + Eq, Value, const CAPACITY: usize> RecentMap<Key, Value, CAPACIT
         }
         self.newer.entry(key).or_insert_with(|| older_value.unwrap_or_else(create_value))
     }
+
+    pub fn get_or_default(&mut self, key: Key) -> &mut Value
+    where
+        Value: Default,
+    {
+        self.get_or_insert(key, Value::default)
+    }
 }
 
 #[cfg(test)]

@@ -17,8 +17,8 @@ use crate::key_index::{Checkpoint, IndexError, KeyIndex};
 use crate::state::Gateway;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
-/// After a power loss, writes wait until the unsynced heights are indexed again: 20 ms per second of full load.
-const SYNC_INTERVAL: Duration = Duration::from_secs(4);
+/// After a power loss, writes wait until the heights since the last fsync are indexed again: 20 ms per second of full load.
+const FSYNC_INTERVAL: Duration = Duration::from_secs(4);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The writes that are moved per acquisition of the lock that admissions take.
 const WRITES_PER_LOCK: usize = 256;
@@ -71,17 +71,17 @@ impl Indexer {
         self.gateway.writes.table.set_index(Some(index.clone()));
         self.gateway.set_store_error(Store::KeyIndex, None);
         tracing::info!(%height, "accepting writes");
-        let (mut synced_height, mut sync_time) = (Height(0), Instant::now());
+        let (mut fsynced_height, mut fsync_time) = (Height(0), Instant::now());
         loop {
             tokio::time::sleep(UPDATE_INTERVAL).await;
             if let Some(error) = self.gateway.writes.table.take_lookup_error() {
                 return Err(error.into());
             }
             height = self.index_receipts(&index, height).await?;
-            if height > synced_height && sync_time.elapsed() >= SYNC_INTERVAL {
+            if height > fsynced_height && fsync_time.elapsed() >= FSYNC_INTERVAL {
                 let index = index.clone();
-                spawn_blocking(move || index.sync_file()).await??;
-                (synced_height, sync_time) = (height, Instant::now());
+                spawn_blocking(move || index.fsync_file()).await??;
+                (fsynced_height, fsync_time) = (height, Instant::now());
             }
         }
     }

@@ -310,7 +310,7 @@ impl KeyIndex {
     }
 
     /// Bounds what a power loss leaves to index again. Blocks on the disk.
-    pub fn sync_file(&self) -> Result<(), IndexError> {
+    pub fn fsync_file(&self) -> Result<(), IndexError> {
         Ok(self.0.file.sync_data()?)
     }
 

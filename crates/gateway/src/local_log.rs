@@ -87,7 +87,7 @@ impl LocalLog {
         })
     }
 
-    pub fn sync_file(&self) -> Result<(), StorageError> {
+    pub fn fsync_file(&self) -> Result<(), StorageError> {
         self.use_writer(Log::fsync_file)
     }
 

@@ -16,7 +16,7 @@ use crate::state::Gateway;
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 /// Durability does not depend on it. It keeps the kernel from writing 30 s of data back in one burst,
 /// which would delay the fsyncs of validators on the same disk.
-const SYNC_INTERVAL: Duration = Duration::from_secs(1);
+const FSYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Each attempt replays the whole log.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 /// Writes are refused while the disk is this far behind.
@@ -31,16 +31,16 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Writes verified commits to the disk, and refuses new writes while that fails.
 pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
-    let mut sync_time = Instant::now();
+    let mut fsync_time = Instant::now();
     loop {
-        let (log, is_sync_due) = (gateway.log.clone(), sync_time <= Instant::now());
+        let (log, is_fsync_due) = (gateway.log.clone(), fsync_time <= Instant::now());
         let result = spawn_blocking(move || {
             log.write_records(&[])?;
-            if is_sync_due { log.sync_file() } else { Ok(()) }
+            if is_fsync_due { log.fsync_file() } else { Ok(()) }
         })
         .await?;
-        if is_sync_due {
-            sync_time = Instant::now() + SYNC_INTERVAL;
+        if is_fsync_due {
+            fsync_time = Instant::now() + FSYNC_INTERVAL;
         }
         let unwritten = gateway.log.measure_unwritten();
         let Err(error) = result else {

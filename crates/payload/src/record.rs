@@ -121,9 +121,13 @@ impl<'a> RecordFields<'a> {
             serde_json::to_writer(output, value).expect("a Vec accepts every write");
         }
         write_field(output, r#"{"kind":"#, &self.kind);
-        self.key.iter().for_each(|key| write_field(output, r#","key":"#, key));
+        if let Some(key) = &self.key {
+            write_field(output, r#","key":"#, key);
+        }
         write_field(output, r#","data":"#, self.data);
-        self.draw.iter().for_each(|draw| write_field(output, r#","draw":"#, draw));
+        if let Some(draw) = &self.draw {
+            write_field(output, r#","draw":"#, draw);
+        }
         output.push(b'}');
     }
 }

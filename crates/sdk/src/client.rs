@@ -63,7 +63,7 @@ impl Client {
         self
     }
 
-    /// For a checker: its reads are no evidence for or against a finding, and no fault selects them.
+    /// For a checker: its reads affect no finding, and no fault selects them.
     #[must_use]
     pub fn with_internal_reads(mut self) -> Self {
         self.endpoint.is_internal = true;

@@ -100,7 +100,10 @@ async fn read_problem(response: Response) -> reqwest::Result<Problem> {
     let text = response.text().await?;
     let problem: Problem =
         serde_json::from_str(&text).unwrap_or_else(|_| Problem::new(status, location.unwrap_or(text)));
-    Ok(retry_after_s.into_iter().fold(problem, Problem::with_retry_after))
+    Ok(match retry_after_s {
+        Some(seconds) => problem.with_retry_after(seconds),
+        None => problem,
+    })
 }
 
 fn parse_retry_after(text: &str) -> Option<u32> {

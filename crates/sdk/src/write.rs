@@ -1,9 +1,8 @@
 //! Saves requests exactly once.
 
-use std::time::Duration;
-
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -137,7 +136,9 @@ impl Client {
                 Some(round) => round,
                 None => self.endpoint.get_json::<Status>("/v1/status", deadline).await?.next_draw_round,
             };
-            records[0].draw.iter_mut().for_each(|draw| draw.round = round);
+            if let Some(draw) = &mut records[0].draw {
+                draw.round = round;
+            }
             let (body, allow_late) = (encode_records(&records)?, earlier_round.is_some());
             let problem = match self
                 .submit_write(&Write { key, body, allow_late, draw_round: Some(round) }, deadline)

@@ -1,4 +1,4 @@
-//! Answers the supervisor's inquiries about the app's requests. A gateway adds the evidence that is in its log.
+//! Answers the supervisor's inquiries about the app's requests. A gateway adds the records and copies in its log.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -60,7 +60,7 @@ async fn answer_inquiry(
     }
     let observer = state.recorder.observer.clone();
     let mut reader = BlockReader { source: source.clone(), height: None, batches: Vec::new() };
-    let add_evidence = async move {
+    let add_records = async move {
         let deadline = Instant::now() + READ_DURATION;
         for receipt in inquiry.receipts.iter().take_while(|_| Instant::now() < deadline) {
             answer.descriptions.push(reader.describe_write(receipt, observer.get_settings()).await);
@@ -70,7 +70,7 @@ async fn answer_inquiry(
         }
         answer
     };
-    Ok(Json(runtime.spawn(add_evidence).await.expect("the runtime outlives its requests")))
+    Ok(Json(runtime.spawn(add_records).await.expect("the runtime outlives its requests")))
 }
 
 /// Keeps the batches of the last block that it has read, each with its first position.

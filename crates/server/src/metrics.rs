@@ -45,10 +45,11 @@ pub(crate) fn render_metrics(
     for (name, &value) in counters {
         let (family, label) =
             name.split_once('.').map_or((&name[..], None), |(family, label)| (family, Some(label)));
-        let options = Opts::new(format!("{family}_total"), family.replace('_', " "));
-        let counter = IntCounter::with_opts(
-            label.into_iter().fold(options, |options, label| options.const_label("name", label)),
-        )?;
+        let mut options = Opts::new(format!("{family}_total"), family.replace('_', " "));
+        if let Some(label) = label {
+            options = options.const_label("name", label);
+        }
+        let counter = IntCounter::with_opts(options)?;
         counter.inc_by(value);
         registry.register(Box::new(counter))?;
     }

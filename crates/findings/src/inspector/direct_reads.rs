@@ -84,7 +84,7 @@ impl DirectReads {
         let parsed = ReadTarget::parse_target(target);
         let key = parsed.find_parameter("key");
         let create_class = |node| (key.clone(), node, parsed.resource);
-        let nodes = self.answering_nodes.get_or_insert(compute_fingerprint(target.as_bytes()), Vec::new);
+        let nodes = self.answering_nodes.get_or_default(compute_fingerprint(target.as_bytes()));
         if !nodes.contains(&node) {
             nodes.push(node);
         }

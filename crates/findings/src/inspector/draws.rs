@@ -17,7 +17,7 @@ const MAX_WITHHELD_WRITE_COUNT: usize = 1 << 16;
 /// The time that an app has to begin waiting for a draw, after it has saved another one.
 const FIRST_WAIT_DELAY_MS: u64 = 1_200;
 
-enum Evidence {
+enum SuspicionKind {
     RepeatedId { id: String },
     Repetition { second: SavedDraw, has_equal_data: bool },
     LateBets { positions: Vec<u64> },
@@ -32,7 +32,7 @@ struct Suspicion {
     is_overdue: bool,
     /// Whether the app lacks the receipt of `draw`. It is kept, because a resolved write is forgotten.
     is_receipt_lost: bool,
-    evidence: Evidence,
+    kind: SuspicionKind,
 }
 
 impl Suspicion {
@@ -82,7 +82,7 @@ impl SuspectDraws {
         self.suspicions.values_mut().flat_map(|suspicion| [&mut suspicion.first, &mut suspicion.second])
     }
 
-    /// The draws whose reads are evidence.
+    /// The draws whose reads decide a finding.
     pub fn list_awaited_subjects(&self) -> impl Iterator<Item = &Subject> {
         let repetitions = self.suspicions.iter().filter(|((_, name), _)| *name == FindingName::Redraw);
         repetitions.map(|(_, suspicion)| &suspicion.first)
@@ -94,30 +94,30 @@ impl SuspectDraws {
             Subject::new(gateway, Receipt { first_position, record_count: 1, height }, start_unix_ms, unix_ms)
         };
         let convert_draw = |draw: SavedDraw| create_subject(draw.position, draw.height, draw.arrival_unix_ms);
-        let (key, draw, second, is_overdue, evidence) = match observation {
+        let (key, draw, second, is_overdue, kind) = match observation {
             Observation::RoundWithheld { receipt, fault_id } => {
                 self.add_withheld_write(&receipt, fault_id);
                 return true;
             }
             Observation::DrawIdRepeated { first, second, id, is_overdue } => {
                 let key = (second.position, FindingName::RepeatedDrawId);
-                (key, first, convert_draw(second), is_overdue, Evidence::RepeatedId { id })
+                (key, first, convert_draw(second), is_overdue, SuspicionKind::RepeatedId { id })
             }
             Observation::DrawRepeated { first, second, has_equal_data } => {
                 let key = (second.position, FindingName::Redraw);
-                (key, first, convert_draw(second), true, Evidence::Repetition { second, has_equal_data })
+                (key, first, convert_draw(second), true, SuspicionKind::Repetition { second, has_equal_data })
             }
             Observation::BetAfterDraw { draw, position, height, unix_ms, is_overdue } => {
                 let (key, bet) =
                     ((draw.position, FindingName::BetAfterDraw), create_subject(position, height, unix_ms));
-                if let Some(Evidence::LateBets { positions }) =
-                    self.suspicions.get_mut(&key).map(|known| &mut known.evidence)
+                if let Some(SuspicionKind::LateBets { positions }) =
+                    self.suspicions.get_mut(&key).map(|known| &mut known.kind)
                 {
                     positions.extend((positions.len() < MAX_POSITION_COUNT).then_some(position.0));
                     positions.sort_unstable();
                     return true;
                 }
-                (key, draw, bet, is_overdue, Evidence::LateBets { positions: vec![position.0] })
+                (key, draw, bet, is_overdue, SuspicionKind::LateBets { positions: vec![position.0] })
             }
             _ => return true,
         };
@@ -129,7 +129,7 @@ impl SuspectDraws {
                 second,
                 is_overdue,
                 is_receipt_lost: false,
-                evidence,
+                kind,
             };
             self.suspicions.entry(key).or_insert(suspicion);
         }
@@ -147,7 +147,7 @@ impl SuspectDraws {
     /// Forgets the draws whose acquittal no later observation can change.
     pub fn remove_acquitted(&mut self, writes: &LostWrites) {
         self.suspicions.retain(|_, suspicion| {
-            let Evidence::Repetition { has_equal_data, .. } = suspicion.evidence else { return true };
+            let SuspicionKind::Repetition { has_equal_data, .. } = suspicion.kind else { return true };
             // Until its attempt has ended, the first draw's receipt may still be lost.
             let is_recent =
                 suspicion.first.probed_unix_ms < Some(suspicion.first.observed_unix_ms + RECENT_AGE_MS);
@@ -163,8 +163,8 @@ impl SuspectDraws {
     }
 
     pub fn remove_undecided(&mut self, gateway: Peer) {
-        self.suspicions.retain(|_, suspicion| match suspicion.evidence {
-            Evidence::Repetition { has_equal_data, .. } if suspicion.first.gateway == gateway => {
+        self.suspicions.retain(|_, suspicion| match suspicion.kind {
+            SuspicionKind::Repetition { has_equal_data, .. } if suspicion.first.gateway == gateway => {
                 suspicion.judge_repetition(has_equal_data, true, false).is_none()
             }
             _ => true,
@@ -188,14 +188,14 @@ impl SuspectDraws {
         writes: &LostWrites,
         options: &ListOptions,
     ) -> Judgement {
-        let Suspicion { draw, first, second, evidence, .. } = suspicion;
+        let Suspicion { draw, first, second, kind, .. } = suspicion;
         let mut fault = self.find_round_fault(suspicion, options);
-        let finding = match evidence {
-            Evidence::RepeatedId { id } => {
+        let finding = match kind {
+            SuspicionKind::RepeatedId { id } => {
                 fault = writes.find_loss_fault(draw.position, options.faults).or(fault);
                 create_repeated_id_finding(draw.position, second.receipt.first_position, id)
             }
-            Evidence::Repetition { second, has_equal_data } => {
+            SuspicionKind::Repetition { second, has_equal_data } => {
                 let is_receipt_lost = suspicion.is_receipt_lost;
                 if let Some(judgement) =
                     suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final)
@@ -204,7 +204,7 @@ impl SuspectDraws {
                 }
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }
-            Evidence::LateBets { positions } => {
+            SuspicionKind::LateBets { positions } => {
                 let event = format!(
                     "The bet at position {} was first sent after the draw at position {} on its key was saved, \
                      while that draw was pending",

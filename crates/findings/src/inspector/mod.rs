@@ -1,4 +1,4 @@
-//! The supervisor's part. It keeps each observation that may be a defect, and asks the nodes for the evidence.
+//! The supervisor's part. It keeps each observation that may be a defect, and asks the nodes for its records, reads and copies.
 
 mod direct_reads;
 mod draws;
@@ -29,9 +29,9 @@ use crate::{
 const MAX_DESCRIBED_ENTRY_COUNT: usize = 200_000;
 /// Of one inquiry.
 const MAX_RECEIPT_COUNT: usize = 2_000;
-const MAX_EVIDENCE_DELAY_MS: u64 = 5_000;
+const MAX_PROBE_DELAY_MS: u64 = 5_000;
 const MAX_STORM_COUNT: usize = 10_000;
-/// Older evidence is probed only as often as the nodes' retention of readers requires.
+/// Older subjects are probed only as often as the nodes' retention of readers requires.
 const RECENT_AGE_MS: u64 = READER_RETENTION_MS * 3 / 4;
 
 /// Selects the findings of a list.
@@ -50,7 +50,7 @@ impl ListOptions<'_> {
     }
 }
 
-/// What the evidence says about an observation.
+/// What the nodes' answers say about an observation.
 enum Judgement {
     Correct,
     /// The app's next request may still explain it.
@@ -58,7 +58,7 @@ enum Judgement {
     /// The app exited so soon after losing a receipt that it may have been about to retry, or not.
     Interrupted,
     Defect(Box<Finding>),
-    /// Its evidence is not collected. It was observed on this gateway at this time.
+    /// It is not probed yet. It was observed on this gateway at this time.
     Unchecked(Peer, u64),
 }
 
@@ -265,7 +265,7 @@ impl Inspector {
             self.draws.remove_undecided(node);
         }
         let inquiry_progress = measure_progress(inquiry, &answer);
-        self.apply_evidence(node, inquiry, &answer);
+        self.update_subjects(node, inquiry, &answer);
         for (unix_ms, observation) in answer.observations {
             self.add_observation(node, observation, unix_ms);
         }
@@ -274,7 +274,7 @@ impl Inspector {
         inquiry_progress
     }
 
-    fn apply_evidence(&mut self, node: Peer, inquiry: &Inquiry, answer: &InquiryAnswer) {
+    fn update_subjects(&mut self, node: Peer, inquiry: &Inquiry, answer: &InquiryAnswer) {
         let probed = inquiry.probes.iter().map(|probe| (probe.positions.start, probe.positions.end));
         let reads: HashMap<_, _> = probed.zip(&answer.reads).collect();
         let descriptions = inquiry.receipts.iter().zip(&answer.descriptions);
@@ -344,7 +344,7 @@ impl Inspector {
                 }
                 // Its key may be unknown. The latest observations wait for the next inquiries.
                 Judgement::Unchecked(gateway, unix_ms)
-                    if self.get_time(gateway) > unix_ms + MAX_EVIDENCE_DELAY_MS =>
+                    if self.get_time(gateway) > unix_ms + MAX_PROBE_DELAY_MS =>
                 {
                     list.unchecked_request_count += u64::from(is_match || key.is_none());
                 }

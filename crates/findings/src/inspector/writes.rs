@@ -208,7 +208,7 @@ impl LostWrites {
     fn get_retries(&mut self, key: (Peer, u64)) -> &mut Retries {
         match self.positions.get(&key).and_then(|position| self.by_position.get_mut(position)) {
             Some(write) => &mut write.retries,
-            None => self.early_retries.get_or_insert(key, Retries::default),
+            None => self.early_retries.get_or_default(key),
         }
     }
 

@@ -27,8 +27,8 @@ const MAX_QUEUED_COUNT: usize = 1 << 20;
 pub(crate) const MAX_ANSWERED_COUNT: usize = 1 << 16;
 const MAX_TARGET_BYTES: usize = 2_048;
 
-/// Whether a read is the app's. Those of the dashboard, the timeline, the benchmark and other nodes are not: they are
-/// no evidence, and no fault selects them.
+/// Whether a read is the app's. Those of the dashboard, the timeline, the benchmark and other nodes are not: they affect
+/// no finding, and no fault selects them.
 pub fn is_app_request(headers: &HeaderMap) -> bool {
     headers.get(header::USER_AGENT).is_none_or(|value| value != INTERNAL_USER_AGENT)
 }
@@ -105,7 +105,7 @@ impl NodeObserver {
     pub fn observe_direct_read(&self, target: &str, unix_ms: u64) -> bool {
         let target = &target[..target.floor_char_boundary(MAX_TARGET_BYTES)];
         let fingerprint = compute_fingerprint(target.as_bytes());
-        if std::mem::replace(self.direct_reads.lock().get_or_insert(fingerprint, || false), true) {
+        if std::mem::replace(self.direct_reads.lock().get_or_default(fingerprint), true) {
             return false;
         }
         self.record_observation(Observation::DirectRead { target: target.to_owned() }, unix_ms);

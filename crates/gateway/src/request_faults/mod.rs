@@ -1,6 +1,5 @@
 //! Applies the faults that select requests. While none is in force, a request costs one check.
 
-mod counters;
 mod expiry;
 mod operators;
 mod reads;

@@ -32,10 +32,10 @@ impl OperatorClient {
     pub async fn send_selection(&self, selection: &Selection) {
         let body = RoundSelection { fault_id: selection.fault_id, rounds: selection.rounds.clone() };
         let send_request = async |url: &String| {
-            let request = self
-                .write_token
-                .iter()
-                .fold(self.http.post(url), |request, token| request.bearer_auth(token));
+            let mut request = self.http.post(url);
+            if let Some(token) = &self.write_token {
+                request = request.bearer_auth(token);
+            }
             if let Err(error) = request.json(&body).send().await.and_then(reqwest::Response::error_for_status)
             {
                 tracing::warn!(fault_id = body.fault_id, %error, "an operator did not take the selected rounds");

@@ -7,12 +7,12 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
+use wildgate_findings::RecentMap;
 use wildgate_node::{
     AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit, get_unix_time_ms,
 };
 use wildgate_types::{Round, hash_parts};
 
-use super::counters::CounterTable;
 use super::summary::{Labels, RequestSummary, hash_text};
 use crate::activity::ActivityLog;
 
@@ -21,6 +21,9 @@ const MAX_REPORTS_PER_SECOND: usize = 2_000;
 /// The keys of one request that a `per_key` fault counts. Many more would evict each other's counters, and every
 /// retry would be refused again.
 const MAX_COUNTED_RECORD_COUNT: usize = 10_000;
+
+/// The counters of one fault, where an idle one may return to 0. Each half fills a hash table of 2^17 slots, or 2 MiB.
+type CounterTable = RecentMap<u64, u64, 114_688>;
 
 #[derive(Default)]
 struct SelectorState {
@@ -97,7 +100,7 @@ impl RequestSelector {
         let mut counter_ids = BTreeSet::new();
         let has_turn = |(_, labels): &(usize, &Labels)| {
             let limits = list_limits(fault, request, labels);
-            let has_turn = limits.clone().all(|(id, limit)| *counters.get_counter(id) < limit);
+            let has_turn = limits.clone().all(|(id, limit)| *counters.get_or_default(id) < limit);
             counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
             has_turn
         };
@@ -107,13 +110,13 @@ impl RequestSelector {
         let subject = request.hash_subject(first);
         let seed = fault.seed ^ subject;
         if let Some(RequestLimit::Probability(probability)) = fault.filter.limit {
-            let request_index = counters.get_counter(hash_text(subject, Some("index")));
+            let request_index = counters.get_or_default(hash_text(subject, Some("index")));
             *request_index += 1;
             if derive_fraction(seed, *request_index) >= probability {
                 return None;
             }
         }
-        counter_ids.iter().for_each(|id| *counters.get_counter(*id) += 1);
+        counter_ids.iter().for_each(|id| *counters.get_or_default(*id) += 1);
         Some(Selection {
             fault_id: fault.id,
             action: fault.action,
@@ -219,7 +222,7 @@ impl Drop for Selection {
             && let Some(counters) = self.selector.state.lock().counters.get_mut(&self.fault_id)
         {
             for id in &self.counter_ids {
-                let counter = counters.get_counter(*id);
+                let counter = counters.get_or_default(*id);
                 *counter = counter.saturating_sub(1);
             }
         }

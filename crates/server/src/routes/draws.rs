@@ -28,7 +28,9 @@ pub(super) fn resolve_draw(reader: &ReadState, batch: &LoadedBatch, index: usize
         reader.source.request_round(request.round);
     }
     let mut draw = Draw::new(batch.get_position(index), record, &request, state);
-    reader.source.get_editor().inspect(|editor| editor.edit_draw(&mut draw));
+    if let Some(editor) = reader.source.get_editor() {
+        editor.edit_draw(&mut draw);
+    }
     Some(draw)
 }
 

@@ -34,7 +34,9 @@ pub(super) async fn list_heights(
         for height in (from..from + height_count).take(reader.budget.get_page_limit(1) / SUMMARY_BYTES) {
             tokio::task::coop::consume_budget().await;
             let mut summary = summarize_height(&reader, Height(height))?;
-            editor.iter().for_each(|editor| editor.edit_height(&mut summary));
+            if let Some(editor) = &editor {
+                editor.edit_height(&mut summary);
+            }
             heights.push(summary);
         }
         reader.encode_response(&HeightPage { heights })

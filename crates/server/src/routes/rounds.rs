@@ -14,7 +14,9 @@ impl RoundSource for ReadState {
     fn get_signature(&self, round: Round) -> Option<BlsSignature> {
         let mut signature =
             self.index.read_ledger(|ledger| Some(ledger.get_published_round(round)?.group_signature))?;
-        self.source.get_editor().inspect(|editor| editor.edit_round(round, &mut signature));
+        if let Some(editor) = self.source.get_editor() {
+            editor.edit_round(round, &mut signature);
+        }
         Some(signature)
     }
 

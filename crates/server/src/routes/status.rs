@@ -37,7 +37,9 @@ fn read_status(reader: &ReadState) -> Status {
 pub(super) async fn get_status(State(reader): State<ReadState>) -> Result<Json<Status>, Problem> {
     reader.check_readable()?;
     let mut status = read_status(&reader);
-    reader.source.get_editor().inspect(|editor| editor.edit_status(&mut status));
+    if let Some(editor) = reader.source.get_editor() {
+        editor.edit_status(&mut status);
+    }
     Ok(Json(status))
 }
 
