@@ -145,6 +145,7 @@ impl DrawTable {
 impl NodeObserver {
     /// A fault has refused or held an attempt with these records, which the app may send again in any grouping.
     pub fn observe_deferral(&self, records: &[Record], unix_ms: u64) {
+        self.readers.lock().explain_next_polls(records);
         let mut table = self.draws.lock();
         for bet in records.iter().filter(|record| self.is_bet(record.as_bytes())) {
             table.add_deferral(compute_fingerprint(bet.as_bytes()), unix_ms);

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use wildgate_payload::{LabelFilter, read_labels};
+use wildgate_payload::{LabelFilter, Record, read_labels};
 use wildgate_types::Height;
 
 use super::{Moment, NodeObserver};
@@ -27,8 +27,10 @@ const MAX_SERVED_RANGE_COUNT: usize = 1 << 12;
 const MAX_PASS_COUNT: usize = 32;
 /// A request that follows the log's last entries sooner than this only asks for the empty page that ends a pagination.
 const MIN_POLL_INTERVAL_MS: u64 = 20;
-/// A reader with this many polls that no write with an unknown outcome explains follows the log.
-const FOLLOWER_POLL_COUNT: u64 = 3;
+/// A reader with this many polls that no refused write and no unknown outcome explains follows the log.
+const FOLLOWER_POLL_COUNT: usize = 3;
+/// The first records of a refused write whose filters explain a poll.
+const MAX_EXPLAINING_RECORD_COUNT: usize = 100;
 /// An app that asks for a draw again within this time, or within twice its longest pause, still waits for it.
 const MIN_DRAW_PAUSE_MS: u64 = 2_000;
 /// A node can notice that a client has left only after that client's next request, on another connection.
@@ -79,6 +81,7 @@ pub enum ReadCursor {
 struct Pass {
     start: Moment,
     end_position: u64,
+    is_restart: bool,
     is_unexplained_poll: bool,
 }
 
@@ -91,7 +94,10 @@ struct PageReader {
     entry_end: u64,
     /// Never empty.
     passes: VecDeque<Pass>,
-    unexplained_poll_count: u64,
+    /// Since the reader last started over.
+    unexplained_poll_count: usize,
+    /// Whether a fault has refused or held a matching write since the last pass, which the next one may look for.
+    has_deferred_write: bool,
     /// Whether a poll has continued from a later position than the first request, so that the reader never starts over.
     has_cursor: bool,
     /// These three describe the last page.
@@ -116,18 +122,26 @@ impl PageReader {
             && (is_restart || self.was_empty || now.unix_ms >= self.last_unix_ms + MIN_POLL_INTERVAL_MS);
         let end_position = self.get_end_position().max(positions.end);
         if is_poll || is_restart || self.passes.is_empty() {
-            // An app that reads its state again before each write gets its last write.
-            let is_unexplained_poll = is_poll && (!is_restart || entry_end <= self.entry_end);
-            self.unexplained_poll_count += u64::from(is_unexplained_poll);
+            // Other clients' refusals must not explain the polls of a consumer with a cursor.
+            let is_search =
+                std::mem::take(&mut self.has_deferred_write) && positions.start == self.start_position;
+            let is_unexplained_poll = is_poll && !is_search;
+            self.unexplained_poll_count = match is_restart {
+                true => 0,
+                false => self.unexplained_poll_count + usize::from(is_unexplained_poll),
+            };
             self.has_cursor |= is_poll && positions.start > self.start_position;
             if self.passes.len() == MAX_PASS_COUNT {
                 self.passes.pop_front();
             }
-            self.passes.push_back(Pass { start: now, end_position, is_unexplained_poll });
-        } else if let Some(pass) = self.passes.back_mut() {
-            pass.end_position = end_position;
+            self.passes.push_back(Pass { start: now, end_position, is_restart, is_unexplained_poll });
         }
         self.was_empty = entry_end == positions.start;
+        if let Some(pass) = self.passes.back_mut() {
+            pass.end_position = end_position;
+            // An app that reads its state again before each write gets its last write, in any page of the pass.
+            pass.is_unexplained_poll &= !(pass.is_restart && !self.was_empty && entry_end > self.entry_end);
+        }
         if !self.was_empty {
             self.entry_end = self.entry_end.max(entry_end);
         }
@@ -135,11 +149,23 @@ impl PageReader {
         (self.is_at_end, self.last_unix_ms) = (is_at_end, now.unix_ms);
     }
 
+    /// A writer may read its whole state twice between writes, so polls that start over must be consecutive.
+    fn is_follower(&self) -> bool {
+        let count_consecutive = |count: &mut usize, pass: &Pass| {
+            *count = if pass.is_unexplained_poll { *count + 1 } else { 0 };
+            Some(*count)
+        };
+        self.unexplained_poll_count >= FOLLOWER_POLL_COUNT
+            || self.passes.iter().scan(0, count_consecutive).any(|count| count == FOLLOWER_POLL_COUNT)
+    }
+
     /// The polls from a write's start until one has its record may be a search for that record.
     fn explain_polls(&mut self, probe: &ReadProbe) {
         let Some(index) = self.find_pass_index(&probe.positions) else { return };
         for pass in self.passes.range_mut(..=index).filter(|pass| pass.start.unix_ms >= probe.start_unix_ms) {
-            self.unexplained_poll_count -= u64::from(std::mem::take(&mut pass.is_unexplained_poll));
+            if std::mem::take(&mut pass.is_unexplained_poll) && !pass.is_restart {
+                self.unexplained_poll_count = self.unexplained_poll_count.saturating_sub(1);
+            }
         }
     }
 }
@@ -184,6 +210,7 @@ impl FilterReaders {
             entry_end: from,
             passes: VecDeque::with_capacity(1),
             unexplained_poll_count: 0,
+            has_deferred_write: false,
             has_cursor: false,
             is_at_end: false,
             was_empty: false,
@@ -219,7 +246,7 @@ impl FilterReaders {
             let Some(index) = reader.find_pass_index(positions) else { continue };
             let Moment { unix_ms, height } = reader.passes[index].start;
             summary.is_served = true;
-            if reader.unexplained_poll_count < FOLLOWER_POLL_COUNT {
+            if !reader.is_follower() {
                 summary.lookup_height = summary.lookup_height.into_iter().chain([height]).min();
             }
             if is_for_draws {
@@ -249,6 +276,15 @@ impl ReaderTable {
         let readers = self.by_filter.entry(filter).or_default();
         readers.last_unix_ms = unix_ms;
         readers
+    }
+
+    pub fn explain_next_polls(&mut self, deferred_records: &[Record]) {
+        for record in deferred_records.iter().take(MAX_EXPLAINING_RECORD_COUNT) {
+            for filter in ReadFilter::list_matches(record.as_bytes(), record.get_draw_round().is_some()) {
+                let Some(readers) = self.by_filter.get_mut(&filter) else { continue };
+                readers.page_readers.iter_mut().for_each(|reader| reader.has_deferred_write = true);
+            }
+        }
     }
 
     pub fn answer_probes(&mut self, probes: &[ReadProbe], unix_ms: u64) -> Vec<ReadSummary> {

@@ -189,6 +189,22 @@ impl Network {
         entry_end
     }
 
+    /// Reads a log whose records all have `key`, in pages of one record, up to an empty page.
+    pub fn read_short_pages(&self, key: &str) {
+        let (filter, record_count) =
+            (ReadFilter::new(&LabelFilter::new(None, Some(key)), false), self.count_records());
+        for from in 0..=record_count {
+            let entry_end = record_count.min(from + 1);
+            let cursor = ReadCursor::Page {
+                filter,
+                positions: from..entry_end,
+                entry_end,
+                is_at_end: entry_end == record_count,
+            };
+            self.get_observer(GATEWAY).observe_read(cursor, self.get_moment());
+        }
+    }
+
     pub fn read_back(&self, from: u64) {
         self.read_page(GATEWAY, None, from, false);
     }

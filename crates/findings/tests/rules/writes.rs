@@ -188,6 +188,29 @@ fn polling_consumer_hides_no_duplicate_and_a_lookup_beside_it_counts() {
 }
 
 #[test]
+fn writer_that_reads_its_key_around_each_attempt_does_not_follow_the_log() {
+    let (mut network, bet) = (Network::new(), create_bet("t", 1));
+    let read_key = |network: &mut Network| {
+        network.advance_time(50);
+        network.read_short_pages("t");
+    };
+    for index in 0..8 {
+        read_key(&mut network);
+        for _ in 0..(if index == 0 { 4 } else { 0 }) {
+            network.get_observer(GATEWAY).observe_deferral(&[parse_record(&bet)], network.unix_ms);
+            read_key(&mut network);
+        }
+        network.advance_time(1);
+        match index % 3 {
+            0 => network.lose_records(&index.to_string(), std::slice::from_ref(&bet)),
+            _ => _ = network.save_record(bet.clone()),
+        }
+        read_key(&mut network);
+    }
+    assert_eq!(network.finish_app(), []);
+}
+
+#[test]
 fn findings_outlive_their_gateway_and_a_crash_invents_none() {
     let mut network = lose_first_bets(&[1]);
     network.advance_time(3_000);
