@@ -9,6 +9,7 @@ mod erasure;
 mod filter;
 mod layout;
 mod record;
+mod scanner;
 
 pub use batch::{
     DecodedBatch, PLACEHOLDER_RECORD, SealError, SealedPayload, decode_batch, decode_copy, seal_batch,

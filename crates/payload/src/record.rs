@@ -21,7 +21,7 @@ pub const MAX_KEY_BYTES: usize = 1_024;
 /// Common JSON parsers stop at 128 levels, and a page of records adds three.
 pub const MAX_DATA_DEPTH: usize = 100;
 /// The kind of `PLACEHOLDER_RECORD`.
-const RESERVED_KIND: &str = "wildgate.undecodable";
+pub(crate) const RESERVED_KIND: &str = "wildgate.undecodable";
 const MAX_EXCERPT_BYTES: usize = 80;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

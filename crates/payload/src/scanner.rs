@@ -1,0 +1,247 @@
+//! Validates the usual forms of a request body about four times as fast as `serde_json`, which parses all others.
+//!
+//! It accepts a subset of what that parser accepts, with the same result, and reports no errors of its own.
+//! See `journal/gateway-per-record.md`.
+
+use wildgate_types::Round;
+
+use crate::record::RESERVED_KIND;
+use crate::{MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES, RecordFields};
+
+/// Every method returns `None` for input that it does not accept.
+struct Scanner<'a> {
+    json: &'a [u8],
+    offset: usize,
+}
+
+/// Appends the canonical text of each record of `body` to `text`, and then calls `end_record` with the length of
+/// `text` and the record's draw round. After `None`, the output is to be discarded.
+pub(crate) fn scan_body(
+    body: &str,
+    text: &mut Vec<u8>,
+    mut end_record: impl FnMut(usize, Option<Round>),
+) -> Option<()> {
+    let mut scanner = Scanner { json: body.as_bytes(), offset: 0 };
+    scanner.expect_byte(b'{')?;
+    (scanner.read_name()? == b"records").then_some(())?;
+    scanner.expect_byte(b'[')?;
+    scanner.scan_elements(b']', |scanner| {
+        let draw_round = scanner.scan_record(text)?;
+        end_record(text.len(), draw_round);
+        Some(())
+    })?;
+    scanner.expect_byte(b'}')?;
+    scanner.peek_token().is_none().then_some(())
+}
+
+/// The content of the JSON value `value`, if it is a string that is in canonical form as it stands.
+fn get_plain_content(value: &[u8]) -> Option<&[u8]> {
+    value.strip_prefix(b"\"")?.strip_suffix(b"\"").filter(|content| !content.contains(&b'\\'))
+}
+
+impl<'a> Scanner<'a> {
+    /// Returns the record's draw round.
+    fn scan_record(&mut self, text: &mut Vec<u8>) -> Option<Option<Round>> {
+        let (start, mut fields) = (self.offset, [None; 4]);
+        self.expect_byte(b'{')?;
+        self.scan_elements(b'}', |scanner| {
+            let index = match scanner.read_name()? {
+                b"kind" => 0,
+                b"key" => 1,
+                b"data" => 2,
+                b"draw" => 3,
+                _ => return None,
+            };
+            scanner.peek_token()?;
+            let value_start = scanner.offset;
+            scanner.skip_value(MAX_DATA_DEPTH)?;
+            fields[index].replace(&scanner.json[value_start..scanner.offset]).is_none().then_some(())
+        })?;
+        let [kind, key, data, draw] = fields.map(|field| field.unwrap_or_default());
+        let is_plain_kind =
+            |kind: &[u8]| (1..=MAX_KIND_BYTES).contains(&kind.len()) && kind != RESERVED_KIND.as_bytes();
+        let has_key = !matches!(key, b"" | b"null");
+        if get_plain_content(kind).is_some_and(is_plain_kind)
+            && (!has_key || get_plain_content(key).is_some_and(|key| key.len() <= MAX_KEY_BYTES))
+            && !data.is_empty()
+            && matches!(draw, b"" | b"null")
+        {
+            text.extend_from_slice(br#"{"kind":"#);
+            text.extend_from_slice(kind);
+            if has_key {
+                text.extend_from_slice(br#","key":"#);
+                text.extend_from_slice(key);
+            }
+            text.extend_from_slice(br#","data":"#);
+            text.extend_from_slice(data);
+            text.push(b'}');
+            return Some(None);
+        }
+        let fields = RecordFields::parse_json(&self.json[start..self.offset]).ok()?;
+        fields.check_kind().ok()?;
+        fields.write_text(text);
+        Some(fields.draw.map(|draw| draw.round))
+    }
+
+    /// One or more elements with commas between them, and then `closer`.
+    #[inline(always)]
+    fn scan_elements(
+        &mut self,
+        closer: u8,
+        mut scan_element: impl FnMut(&mut Self) -> Option<()>,
+    ) -> Option<()> {
+        loop {
+            scan_element(self)?;
+            match self.take_token()? {
+                b',' => {}
+                byte => return (byte == closer).then_some(()),
+            }
+        }
+    }
+
+    /// A field's name as it is written, with the colon after it.
+    #[inline(always)]
+    fn read_name(&mut self) -> Option<&'a [u8]> {
+        self.expect_byte(b'"')?;
+        let start = self.offset;
+        self.skip_string()?;
+        let name = &self.json[start..self.offset - 1];
+        self.expect_byte(b':').map(|()| name)
+    }
+
+    #[inline(always)]
+    fn skip_value(&mut self, max_depth: usize) -> Option<()> {
+        match self.take_token()? {
+            b'"' => self.skip_string(),
+            b'{' => self.skip_container(b'}', max_depth.checked_sub(1)?),
+            b'[' => self.skip_container(b']', max_depth.checked_sub(1)?),
+            b't' => self.skip_prefix(b"rue").then_some(()),
+            b'f' => self.skip_prefix(b"alse").then_some(()),
+            b'n' => self.skip_prefix(b"ull").then_some(()),
+            b'-' => self.skip_unsigned_number(),
+            _ => {
+                self.offset -= 1;
+                self.skip_unsigned_number()
+            }
+        }
+    }
+
+    /// Starts after the opening bracket.
+    fn skip_container(&mut self, closer: u8, max_depth: usize) -> Option<()> {
+        if self.peek_token()? == closer {
+            return self.expect_byte(closer);
+        }
+        self.scan_elements(closer, |scanner| {
+            if closer == b'}' {
+                scanner.read_name()?;
+            }
+            scanner.skip_value(max_depth)
+        })
+    }
+
+    /// Starts after the opening quote.
+    #[inline(always)]
+    fn skip_string(&mut self) -> Option<()> {
+        loop {
+            self.skip_until(|word| mark_below(word, 0x20) | mark_equal(word, b'"') | mark_equal(word, b'\\'));
+            let byte_count = match self.json[self.offset..] {
+                [b'"', ..] => {
+                    self.offset += 1;
+                    return Some(());
+                }
+                [b'\\', b'"' | b'\\' | b'/' | b'b' | b'f' | b'n' | b'r' | b't', ..] => 2,
+                [b'\\', b'u', ref rest @ ..] if rest.get(..4)?.iter().all(u8::is_ascii_hexdigit) => 6,
+                _ => return None,
+            };
+            self.offset += byte_count;
+        }
+    }
+
+    #[inline(always)]
+    fn skip_unsigned_number(&mut self) -> Option<()> {
+        if !self.skip_prefix(b"0") {
+            self.skip_digits()?;
+        }
+        if self.skip_prefix(b".") {
+            self.skip_digits()?;
+        }
+        if self.skip_prefix(b"e") || self.skip_prefix(b"E") {
+            _ = self.skip_prefix(b"+") || self.skip_prefix(b"-");
+            self.skip_digits()?;
+        }
+        Some(())
+    }
+
+    /// At least one.
+    #[inline(always)]
+    fn skip_digits(&mut self) -> Option<()> {
+        let start = self.offset;
+        self.skip_until(|word| {
+            let values = word ^ repeat_byte(b'0');
+            (values | values.wrapping_add(repeat_byte(0x80 - 10))) & repeat_byte(0x80)
+        });
+        (self.offset > start).then_some(())
+    }
+
+    /// Advances to the first byte in which `mark_bytes` sets a bit. It must mark a zero byte, which pads the input.
+    #[inline(always)]
+    fn skip_until(&mut self, mark_bytes: impl Fn(u64) -> u64) {
+        loop {
+            let rest = &self.json[self.offset..];
+            let word = rest.first_chunk().copied().unwrap_or_else(|| pad_word(rest));
+            let marks = mark_bytes(u64::from_le_bytes(word));
+            if marks != 0 {
+                return self.offset += marks.trailing_zeros() as usize / 8;
+            }
+            self.offset += size_of_val(&word);
+        }
+    }
+
+    #[inline(always)]
+    fn skip_prefix(&mut self, prefix: &[u8]) -> bool {
+        let is_present = self.json[self.offset..].starts_with(prefix);
+        if is_present {
+            self.offset += prefix.len();
+        }
+        is_present
+    }
+
+    /// Skips whitespace, and returns the byte after it.
+    #[inline(always)]
+    fn peek_token(&mut self) -> Option<u8> {
+        loop {
+            match *self.json.get(self.offset)? {
+                b' ' | b'\t' | b'\n' | b'\r' => self.offset += 1,
+                byte => return Some(byte),
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn take_token(&mut self) -> Option<u8> {
+        self.peek_token().inspect(|_| self.offset += 1)
+    }
+
+    #[inline(always)]
+    fn expect_byte(&mut self, expected: u8) -> Option<()> {
+        (self.take_token()? == expected).then_some(())
+    }
+}
+
+#[cold]
+fn pad_word(bytes: &[u8]) -> [u8; 8] {
+    std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
+}
+
+const fn repeat_byte(byte: u8) -> u64 {
+    u64::from_ne_bytes([byte; 8])
+}
+
+/// Sets the top bit of the lowest byte that is below `limit`, and of no lower byte. `limit` is at most 128.
+fn mark_below(word: u64, limit: u8) -> u64 {
+    word.wrapping_sub(repeat_byte(limit)) & !word & repeat_byte(0x80)
+}
+
+fn mark_equal(word: u64, byte: u8) -> u64 {
+    mark_below(word ^ repeat_byte(byte), 1)
+}
