@@ -39,30 +39,32 @@ pub(crate) fn is_keep_alive(value: &[u8]) -> bool {
 
 /// Removes the first request from `input`, if it is a complete and plain `POST` to `path`.
 pub(crate) fn parse_plain_request(input: &mut Vec<u8>, path: &str) -> PlainRequest {
+    // The URI, the header values and the body share it. Neither conversion copies.
+    let bytes = Bytes::from(std::mem::take(input));
+    let (request, byte_count) = decode_request(&bytes, path);
+    *input = if byte_count == 0 { bytes.into() } else { bytes[byte_count..].to_vec() };
+    request
+}
+
+/// Also returns the count of consumed bytes.
+fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
     let mut headers = [const { MaybeUninit::uninit() }; MAX_HEADER_COUNT];
     let mut head = httparse::Request::new(&mut []);
     let Ok(httparse::Status::Complete(head_bytes)) = head.parse_with_uninit_headers(input, &mut headers)
     else {
-        return PlainRequest::Other;
+        return (PlainRequest::Other, 0);
     };
     let byte_count = measure_body(&head, path).and_then(|body_bytes| body_bytes.checked_add(head_bytes));
     let Some(byte_count) = byte_count.filter(|&count| count <= MAX_CONNECTION_BUFFER_BYTES) else {
-        return PlainRequest::Other;
+        return (PlainRequest::Other, 0);
     };
     if input.len() < byte_count {
-        return PlainRequest::Partial { byte_count };
+        return (PlainRequest::Partial { byte_count }, 0);
     }
-    // One copy that the URI, the header values and the body share.
-    let bytes = Bytes::copy_from_slice(&input[..byte_count]);
-    let share_bytes = |part: &[u8]| {
-        let start = part.as_ptr().addr() - input.as_ptr().addr();
-        bytes.slice(start..start + part.len())
-    };
-    let Some(request) = build_request(&head, bytes.slice(head_bytes..), share_bytes) else {
-        return PlainRequest::Other;
-    };
-    *input = input[byte_count..].to_vec();
-    PlainRequest::Complete(Box::new(request))
+    match build_request(&head, input.slice(head_bytes..byte_count), |part| input.slice_ref(part)) {
+        Some(request) => (PlainRequest::Complete(Box::new(request)), byte_count),
+        None => (PlainRequest::Other, 0),
+    }
 }
 
 /// The size of the body, if the request is plain.
