@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::sync::mpsc;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_beacon::RoundPolicy;
 use wildgate_findings::{
@@ -220,17 +221,11 @@ impl Drop for WriteWatch<'_> {
 }
 
 /// Lets the observer compare this gateway's writes with the draws of other writers, such as embedded clients.
-pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>) {
-    let mut commits = gateway.chain_index.watch_commits();
-    let mut last_height = *commits.borrow();
-    while commits.changed().await.is_ok() {
-        let heights = last_height.0 + 1..=commits.borrow_and_update().0;
-        last_height = Height(*heights.end());
+pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>, mut heights: mpsc::Receiver<Height>) {
+    while let Some(height) = heights.recv().await {
         // The draws that a gateway catches up on are not recent.
         if *gateway.chain_index.read_readiness() == Readiness::Ready {
-            for height in heights {
-                observe_block(&gateway, Height(height)).await;
-            }
+            observe_block(&gateway, height).await;
         }
     }
 }

@@ -41,7 +41,7 @@ use axum::response::IntoResponse;
 use axum::routing::post;
 use futures::FutureExt;
 use tokio::runtime::Handle;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::LightClient;
@@ -52,7 +52,7 @@ use wildgate_server::{
     ChainIndex, ObservedNode, ReadLimits, WriteRoute, build_read_router, observe_app_reads, serve_with_writes,
 };
 use wildgate_storage::PageFile;
-use wildgate_types::{Block, Committee, PageStore, Peer};
+use wildgate_types::{Block, Committee, Height, PageStore, Peer, ProducerId};
 
 use crate::activity::ActivityLog;
 use crate::admission::WriteAdmitter;
@@ -73,6 +73,8 @@ const CLOCK_FILE_NAME: &str = "clocks.bin";
 const INDEX_FILE_NAME: &str = "idempotency.index";
 /// The threads that verify fetched payloads or index the log.
 const MAX_DECODING_THREAD_COUNT: usize = 8;
+/// Beyond this, other writers' draws are too old for a finding.
+const MAX_UNOBSERVED_HEIGHT_COUNT: usize = 1 << 14;
 
 /// Returns only on a fatal error.
 pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
@@ -82,24 +84,20 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let http_runtimes = start_http_threads(core_count)?;
     let read_limits = start_read_runtime(core_count)?;
     let request_faults = RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new())?;
-    let gateway = Arc::new(start_gateway(
-        config,
-        committee,
-        report,
-        core_count,
-        &read_limits.runtime,
-        request_faults,
-        recorder,
-    )?);
+    let (gateway, foreign_draw_heights) =
+        start_gateway(config, committee, report, core_count, &read_limits.runtime, request_faults, recorder)?;
+    let gateway = Arc::new(gateway);
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
     if gateway.producer.0 < maintenance::FULL_COPY_COUNT {
-        read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone()));
+        read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
     }
     let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
 
     tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed));
+    // Each commit wakes it, which costs a system call unless it is on the client's thread.
+    let supersession = maintenance::stop_reads_when_superseded(gateway.clone());
     let (result_sender, result) = oneshot::channel();
     std::thread::Builder::new().name("gateway-main".to_owned()).spawn(move || {
         let run_runtime = || {
@@ -121,10 +119,13 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
         };
         let _ = result_sender.send(run_runtime());
     })?;
-    result.await?
+    tokio::select! {
+        result = result => result?,
+        result = supersession => result,
+    }
 }
 
-/// Restores the local log, and starts the client from its end.
+/// Restores the local log, and starts the client from its end. Also returns the heights that bring other writers' draws.
 fn start_gateway(
     config: NodeConfig,
     committee: Arc<Committee>,
@@ -133,7 +134,7 @@ fn start_gateway(
     read_runtime: &Handle,
     request_faults: Arc<RequestFaults>,
     recorder: AppRecorder,
-) -> anyhow::Result<Gateway> {
+) -> anyhow::Result<(Gateway, mpsc::Receiver<Height>)> {
     let NodeConfig {
         identity, keys, data_dir, addresses, tuning, trusted_validator, is_launch_complete, ..
     } = config;
@@ -156,7 +157,15 @@ fn start_gateway(
     let trusted_validator = trusted_validator.map(trust_validator).transpose()?;
     let activity = request_faults.activity.clone();
     let skipped_rounds = SkippedRounds::new(committee.clone(), &addresses.operators, read_runtime.clone())?;
-    let observer = create_observer(log.clone(), chain_index.clone(), activity.clone(), recorder.clone())?;
+    let (foreign_draws, foreign_draw_heights) = mpsc::channel(MAX_UNOBSERVED_HEIGHT_COUNT);
+    let observer = create_observer(
+        producer,
+        log.clone(),
+        chain_index.clone(),
+        activity.clone(),
+        recorder.clone(),
+        foreign_draws,
+    )?;
     let app_observer = AppObserver::new(recorder, chain_index.clone(), is_launch_complete);
     let clock_path = data_dir.join(CLOCK_FILE_NAME);
     let clock_file = ClockFile::open(&clock_path, committee.get_network_id())
@@ -173,7 +182,7 @@ fn start_gateway(
         chain_index: chain_index.clone(),
         app_observer: app_observer.clone(),
     });
-    Ok(Gateway {
+    let gateway = Gateway {
         producer,
         payloads: PayloadStore::new(
             committee,
@@ -194,15 +203,18 @@ fn start_gateway(
         buffered_body_bytes: Default::default(),
         trusted_validator,
         report,
-    })
+    };
+    Ok((gateway, foreign_draw_heights))
 }
 
 /// Makes each commit readable. The client calls it before it issues the commit's receipts.
 fn create_observer(
+    producer: ProducerId,
     log: Arc<LocalLog>,
     chain_index: Arc<ChainIndex>,
     activity: Arc<ActivityLog>,
     recorder: AppRecorder,
+    foreign_draws: mpsc::Sender<Height>,
 ) -> anyhow::Result<ChainObserver> {
     let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
     Ok(Box::new(move |event| match event {
@@ -214,7 +226,12 @@ fn create_observer(
             }
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
-            commit.segment.blocks.iter().for_each(|block| chain_index.append_block(block));
+            for block in &commit.segment.blocks {
+                chain_index.append_block(block);
+                if block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer) {
+                    _ = foreign_draws.try_send(block.get_height());
+                }
+            }
         }
         ChainEvent::ViewEntered { view, leader } => {
             chain_index.set_view(view, leader);
@@ -247,7 +264,6 @@ async fn run_tasks(
     let indexer = Indexer::new(gateway.clone(), index_path);
     tasks.spawn(shard_server::serve_shards(gateway.clone()));
     tasks.spawn(maintenance::write_log(gateway.clone()));
-    tasks.spawn(maintenance::stop_reads_when_superseded(gateway.clone()));
     tasks.spawn(maintenance::publish_reports(gateway));
     tokio::select! {
         result = indexer.maintain_index() => result,
