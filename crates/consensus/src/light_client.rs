@@ -94,7 +94,7 @@ impl LightClient {
         if first.get_height() > height.get_next() {
             return Err(FollowError::Gap { first_height: first.get_height(), height });
         }
-        segment.verify_commit(self.chain.get_committee())?;
+        segment.verify_with_known(self.chain.get_committee(), Some(&self.sync_info.highest_certificate))?;
         new_blocks.iter().try_for_each(|block| self.apply_trusted_block(block))?;
         self.apply_certificate(&segment.proof.certificate);
         Ok(new_blocks)

@@ -97,13 +97,22 @@ impl CommitProof {
 
     /// Both certificates must be valid: the child's voters are locked on its parent only then.
     pub fn verify_commit(&self, committee: &Committee) -> Result<(), SegmentError> {
+        self.verify_with_known(committee, None)
+    }
+
+    fn verify_with_known(
+        &self,
+        committee: &Committee,
+        known_certificate: Option<&QuorumCertificate>,
+    ) -> Result<(), SegmentError> {
         let Self { child, certificate } = self;
         check_link(child, certificate)?;
         certificate.vote.get_committed_height().ok_or(SegmentError::NotCommitted(certificate.vote.height))?;
-        if certificate.verify_with_parent(&child.parent_certificate, committee).is_some() {
+        let parent = Some(&child.parent_certificate).filter(|&parent| Some(parent) != known_certificate);
+        if parent.is_some_and(|parent| certificate.verify_with_parent(parent, committee).is_some()) {
             return Ok(());
         }
-        for certificate in [&child.parent_certificate, certificate] {
+        for certificate in parent.into_iter().chain([certificate]) {
             let height = certificate.vote.height;
             certificate
                 .verify_quorum(committee)
@@ -148,11 +157,21 @@ impl CommittedSegment {
 
     /// Verifies that every block is committed: two certificates, and hashes for the rest.
     pub fn verify_commit(&self, committee: &Committee) -> Result<(), SegmentError> {
+        self.verify_with_known(committee, None)
+    }
+
+    /// Like `verify_commit`, but trusts `known_certificate`, which the caller must have verified. For a client that
+    /// follows each commit, a proof's first certificate is the second one of the previous proof.
+    pub fn verify_with_known(
+        &self,
+        committee: &Committee,
+        known_certificate: Option<&QuorumCertificate>,
+    ) -> Result<(), SegmentError> {
         if self.blocks.is_empty() {
             return Err(SegmentError::Empty);
         }
         self.list_certified_blocks().try_for_each(|(block, certificate)| check_link(block, certificate))?;
-        self.proof.verify_commit(committee)
+        self.proof.verify_with_known(committee, known_certificate)
     }
 }
 
