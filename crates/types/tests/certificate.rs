@@ -181,6 +181,36 @@ fn one_check_of_two_certificates_needs_both() {
 }
 
 #[test]
+fn known_certificate_exempts_only_an_equal_parent_certificate() {
+    let committee = Committee::new(create_genesis(FormatVersion::V2, 0)).unwrap();
+    let (quorum, minority) = (&[0, 1, 2, 3, 4, 5, 6][..], &[0, 1][..]);
+    let build_segment = |parent_signers, child_signers| {
+        let mut certificate = QuorumCertificate::create_genesis(&committee).into_inner();
+        let [block, child] = [(1, parent_signers), (2, child_signers)].map(|(step, signers)| {
+            let block = Block {
+                rank: Rank { step, ..Rank::default() },
+                proposer: ValidatorIndex(0),
+                proposer_time_ms: 0,
+                first_position: Position(0),
+                parent_certificate: certificate.clone(),
+                beacon_entries: Vec::new(),
+                batches: Vec::new(),
+            };
+            let vote = block.build_vote_data();
+            let aggregate = sign_aggregate(&committee, &vote.hash_message(&committee), signers);
+            certificate = QuorumCertificate { vote, aggregate };
+            block
+        });
+        CommittedSegment { blocks: vec![block], proof: CommitProof { child, certificate } }
+    };
+    let known = build_segment(quorum, quorum).proof.child.parent_certificate;
+    let results = [(quorum, quorum), (quorum, minority), (minority, quorum)].map(|(parent, child)| {
+        build_segment(parent, child).verify_with_known(&committee, Some(&known)).is_ok()
+    });
+    assert_eq!(results, [true, false, false]);
+}
+
+#[test]
 fn only_the_exact_genesis_certificate_needs_no_signers() {
     for version in VERSIONS {
         let committee = Committee::new(create_genesis(version, 0)).unwrap();
