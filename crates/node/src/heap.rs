@@ -7,6 +7,7 @@ use std::ffi::{OsStr, OsString};
 use std::time::{Duration, Instant};
 
 use nix::sys::resource::{UsageWho, getrusage};
+use nix::sys::time::TimeValLike;
 use wildgate_types::Peer;
 
 /// Pages that are still in use periodically are faulted in again this often.
@@ -22,6 +23,10 @@ const HIGH_TRIM_THRESHOLD_BYTES: i32 = 16 << 20;
 /// A gateway that takes this many page faults between two trims has the high threshold for `HIGH_THRESHOLD_PERIOD`.
 const MIN_CHURN_FAULT_COUNT: u64 = 60_000;
 const HIGH_THRESHOLD_PERIOD: Duration = Duration::from_secs(60);
+/// A gateway that uses this many cores is trimmed only after its peak has grown by `MIN_BUSY_GROWTH_KIB`. A trim
+/// locks each thread's arena, for up to 30 ms under such a load. See `journal/gateway-per-record.md`.
+const MIN_BUSY_CORES: f64 = 0.6;
+const MIN_BUSY_GROWTH_KIB: i64 = 64 << 10;
 
 /// glibc reads it when a process starts. `mallopt` cannot configure the thread cache.
 pub const TUNABLES_VARIABLE: &str = "GLIBC_TUNABLES";
@@ -35,6 +40,14 @@ pub fn build_heap_tunables(identity: Peer, inherited: Option<OsString>) -> OsStr
     own.into_iter().chain(inherited).collect::<Vec<_>>().join(OsStr::new(":"))
 }
 
+/// A process's totals up to `time`.
+#[derive(Clone, Copy)]
+struct UsageSample {
+    time: Instant,
+    cpu_time: Duration,
+    peak_resident_kib: i64,
+}
+
 pub(crate) struct HeapTrimmer {
     /// Whether a burst of growth is trimmed early. A gateway's heap grows and shrinks with each batch.
     trims_bursts: bool,
@@ -44,6 +57,8 @@ pub(crate) struct HeapTrimmer {
     trimmed_fault_count: u64,
     /// The growth before the last trim may have been in use then, and freed since.
     had_grown: bool,
+    /// From when a trim was last due, with the peak at the last one that took place.
+    previous_usage: UsageSample,
 }
 
 impl HeapTrimmer {
@@ -56,22 +71,32 @@ impl HeapTrimmer {
             next_trim_time: Instant::now() + TRIM_INTERVAL.mul_f64(rand::random()),
             trimmed_fault_count: 0,
             had_grown: false,
+            previous_usage: UsageSample {
+                time: Instant::now(),
+                cpu_time: Duration::ZERO,
+                peak_resident_kib: 0,
+            },
         }
     }
 
     pub fn trim_if_due(&mut self) {
-        let fault_count =
-            getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.minor_page_faults() as u64);
+        let Ok(usage) = getrusage(UsageWho::RUSAGE_SELF) else { return };
         let now = Instant::now();
-        if !self.poll_trim(now, fault_count) {
+        if !self.poll_trim(now, usage.minor_page_faults() as u64) {
             return;
         }
         if self.is_gateway {
+            let cpu_time =
+                Duration::from_micros((usage.user_time() + usage.system_time()).num_microseconds() as u64);
+            let is_confirmed =
+                self.confirm_trim(UsageSample { time: now, cpu_time, peak_resident_kib: usage.max_rss() });
             // A trim of an overloaded gateway's heap takes long, and the calling thread times the commits.
             let threshold_bytes = self.get_trim_threshold(now);
             tokio::task::spawn_blocking(move || {
                 set_trim_threshold(threshold_bytes);
-                trim_heap();
+                if is_confirmed {
+                    trim_heap();
+                }
             });
         } else {
             trim_heap();
@@ -94,6 +119,18 @@ impl HeapTrimmer {
                 (now + TRIM_INTERVAL, fault_count, has_grown);
         }
         is_due
+    }
+
+    /// Returns whether a gateway's due trim takes place. Otherwise it is due again after the interval.
+    fn confirm_trim(&mut self, usage: UsageSample) -> bool {
+        let previous = std::mem::replace(&mut self.previous_usage, usage);
+        let is_deferred = usage.cpu_time - previous.cpu_time
+            > (usage.time - previous.time).mul_f64(MIN_BUSY_CORES)
+            && usage.peak_resident_kib < previous.peak_resident_kib + MIN_BUSY_GROWTH_KIB;
+        if is_deferred {
+            (self.previous_usage.peak_resident_kib, self.had_grown) = (previous.peak_resident_kib, true);
+        }
+        !is_deferred
     }
 
     fn get_trim_threshold(&self, now: Instant) -> i32 {
@@ -164,6 +201,20 @@ mod tests {
             trimmer.poll_trim(start_time + TRIM_INTERVAL * interval_count, fault_count)
         });
         assert_eq!(trims, [true, false, true, false, false, true]);
+    }
+
+    #[test]
+    fn busy_gateway_is_trimmed_only_after_growth_or_once_its_load_has_ended() {
+        let mut trimmer = HeapTrimmer::new(Peer::Producer(ProducerId(0)));
+        let mut usage = trimmer.previous_usage;
+        let samples = [(0.2, 40), (2.0, 80), (2.0, 110), (2.0, 150), (0.0, 150)];
+        let trims = samples.map(|(cores, peak_mib)| {
+            usage.time += TRIM_INTERVAL;
+            usage.cpu_time += TRIM_INTERVAL.mul_f64(cores);
+            usage.peak_resident_kib = peak_mib << 10;
+            trimmer.poll_trim(usage.time, 100 * peak_mib as u64) && trimmer.confirm_trim(usage)
+        });
+        assert_eq!(trims, [true, false, true, false, true]);
     }
 
     #[test]
