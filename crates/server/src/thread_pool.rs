@@ -1,6 +1,7 @@
-//! Concentrates the connections on as few of the serving threads as their load needs.
+//! Concentrates the connections on one of the serving threads while their load allows it.
 //!
-//! A thread that wakes for one request costs more than the request, so a light load is cheapest on one thread.
+//! A thread that wakes for one request costs more than the request, so a light load is cheapest on one thread. Any
+//! other load gets all threads: each change moves most connections, and counts in between would change with every burst.
 //! See `journal/gateway-per-request.md`.
 
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -12,7 +13,7 @@ use tokio::runtime::Handle;
 /// All threads become active once the active ones were this busy for `GROWTH_WINDOW`.
 const MAX_BUSY_SHARE: f64 = 0.85;
 const GROWTH_WINDOW: Duration = Duration::from_millis(50);
-/// After each `SHRINK_WINDOW`, the count is the lowest that would have been at most this busy.
+/// After each `SHRINK_WINDOW`, one thread remains active if it would have been at most this busy.
 const TARGET_BUSY_SHARE: f64 = 0.55;
 const SHRINK_WINDOW: Duration = Duration::from_secs(1);
 
@@ -48,7 +49,7 @@ impl LoadWindows {
             return active_count;
         }
         let load = sample.compute_load(std::mem::replace(&mut self.shrink, sample));
-        ((load / TARGET_BUSY_SHARE).ceil() as usize).clamp(1, thread_count)
+        if load <= TARGET_BUSY_SHARE { 1 } else { thread_count }
     }
 }
 
@@ -100,7 +101,7 @@ mod tests {
             (0.8, 19, 1),
             (0.9, 1, 3),
             (0.8, 19, 3),
-            (0.8, 1, 2),
+            (0.8, 1, 3),
             (1.5, 20, 3),
             (0.0, 20, 1),
         ] {
