@@ -40,8 +40,10 @@ struct LoadWindows {
 impl LoadWindows {
     /// The new count of active threads. `sample` must be `GROWTH_WINDOW` after the previous one, or later.
     fn add_sample(&mut self, sample: LoadSample, active_count: usize, thread_count: usize) -> usize {
+        // The load after a pause without responses is unknown, and after an outage it is a backlog.
+        let has_paused = sample.time >= self.growth.time + SHRINK_WINDOW;
         let load = sample.compute_load(std::mem::replace(&mut self.growth, sample));
-        if load > MAX_BUSY_SHARE * active_count as f64 {
+        if has_paused || load > MAX_BUSY_SHARE * active_count as f64 {
             self.shrink = sample;
             return thread_count;
         }
@@ -112,5 +114,7 @@ mod tests {
             }
             assert_eq!(active_count, expected, "after {window_count} windows at a load of {load}");
         }
+        sample.time += SHRINK_WINDOW;
+        assert_eq!(windows.add_sample(sample, 1, 3), 3, "after a pause");
     }
 }
