@@ -88,3 +88,10 @@ Before the change to previews, at a load average of 70 to 180, all 20 also passe
 The further failures were not examined one by one. Most came with `abandoned_write`, which fits tests that the runner aborted at 5 s.
 A first version of the example failed 4 or 5 tests for `repeated_event`, because a test could read its display before the repeat arrived. It now
 waits for a last, distinct bet.
+
+## A delayed draw slowed every other test
+
+A test whose first write is a draw sends it again 1 s after its 429, with the same round. The gateway took that for a distant client, and kept every
+round open for 2 s. In a Python suite of 42 parallel tests on 7 validators, a test with three draws took 6.3 to 7.1 s in 8 runs, and 2.1 s without
+such neighbors. The gateway now refuses a closed round of a refused or held draw before the grace period is computed. That test then took 2.7,
+2.7, 2.8 and 5.1 s, at a load average of about 250.

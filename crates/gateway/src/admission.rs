@@ -3,10 +3,14 @@
 use std::sync::Arc;
 
 use axum::http::StatusCode;
+use parking_lot::Mutex;
 use wildgate_api::Problem;
-use wildgate_client::Client;
+use wildgate_client::{Client, WriteError};
+use wildgate_findings::RecentMap;
+use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
+use wildgate_types::Round;
 
 use crate::app_observer::AppObserver;
 use crate::identity::{RequestIdentity, ShortHash};
@@ -34,6 +38,8 @@ pub(crate) struct WriteAdmitter {
     pub client: Client,
     pub chain_index: Arc<ChainIndex>,
     pub app_observer: Arc<AppObserver>,
+    /// The rounds of the latest draws that a fault has refused or held.
+    pub deferred_rounds: Mutex<RecentMap<Round, (), { 1 << 10 }>>,
 }
 
 impl WriteAdmitter {
@@ -69,16 +75,43 @@ impl WriteAdmitter {
         key_hash.map_or(Ok(false), |key_hash| self.table.contains_key(key_hash))
     }
 
+    /// A fault has refused or held an attempt with these `records`.
+    pub fn record_deferral(&self, records: &[Record]) {
+        self.app_observer.observe_deferral(records);
+        for round in records.iter().filter_map(Record::get_draw_round) {
+            self.deferred_rounds.lock().get_or_default(round);
+        }
+    }
+
+    /// Refuses a deferred draw whose round has closed meanwhile. On demand, the client would take its delay for that
+    /// of a distant app, and keep the rounds of all other draws open for twice as long.
+    pub fn check_deferred_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
+        for (record_index, record) in request.records.iter().enumerate() {
+            let Some(round) = record.get_draw_round() else { continue };
+            if !allow_late && self.deferred_rounds.lock().get_value(&round).is_some() {
+                let current_round =
+                    self.chain_index.read_ledger(|ledger| ledger.get_due_round(get_unix_time_ms()));
+                if round <= current_round {
+                    return Err(WriteError::PublicRound { record_index, round, current_round });
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// A write for which this fails is never saved.
     pub fn admit_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
         let ParsedWrite { request, identity, allow_late } = write;
         let mut draw_rounds: Vec<_> = request.records.iter().filter_map(Record::get_draw_round).collect();
         draw_rounds.dedup();
-        let mut unqueued = Some(request);
+        let (mut unqueued, has_draw) = (Some(request), !draw_rounds.is_empty());
         let admission = self.table.admit_write(NewWrite { identity, draw_rounds }, || {
             // Under the table's lock, which the indexer takes between making the gateway unready and ready.
             self.chain_index.read_readiness().check_ready()?;
             let request = unqueued.take().expect("the table enqueues a write at most once");
+            if has_draw {
+                self.check_deferred_draws(&request, allow_late).map_err(convert_write_error)?;
+            }
             self.client.enqueue_write(request, allow_late).map_err(convert_write_error)
         });
         admission.map_err(|refusal| {

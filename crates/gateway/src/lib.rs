@@ -181,6 +181,7 @@ fn start_gateway(
         client: client.clone(),
         chain_index: chain_index.clone(),
         app_observer: app_observer.clone(),
+        deferred_rounds: Default::default(),
     });
     let gateway = Gateway {
         producer,

@@ -45,7 +45,7 @@ pub fn count_records(network: &TestNetwork) -> u64 {
     network.get_json("/v1/status")["record_count"].as_u64().unwrap()
 }
 
-fn wait_for_requests(network: &TestNetwork, fault_id: u64, count: u64) {
+pub fn wait_for_requests(network: &TestNetwork, fault_id: u64, count: u64) {
     wait_until("the fault has selected its requests", || {
         network
             .get_state()

@@ -7,7 +7,9 @@ use reqwest::blocking::Response;
 use serde_json::{Value, json};
 
 use crate::harness::*;
-use crate::request_faults::{attempt_write, create_bet, create_draw, post_record, save_record};
+use crate::request_faults::{
+    attempt_write, create_bet, create_draw, post_record, save_record, wait_for_requests,
+};
 
 fn send_read(network: &TestNetwork, path: &str) -> Response {
     create_http_client().get(network.read_descriptor().gateway_url + path).send().unwrap()
@@ -147,6 +149,31 @@ fn split_events_keep_their_bytes_and_a_break_can_wait_for_an_event() {
     network.submit_bet("b");
     assert_eq!(String::from_utf8(read_pieces(stream).concat()).unwrap().matches("id: ").count(), 2);
     assert_eq!(get_break_count(), 3);
+}
+
+#[test]
+fn draw_that_a_fault_delayed_keeps_no_later_round_open() {
+    for fault_type in ["refuse_write", "hold_write"] {
+        let network = &TestNetwork::start(&["--validators", "4", "--beacon-mode", "on_demand"]);
+        let fault_id = network.start_fault(json!({"type": fault_type, "key": "delayed"}));
+        let delayed = create_draw(network, "delayed", "1");
+        std::thread::scope(|scope| {
+            let first_attempt = scope.spawn(|| attempt_write(network, "delayed", &delayed));
+            wait_for_requests(network, fault_id, 1);
+            let position = save_record(network, "first", &create_draw(network, "a", "1"));
+            wait_until("the round is closed", || {
+                network.get_json(&format!("/v1/draws/{position}?wait=1s"))["status"] == "ready"
+            });
+            std::thread::sleep(std::time::Duration::from_millis(500));
+            network.end_fault(fault_id);
+            assert_ne!(first_attempt.join().unwrap(), 200);
+        });
+        assert_eq!(attempt_write(network, "delayed", &delayed), 422);
+        // Without a grace period, a draw closes its round before it is saved.
+        let (second, third) = (create_draw(network, "a", "2"), create_draw(network, "a", "3"));
+        save_record(network, "second", &second);
+        assert_eq!(attempt_write(network, "third", &third), 422, "{fault_type}");
+    }
 }
 
 #[test]
