@@ -58,4 +58,16 @@ The first receipt took 2.9 s. The gateway spent 1.2 s of that on indexing a minu
 every 4 s, off the write path, and that step takes 0.05 to 0.2 s. Four restarts then took 1.8, 1.9, 2.4 and 1.9 s, and three on the final code 1.94, 2.12 and 2.04 s. In the fourth, the
 validators started for 0.9 s, three failed views and the fence took 0.4 s, and the first write waited 0.3 s behind the generator's retries.
 
+A trace on one machine, with all processes killed and their files evicted from the page cache, then showed a second in which nothing happened after the validators were active.
+The gateway's first probe had arrived before they could vote, they had dropped it, and the next was due a second later. So a faulty first leader could not be deposed. That machine was too busy
+to time a restart, so these are from the simulator: 10 validators whose repair takes 0.2 to 0.25 s, a leader that stays down, and 8 seeds.
+
+| Change | First receipt |
+|---|---|
+| None | 1.18 to 1.23 s |
+| A starting validator answers the latest probe once it can vote | 0.93 to 1.16 s: the late replies raised the base timeout to 375 ms |
+| A fence that an earlier process's batch voids no longer counts as a commit, so that probe still measures a start | 0.35 to 0.41 s |
+
+A restarted validator also waited up to 1.5 s for the handshakes of all its peers, and now waits for a quorum's. That was not measured. The replay of the logs is still linear in their size.
+
 A power loss can leave `network.json` empty, since it is not synced. `up` writes it again, and needs nothing from it.

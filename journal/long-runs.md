@@ -181,3 +181,37 @@ A later build gave 159 to 194, with a peak of 214. One run of 30 minutes of `cha
 The p99 does not grow. Memory is 110 MiB lower at the end than before, but the last five minutes are still 29% above the first, and the peak is 336 MiB. Of those 59 MiB,
 the beacon ledgers are about 12 by calculation, the gateway 8 and the supervisor about 5. The rest is probably the buffers of the validators that sync or repair: their
 count rises from 1 to about 30 by minute 16, and from then on memory gains 4%. Sharing one ledger between a validator's replica and its read index would halve the first part, and was not built.
+
+## Moving the history to disk
+
+By the code, a validator still gained about 420 kB an hour: two beacon ledgers with their cutoffs, and its view changes. For 100 validators that is twice the 10% that memory may grow.
+The supervisor kept a latency histogram for each second of an hour.
+
+| Option for the ledgers | Outcome |
+|---|---|
+| One ledger for the replica and the read index | Not built: it only halves the slope, and puts a lock into the voting path. |
+| Drop old rounds | Not built: reads need them, and a late round is inserted among them. |
+| A mapped file | Not built: a full disk would be a SIGBUS, and a scan would make it resident again. |
+| **An ordered map whose old pages are in a file** | Built. It serves rounds, transitions, cutoffs and view changes, and a clone shares its stored pages. 40 bytes per 32 entries stay. |
+
+The runs below shared 24 cores with builds, at a load average of 150 to 400, so their latencies mean nothing. Each was made once. The figures are anonymous PSS unless stated.
+
+| Change | Without | With |
+|---|---|---|
+| The paged ledgers | 42 MB an hour, by calculation | 1 MB, by calculation; too slow a slope to see in 12 minutes |
+| The supervisor keeps 120 histograms | 18 MiB an hour, from 13 minutes | 4 to 10 MiB an hour, from two runs; the rest is its timeline, which has limits |
+| A trim after serving a segment, on a log of 13 minutes | Validators 152 to 154 MiB | 147 to 156 MiB: no gain within the noise. It stays, since a longer log has more segments per second. |
+| A trim after storing a segment | A heap walk found syncing validators with 4.5 MiB resident and 0.6 MiB live | Not measured by itself |
+
+A heap walk over 100 validators gave a median of 594 KiB live after 5 minutes, and 654 KiB on a log of 17 minutes, with 846 and 904 KiB resident. In 100 s of heaptrack, the gateway's largest new live
+allocations were its bounded caches: 10 MB of batches and 1 MB of filters. Slowing the gateway with heaptrack also took the validators from 147 to 214 MiB, so memory follows any backlog.
+
+With all changes and the `compact` workload, 12 minutes saved and audited all 14,400,000 records:
+
+| Window of 120 s | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Total PSS (MiB) | 180 | 204 | 207 | 218 | 218 | 215 |
+| Of which the gateway | 33 | 43 | 45 | 50 | 50 | 49 |
+
+The first minutes are low while caches fill and before each validator has led. Why the gateway took eight minutes to level off was not isolated. Smaller segments and repair groups would cut the
+peaks further, for an estimated 10 to 15% more CPU time per repaired height, and were not tried. `compact` exists because an hour of `mixed` takes over 30 GB of disk.
