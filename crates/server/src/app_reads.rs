@@ -15,6 +15,7 @@ use wildgate_node::{AppRecorder, HttpAccess, get_unix_time_ms};
 use wildgate_types::{Height, Round};
 
 use crate::inquiries::build_inquiry_router;
+use crate::listener::get_connection_index;
 use crate::{ChainIndex, LogSource};
 
 const LOG_PATH_PREFIXES: [&str; 4] = ["/v1/records", "/v1/heights", "/v1/draws", "/v1/proofs/"];
@@ -68,12 +69,12 @@ pub fn observe_app_reads(
         .merge(build_inquiry_router(observer, access))
 }
 
-/// `None` unless `problem` has `Retry-After`. Call it in the request's handler: each connection is one task.
+/// `None` unless `problem` has `Retry-After`. Call it in the request's handler.
 pub fn describe_refusal(problem: &Problem) -> Option<Refusal> {
     Some(Refusal {
         retry_after_s: problem.get_retry_after_s()?,
         fault_id: problem.fault_id,
-        connection_id: BuildHasherDefault::<DefaultHasher>::default().hash_one(tokio::task::try_id()?),
+        connection_id: BuildHasherDefault::<DefaultHasher>::default().hash_one(get_connection_index()?),
         unix_ms: get_unix_time_ms(),
     })
 }

@@ -42,6 +42,16 @@ impl Placement {
     }
 }
 
+tokio::task_local! {
+    /// Unlike the task's id, it stays the same when the connection moves to another thread.
+    static CONNECTION_INDEX: usize;
+}
+
+/// Of the accepted connection whose request the calling task handles.
+pub(crate) fn get_connection_index() -> Option<usize> {
+    CONNECTION_INDEX.try_get().ok()
+}
+
 /// Runs `serve` for each connection, on each of `runtimes` in turn. If that returns the stream, it runs again on the
 /// thread that `ThreadPool` selects.
 ///
@@ -109,7 +119,8 @@ fn spawn_connection<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
 ) {
     placement.pool.runtimes[placement.thread_index].clone().spawn(async move {
         drop(start_permit);
-        let Some(stream) = serve(stream, ConnectionAdmission::Accepted, placement.clone()).await else {
+        let task = serve(stream, ConnectionAdmission::Accepted, placement.clone());
+        let Some(stream) = CONNECTION_INDEX.scope(placement.connection_index, task).await else {
             return drop(permit);
         };
         placement.thread_index = placement.pool.select_thread(placement.connection_index);
