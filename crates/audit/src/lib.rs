@@ -17,6 +17,7 @@ mod local_logs;
 mod log_chain;
 mod network_audit;
 mod network_logs;
+mod receipt_height;
 mod records;
 mod remote_logs;
 mod report;

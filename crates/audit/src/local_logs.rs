@@ -5,6 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use rayon::prelude::*;
@@ -18,7 +19,12 @@ use wildgate_types::{
 use crate::Promise;
 use crate::log_chain::LogChain;
 use crate::network_logs::{Head, NetworkLogs};
+use crate::receipt_height::fetch_receipt_height;
 use crate::report::AuditError;
+
+/// How long the logs may lag behind a gateway, which normally writes its own every 250 ms.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
+const REOPEN_INTERVAL: Duration = Duration::from_millis(50);
 
 struct NodeLog {
     owner: Peer,
@@ -73,7 +79,32 @@ fn describe_damage(NodeLog { owner, reader }: &NodeLog) -> Option<String> {
 }
 
 impl LocalLogs {
+    /// A receipt precedes the write of its commit proof to any log, so this waits until one has it.
     pub fn open_logs(
+        committee: &Arc<Committee>,
+        data_dir: &DataDir,
+        descriptor: &NetworkDescriptor,
+        hostile_validators: &[ValidatorIndex],
+        notes: &mut Vec<String>,
+    ) -> Result<Self, AuditError> {
+        let receipt_height = fetch_receipt_height(data_dir.get_path())?;
+        let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());
+        loop {
+            let is_last_attempt = Instant::now() >= deadline;
+            let logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
+            if logs.longest.get_height() >= receipt_height {
+                return Ok(logs);
+            }
+            if is_last_attempt {
+                notes.push(format!("a gateway reports height {receipt_height}, whose commit no log proves"));
+                return Ok(logs);
+            }
+            notes.truncate(note_count);
+            std::thread::sleep(REOPEN_INTERVAL);
+        }
+    }
+
+    fn open_snapshots(
         committee: &Arc<Committee>,
         data_dir: &DataDir,
         descriptor: &NetworkDescriptor,
