@@ -76,7 +76,7 @@ const MAX_DECODING_THREAD_COUNT: usize = 8;
 /// Beyond this, other writers' draws are too old for a finding.
 const MAX_UNOBSERVED_HEIGHT_COUNT: usize = 1 << 14;
 
-/// Returns only on a fatal error.
+/// Returns only on a fatal error, or after SIGTERM.
 pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
@@ -98,6 +98,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(maintenance::publish_confirmations(gateway.clone(), context.confirmed));
     // Each commit wakes it, which costs a system call unless it is on the client's thread.
     let supersession = maintenance::stop_reads_when_superseded(gateway.clone());
+    let termination = maintenance::write_log_on_sigterm(gateway.clone());
     let (result_sender, result) = oneshot::channel();
     std::thread::Builder::new().name("gateway-main".to_owned()).spawn(move || {
         let run_runtime = || {
@@ -122,6 +123,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     tokio::select! {
         result = result => result?,
         result = supersession => result,
+        result = termination => result,
     }
 }
 

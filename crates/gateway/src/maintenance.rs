@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
+use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use wildgate_client::{ProducerPhase, WriteError};
@@ -58,6 +59,13 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
         gateway.set_store_error(Store::Log, Some(format!("{error:#}")));
         sleep(REOPEN_INTERVAL).await;
     }
+}
+
+/// Returns after SIGTERM, with which the network stops. Without that write, no log may have the proof behind the
+/// last receipts, and an export of the stopped network would lack their records.
+pub(crate) async fn write_log_on_sigterm(gateway: Arc<Gateway>) -> anyhow::Result<()> {
+    signal(SignalKind::terminate())?.recv().await;
+    Ok(gateway.log.write_records(&[])?)
 }
 
 /// Fetches the batches of other writers, and any that the log has lost.

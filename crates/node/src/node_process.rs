@@ -116,7 +116,7 @@ fn report_failure(mut socket: &UnixStream, cause: String) {
     let _ = socket.write_all(&encode_line(&NodeEvent::Failure(cause)));
 }
 
-/// Runs `run_role` for the node that the supervisor describes. Returns only on a fatal error.
+/// Runs `run_role` for the node that the supervisor describes, until it returns.
 pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> Result<()> {
     // This also kills a paused node. If the supervisor died earlier, the socket is already closed.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;

@@ -6,6 +6,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use rustix::process::Signal;
@@ -22,14 +23,20 @@ use wildgate_node::role::Role;
 use wildgate_node::{
     AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority,
 };
+use wildgate_types::Peer;
 
 use crate::sockets::{Listeners, close_connections};
+
+/// A CI runner waits only a few seconds for a stop.
+const TERMINATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Counters instead of events, so that a task that sees only the latest directive misses nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Directive {
     pub revision: u64,
     pub should_run: bool,
+    /// With `should_run` false: a gateway may write its log before it is killed.
+    pub is_graceful_stop: bool,
     pub is_paused: bool,
     pub faults: NodeFaults,
     /// When this changes, the process is killed and `disk` is applied.
@@ -153,6 +160,9 @@ impl NodeTask {
         if is_new_crash || previous.heal_count != self.directive.heal_count {
             self.has_failed = false;
         }
+        if self.directive.is_graceful_stop && !is_new_crash {
+            self.terminate_gateway().await;
+        }
         if is_new_crash || !self.directive.should_run {
             self.kill_process().await;
         }
@@ -275,6 +285,15 @@ impl NodeTask {
             is_paused: false,
             reported_failure: None,
         })
+    }
+
+    async fn terminate_gateway(&mut self) {
+        if let (Peer::Producer(_), Some(process)) = (self.config.identity, &mut self.process)
+            && let Some(pid) = process.child.id()
+        {
+            signal_process_and_group(pid, Signal::TERM);
+            let _ = tokio::time::timeout(TERMINATION_TIMEOUT, process.child.wait()).await;
+        }
     }
 
     async fn kill_process(&mut self) {

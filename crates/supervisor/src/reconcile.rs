@@ -285,12 +285,13 @@ impl Supervisor {
         }
     }
 
-    /// Kills every node. Nodes are crash-safe, so there is no graceful shutdown to wait for.
+    /// Kills every node. Nodes are crash-safe; only an audit of the directory needs the gateways' last commits.
     pub(crate) async fn stop_nodes(&self, is_temporary: bool) {
         let has_descriptor = self.phase.send_replace(LifecyclePhase::Stopping) == LifecyclePhase::Running;
         for node in self.state.lock().nodes.values() {
             node.handle.directive.send_modify(|directive| {
                 (directive.should_run, directive.revision) = (false, directive.revision + 1);
+                directive.is_graceful_stop = !is_temporary;
             });
         }
         let mut result = self.wait_for_directives().await;

@@ -129,3 +129,14 @@ fn what_cannot_be_checked_exits_with_code_2() {
     }
     assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
 }
+
+#[test]
+fn gateway_writes_the_proof_of_its_last_receipt_when_the_network_stops() {
+    let network = TestNetwork::start_scenario(SCENARIO);
+    let descriptor = network.read_descriptor();
+    let height = network.submit_bet("last")["height"].as_u64().unwrap();
+    network.run_successfully(&["down"]);
+    let directory = descriptor.gateways[0].data_dir.as_ref().unwrap();
+    let log = wildgate_storage::LogReader::open(directory, descriptor.network_id).unwrap();
+    assert!(log.get_committed_height().0 >= height, "the receipt has height {height}");
+}
