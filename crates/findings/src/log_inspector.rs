@@ -105,7 +105,7 @@ impl LogInspector {
 }
 
 /// `first` is pending when `second` is saved. A log does not show that the app stopped waiting, so the two must
-/// have equal `data`. A round that is due is pending for a few heights even on a healthy network.
+/// have one `id`. A round that is due is pending for a few heights even on a healthy network.
 fn is_redraw(first: &PendingDraw, second: &PendingDraw, due_round: Option<Round>) -> bool {
     let is_overtaken = first.ready_height.0.saturating_sub(second.ready_height.0) > MAX_REORDER_HEIGHT_COUNT;
     let is_overdue = due_round.map_or(is_overtaken, |due_round| {
@@ -113,5 +113,5 @@ fn is_redraw(first: &PendingDraw, second: &PendingDraw, due_round: Option<Round>
     });
     is_overdue
         && second.summary.is_repetition_of(&first.summary)
-        && second.summary.data_hash == first.summary.data_hash
+        && second.summary.id_hash == first.summary.id_hash
 }

@@ -54,6 +54,8 @@ pub enum Observation {
         unix_ms: u64,
         is_overdue: bool,
     },
+    /// The gateway lacks what it needs to tell whether a bet or a draw is a defect.
+    WriteUnchecked,
     /// The finding needs no further inquiry.
     RetryStorm {
         finding: Box<Finding>,

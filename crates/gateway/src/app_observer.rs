@@ -1,7 +1,7 @@
 //! Passes the app's writes to the node's observer. A write that gets its receipt and has no draw leaves no state.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use wildgate_api::{Problem, ProblemCode, Receipt};
@@ -13,13 +13,18 @@ use wildgate_findings::{
 use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_payload::Record;
 use wildgate_server::{ChainIndex, Readiness, describe_refusal};
-use wildgate_types::{Height, History, Position};
+use wildgate_types::{Height, History, Position, TokenBucket};
 
+use crate::maintenance::FULL_COPY_COUNT;
 use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite};
 
 /// After a restart, a write may be the retry of an attempt that this process has not seen.
 const UNSEEN_RETRY_PERIOD_MS: u64 = 30_000;
+/// Times the square of the number of writers: the time per batch that a gateway without a full copy fetches for its
+/// draws. All gateways together then fetch at most about 50 a second.
+const FETCH_INTERVAL: Duration = Duration::from_millis(1);
+const FETCH_BURST_COUNT: u32 = 16;
 
 pub(crate) struct AppObserver {
     pub recorder: AppRecorder,
@@ -90,6 +95,7 @@ impl AppObserver {
     /// `records` were parsed from `body`.
     pub fn observe_arrival(&self, key: Option<&str>, body: &[u8], records: &[Record]) -> ArrivedWrite {
         let (key_hash, unix_ms) = (key.map(hash_key), get_unix_time_ms());
+        self.recorder.observer.check_skipped_draws(records, unix_ms);
         let records = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
         let hash_request = || {
             (unix_ms >= self.complete_unix_ms).then(|| key_hash.unwrap_or_else(|| compute_fingerprint(body)))
@@ -222,22 +228,35 @@ impl Drop for WriteWatch<'_> {
 
 /// Lets the observer compare this gateway's writes with the draws of other writers, such as embedded clients.
 pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>, mut heights: mpsc::Receiver<Height>) {
+    let writer_count = gateway.chain_index.get_committee().get_genesis().writers.len() as u32;
+    let (start, interval, mut budget) =
+        (Instant::now(), FETCH_INTERVAL * writer_count.pow(2), TokenBucket::FULL);
+    let is_full_copy = gateway.producer.0 < FULL_COPY_COUNT;
+    let mut reserve_fetch =
+        || is_full_copy || budget.reserve_cost(start.elapsed(), interval, interval * FETCH_BURST_COUNT);
     while let Some(height) = heights.recv().await {
         // The draws that a gateway catches up on are not recent.
         if *gateway.chain_index.read_readiness() == Readiness::Ready {
-            observe_block(&gateway, height).await;
+            observe_block(&gateway, height, &mut reserve_fetch).await;
         }
     }
 }
 
-async fn observe_block(gateway: &Gateway, height: Height) {
+async fn observe_block(gateway: &Gateway, height: Height, reserve_fetch: &mut impl FnMut() -> bool) {
     let (Some(block), context) = (gateway.read_block(height), &*gateway.app_observer) else { return };
     for (batch_index, (batch_position, header)) in block.locate_headers().enumerate() {
         if header.draw_count == 0 || header.producer == gateway.producer {
             continue;
         }
-        let Ok(batch) = gateway.payloads.load_batch(height, batch_index, header).await else { continue };
+        let batch = match reserve_fetch() {
+            true => gateway.payloads.load_batch(height, batch_index, header).await.ok(),
+            false => None,
+        };
         let (observer, unix_ms) = (&context.recorder.observer, get_unix_time_ms());
+        let Some(batch) = batch else {
+            observer.observe_skipped_draws(unix_ms);
+            continue;
+        };
         for index in batch.list_draw_indexes() {
             let notable = observer.inspect_records(
                 batch.get_record(index).map(|text| (text, true)),

@@ -46,10 +46,11 @@ use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::LightClient;
 use wildgate_findings::INTERNAL_USER_AGENT;
-use wildgate_node::{AppRecorder, HttpAccess, NodeConfig, NodeContext, NodeReport};
+use wildgate_node::{AppRecorder, HttpAccess, NodeConfig, NodeContext, NodeReport, get_unix_time_ms};
 use wildgate_payload::seal_batch;
 use wildgate_server::{
-    ChainIndex, ObservedNode, ReadLimits, WriteRoute, build_read_router, observe_app_reads, serve_with_writes,
+    ChainIndex, ObservedNode, ReadLimits, Readiness, WriteRoute, build_read_router, observe_app_reads,
+    serve_with_writes,
 };
 use wildgate_storage::PageFile;
 use wildgate_types::{Block, Committee, Height, PageStore, Peer, ProducerId};
@@ -89,9 +90,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let gateway = Arc::new(gateway);
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
-    if gateway.producer.0 < maintenance::FULL_COPY_COUNT {
-        read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
-    }
+    read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
     let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
 
@@ -231,8 +230,11 @@ fn create_observer(
             log.push_commit(Arc::clone(&commit));
             for block in &commit.segment.blocks {
                 chain_index.append_block(block);
-                if block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer) {
-                    _ = foreign_draws.try_send(block.get_height());
+                if block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer)
+                    && foreign_draws.try_send(block.get_height()).is_err()
+                    && *chain_index.read_readiness() == Readiness::Ready
+                {
+                    recorder.observer.observe_skipped_draws(get_unix_time_ms());
                 }
             }
         }

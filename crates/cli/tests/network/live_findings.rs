@@ -129,8 +129,8 @@ fn late_bet_is_found_at_once_on_a_resumed_network() {
 #[test]
 fn requests_to_another_gateway_count() {
     let network =
-        &TestNetwork::start_scenario("validators = 4\ngateways = 2\nfaults = [{type = 'withhold_round'}]");
-    let other_url = network.read_descriptor().gateways[1].url.clone();
+        &TestNetwork::start_scenario("validators = 4\ngateways = 3\nfaults = [{type = 'withhold_round'}]");
+    let other_url = network.read_descriptor().gateways[2].url.clone();
     let save_elsewhere =
         |key, record| assert_eq!(post_record(&other_url, key, &record, TIMEOUT).unwrap().status(), 200);
     lose_write(network, "bet", &create_bet("a", 1));

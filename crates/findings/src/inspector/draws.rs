@@ -32,6 +32,8 @@ struct Suspicion {
     is_overdue: bool,
     /// Whether the app lacks the receipt of `draw`. It is kept, because a resolved write is forgotten.
     is_receipt_lost: bool,
+    /// Whether the gateway of `first` lost observations while it was undecided.
+    has_gap: bool,
     kind: SuspicionKind,
 }
 
@@ -129,6 +131,7 @@ impl SuspectDraws {
                 second,
                 is_overdue,
                 is_receipt_lost: false,
+                has_gap: false,
                 kind,
             };
             self.suspicions.entry(key).or_insert(suspicion);
@@ -162,10 +165,13 @@ impl SuspectDraws {
         });
     }
 
-    pub fn remove_undecided(&mut self, gateway: Peer) {
+    /// Only a later request can still acquit the undecided draws of `gateway`.
+    pub fn record_gap(&mut self, gateway: Peer) {
         self.suspicions.retain(|_, suspicion| match suspicion.kind {
             SuspicionKind::Repetition { has_equal_data, .. } if suspicion.first.gateway == gateway => {
-                suspicion.judge_repetition(has_equal_data, true, false).is_none()
+                let judgement = suspicion.judge_repetition(has_equal_data, true, false);
+                suspicion.has_gap |= judgement.is_some();
+                !matches!(judgement, Some(Judgement::Correct))
             }
             _ => true,
         });
@@ -197,10 +203,11 @@ impl SuspectDraws {
             }
             SuspicionKind::Repetition { second, has_equal_data } => {
                 let is_receipt_lost = suspicion.is_receipt_lost;
-                if let Some(judgement) =
-                    suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final)
-                {
-                    return judgement;
+                match suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final) {
+                    Some(Judgement::Correct) => return Judgement::Correct,
+                    _ if suspicion.has_gap => return first.judge_unprobed(),
+                    Some(judgement) => return judgement,
+                    None => {}
                 }
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }

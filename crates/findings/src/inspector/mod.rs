@@ -58,7 +58,7 @@ enum Judgement {
     /// The app exited so soon after losing a receipt that it may have been about to retry, or not.
     Interrupted,
     Defect(Box<Finding>),
-    /// It is not probed yet. It was observed on this gateway at this time.
+    /// It is not probed yet, or a part of its observations is lost. It was observed on this gateway at this time.
     Unchecked(Peer, u64),
 }
 
@@ -261,8 +261,8 @@ impl Inspector {
         self.dropped_count += new_dropped_count;
         if is_restarted || new_dropped_count > 0 {
             // The answer to a retry, or a read, may be among what is lost.
-            self.writes.remove_undecided(node);
-            self.draws.remove_undecided(node);
+            self.writes.record_gap(node);
+            self.draws.record_gap(node);
         }
         let inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
@@ -313,6 +313,7 @@ impl Inspector {
                 self.storms.extend(has_space.then_some((*finding, fault_id)));
                 has_space
             }
+            Observation::WriteUnchecked => false,
             Observation::DirectRead { target } => {
                 self.direct_reads.add_read((node, &target, unix_ms), self.fault_limit, &self.settings)
             }

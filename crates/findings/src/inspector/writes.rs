@@ -52,6 +52,8 @@ struct LostWrite {
     searched_height: Height,
     /// The height at the end of `COPY_PERIOD_MS`, once that has passed.
     last_copy_height: Option<Height>,
+    /// Whether its gateway lost observations while it was undecided.
+    has_gap: bool,
 }
 
 impl LostWrite {
@@ -123,6 +125,9 @@ impl LostWrite {
             } else {
                 Judgement::Undecided
             };
+        }
+        if self.has_gap {
+            return self.subject.judge_unprobed();
         }
         let subject = self.describe_loss();
         let finding = if let Some(copy) = self.copies.values().next().filter(|_| is_duplicated) {
@@ -224,8 +229,16 @@ impl LostWrites {
                 }
                 let subject = Subject::new(gateway, receipt, attempt.start_unix_ms, unix_ms);
                 let (copies, searched_height, last_copy_height) = (BTreeMap::new(), attempt.end_height, None);
-                let write =
-                    LostWrite { subject, attempt, cause, retries, copies, searched_height, last_copy_height };
+                let write = LostWrite {
+                    subject,
+                    attempt,
+                    cause,
+                    retries,
+                    copies,
+                    searched_height,
+                    last_copy_height,
+                    has_gap: false,
+                };
                 self.by_position.insert(receipt.first_position, write);
                 self.positions.extend(key.map(|key| (key, receipt.first_position)));
             }
@@ -255,11 +268,12 @@ impl LostWrites {
         }
     }
 
-    /// A duplicate is kept: its copy is in the log.
-    pub fn remove_undecided(&mut self, gateway: Peer) {
-        self.remove_writes(|write| {
-            write.subject.gateway == gateway && !write.has_stopped_retrying() && !write.is_replaced()
-        });
+    /// Only a later retry or read can still decide the undecided writes of `gateway`. A duplicate's copy is in the log.
+    pub fn record_gap(&mut self, gateway: Peer) {
+        for write in self.by_position.values_mut().filter(|write| write.subject.gateway == gateway) {
+            write.has_gap |= !write.has_stopped_retrying() && !write.is_replaced();
+            write.retries.open_count = 0;
+        }
     }
 
     /// Ends the searches that are due, and forgets the writes that can no longer give a finding.

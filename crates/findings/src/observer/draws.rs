@@ -1,5 +1,7 @@
 //! Compares each arriving bet and draw with the pending draws of its scope.
 
+use std::sync::atomic::Ordering;
+
 use foldhash::HashMap;
 use wildgate_api::Receipt;
 use wildgate_beacon::RoundPolicy;
@@ -15,6 +17,8 @@ const MAX_PENDING_SCOPE_COUNT: usize = 1 << 20;
 const MIN_SWEEP_SCOPE_COUNT: usize = 1 << 10;
 /// A draw that is still pending this long after its round fell due is overdue. Half of it is enough once the next round is due.
 const OVERDUE_AGE_MS: u64 = 2_000;
+/// A draw that the gateway has skipped may be pending for this long.
+const SKIPPED_DRAW_PERIOD_MS: u64 = 60_000;
 /// A write within this time of a refused or held attempt may be its retry.
 const RETRY_PERIOD_MS: u64 = 60_000;
 
@@ -67,6 +71,8 @@ enum NotableRecord {
     LateBet {
         draw: SavedDraw,
     },
+    /// A bet beside a pending draw, whose first attempt an earlier process may have seen.
+    UncheckedBet,
 }
 
 /// The records of one attempt that matter once it is saved, each with its index in the write.
@@ -152,6 +158,25 @@ impl NodeObserver {
         }
     }
 
+    /// The gateway has not read some draws of another writer.
+    pub fn observe_skipped_draws(&self, unix_ms: u64) {
+        self.skipped_unix_ms.store(unix_ms, Ordering::Relaxed);
+    }
+
+    /// Call when an attempt arrives. The first one with a bet or a draw after each skip counts as unchecked.
+    pub fn check_skipped_draws(&self, records: &[Record], unix_ms: u64) {
+        let is_comparable =
+            |record: &Record| record.get_draw_round().is_some() || self.is_bet(record.as_bytes());
+        let skipped_unix_ms = self.skipped_unix_ms.load(Ordering::Relaxed);
+        if skipped_unix_ms > 0
+            && unix_ms < skipped_unix_ms + SKIPPED_DRAW_PERIOD_MS
+            && records.iter().any(is_comparable)
+        {
+            self.skipped_unix_ms.store(0, Ordering::Relaxed);
+            self.record_observation(Observation::WriteUnchecked, unix_ms);
+        }
+    }
+
     pub fn observe_served_round(&self, round: Round) {
         self.draws.lock().served_rounds.get_or_insert(round, || ());
     }
@@ -208,9 +233,10 @@ impl NodeObserver {
                     .all(|fingerprint| !table.was_deferred_before(*fingerprint, draw, unix_ms))
             };
             (!draw.is_scheduled || unix_ms >= draw.saved.due_unix_ms)
-                && hash_request().is_some_and(is_first_attempt)
+                && hash_request().is_none_or(is_first_attempt)
         };
-        Some(NotableRecord::LateBet { draw: table.find_pending_draw(scope, context, is_late)?.saved })
+        let draw = table.find_pending_draw(scope, context, is_late)?.saved;
+        Some(hash_request().map_or(NotableRecord::UncheckedBet, |_| NotableRecord::LateBet { draw }))
     }
 
     /// Call when the attempt that had `notable` has saved its write.
@@ -237,6 +263,7 @@ impl NodeObserver {
                     };
                     self.record_observation(observation, unix_ms);
                 }
+                NotableRecord::UncheckedBet => self.record_observation(Observation::WriteUnchecked, unix_ms),
                 NotableRecord::Draw { summary, id, first } => {
                     let round = summary.round;
                     let due_unix_ms = unix_ms.max(policy.get_due_time_ms(round).unwrap_or(0));

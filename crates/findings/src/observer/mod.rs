@@ -6,6 +6,7 @@ mod refusals;
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, RandomState};
+use std::sync::atomic::AtomicU64;
 
 use http::{HeaderMap, header};
 use parking_lot::Mutex;
@@ -57,6 +58,8 @@ pub struct NodeObserver {
     process_id: u64,
     queue: Mutex<ObservationQueue>,
     draws: Mutex<DrawTable>,
+    /// When the gateway last skipped draws of another writer; 0 once a write has counted as unchecked for that.
+    skipped_unix_ms: AtomicU64,
     refusals: Mutex<RefusalTable>,
     readers: Mutex<ReaderTable>,
     /// The fingerprints of the targets that were reported recently.
@@ -81,6 +84,7 @@ impl NodeObserver {
             process_id: RandomState::new().hash_one(0),
             queue: Mutex::default(),
             draws: Mutex::default(),
+            skipped_unix_ms: AtomicU64::default(),
             refusals: Mutex::default(),
             readers: Mutex::default(),
             direct_reads: Mutex::default(),

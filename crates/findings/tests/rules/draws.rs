@@ -220,3 +220,20 @@ fn pending_draw_outlives_any_number_of_ready_ones() {
     network.save_record(create_bet("t", 1));
     assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, 20_001])]);
 }
+
+#[test]
+fn bet_that_a_gateway_cannot_compare_is_unchecked() {
+    let (mut network, bets) = (Network::new(), [parse_record(&create_bet("t", 1))]);
+    let receipt = network.save_record(create_draw("a", 2));
+    let (observer, unix_ms) = (network.get_observer(GATEWAY), network.unix_ms);
+    // After a restart, the bet may be the retry of an earlier one.
+    let notable = observer.inspect_records([(bets[0].as_bytes(), false)], || None, &network, unix_ms);
+    observer.observe_saved(notable, &receipt, &network, unix_ms);
+    observer.check_skipped_draws(&bets, unix_ms);
+    observer.observe_skipped_draws(unix_ms);
+    observer.check_skipped_draws(&[parse_record(&json!({"kind": "chat", "data": 0}))], unix_ms);
+    assert_eq!(network.list_findings(None, true).0.unchecked_request_count, 1);
+    network.get_observer(GATEWAY).check_skipped_draws(&bets, unix_ms);
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!((list.unchecked_request_count, list.findings), (2, Vec::new()));
+}

@@ -21,21 +21,21 @@ fn inspect_log(draws: impl IntoIterator<Item = (Value, Option<u64>, Option<u64>)
 }
 
 #[test]
-fn redraw_needs_an_overdue_draw_with_the_same_shape_and_data() {
+fn redraw_needs_an_overdue_draw_with_the_same_shape_and_id() {
     let is_redraw = |first_ready_height, second: Value, due_round| {
         let list =
             inspect_log([(create_draw("a", 5), Some(4), first_ready_height), (second, due_round, Some(20))]);
-        summarize_list(list) == [(Redraw, vec![0, 1])]
+        summarize_list(list).contains(&(Redraw, vec![0, 1]))
     };
-    assert!(is_redraw(Some(20), create_draw("b", 8), Some(6)));
-    assert!(is_redraw(None, create_draw("b", 6), Some(5)));
-    assert!(is_redraw(Some(30), create_draw("b", 6), None));
-    assert!(!is_redraw(Some(1), create_draw("b", 8), Some(6)), "the first was ready");
-    assert!(!is_redraw(Some(9), create_draw("b", 6), Some(5)), "the first had the usual lag");
-    assert!(!is_redraw(None, create_draw("b", 6), Some(4)), "both were planned ahead");
-    assert!(!is_redraw(Some(21), create_draw("b", 6), None), "both were released together");
-    for (pointer, value) in [("/draw/count", json!(3)), ("/data", json!({"box": 2}))] {
-        let mut other = create_draw("b", 8);
+    assert!(is_redraw(Some(20), create_draw("a", 8), Some(6)));
+    assert!(is_redraw(None, create_draw("a", 6), Some(5)));
+    assert!(is_redraw(Some(30), create_draw("a", 6), None));
+    assert!(!is_redraw(Some(1), create_draw("a", 8), Some(6)), "the first was ready");
+    assert!(!is_redraw(Some(9), create_draw("a", 6), Some(5)), "the first had the usual lag");
+    assert!(!is_redraw(None, create_draw("a", 6), Some(4)), "both were planned ahead");
+    assert!(!is_redraw(Some(21), create_draw("a", 6), None), "both were released together");
+    for (pointer, value) in [("/draw/count", json!(3)), ("/draw/id", json!("another loot box"))] {
+        let mut other = create_draw("a", 8);
         *other.pointer_mut(pointer).unwrap() = value;
         assert!(!is_redraw(None, other, Some(6)));
     }

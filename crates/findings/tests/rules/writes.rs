@@ -218,6 +218,10 @@ fn findings_outlive_their_gateway_and_a_crash_invents_none() {
     network.advance_time(1_000);
     network.answer_retry("answered before the crash");
     network.restart_gateway();
+    network.advance_time(6_000);
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!((list.unchecked_request_count, summarize_list(list)), (1, vec![(AbandonedWrite, vec![0])]));
+    network.answer_retry("answered before the crash");
     assert_eq!(network.finish_app(), [(AbandonedWrite, vec![0])]);
 }
 
@@ -264,7 +268,8 @@ fn observations_that_another_inspector_took_are_unchecked_and_give_no_false_find
     assert_eq!(network.list_findings(None, false).0.unchecked_request_count, 1);
     network.inspector = first;
     let (list, _) = network.list_findings(None, true);
-    assert_eq!((list.unchecked_request_count, summarize_list(list)), (1, vec![]));
+    // The retry that the other inspector took, and the write that it would have resolved.
+    assert_eq!((list.unchecked_request_count, summarize_list(list)), (2, vec![]));
 }
 
 #[test]
