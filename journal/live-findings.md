@@ -82,3 +82,12 @@ The machine had a load of 90 to 190 on 32 cores, so CPU times are rough and wall
 | The supervisor's anonymous memory at 20,000 records/s with 1,000 streams | 1.2 MB; 1.8 MB while 5% of the responses are lost; 7.5 MB after 12 s without a quorum, with a client timeout of 1 s |
 
 Other traffic with the game's own kind, or with draws, takes the one-time faults of `app-hostile` before the game meets them. `app-suite` has them per key.
+
+## Gaps that passed silently
+
+| Gap | Now |
+|---|---|
+| A gateway's crash removed its undecided writes and draws, so that a lost answer invented no finding. The run then passed. | They stay. A later retry or read acquits them, and otherwise they count as unchecked. |
+| For 30 s after a restart no bet was late. | Such a bet counts as unchecked. |
+| Only the two gateways with a full copy read other writers' draws, since 60 copies would take the cores from ordering. | All do, within a budget that falls with the square of their number. A bet after a skipped batch counts as unchecked. |
+| The audit took equal `data` for a redraw, which two loot boxes can have. | It needs an equal `id`. |
