@@ -192,8 +192,7 @@ impl Supervisor {
         request.bearer_auth(write_token)
     }
 
-    /// From the observations that are collected. Also returns whether a further finding may follow from them soon.
-    pub(crate) fn list_findings(&self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {
+    fn list_fault_spans(&self) -> Vec<FaultSpan> {
         let fault_limit = self.get_settings().scenario.get_fault_limit().into();
         let convert_fault = |record: &FaultRecord| FaultSpan {
             id: record.id,
@@ -201,10 +200,18 @@ impl Supervisor {
             effect: classify_fault(record, fault_limit),
             times: record.start_unix_ms..=record.end_unix_ms.unwrap_or(u64::MAX),
         };
-        let faults = Vec::from_iter(self.state.lock().fault_log.iter().map(convert_fault));
-        let options = ListOptions { key, is_final, faults: &faults };
+        self.state.lock().fault_log.iter().map(convert_fault).collect()
+    }
+
+    /// On all keys, from the observations that are collected.
+    pub(crate) fn list_all_findings(&self, is_final: bool) -> FindingList {
+        self.list_findings(&ListOptions { key: None, is_final, faults: &self.list_fault_spans() }).0
+    }
+
+    /// Also returns whether a further finding may follow soon.
+    fn list_findings(&self, options: &ListOptions) -> (FindingList, bool) {
         let (mut list, has_undecided) =
-            self.findings.inspector.lock().list_findings(&options, get_unix_time_ms());
+            self.findings.inspector.lock().list_findings(options, get_unix_time_ms());
         // Each may have at least one.
         list.unchecked_request_count += self.findings.silent_gateway_count.load(Ordering::Relaxed) as u64;
         if let Some(sampler) = self.sampler.get() {
@@ -230,8 +237,9 @@ impl Supervisor {
             // A task of its own, so that a client that leaves cancels no inquiry.
             let inspecting = Arc::clone(self);
             let _ = tokio::spawn(async move { inspecting.inspect_nodes(true).await }).await;
+            let faults = &self.list_fault_spans();
             let (lists, undecided): (Vec<_>, Vec<_>) =
-                keys.iter().map(|key| self.list_findings(*key, is_final)).unzip();
+                keys.iter().map(|&key| self.list_findings(&ListOptions { key, is_final, faults })).unzip();
             if is_final || !undecided.contains(&true) || Instant::now() >= deadline {
                 return lists;
             }
@@ -247,7 +255,7 @@ impl Supervisor {
         if tokio::time::timeout(STOP_TIMEOUT, self.inspect_nodes(true)).await.is_err() {
             self.findings.silent_gateway_count.fetch_max(1, Ordering::Relaxed);
         }
-        let (data_dir, (list, _)) = (&self.environment.data_dir, self.list_findings(None, true));
+        let (data_dir, list) = (&self.environment.data_dir, self.list_all_findings(true));
         let file = FindingsFile { format_version: FINDINGS_FORMAT_VERSION, list: &list };
         let result = std::fs::create_dir(data_dir.get_observation_dir())
             .and_then(|()| std::fs::write(data_dir.get_findings_path(), serde_json::to_vec_pretty(&file)?));
