@@ -6,7 +6,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use wildgate_node::data_dir::{DataDir, flush_paths, write_json_durably};
+use wildgate_node::data_dir::{DataDir, fsync_paths, write_json_durably};
 
 use crate::history::MachineHistory;
 use crate::lock::acquire_read_lock;
@@ -73,7 +73,7 @@ pub(crate) fn copy_network(
     let created = copy_stored_data(source, target)?;
     // The validators will take what their logs hold as durable.
     if is_lasting {
-        flush_paths(&created).with_context(|| format!("cannot flush the files in {target_name}"))?;
+        fsync_paths(&created).with_context(|| format!("cannot fsync the files in {target_name}"))?;
     }
     history.write_to(target)?;
     let settings = Settings { copy_id: rand::random(), ..Settings::new(scenario, stored.placement, None) };

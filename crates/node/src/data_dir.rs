@@ -14,7 +14,7 @@ use crate::role::Role;
 
 /// The version of `network.json`, `settings.json`, `history.json` and the key files.
 pub const FORMAT_VERSION: u32 = 1;
-const FLUSH_THREAD_COUNT: usize = 8;
+const FSYNC_THREAD_COUNT: usize = 8;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DataDir(PathBuf);
@@ -91,7 +91,7 @@ impl DataDir {
         }
         let new_count = self.0.ancestors().take_while(|path| !path.exists()).count();
         fs::create_dir_all(&self.0)?;
-        // A new directory survives a power loss only once its parent is synced.
+        // A new directory survives a power loss only once its parent is fsynced.
         for parent in self.0.ancestors().skip(1).take(new_count) {
             fs::File::open(parent)?.sync_all()?;
         }
@@ -151,11 +151,11 @@ impl DataDir {
     }
 
     /// Makes the files that were written once, or copied from another machine, survive a power loss.
-    pub fn flush_static_files(&self) -> Result<()> {
+    pub fn fsync_static_files(&self) -> Result<()> {
         let keys = fs::read_dir(self.get_key_dir())?.map(|entry| Ok(entry?.path()));
         let others = [self.get_genesis_path(), self.get_settings_path(), self.get_key_dir(), self.0.clone()];
         let paths: Vec<PathBuf> = keys.chain(others.map(Ok)).collect::<Result<_>>()?;
-        flush_paths(&paths).with_context(|| format!("cannot flush the files in {}", self.0.display()))
+        fsync_paths(&paths).with_context(|| format!("cannot fsync the files in {}", self.0.display()))
     }
 
     /// `keys/gateway-N.json` exists for every writer, including those without a gateway process.
@@ -191,13 +191,13 @@ impl DataDir {
 }
 
 /// Makes these files and directories survive a power loss. `paths` must not be empty.
-pub fn flush_paths(paths: &[PathBuf]) -> std::io::Result<()> {
+pub fn fsync_paths(paths: &[PathBuf]) -> std::io::Result<()> {
     // Concurrent calls of fsync share journal commits.
-    let flush_file = |path: &PathBuf| fs::File::open(path)?.sync_all();
+    let fsync_file = |path: &PathBuf| fs::File::open(path)?.sync_all();
     std::thread::scope(|scope| {
-        let chunks = paths.chunks(paths.len().div_ceil(FLUSH_THREAD_COUNT));
+        let chunks = paths.chunks(paths.len().div_ceil(FSYNC_THREAD_COUNT));
         let threads = chunks.map(|chunk| {
-            std::thread::Builder::new().spawn_scoped(scope, move || chunk.iter().try_for_each(flush_file))
+            std::thread::Builder::new().spawn_scoped(scope, move || chunk.iter().try_for_each(fsync_file))
         });
         let threads = threads.collect::<std::io::Result<Vec<_>>>()?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("fsync does not panic"))
@@ -253,7 +253,7 @@ fn read_json_up_to_version<T: DeserializeOwned>(path: &Path, max_version: u32) -
     read_file().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Replaces `path` atomically with a file of mode 0600. The file is not flushed to disk.
+/// Replaces `path` atomically with a file of mode 0600. The file is not fsynced.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
     replace_file(path, value, false)
 }

@@ -241,11 +241,11 @@ fn bind_ports(
 }
 
 /// Runs beside the start of the nodes, because it is slow and no receipt depends on it before ready.
-fn check_and_flush_files(data_dir: &DataDir, is_generated: bool) -> Result<()> {
+fn check_and_fsync_files(data_dir: &DataDir, is_generated: bool) -> Result<()> {
     if !is_generated {
         data_dir.read_genesis()?.verify_keys()?;
     }
-    data_dir.flush_static_files()
+    data_dir.fsync_static_files()
 }
 
 impl Supervisor {
@@ -271,7 +271,7 @@ impl Supervisor {
         if !is_spread && data_dir.get_descriptor_path().exists() {
             std::fs::remove_file(data_dir.get_descriptor_path())?;
         }
-        let flush = tokio::task::spawn_blocking(move || check_and_flush_files(&data_dir, is_generated));
+        let fsync = tokio::task::spawn_blocking(move || check_and_fsync_files(&data_dir, is_generated));
         if is_spread {
             self.register_machine().await?;
             self.apply_plan().await?;
@@ -283,7 +283,7 @@ impl Supervisor {
                 pending.len()
             );
         }
-        flush.await??;
+        fsync.await??;
         self.check_startup_failures()?;
         self.phase.send_replace(LifecyclePhase::Running);
         self.store_descriptor(&mut self.state.lock())

@@ -31,7 +31,7 @@ use crate::read_buffer::ReadBuffer;
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
 /// Also the most that one pass handles.
 pub(crate) const MAX_QUEUED_NOTICE_COUNT: usize = 32;
-/// Lets a late validator take several proposals in one turn, and vote for them after one sync.
+/// Lets a late validator take several proposals in one turn, and vote for them after one fsync.
 const MAX_TURN_MESSAGE_COUNT: usize = 4;
 const DIRECTIONS: [Direction; 2] = [Direction::Dialed, Direction::Accepted];
 
