@@ -26,6 +26,12 @@ impl Schedule {
         self.leaders[attempt as usize % self.leaders.len()]
     }
 
+    /// The attempts from `attempt` on that precede the next one of `validator`.
+    pub fn count_turns_before(&self, attempt: u32, validator: ValidatorIndex) -> usize {
+        let (earlier, later) = self.leaders.split_at(attempt as usize % self.leaders.len());
+        later.iter().chain(earlier).take_while(|&&leader| leader != validator).count()
+    }
+
     /// All validators, starting with the leader of the attempt after `attempt`.
     pub fn list_successors(&self, attempt: u32) -> Vec<ValidatorIndex> {
         let mut successors = self.leaders.clone();

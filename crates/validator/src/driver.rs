@@ -31,6 +31,9 @@ use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
 use crate::turn_forecast::TurnForecast;
 
+/// This many of a leader's successors already have its priority.
+const PROMOTED_SUCCESSOR_COUNT: usize = 3;
+
 pub(crate) struct Driver {
     validator: Arc<Validator>,
     participant: Participant,
@@ -41,8 +44,7 @@ pub(crate) struct Driver {
     entry_checks: EntryChecks,
     /// The start of the current pass, if it has had a proposal.
     proposal_time: Option<Duration>,
-    /// `None` if the validators are connected ahead of need.
-    forecast: Option<TurnForecast>,
+    forecast: TurnForecast,
     start_time: Instant,
     round_trip_sampler: RoundTripSampler,
     status: Option<DriverStatus>,
@@ -95,7 +97,7 @@ impl Driver {
     ) -> Self {
         let mut driver = Self {
             recorder: EventRecorder::new(&validator, &participant),
-            forecast: (!validator.transport.has_mesh()).then(TurnForecast::default),
+            forecast: TurnForecast::default(),
             validator,
             participant,
             poller,
@@ -116,17 +118,19 @@ impl Driver {
 
     /// A leader takes as much CPU time as many followers, so at their priority it would wait for all of them, and for
     /// those of other networks. No thread can raise its priority again, so this one leads and a lower one follows.
+    /// The change comes before the turn, whose deadline would otherwise pass while the lower thread waits for a core.
     pub fn run_event_loop(mut self, early_events: Vec<TransportEvent>) -> anyhow::Result<()> {
         self.handle_input(Input::Timer)?;
         early_events.into_iter().try_for_each(|event| self.handle_transport_event(event))?;
+        self.update_forecast();
         loop {
             self.run_role(true)?;
             run_at_priority("voting", ThreadPriority::Follower, || self.run_role(false))??;
         }
     }
 
-    fn run_role(&mut self, is_leader: bool) -> anyhow::Result<()> {
-        while is_leader == (self.participant.get_leader() == self.participant.get_index()) {
+    fn run_role(&mut self, is_turn_near: bool) -> anyhow::Result<()> {
+        while is_turn_near == (self.forecast.get_turn_distance() <= PROMOTED_SUCCESSOR_COUNT) {
             self.finish_group_commit()?;
             // One response per pass, so that a proposal waits for at most one.
             if !self.shard_requests.is_empty() {
@@ -167,11 +171,7 @@ impl Driver {
         }
         // No vote waits for the rest.
         self.finish_group_commit()?;
-        if let Some(forecast) = &mut self.forecast
-            && forecast.poll_turn(&self.participant, &self.validator.reader)
-        {
-            self.validator.transport.connect_validators();
-        }
+        self.update_forecast();
         for request in self.validator.requests.take_requests() {
             self.handle_request(request)?;
         }
@@ -182,6 +182,17 @@ impl Driver {
             self.validator.status.send_modify(|_| {});
         }
         Ok(())
+    }
+
+    /// Without a mesh, the next leader connects to all validators.
+    fn update_forecast(&mut self) {
+        let Validator { transport, reader, .. } = &*self.validator;
+        if self.forecast.update_distance(&self.participant, reader)
+            && self.forecast.get_turn_distance() <= 1
+            && !transport.has_mesh()
+        {
+            transport.connect_validators();
+        }
     }
 
     #[cold]
@@ -315,9 +326,7 @@ impl Driver {
 
     fn record_block(&mut self, block: &Block) {
         self.poller.credit_block(block.proposer.into());
-        if let Some(forecast) = &mut self.forecast {
-            forecast.record_block(&self.validator.committee, block);
-        }
+        self.forecast.record_block(&self.validator.committee, block);
     }
 
     #[inline(never)]

@@ -1,7 +1,7 @@
-//! Predicts that this validator will lead soon, so that in a network without a mesh it can connect to all in time.
+//! Predicts that this validator will lead soon, so that it has a leader's priority and connections in time.
 //!
 //! The forecast uses uncommitted blocks. A wrong one costs only handshakes.
-//! See `journal/thousand-validators-on-one-machine.md`.
+//! See `journal/thousand-validators-on-one-machine.md` and `journal/scarce-cores.md`.
 
 use std::collections::BTreeMap;
 
@@ -13,8 +13,11 @@ use wildgate_types::{Block, Committee, Digest, Epoch, View};
 pub(crate) struct TurnForecast {
     /// The last view that was checked.
     view: Option<View>,
+    turn_distance: usize,
     /// An unchecked block that decides the leaders of an epoch.
     deciding_block: Option<(Digest, Epoch)>,
+    /// The next epoch, and the failed turns that would precede this validator's in it.
+    prediction: Option<(Epoch, usize)>,
 }
 
 impl TurnForecast {
@@ -28,14 +31,25 @@ impl TurnForecast {
         }
     }
 
-    /// Returns whether the validator has become the next leader of this epoch, or one of the first two of the next.
-    pub fn poll_turn(&mut self, replica: &Replica, log: &LogReader) -> bool {
+    /// The fewest leaders that must fail before this validator leads, in this epoch or probably in the next.
+    pub fn get_turn_distance(&self) -> usize {
+        self.turn_distance
+    }
+
+    /// Returns `false` if neither the view nor the prediction has changed.
+    pub fn update_distance(&mut self, replica: &Replica, log: &LogReader) -> bool {
         let (view, index) = (replica.get_view(), replica.get_index());
-        let is_successor = self.view.replace(view) != Some(view)
-            && replica.get_schedule().get_leader(view.attempt.saturating_add(1)) == index;
-        let Some((hash, epoch)) = self.deciding_block.take() else { return is_successor };
-        let schedule = predict_schedule(replica, log, hash, epoch);
-        is_successor || (0..2).any(|attempt| schedule.get_leader(attempt) == index)
+        if let Some((hash, epoch)) = self.deciding_block.take() {
+            self.prediction =
+                Some((epoch, predict_schedule(replica, log, hash, epoch).count_turns_before(0, index)));
+        } else if self.view == Some(view) {
+            return false;
+        }
+        self.view = Some(view);
+        self.prediction.take_if(|(epoch, _)| *epoch <= view.epoch);
+        let distance = replica.get_schedule().count_turns_before(view.attempt, index);
+        self.turn_distance = self.prediction.map_or(distance, |(_, predicted)| predicted.min(distance));
+        true
     }
 }
 

@@ -21,6 +21,7 @@ mod lifecycle;
 mod live_findings;
 mod load;
 mod machines;
+mod priorities;
 mod process_limit;
 mod read_api;
 mod readers;
