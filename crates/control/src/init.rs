@@ -21,8 +21,6 @@ use crate::settings::{Settings, count_cores};
 const DEFAULT_CORES_PER_MACHINE: u16 = 2;
 /// Covers a batch's transfer to the leader and a voter's fsync (journal/timers-across-machines.md).
 const BASE_BLOCK_INTERVAL: Duration = Duration::from_millis(50);
-/// The leader sends one proposal and receives one vote per validator on one thread, however idle the rest is.
-const LEADER_TIME_PER_VALIDATOR: Duration = Duration::from_micros(200);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct InitOptions {
@@ -116,7 +114,7 @@ fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning
     }
     let core_count = cores_per_machine.unwrap_or(DEFAULT_CORES_PER_MACHINE);
     let tuning = Tuning::new(settings.placement.count_validators(0, validator_count), core_count.into());
-    let leader_interval = BASE_BLOCK_INTERVAL + LEADER_TIME_PER_VALIDATOR * validator_count.into();
+    let leader_interval = BASE_BLOCK_INTERVAL + Tuning::compute_leader_time(validator_count.into());
     Tuning { block_interval: tuning.block_interval.max(leader_interval) }
 }
 

@@ -20,7 +20,16 @@ impl Tuning {
         // A large machine usually runs several networks, so each takes no more cores than it would on a small one.
         let core_budget = CORE_SHARE * core_count.min(4 * validator_count.div_ceil(100)) as f64;
         let block_interval = BLOCK_CPU_PER_VALIDATOR.mul_f64(validator_count as f64 / core_budget);
-        Self { block_interval: block_interval.max(MIN_BLOCK_INTERVAL) }
+        Self {
+            block_interval: block_interval
+                .max(MIN_BLOCK_INTERVAL)
+                .max(Self::compute_leader_time(validator_count)),
+        }
+    }
+
+    /// The leader sends one proposal and receives one vote per validator on one thread, however idle the rest is.
+    pub fn compute_leader_time(validator_count: usize) -> Duration {
+        Duration::from_micros(200) * validator_count as u32
     }
 }
 
