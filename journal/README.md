@@ -9,6 +9,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [round-timing](round-timing.md): Timers that follow the machine, and why honest leaders were deposed on a busy one
 - [adapted-adversary](adapted-adversary.md): Attacks on the liveness rules, and what they found
 - [producer-deadline](producer-deadline.md): Why the producer times the leader, and what each rule for speed gains
+- [scarce-cores](scarce-cores.md): Why honest leaders were still deposed on saturated cores, and how a raised deadline comes down again
 - [pacemaker-attack](pacemaker-attack.md): Coalitions against the producer-timed pacemaker, and what they broke
 - [timeout-certificates](timeout-certificates.md): A stall of 12 s, and why timeout certificates are verified and fetched
 - [consensus-trade-offs](consensus-trade-offs.md): What relays, fast skip, the work deadline, the epoch length and the block rate each gain

@@ -82,7 +82,7 @@ impl ProducerDeadline {
             self.batches.clear();
         }
         if context.is_leader() && self.turn.is_none() {
-            self.allowance = self.congestion.compute_allowance(context.block_interval);
+            self.allowance = self.congestion.compute_allowance(self.get_base_timeout(context));
             self.turn = Some((view, CommitDeadline::new(context.now + self.allowance)));
         }
         if let Some((_, deadline)) = self.turn.as_mut().filter(|(_, deadline)| !deadline.has_certificate())
@@ -96,7 +96,7 @@ impl ProducerDeadline {
         if let Some(oldest) = oldest.map(|&(_, batch)| self.add_allowance(batch))
             && let Some((_, deadline)) = &mut self.turn
         {
-            deadline.record_commit(context.now, oldest, base_timeout);
+            deadline.record_commit(context.now, oldest, base_timeout, base_timeout);
         }
         self.batches.retain(|(header, _)| !is_committed(header));
     }

@@ -57,6 +57,11 @@ impl BaseTimeout {
         self.convert_probe_time(self.latest_probe.max(self.peak_probes[1]))
     }
 
+    pub fn is_set_by_latest_probe(&self) -> bool {
+        self.convert_probe_time(self.latest_probe)
+            > self.convert_probe_time(self.peak_probes[1]).max(self.backoff)
+    }
+
     /// The value without the part that `round_trip` alone would add.
     pub fn compute_local_value(&self, round_trip: Duration) -> Duration {
         self.minimum + self.get_value().saturating_sub(self.convert_probe_time(round_trip))

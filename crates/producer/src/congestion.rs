@@ -26,10 +26,9 @@ impl Congestion {
         self.mean_latency = self.mean_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
     }
 
-    pub fn compute_allowance(&self, block_interval: Duration) -> Duration {
-        self.mean_latency
-            .saturating_sub(block_interval.mul_f64(FREE_LATENCY_FACTOR))
-            .mul_f64(ALLOWANCE_FACTOR)
+    /// The latency that `base_timeout` already allows does not count.
+    pub fn compute_allowance(&self, base_timeout: Duration) -> Duration {
+        self.mean_latency.saturating_sub(base_timeout.mul_f64(FREE_LATENCY_FACTOR)).mul_f64(ALLOWANCE_FACTOR)
     }
 }
 

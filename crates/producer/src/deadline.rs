@@ -88,7 +88,7 @@ impl CommitDeadline {
             Some(time) => (time, FIRST_COMMIT_FACTOR),
             None => (self.turn_start_time, FIRST_CERTIFICATE_FACTOR),
         };
-        let commit_factor = if self.slack.is_some() { COMMIT_FACTOR } else { UNPACED_COMMIT_FACTOR };
+        let commit_factor = if self.has_commit() { COMMIT_FACTOR } else { UNPACED_COMMIT_FACTOR };
         (start_time + base_timeout.mul_f64(factor))
             .max(batch.start_time + base_timeout.mul_f64(commit_factor))
             + base_timeout.mul_f64(transfer_factor)
@@ -100,14 +100,16 @@ impl CommitDeadline {
             + self.slack.unwrap_or_default().min(base_timeout.mul_f64(MAX_SLACK))
     }
 
-    /// Slack is for pauses of a machine, which distance does not lengthen. `local_timeout` excludes the wire's share.
-    pub fn limit_slack(&mut self, local_timeout: Duration) {
-        self.slack = self.slack.map(|slack| slack.min(local_timeout.mul_f64(MAX_SLACK)));
-    }
-
-    /// `oldest` is the oldest of the batches that were committed together.
-    pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch, base_timeout: Duration) {
-        if self.slack.is_none() {
+    /// `oldest` is the oldest of the batches that were committed together. Slack is for pauses of a machine, which distance
+    /// does not lengthen, so its bound is in `local_timeout`: the base timeout without the wire's share.
+    pub fn record_commit(
+        &mut self,
+        now: Duration,
+        oldest: PendingBatch,
+        base_timeout: Duration,
+        local_timeout: Duration,
+    ) {
+        if !self.has_commit() {
             let certificate_time = self.first_certificate_time.unwrap_or(now.max(self.turn_start_time));
             self.start_timeout = (certificate_time - self.turn_start_time)
                 .div_f64(FIRST_CERTIFICATE_FACTOR)
@@ -116,9 +118,10 @@ impl CommitDeadline {
         let due_time = self.compute_due_time(oldest, base_timeout);
         let earned = due_time.saturating_sub(now).mul_f64(SLACK_GAIN);
         let spent = now.saturating_sub(due_time.max(self.last_commit_time));
-        let add_change =
-            |slack: Duration| (slack + earned).saturating_sub(spent).min(base_timeout.mul_f64(MAX_SLACK));
-        self.slack = Some(self.slack.map_or(base_timeout.mul_f64(INITIAL_SLACK), add_change));
+        let slack = self
+            .slack
+            .map_or(base_timeout.mul_f64(INITIAL_SLACK), |slack| (slack + earned).saturating_sub(spent));
+        self.slack = Some(slack.min(local_timeout.mul_f64(MAX_SLACK)));
         self.last_commit_time = now;
     }
 }

@@ -22,6 +22,8 @@ use crate::prober::{ProbeResult, Prober};
 
 /// In base timeouts before the deadline: the latest time for a probe.
 const PROBE_LEAD_FACTOR: f64 = 0.4;
+/// Sooner, the repeated probes of several producers would slow each other.
+const MIN_REMEASURE_INTERVAL: Duration = Duration::from_millis(250);
 /// A commit that would be on time with this share of the base timeout lowers the backoff,
 const EARLY_COMMIT_FACTOR: f64 = 0.85;
 /// if the start of its turn would have been on time with this share.
@@ -86,8 +88,19 @@ impl LeaderMonitor {
         self.base_timeout.get_measured_value()
     }
 
+    /// The backoff is for a slow leader, and not for one that has stopped replying. An honest leader's replies are at
+    /// most a probe interval and its delay apart, which the growing backoff exceeds in the end.
     fn get_base_timeout(&self) -> Duration {
-        self.base_timeout.get_value()
+        let value = self.base_timeout.get_value();
+        let max_reply_age = self.compute_probe_interval() + value;
+        let is_silent =
+            self.turn.as_ref().is_some_and(|turn| self.prober.get_reply_age(turn.leader) > max_reply_age);
+        if is_silent { self.base_timeout.get_measured_value() } else { value }
+    }
+
+    /// Between the probes that follow the load.
+    fn compute_probe_interval(&self) -> Duration {
+        RETRANSMISSION_INTERVAL + self.spacing
     }
 
     pub fn set_round_trip(&mut self, round_trip: Duration) {
@@ -126,7 +139,7 @@ impl LeaderMonitor {
 
     /// `leader` has been sent batches since `delivery_time`. Its time starts once their connection is up to speed.
     pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
-        let allowance = self.congestion.compute_allowance(self.base_timeout.get_minimum());
+        let allowance = self.congestion.compute_allowance(self.base_timeout.get_measured_value());
         let deadline = CommitDeadline::new(
             (now + allowance).max(delivery_time + self.compute_slow_start_time()) + self.spacing,
         );
@@ -151,8 +164,12 @@ impl LeaderMonitor {
         let (base_timeout, oldest) = (self.get_base_timeout(), self.add_allowance(oldest));
         let Some(Turn { deadline, .. }) = &mut self.turn else { return };
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
-        deadline.record_commit(now, oldest, base_timeout);
-        deadline.limit_slack(self.base_timeout.compute_local_value(self.round_trip));
+        deadline.record_commit(
+            now,
+            oldest,
+            base_timeout,
+            self.base_timeout.compute_local_value(self.round_trip),
+        );
         // The next honest leader needs as long to start as this one did.
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
         self.base_timeout.record_commit(now <= early_time && was_start_early);
@@ -181,8 +198,9 @@ impl LeaderMonitor {
     }
 
     pub fn record_probe_reply(&mut self, now: Duration, sender: ValidatorIndex, probe_id: u64) {
-        self.base_timeout.record_reply(now.saturating_sub(Duration::from_nanos(probe_id)));
-        let Some(ProbeResult { duration, is_repeated }) = self.prober.record_reply(now, sender, probe_id)
+        let send_time = Duration::from_nanos(probe_id);
+        self.base_timeout.record_reply(now.saturating_sub(send_time));
+        let Some(ProbeResult { duration, is_repeated }) = self.prober.record_reply(now, sender, send_time)
         else {
             return;
         };
@@ -263,8 +281,9 @@ impl LeaderMonitor {
     }
 
     fn build_probe(&mut self, now: Duration, light_client: &LightClient) -> Message {
+        self.prober.start_probe(now);
         Message::Probe(Probe {
-            probe_id: self.prober.start_probe(now),
+            probe_id: now.as_nanos() as u64,
             base_timeout_us: self.get_block_interval().as_micros().try_into().unwrap_or(u32::MAX),
             view: light_client.get_view(),
             sync_info: light_client.get_sync_info().clone(),
@@ -282,6 +301,7 @@ impl LeaderMonitor {
 
     /// A probe leaves shortly before the deadline, and then twice per base timeout until the turn has ended. One also
     /// leaves each second while `oldest` would be late on a quiet machine, so that the base timeout follows the load.
+    /// A slow result is measured again after one base timeout, or a leader that has stopped would keep the late deadline.
     fn compute_probe_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
         // Each further result would postpone the failure.
         if self.compute_failure_time(oldest).is_some() {
@@ -297,7 +317,12 @@ impl LeaderMonitor {
             ),
         };
         let Some(send_time) = self.prober.get_send_time() else { return Some(late_time.min(final_time)) };
-        let periodic_time = late_time.min(final_time).max(send_time + RETRANSMISSION_INTERVAL + self.spacing);
+        let periodic_time = late_time.min(final_time).max(send_time + self.compute_probe_interval());
+        let final_time = if self.base_timeout.is_set_by_latest_probe() {
+            final_time.min(send_time + base_timeout.max(MIN_REMEASURE_INTERVAL))
+        } else {
+            final_time
+        };
         let prompt_time = (!self.prober.is_waiting()).then(|| final_time.max(send_time + base_timeout / 2));
         Some(prompt_time.map_or(periodic_time, |time| time.min(periodic_time)))
     }

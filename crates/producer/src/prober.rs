@@ -1,6 +1,6 @@
 //! Measures how long a quorum of validators takes to fsync and reply, with no leader involved.
 //!
-//! A probe's id is its send time. A reply also answers the earlier probes, so a lost one needs no special care.
+//! A reply names its probe by the send time. It also answers the earlier probes, so a lost one needs no special care.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,6 +18,8 @@ pub(crate) struct Prober {
     quorum: usize,
     /// By validator: the send time of the latest probe that it has answered.
     answers: Vec<Option<Duration>>,
+    /// By validator: when its latest reply arrived.
+    reply_times: Vec<Duration>,
     /// The validators that have answered a probe after `answered_time`.
     newer_count: usize,
     send_time: Option<Duration>,
@@ -33,6 +35,7 @@ impl Prober {
         Self {
             quorum: committee.get_quorum(),
             answers: vec![None; committee.get_validator_count()],
+            reply_times: vec![Duration::ZERO; committee.get_validator_count()],
             newer_count: 0,
             send_time: None,
             open_times: BTreeSet::new(),
@@ -41,11 +44,9 @@ impl Prober {
         }
     }
 
-    /// Returns the probe's id.
-    pub fn start_probe(&mut self, now: Duration) -> u64 {
+    pub fn start_probe(&mut self, now: Duration) {
         self.send_time = Some(now);
         self.open_times.insert(now);
-        now.as_nanos() as u64
     }
 
     pub fn get_send_time(&self) -> Option<Duration> {
@@ -58,19 +59,25 @@ impl Prober {
     }
 
     pub fn is_waiting(&self) -> bool {
-        self.send_time > self.answered_time
+        !self.open_times.is_empty()
     }
 
-    /// Hostile validators are too few to answer a probe that no honest one has answered. Only the id of an open probe
-    /// counts: with an invented earlier one, they could make the result as long as the time since the last probe.
+    /// How long before the latest result `validator` last replied.
+    pub fn get_reply_age(&self, validator: ValidatorIndex) -> Duration {
+        self.result_time.saturating_sub(self.reply_times[validator.to_usize()])
+    }
+
+    /// Hostile validators are too few to answer a probe that no honest one has answered. Only the send time of an open
+    /// probe counts: with an invented earlier one, they could make the result as long as the time since the last probe.
     pub fn record_reply(
         &mut self,
         now: Duration,
         sender: ValidatorIndex,
-        probe_id: u64,
+        send_time: Duration,
     ) -> Option<ProbeResult> {
-        let (time, answer) = (Some(Duration::from_nanos(probe_id)), &mut self.answers[sender.to_usize()]);
-        if !self.open_times.contains(&Duration::from_nanos(probe_id)) || time <= *answer {
+        self.reply_times[sender.to_usize()] = now;
+        let (time, answer) = (Some(send_time), &mut self.answers[sender.to_usize()]);
+        if !self.open_times.contains(&send_time) || time <= *answer {
             return None;
         }
         self.newer_count += usize::from(std::mem::replace(answer, time) <= self.answered_time);

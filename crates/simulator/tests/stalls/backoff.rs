@@ -13,29 +13,55 @@ fn count_consecutive_members(coalition: &Coalition) -> usize {
     list_leaders(&coalition.cluster).into_iter().take_while(|&leader| is_hostile(leader)).count()
 }
 
-/// The producer reaches both groups of a partition, which ends after 30 s once a member leads. The members are silent
-/// but for replies to probes, and one adds a reply to `select_probe_id` of the id of the partition's first probe.
+/// Splits the validators into two groups, both of which the producer reaches.
+fn start_partition(coalition: &mut Coalition) {
+    coalition.cluster.set_batch_interval(Some(SECOND / 10));
+    let groups = (0..100).map(|index| index % 2).collect();
+    coalition.cluster.set_partition(Partition { groups, is_one_way: false });
+    coalition.traffic.borrow_mut().probes.clear();
+    coalition.cluster.run_for(SECOND);
+}
+
+/// Calls `attack` ten times a second, and ends the partition after 30 s once the next two leaders are members.
+fn finish_partition(coalition: &mut Coalition, attack: impl Fn(&mut Coalition)) {
+    while coalition.get_elapsed_time() < 30 * SECOND || count_consecutive_members(coalition) < 2 {
+        attack(coalition);
+        coalition.cluster.run_for(SECOND / 10);
+    }
+    assert!(get_turn(&coalition.cluster).0.attempt > 15, "the producer ended few turns");
+    coalition.cluster.set_partition(Partition::default());
+    coalition.restart_measurement();
+    coalition.cluster.run_for(20 * SECOND);
+}
+
+#[test]
+fn silent_leaders_get_no_backoff_after_a_partition() {
+    check_seeds(1, |seed| {
+        let mut coalition = Coalition::start_seed(seed);
+        coalition.set_policy(|_, _| false);
+        start_partition(&mut coalition);
+        finish_partition(&mut coalition, |_| {});
+        coalition.assert_service(
+            "silent leaders after a partition",
+            ServiceBounds { max_stall: SECOND / 2, ..BOUNDS },
+        );
+    });
+}
+
+/// The members are silent but for replies to probes, and one adds a reply to `select_probe_id` of the id of the
+/// partition's first probe.
 fn check_old_replies_in_partition(attack: &str, select_probe_id: impl Fn(u64) -> u64 + Send + Sync) {
     check_seeds(1, |seed| {
         let (mut coalition, member) = (Coalition::start_seed(seed), list_hostile()[0]);
         coalition.set_policy(|_, message| matches!(message, Message::ProbeReply { .. }));
-        coalition.cluster.set_batch_interval(Some(SECOND / 10));
-        let groups = (0..100).map(|index| index % 2).collect();
-        coalition.cluster.set_partition(Partition { groups, is_one_way: false });
-        coalition.traffic.borrow_mut().probes.clear();
-        coalition.cluster.run_for(SECOND);
+        start_partition(&mut coalition);
         let first_probe_id = *coalition.traffic.borrow().probes.keys().next().expect("a batch is late");
         let (view, probe_id) = (View::default(), select_probe_id(first_probe_id));
         let signature = sign_timeout(coalition.cluster.get_committee(), member, view);
-        while coalition.get_elapsed_time() < 30 * SECOND || count_consecutive_members(&coalition) < 2 {
+        finish_partition(&mut coalition, |coalition| {
             let reply = Message::ProbeReply { probe_id, view, signature };
             coalition.cluster.send_message(member.to_usize(), &[ProducerId(0).into()], reply);
-            coalition.cluster.run_for(SECOND / 10);
-        }
-        assert!(get_turn(&coalition.cluster).0.attempt > 15, "seed {seed}: the producer ended few turns");
-        coalition.cluster.set_partition(Partition::default());
-        coalition.restart_measurement();
-        coalition.cluster.run_for(20 * SECOND);
+        });
         // The backoff is about 1.5 s for each silent leader. Without a limit on a single reply, seed 1 stalls for over 20 s.
         let bounds = ServiceBounds { max_stall: 12 * SECOND, max_p99_latency: 12 * SECOND };
         coalition.assert_service(attack, bounds);

@@ -166,15 +166,13 @@ fn periodic_bursts_with_slow_leaders_keep_the_bounds() {
     );
 }
 
-/// The p99 is 0.7 to 1.0 s, so some seeds miss `BOUNDS`.
 #[test]
-fn flood_of_all_validators_with_raise_deadlines_keeps_the_p99_near_its_bound() {
-    let bounds = ServiceBounds { max_p99_latency: 1_200 * MILLISECOND, ..BOUNDS };
+fn flood_of_all_validators_with_raise_deadlines_keeps_the_bounds() {
     check_flood_with_behavior(
         Behavior::RaiseDeadlines,
         SECOND / 6,
         "a flood of all validators",
-        bounds,
+        BOUNDS,
         |coalition| send_ignored_messages(coalition, &list_honest_peers(), 1),
     );
 }

@@ -139,8 +139,21 @@ fn no_leader_is_deposed_without_a_batch_or_without_the_replies_of_a_quorum() {
 fn slow_replies_scale_the_deadline() {
     for reply_delay in [INTERVAL, Duration::from_secs(2)] {
         let deadline = Fixture::start_active().measure_deadline(reply_delay);
-        assert!((9 * reply_delay..12 * reply_delay).contains(&deadline), "{deadline:?} for {reply_delay:?}");
+        let due_time = 3 * (3 * reply_delay - INTERVAL / 2);
+        assert!((due_time..12 * reply_delay).contains(&deadline), "{deadline:?} for {reply_delay:?}");
     }
+}
+
+#[test]
+fn one_slow_probe_is_repeated_after_a_base_timeout_and_does_not_keep_a_stopped_leader() {
+    let mut fixture = Fixture::start_active();
+    fixture.send_requests(&[1]);
+    fixture.now.elapsed += 3 * INTERVAL;
+    let probe = fixture.poll_probe();
+    fixture.now.elapsed += 2 * INTERVAL;
+    (0..3).for_each(|sender| fixture.deliver_probe_reply(sender, probe.view, probe.probe_id));
+    // The base timeout is 5.5 intervals, and counts from the first probe.
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 7 / 2 + 2 * PROMPT_REPLY);
 }
 
 #[test]
@@ -157,7 +170,7 @@ fn slow_probe_during_the_launch_restarts_the_first_deadline_and_does_not_scale_i
 fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
     let mut fixture = Fixture::start_active();
     fixture.measure_deadline(PROMPT_REPLY);
-    let durations = [(); 30].map(|()| fixture.wait_for_next_view(3, PROMPT_REPLY));
+    let durations = [(); 30].map(|()| fixture.wait_for_next_view(4, PROMPT_REPLY));
     assert_eq!(durations[..3], [FIRST_DEADLINE; 3]);
     assert!(
         durations[2..12].is_sorted_by(|earlier, later| *later > *earlier + INTERVAL / 4),
@@ -171,6 +184,17 @@ fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
 
 /// The sides of a partition reach the producer, so it ends turn after turn. A faulty leader may have the last one.
 #[test]
+fn leader_that_answers_no_probe_gets_no_backoff() {
+    let mut fixture = Fixture::start_active();
+    fixture.measure_deadline(PROMPT_REPLY);
+    for turn in 0..30 {
+        let is_silent = fixture.producer.get_status().leader == Some(ValidatorIndex(3));
+        let duration = fixture.wait_for_next_view(3, PROMPT_REPLY);
+        assert!(turn < 10 || is_silent == (duration == FIRST_DEADLINE), "turn {turn}: {duration:?}");
+    }
+}
+
+#[test]
 fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_only_if_a_quorum_is_that_slow() {
     let slow_reply = Duration::from_secs(3);
     let delays = [(PROMPT_REPLY, PROMPT_REPLY), (PROMPT_REPLY, slow_reply), (slow_reply, slow_reply)];
@@ -181,9 +205,9 @@ fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_only_if_a_quorum_i
         let probe_id = (fixture.now.elapsed - slowest_delay).as_nanos() as u64;
         fixture.deliver_probe_reply(3, View::default(), probe_id);
         while fixture.now.elapsed < Duration::from_secs(60) {
-            fixture.wait_for_next_view(3, PROMPT_REPLY);
+            fixture.wait_for_next_view(4, PROMPT_REPLY);
         }
-        fixture.wait_for_next_view(3, PROMPT_REPLY).as_millis()
+        fixture.wait_for_next_view(4, PROMPT_REPLY).as_millis()
     });
     assert!(deadlines[0] < 1_500, "{deadlines:?}");
     assert!((1_500..2_500).contains(&deadlines[1]) && deadlines[2] > 5_000, "{deadlines:?}");
@@ -310,8 +334,8 @@ fn round_trip_lengthens_the_base_timeout_but_not_the_slack() {
         base_timeout.record_probe(Duration::ZERO, INTERVAL, false);
         let (value, mut deadline) = (base_timeout.get_value(), crate::CommitDeadline::new(Duration::ZERO));
         let batch = crate::PendingBatch { start_time: Duration::ZERO, backlog_bytes: 0 };
-        (0..20).for_each(|_| deadline.record_commit(Duration::ZERO, batch, value));
-        deadline.limit_slack(base_timeout.compute_local_value(round_trip));
+        let local_value = base_timeout.compute_local_value(round_trip);
+        (0..20).for_each(|_| deadline.record_commit(Duration::ZERO, batch, value, local_value));
         deadline.compute_deadline(batch, value) - deadline.compute_due_time(batch, value)
     });
     assert_eq!(slacks.map(|slack| slack.as_millis()), [600, 240]);
