@@ -63,7 +63,8 @@ Wrong at first:
 - A node reported its first 256 distinct direct reads. An app that compared later ones with a validator that it had not asked before got
   `unverified_read`, and a later unchecked read got none. Nodes now report every read, and the supervisor keeps one per node, resource and key.
 - Nine concurrent requests with one key, which were all sent before the first refusal, were a `retry_storm`. Other connections now count after 0.1 s,
-  so a loop with a connection per attempt is missed if its refusals end sooner. 16 Python threads that start over 0.6 s and share a pool still count: they send what a loop sends.
+  so a loop with a connection per attempt is missed if its refusals end sooner. Tasks that share a pool send what a loop sends: 16 threads with one key that started
+  over 0.6 s were a storm, and so were 125 calls of `get_status` a second. The SDKs always wait, so they now name themselves, and their requests do not count.
 - An app that ignored a 504 and exited at once passed. Its requests equal those of an app that is stopped during its backoff, so the run is now inconclusive.
 - A correct writer without idempotency keys, which read its key before and after each attempt, counted as a follower under `app-suite`, and its equal bets
   as duplicates. A refusal now explains the next poll, so does a new entry in any page of a pass, not only the first, and polls that start over must be three in a row.

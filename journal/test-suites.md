@@ -92,6 +92,6 @@ waits for a last, distinct bet.
 ## A delayed draw slowed every other test
 
 A test whose first write is a draw sends it again 1 s after its 429, with the same round. The gateway took that for a distant client, and kept every
-round open for 2 s. In a Python suite of 42 parallel tests on 7 validators, a test with three draws took 6.3 to 7.1 s in 8 runs, and 2.1 s without
-such neighbors. The gateway now refuses a closed round of a refused or held draw before the grace period is computed. That test then took 2.7,
+round open for 2 s. In a Python suite of 42 parallel tests on 7 validators, a test with three draws took 6.3 to 7.1 s in 8 runs, and 2.2 to 2.8 s in a
+suite of six without such neighbors. The gateway now refuses a closed round of a refused or held draw before the grace period is computed. That test then took 2.7,
 2.7, 2.8 and 5.1 s, at a load average of about 250.

@@ -27,7 +27,7 @@ pub use crate::log_inspector::{LogInspector, LoggedDraw};
 pub use crate::observation::{Attempt, FaultId, LossCause, Observation, SavedDraw};
 pub use crate::observer::{
     DrawContext, INTERNAL_USER_AGENT, Moment, NodeObserver, NotableRecords, ReadCursor, ReadFilter, Refusal,
-    RefusedRequest, is_app_request,
+    RefusedRequest, SDK_USER_AGENT, is_app_request, is_sdk_request,
 };
 pub use crate::recent_map::RecentMap;
 pub use crate::settings::FindingSettings;

@@ -3,12 +3,13 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use axum::http::HeaderMap;
 use tokio::sync::mpsc;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_beacon::RoundPolicy;
 use wildgate_findings::{
     Attempt, DrawContext, FaultId, LossCause, NotableRecords, Observation, RefusedRequest, SavedDraw,
-    compute_fingerprint,
+    compute_fingerprint, is_sdk_request,
 };
 use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_payload::Record;
@@ -109,8 +110,8 @@ impl AppObserver {
         self.recorder.observer.observe_deferral(records, get_unix_time_ms());
     }
 
-    pub fn observe_refusal(&self, key: Option<&str>, body: &[u8], problem: &Problem) {
-        if let Some(refusal) = describe_refusal(problem) {
+    pub fn observe_refusal(&self, key: Option<&str>, body: &[u8], headers: &HeaderMap, problem: &Problem) {
+        if let Some(refusal) = describe_refusal(problem, is_sdk_request(headers)) {
             self.recorder
                 .observer
                 .observe_refusal(RefusedRequest::Write { idempotency_key: key, body }, refusal);

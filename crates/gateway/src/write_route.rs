@@ -57,7 +57,7 @@ pub(crate) async fn post_records(
     };
     let (mut watch, admission, faults) = write
         .and_then(admit_write)
-        .inspect_err(|problem| gateway.app_observer.observe_refusal(key, &body, problem))?;
+        .inspect_err(|problem| gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem))?;
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
 

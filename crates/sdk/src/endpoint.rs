@@ -7,6 +7,7 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response, header, redirect};
 use serde::de::DeserializeOwned;
 use wildgate_api::Problem;
+use wildgate_findings::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
 use wildgate_node::INSTANCE_HEADER;
 
 use crate::Error;
@@ -61,9 +62,8 @@ impl HttpEndpoint {
         if let Some(token) = &self.token {
             request = request.bearer_auth(token.trim());
         }
-        if self.is_internal {
-            request = request.header(header::USER_AGENT, wildgate_findings::INTERNAL_USER_AGENT);
-        }
+        request = request
+            .header(header::USER_AGENT, if self.is_internal { INTERNAL_USER_AGENT } else { SDK_USER_AGENT });
         if let Some(instance_id) = &self.instance_id {
             request = request.header(INSTANCE_HEADER, &**instance_id);
         }

@@ -62,7 +62,13 @@ async fn a_resend_is_the_same_request_and_allows_late_only_after_an_unknown_resu
         let receipt = client.submit_records_with_key("café", &[create_bet()]).await.unwrap();
         assert_eq!(receipt.first_position, Position(5));
         let requests = requests.await.unwrap();
-        for text in ["POST /v1/records ", "Bearer write", "wildgate-instance: 7", "idempotency-key: café"] {
+        for text in [
+            "POST /v1/records ",
+            "Bearer write",
+            "wildgate-instance: 7",
+            "wildgate-sdk",
+            "idempotency-key: café",
+        ] {
             assert!(requests[0].contains(text), "{requests:?}");
         }
         let path = if is_unknown { "/v1/records?allow_late=true" } else { "/v1/records" };

@@ -10,7 +10,9 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
-use wildgate_findings::{Moment, NodeObserver, ReadCursor, Refusal, RefusedRequest, is_app_request};
+use wildgate_findings::{
+    Moment, NodeObserver, ReadCursor, Refusal, RefusedRequest, is_app_request, is_sdk_request,
+};
 use wildgate_node::{AppRecorder, HttpAccess, get_unix_time_ms};
 use wildgate_types::{Height, Round};
 
@@ -70,9 +72,10 @@ pub fn observe_app_reads(
 }
 
 /// `None` unless `problem` has `Retry-After`. Call it in the request's handler.
-pub fn describe_refusal(problem: &Problem) -> Option<Refusal> {
+pub fn describe_refusal(problem: &Problem, is_from_sdk: bool) -> Option<Refusal> {
     Some(Refusal {
-        retry_after_s: problem.get_retry_after_s()?,
+        // No request comes before a wait of 0 s has passed.
+        retry_after_s: problem.get_retry_after_s().map(|seconds| if is_from_sdk { 0 } else { seconds })?,
         fault_id: problem.fault_id,
         connection_id: BuildHasherDefault::<DefaultHasher>::default().hash_one(get_connection_index()?),
         unix_ms: get_unix_time_ms(),
@@ -112,12 +115,14 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     let position =
         draw_request.as_ref().map(|draw| draw.position).or_else(|| state.parse_position(path, "/v1/proofs/"));
 
+    let is_from_sdk = is_sdk_request(request.headers());
     let mut response = next.run(request).await;
     if let Some(draw_request) = &mut draw_request {
         draw_request.is_answered = true;
     }
     if !response.status().is_success() {
-        let refusal = response.extensions().get::<Problem>().and_then(describe_refusal);
+        let refusal =
+            response.extensions().get::<Problem>().and_then(|problem| describe_refusal(problem, is_from_sdk));
         if let Some((target, refusal)) = target.as_deref().zip(refusal).filter(|_| is_gateway) {
             observer.observe_refusal(RefusedRequest::Read { target }, refusal);
         }

@@ -2,6 +2,8 @@
 
 from contextlib import closing
 
+import pytest
+
 from wildgate import Client, Network
 
 
@@ -13,3 +15,19 @@ def test_findings_are_listed_by_key(wildgate_network: Network) -> None:
     assert (finding["name"], finding["key"]) == ("unverified_read", key)
     assert finding in wildgate_network.list_findings()
     assert wildgate_network.list_findings("findings/1") == []
+
+
+def test_separate_calls_on_one_connection_are_no_retry_storm(wildgate_network: Network) -> None:
+    key = "findings/spectators"
+    client = Client(wildgate_network.read_descriptor()["gateway_url"], timeout_s=0.02)
+    with (
+        closing(client),
+        wildgate_network.inject_fault("refuse_read", key=key, retry_after="60s"),
+        wildgate_network.inject_fault("refuse_write", key=key, retry_after="60s"),
+    ):
+        for _ in range(100):
+            with pytest.raises(TimeoutError):
+                list(client.read_records(key=key))
+            with pytest.raises(TimeoutError):
+                client.submit_records([{"kind": "bet", "key": key, "data": 1}], idempotency_key=key)
+    assert "retry_storm" not in [finding["name"] for finding in wildgate_network.list_findings(key)]

@@ -61,6 +61,7 @@ export class Endpoint {
     this.#agent = new this.#transport.Agent({ keepAlive: true });
     this.#headers = {
       "content-type": "application/json",
+      "user-agent": "wildgate-sdk",
       ...(token && { authorization: `Bearer ${token.trim()}` }),
       ...(instanceId && { "wildgate-instance": instanceId }),
     };

@@ -52,6 +52,7 @@ for (const [response, isUnknown] of [
       ["Bearer write", "7"],
     );
     assert(first.headers["idempotency-key"]);
+    assert.equal(first.headers["user-agent"], "wildgate-sdk");
   });
 }
 

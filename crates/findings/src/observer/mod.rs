@@ -23,6 +23,7 @@ use crate::{FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, com
 
 /// The `User-Agent` of Wildgate's own clients.
 pub const INTERNAL_USER_AGENT: &str = "wildgate-internal";
+pub const SDK_USER_AGENT: &str = "wildgate-sdk";
 /// The observations between two inquiries. It exceeds the writes that can wait for a receipt at one time.
 const MAX_QUEUED_COUNT: usize = 1 << 20;
 pub(crate) const MAX_ANSWERED_COUNT: usize = 1 << 16;
@@ -32,6 +33,11 @@ const MAX_TARGET_BYTES: usize = 2_048;
 /// no finding, and no fault selects them.
 pub fn is_app_request(headers: &HeaderMap) -> bool {
     headers.get(header::USER_AGENT).is_none_or(|value| value != INTERNAL_USER_AGENT)
+}
+
+/// An SDK waits for `Retry-After`, so its equal requests before that are separate calls, and no retry storm.
+pub fn is_sdk_request(headers: &HeaderMap) -> bool {
+    headers.get(header::USER_AGENT).is_some_and(|value| value == SDK_USER_AGENT)
 }
 
 /// A time, on the node's clock and in its log.

@@ -35,7 +35,7 @@ class Endpoint:
         if parts.scheme not in ("http", "https") or not parts.host:
             raise ValueError(f"{url=} is not an http or https URL")
         self.url = url.rstrip("/")
-        self._headers = {"Content-Type": "application/json"}
+        self._headers = {"Content-Type": "application/json", "User-Agent": "wildgate-sdk"}
         if token:
             self._headers["Authorization"] = f"Bearer {token.strip()}"
         if instance_id:
