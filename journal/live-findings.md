@@ -92,3 +92,6 @@ Other traffic with the game's own kind, or with draws, takes the one-time faults
 | For 30 s after a restart no bet was late. | Such a bet counts as unchecked. |
 | Only the two gateways with a full copy read other writers' draws, since 60 copies would take the cores from ordering. | All do, within a budget that falls with the square of their number. A bet after a skipped batch counts as unchecked. |
 | The audit took equal `data` for a redraw, which two loot boxes can have. | It needs an equal `id`. |
+
+On a machine with a load of 500, 2 of 16 runs of the example had an `abandoned_write` for one of the last writes of its other traffic. The final inquiries can take
+longer than the 1.2 s in which an app may retry, and that time counted although the app had exited. It no longer does.

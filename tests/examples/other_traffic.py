@@ -38,11 +38,12 @@ def show_dashboard(network: Network) -> None:
         time.sleep(DASHBOARD_INTERVAL_S)
 
 
-def write_records(network: Network, writer_index: int, record_count: int) -> None:
+def write_records(network: Network, writer_index: int, record_count: int, is_stopped: threading.Event) -> None:
     """Catches up after a delay. Its kind is not the game's, whose first request `app-hostile` selects."""
     start_time = time.monotonic() + writer_index * WRITE_INTERVAL_S / WRITER_COUNT
     for index in itertools.count():
-        time.sleep(max(0, start_time + index * WRITE_INTERVAL_S - time.monotonic()))
+        if is_stopped.wait(max(0, start_time + index * WRITE_INTERVAL_S - time.monotonic())):
+            return
         record: Record = {"kind": "move", "key": f"other/{writer_index}", "data": index}
         network.client.submit_records([record] * record_count)
 
@@ -55,10 +56,15 @@ def start_thread(function: Callable[..., None], *arguments: object) -> threading
 
 def main() -> int:
     network, record_count = Network.attach(), round(float(sys.argv[1]) * WRITE_INTERVAL_S / WRITER_COUNT)
-    threads = [start_thread(follow_log, network), start_thread(show_dashboard, network)]
-    threads += [start_thread(write_records, network, index, record_count) for index in range(WRITER_COUNT)]
+    is_stopped = threading.Event()
+    readers = [start_thread(follow_log, network), start_thread(show_dashboard, network)]
+    writers = [start_thread(write_records, network, index, record_count, is_stopped) for index in range(WRITER_COUNT)]
     exit_code = subprocess.run(sys.argv[2:], check=False).returncode
-    assert all(thread.is_alive() for thread in threads), "the other traffic has ended before the command"
+    assert all(thread.is_alive() for thread in readers + writers), "the other traffic has ended before the command"
+    # An exit between a lost receipt and its retry would make the run inconclusive.
+    is_stopped.set()
+    for writer in writers:
+        writer.join()
     return exit_code
 
 

@@ -55,6 +55,8 @@ pub(crate) struct FindingState {
     direct_read_counts: tokio::sync::Mutex<BTreeMap<Peer, u64>>,
     /// The ready gateways that did not answer the last inspection.
     silent_gateway_count: AtomicUsize,
+    /// When a request last reported the app's exit.
+    exit_time: Mutex<Option<Instant>>,
 }
 
 impl FindingState {
@@ -64,6 +66,7 @@ impl FindingState {
             inspector: Mutex::new(inspector),
             direct_read_counts: Default::default(),
             silent_gateway_count: 0.into(),
+            exit_time: Mutex::default(),
         }
     }
 }
@@ -203,9 +206,20 @@ impl Supervisor {
         self.state.lock().fault_log.iter().map(convert_fault).collect()
     }
 
+    fn get_exit_age_ms(&self, is_final: bool) -> u64 {
+        let exit_time = self.findings.exit_time.lock().filter(|_| is_final);
+        exit_time.map_or(0, |time| time.elapsed().as_millis() as u64)
+    }
+
     /// On all keys, from the observations that are collected.
     pub(crate) fn list_all_findings(&self, is_final: bool) -> FindingList {
-        self.list_findings(&ListOptions { key: None, is_final, faults: &self.list_fault_spans() }).0
+        self.list_findings(&ListOptions {
+            key: None,
+            is_final,
+            exit_age_ms: self.get_exit_age_ms(is_final),
+            faults: &self.list_fault_spans(),
+        })
+        .0
     }
 
     /// Also returns whether a further finding may follow soon.
@@ -231,6 +245,9 @@ impl Supervisor {
         keys: &[Option<&str>],
         is_final: bool,
     ) -> Vec<FindingList> {
+        if is_final {
+            *self.findings.exit_time.lock() = Some(Instant::now());
+        }
         self.refresh_statuses().await;
         let deadline = Instant::now() + DECISION_TIMEOUT;
         loop {
@@ -238,8 +255,17 @@ impl Supervisor {
             let inspecting = Arc::clone(self);
             let _ = tokio::spawn(async move { inspecting.inspect_nodes(true).await }).await;
             let faults = &self.list_fault_spans();
-            let (lists, undecided): (Vec<_>, Vec<_>) =
-                keys.iter().map(|&key| self.list_findings(&ListOptions { key, is_final, faults })).unzip();
+            let (lists, undecided): (Vec<_>, Vec<_>) = keys
+                .iter()
+                .map(|&key| {
+                    self.list_findings(&ListOptions {
+                        key,
+                        is_final,
+                        exit_age_ms: self.get_exit_age_ms(is_final),
+                        faults,
+                    })
+                })
+                .unzip();
             if is_final || !undecided.contains(&true) || Instant::now() >= deadline {
                 return lists;
             }

@@ -41,6 +41,8 @@ pub struct ListOptions<'a> {
     pub key: Option<&'a str>,
     /// The app has exited, so that no further request can explain what it did.
     pub is_final: bool,
+    /// The time since that exit, in which the app could not have retried.
+    pub exit_age_ms: u64,
     pub faults: &'a [FaultSpan],
 }
 

@@ -71,10 +71,11 @@ impl LostWrite {
     }
 
     /// Whether the nodes have seen no attempt for longer than the app waits between attempts.
-    fn has_stopped_retrying(&self) -> bool {
+    fn has_stopped_retrying(&self, exit_age_ms: u64) -> bool {
         let first_pause_ms =
             self.retries.first_start_unix_ms.unwrap_or(0).saturating_sub(self.attempt.end_unix_ms);
-        self.has_no_attempt_for(MIN_RETRY_WAIT_MS.max(3 * first_pause_ms.max(self.retries.max_pause_ms)))
+        let wait_ms = MIN_RETRY_WAIT_MS.max(3 * first_pause_ms.max(self.retries.max_pause_ms));
+        self.has_no_attempt_for(wait_ms + exit_age_ms)
     }
 
     fn has_no_attempt_for(&self, wait_ms: u64) -> bool {
@@ -118,7 +119,7 @@ impl LostWrite {
         }
         let is_replaced =
             self.is_replaced() && (options.is_final || self.has_no_attempt_for(MIN_RETRY_WAIT_MS));
-        if !is_replaced && !self.has_stopped_retrying() {
+        if !is_replaced && !self.has_stopped_retrying(options.exit_age_ms) {
             let has_retry = self.retries.open_count > 0 || self.retries.first_start_unix_ms.is_some();
             return if options.is_final && !has_retry {
                 Judgement::Interrupted
@@ -271,7 +272,7 @@ impl LostWrites {
     /// Only a later retry or read can still decide the undecided writes of `gateway`. A duplicate's copy is in the log.
     pub fn record_gap(&mut self, gateway: Peer) {
         for write in self.by_position.values_mut().filter(|write| write.subject.gateway == gateway) {
-            write.has_gap |= !write.has_stopped_retrying() && !write.is_replaced();
+            write.has_gap |= !write.has_stopped_retrying(0) && !write.is_replaced();
             write.retries.open_count = 0;
         }
     }
@@ -285,7 +286,7 @@ impl LostWrites {
                 write.last_copy_height.get_or_insert(progress.committed_height);
             }
             let is_ignored = write.subject.description.is_some() && write.list_fingerprints().is_empty();
-            let options = ListOptions { key: None, is_final: false, faults: &[] };
+            let options = ListOptions { key: None, is_final: false, exit_age_ms: 0, faults: &[] };
             let is_closed =
                 write.last_copy_height.is_some() && !write.is_searching() && write.retries.open_count == 0;
             is_ignored || (is_closed && matches!(write.judge_write(&options), Judgement::Correct))

@@ -260,7 +260,8 @@ impl Network {
 
     pub fn list_findings(&mut self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {
         self.inspect_nodes();
-        self.inspector.list_findings(&ListOptions { key, is_final, faults: &self.faults }, self.unix_ms)
+        self.inspector
+            .list_findings(&ListOptions { key, is_final, exit_age_ms: 0, faults: &self.faults }, self.unix_ms)
     }
 
     /// The findings if the app exits now.

@@ -355,3 +355,15 @@ proptest! {
         prop_assert_eq!(network.finish_app(), []);
     }
 }
+
+#[test]
+fn time_after_the_apps_exit_does_not_make_a_write_abandoned() {
+    let mut network = lose_first_bets(&[1]);
+    network.advance_time(3_000);
+    network.lose_records("lost just before the exit", &create_bets(&[2]));
+    network.advance_time(4_000);
+    let options =
+        wildgate_findings::ListOptions { key: None, is_final: true, exit_age_ms: 3_900, faults: &[] };
+    let (list, _) = network.inspector.list_findings(&options, network.unix_ms);
+    assert_eq!((list.unchecked_request_count, summarize_list(list)), (1, vec![(AbandonedWrite, vec![0])]));
+}
