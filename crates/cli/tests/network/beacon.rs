@@ -53,22 +53,38 @@ fn write_until_new_value(network: &TestNetwork) {
     });
 }
 
-/// Returns the draw's path. On a loaded machine the round can fall due first; that write is refused.
+/// Returns the draw's path; `None` if `round` has fallen due first, as it can on a loaded machine.
+fn attempt_draw(network: &TestNetwork, round: u64) -> Option<String> {
+    let draw = json!({"id": "hand", "round": round, "type": "shuffle", "size": 52, "count": 5});
+    let request = create_http_client().post(network.read_descriptor().gateway_url + "/v1/records");
+    let response =
+        request.json(&json!({"records": [{"kind": "card_draw", "data": {}, "draw": draw}]})).send().unwrap();
+    let (status, receipt) = (response.status(), response.json::<Value>().unwrap());
+    assert!(status == 200 || status == 422, "{receipt}");
+    (status == 200).then(|| format!("/v1/draws/{}", receipt["first_position"]))
+}
+
+/// Returns the draw's path.
 pub fn submit_draw(network: &TestNetwork) -> String {
-    let mut receipt = Value::Null;
+    let mut path = None;
     wait_until("a draw is saved", || {
-        let draw = json!({"id": "hand", "round": get_next_draw_round(network), "type": "shuffle", "size": 52, "count": 5});
-        let request = create_http_client().post(network.read_descriptor().gateway_url + "/v1/records");
-        let response = request
-            .json(&json!({"records": [{"kind": "card_draw", "data": {}, "draw": draw}]}))
-            .send()
-            .unwrap();
-        let status = response.status();
-        receipt = response.json().unwrap();
-        assert!(status == 200 || status == 422, "{receipt}");
-        status == 200
+        path = attempt_draw(network, get_next_draw_round(network));
+        path.is_some()
     });
-    format!("/v1/draws/{}", receipt["first_position"])
+    path.unwrap()
+}
+
+/// Returns the path of a draw whose periodic round was still 2 s ahead after its receipt. A slow commit makes a
+/// draw late by design, so each further one names a more distant round.
+pub fn submit_timely_draw(network: &TestNetwork) -> String {
+    let (mut path, mut extra_round_count) = (None, 0);
+    wait_until("a draw is saved in time", || {
+        let round = get_next_draw_round(network) + extra_round_count;
+        extra_round_count += 1;
+        path = attempt_draw(network, round).filter(|_| get_next_draw_round(network) <= round);
+        path.is_some()
+    });
+    path.unwrap()
 }
 
 pub fn wait_for_draw(network: &TestNetwork, path: &str) -> Value {
@@ -132,7 +148,7 @@ fn an_outage_shows_missing_rotates_leaders_and_delays_draws_until_it_ends() {
         network.start_fault(
             json!({"type": "beacon_stall", "operators": operators, "release_backlog": release_backlog}),
         );
-        let draw_path = submit_draw(&network);
+        let draw_path = submit_timely_draw(&network);
         write_until_rotation(&network);
         expect_pending_draw(&network, &draw_path);
         network.run_successfully(&["heal"]);
@@ -198,7 +214,7 @@ fn honest_leaders_commit_no_round_early_when_all_operators_are_an_hour_ahead() {
     let latest_url = network.read_descriptor().operators[0].url.clone() + "/public/latest";
     wait_for_counter(&network, 0, "attestations");
     assert!(get_json(&latest_url)["round"].as_u64().unwrap() > get_next_draw_round(&network) + 3_000);
-    assert_eq!(wait_for_draw(&network, &submit_draw(&network))["late"], false);
+    assert_eq!(wait_for_draw(&network, &submit_timely_draw(&network))["late"], false);
     network.run_successfully(&["heal"]);
     write_until_new_value(&network);
     check_history(&network);

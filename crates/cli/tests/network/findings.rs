@@ -8,7 +8,7 @@ use tempfile::TempDir;
 
 use crate::harness::*;
 use crate::request_faults::{
-    attempt_write, count_records, create_bet, create_draw, post_record, save_record,
+    abandon_held_write, attempt_write, count_records, create_bet, create_draw, save_record,
 };
 
 /// `wildgate run` around a command that exits when its input is closed.
@@ -207,10 +207,10 @@ fn bets_that_a_fault_moves_behind_the_draw_are_not_late() {
         "faults = [{type = 'withhold_round'}, {type = 'refuse_write', count = 1}]",
         &[],
     );
-    let (network, url) = (&run.network, run.network.read_descriptor().gateway_url);
+    let network = &run.network;
     assert_eq!(attempt_write(network, "refused", &create_bet("a", 1)), 429);
     let fault_id = network.start_fault(json!({"type": "hold_write", "kind": "bet"}));
-    assert!(post_record(&url, "held", &create_bet("a", 2), Duration::from_secs(1)).is_err());
+    abandon_held_write(network, fault_id, &create_bet("a", 2), Duration::from_secs(1));
     save_record(network, "draw", &create_draw(network, "a", "1"));
     save_record(network, "other table", &json!({"kind": "open", "key": "b", "data": {}}));
     network.end_fault(fault_id);

@@ -55,8 +55,28 @@ pub fn wait_for_requests(network: &TestNetwork, fault_id: u64, count: u64) {
     });
 }
 
+/// Writes one attempt to a new connection, and returns that.
+fn send_write(network: &TestNetwork, idempotency_key: &str, record: &Value) -> TcpStream {
+    let (url, body) = (network.read_descriptor().gateway_url, json!({"records": [record]}).to_string());
+    let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
+    let headers =
+        format!("Host: localhost\r\nIdempotency-Key: {idempotency_key}\r\nContent-Length: {}", body.len());
+    stream.write_all(format!("POST /v1/records HTTP/1.1\r\n{headers}\r\n\r\n{body}").as_bytes()).unwrap();
+    stream
+}
+
+/// Waits until the fault has selected its one write, and disconnects after `timeout` without a response.
+pub fn abandon_held_write(network: &TestNetwork, fault_id: u64, record: &Value, timeout: Duration) {
+    let mut stream = send_write(network, "held", record);
+    wait_for_requests(network, fault_id, 1);
+    stream.set_read_timeout(Some(timeout)).unwrap();
+    assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::WouldBlock);
+}
+
 fn wait_until_faults_end(network: &TestNetwork) {
     wait_until("no fault is in force", || network.get_state().faults.is_empty());
+    // The nodes learn of an end after the list has it. With no fault left, this only waits for their acknowledgements.
+    network.run_successfully(&["heal"]);
 }
 
 fn get_draw_status(network: &TestNetwork, position: u64, wait: &str) -> Value {
@@ -92,14 +112,8 @@ fn lost_response_is_saved_once_and_spares_other_keys() {
 fn lost_response_resets_retries_until_the_window_or_the_fault_ends() {
     let (network, bet) = (TestNetwork::start(&["--validators", "4"]), create_bet("a", 1));
     let fault_id = network.start_fault(json!({"type": "lose_response", "retry_window": "1h", "count": 1}));
-    let (url, body) = (network.read_descriptor().gateway_url, json!({"records": [bet]}).to_string());
     for _ in 0..3 {
-        let mut stream = TcpStream::connect(url.trim_start_matches("http://")).unwrap();
-        let head = format!(
-            "POST /v1/records HTTP/1.1\r\nHost: localhost\r\nIdempotency-Key: a\r\nContent-Length: {}",
-            body.len()
-        );
-        stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).unwrap();
+        let mut stream = send_write(&network, "a", &bet);
         assert_eq!(stream.read(&mut [0]).unwrap_err().kind(), std::io::ErrorKind::ConnectionReset);
     }
     network.end_fault(fault_id);
@@ -147,9 +161,8 @@ fn refused_writes_are_not_saved_and_the_count_covers_all_gateways() {
 fn held_write_is_overtaken_and_outlives_its_client() {
     let (network, bet) = (TestNetwork::start(&["--validators", "4"]), create_bet("slow", 1));
     let fault_id = network.start_fault(json!({"type": "hold_write", "key": "slow", "count": 1}));
-    let url = network.read_descriptor().gateway_url;
     for _ in 0..2 {
-        assert!(post_record(&url, "held", &bet, Duration::from_millis(500)).unwrap_err().is_timeout());
+        abandon_held_write(&network, fault_id, &bet, Duration::from_millis(500));
         wait_for_requests(&network, fault_id, 1);
     }
     assert_eq!(save_record(&network, "later", &create_bet("slow", 2)), 0);

@@ -6,6 +6,7 @@ use reqwest::Method;
 use reqwest::blocking::Response;
 use serde_json::{Value, json};
 
+use crate::beacon::{submit_draw, submit_timely_draw, wait_for_draw};
 use crate::harness::*;
 use crate::request_faults::{
     attempt_write, create_bet, create_draw, post_record, save_record, wait_for_requests,
@@ -214,7 +215,8 @@ fn expired_round_refuses_its_draw_or_makes_it_late() {
         network.start_fault(json!({"type": "expire_round", "mode": "late", "count": 1}));
         assert_eq!(attempt_write(&network, "a", &draw), 422);
         assert_eq!(is_late(save_record(&network, "a", &create_draw(&network, "a", "1"))), true);
-        assert_eq!(is_late(save_record(&network, "b", &create_draw(&network, "b", "2"))), false);
+        let submit_unselected = if mode == "periodic" { submit_timely_draw } else { submit_draw };
+        assert_eq!(wait_for_draw(&network, &submit_unselected(&network))["late"], false);
 
         network.start_fault(json!({"type": "expire_round", "mode": "late"}));
         network.start_fault(json!({"type": "withhold_round"}));
