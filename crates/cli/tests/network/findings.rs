@@ -131,7 +131,14 @@ fn correct_app_gets_no_finding() {
     // Equal bets: one is retried across a crash, one is read back through another gateway, one by its label.
     lose_write(network, "retried", &bet);
     network.end_fault(network.start_fault(json!({"type": "gateway_crash", "gateways": [0], "disk": "wipe"})));
-    wait_until("the retry is answered", || attempt_write(network, "retried", &bet) == 200);
+    wait_until("the retry is answered", || {
+        let status = attempt_write(network, "retried", &bet);
+        if status == 503 {
+            // Its Retry-After.
+            std::thread::sleep(Duration::from_secs(1));
+        }
+        status == 200
+    });
     lose_write(network, "read elsewhere", &bet);
     let other_url = network.read_descriptor().gateways[1].url.clone();
     wait_until("the other gateway has the record", || {

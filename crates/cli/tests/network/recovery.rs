@@ -35,6 +35,18 @@ fn edit_file(path: &Path, edit_bytes: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, bytes).unwrap();
 }
 
+/// The offset of the last frame with `follows_fsync`, in the format of docs/storage.md. Damage after it looks torn.
+fn find_durable_offset(log: &[u8]) -> usize {
+    let (mut offset, mut durable_offset) = (52, 0);
+    while let Some(&[1..=u8::MAX, follows_fsync, ref body_size @ ..]) = log.get(offset..offset + 6) {
+        if follows_fsync == 1 {
+            durable_offset = offset;
+        }
+        offset += 14 + u32::from_le_bytes(body_size.try_into().unwrap()) as usize;
+    }
+    durable_offset
+}
+
 fn convert_pid(pid: u32) -> Pid {
     Pid::from_raw(pid as i32).unwrap()
 }
@@ -55,6 +67,10 @@ fn check_fault_under_load(fault: Value) {
 fn check_restart(disk: &str, edit_log: impl FnOnce(&Path)) -> TestNetwork {
     let network = start_network();
     let load = Load::start(&network);
+    // A quorum does not need validator 0, which may lag.
+    wait_until("validator 0 has several durable votes", || {
+        find_durable_offset(&fs::read(get_log_path(&network, 0)).unwrap()) > 8_000
+    });
     network.start_fault(json!({"type": "crash", "validators": [0], "disk": disk}));
     edit_log(&get_log_path(&network, 0));
     load.wait_for_progress();
@@ -113,7 +129,7 @@ fn a_torn_log_tail_is_dropped_without_abstention() {
 #[test]
 fn a_corrupt_log_is_detected_and_rebuilt() {
     let corrupt_log = |log: &mut Vec<u8>| {
-        let offset = log.iter().rposition(|&byte| byte != 0).unwrap() / 2;
+        let offset = find_durable_offset(log) / 2;
         // Longer than any frame of this load, so that it cannot hit shard data alone.
         log[offset..offset + 1_500].iter_mut().for_each(|byte| *byte ^= 0xff);
     };
