@@ -53,6 +53,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 ## Gateway and HTTP
 
 - [gateway-overload](gateway-overload.md): Recovering from a retry storm, and memory over long runs
+- [gateway-per-record](gateway-per-record.md): The floor under the default load, a JSON scanner, and the tail at 50,000 writes/s
 - [gateway-per-request](gateway-per-request.md): The cost of one write request
 - [gateway-receipt-path](gateway-receipt-path.md): What happens between a commit and its receipt
 - [gateway-throughput](gateway-throughput.md): Peak throughput, overload and single-record requests

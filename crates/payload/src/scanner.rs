@@ -1,4 +1,4 @@
-//! Validates the usual forms of a request body about four times as fast as `serde_json`, which parses all others.
+//! Validates the usual forms of a request body in a third of the time of `serde_json`, which parses all others.
 //!
 //! It accepts a subset of what that parser accepts, with the same result, and reports no errors of its own.
 //! See `journal/gateway-per-record.md`.
