@@ -88,3 +88,30 @@ periodic probe. Now a probe result before the producer's first commit restarts t
 
 The price is that an honest first leader was deposed in 4 of 12 launches on the slower machine, which costs up to 0.1 s. Repeating every slow probe at once was
 not built, since it would add probes on a machine that is overloaded.
+
+## A second profile
+
+A `hostile` launch took 3.3 to 4.1 core-seconds on a loaded machine until it was ready. The median first record came after 0.93 s on 4 quiet cores.
+
+| Work | Core-seconds |
+|---|---|
+| X25519 | 0.93 |
+| The validators' main threads in the kernel, mostly for 4,950 connections | 0.99 |
+| Their other work: hashes of the handshakes, the genesis, allocation | 0.70 |
+| `exec` and the dynamic loader, 104 times | 0.25 |
+| The supervisor: before the first process, while it starts them, and afterwards | 0.07, 0.08, 0.15 |
+| The creation of about 500 inodes, on ext4 without a journal, which scans those that were deleted recently | up to 0.4 |
+
+Kept: a validator creates its height table's file only for the first full page, and fsyncs four times instead of five. The genesis
+derives its voting keys from one table of multiples. Together they are below the noise of the first two rows here, which are
+`hostile` seeds 1 to 5 on 4 quiet cores, one run each, built with 16 codegen units.
+
+| Build | First record (s) |
+|---|---|
+| `d68bdb2` | 0.91, 0.85, 0.86, 0.89, 0.92 |
+| With those changes | 0.90, 0.93, 0.85, 0.91, 0.97 |
+| And each node configured as soon as it is spawned, tried again | 0.88, 0.96, 0.86, 0.93, 1.03 |
+| Instead with random nonces for the handshake's ephemeral keys | 0.75, 0.74, 0.83, 0.94, 0.91 |
+| Both | 0.77, 0.79, 0.80, 0.91, 1.02 |
+
+So only the last lever shows, with 0.07 s on average. It gives up forward secrecy, and was not kept.
