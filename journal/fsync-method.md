@@ -35,7 +35,7 @@ CPU per sync by the size of the write:
 
 Chunks of 64 KiB and 1 MiB gave 129 and 138 µs at 4,500 bytes, so the chunk size hardly matters.
 
-## Decision
+## First decision
 
 Buffered writes into zeros that are written 256 KiB ahead, only while a sync covers at most 16 KiB. That
 gains about 35 µs of CPU per vote and 1.5 ms per block over appending.
@@ -47,6 +47,52 @@ gains about 35 µs of CPU per vote and 1.5 ms per block over appending.
 - `O_DIRECT` would gain another 20 µs, under 2% of a validator's 1.3 ms per block. It would also turn each
   read of a recent block into a blocking disk read, make a restart read every log from the disk, and need a
   second code path for file systems that refuse it.
+
+## Many networks on one disk
+
+24 hostile networks on 32 cores left 1,400 to 1,800 threads blocked on the disk, and a third of the CPU time idle. With the data on
+tmpfs, the median network had a p50 of 133 ms and a p99 of 575 ms, so the disk was the limit.
+
+The first guess was several writes per vote, since `/sys/block/*/stat` showed 2.5. But it counts each flush as a write. A trace of one
+network's block requests gave, per fsync, one data write of 10 kB with the zeros, 0.47 writes of an inode block, and one flush, which
+the kernel merges with others. Without a journal, ext4 writes the inode for a new timestamp even in `fdatasync`, and no program can prevent that.
+The gateway's 17 fsyncs in 10 s do not matter.
+
+The disk took 45,000 direct writes of 4 KiB a second, or 1.7 GB/s. With 1,200 threads that write and fsync their own files in a loop, on an otherwise idle machine:
+
+| Fsyncs per second | 700 B | 16 kB |
+|---|---|---|
+| Buffered, appending | 17,600 | 13,600 |
+| Buffered, zeros ahead | 17,100 | 15,900 |
+| `O_DIRECT`, appending | 27,700 | 18,800 |
+| The same in sectors of 512 bytes | 26,200 | 18,600 |
+| `O_DIRECT`, `fallocate` ahead | 28,600 | 24,500 |
+| **`O_DIRECT`, zeros ahead** | 27,500 | 22,200 |
+| `O_DIRECT`, overwriting | 26,900 | 29,100 |
+
+Overwrites of 4 kB reached 31,600 with adjacent inodes and 22,900 with one inode per block, because neighbors share that block's write.
+
+So votes are now direct writes. The objections of the first decision are met by the last 32 KiB of the log in memory, and by the buffered
+path, which appends without a vote need anyway. An audit or a restart does read the logs from the disk.
+
+Each row is one run of 24 networks for 20 s. The same build varies by a third between runs and hosts.
+
+| Build | Host | Median p50 (ms) | p99: lowest, median, highest (ms) |
+|---|---|---|---|
+| `d68bdb2` | 1, with 7% steal | 1,578 | 2,171, 2,638, 6,599 |
+| Buffered, without zeros | 1 | 1,003 | 1,196, 2,136, 5,792 |
+| Direct, without zeros | 1 | 837 | 1,082, 1,428, 6,001 |
+| The same in sectors of 512 bytes | 1 | 750 | 1,126, 1,373, 3,353 |
+| Direct, zeros ahead | 1 | 599 | 901, 1,072, 1,601 |
+| `d68bdb2` | 2 | 998 | 1,348, 1,541, 3,418 |
+| Direct, zeros ahead | 2 | 700 | 1,150, 1,424, 2,478 |
+| The same | 2, with 8% steal | 1,024 | 1,553, 2,062, 5,108 |
+| With `fallocate` for the zeros, which saves a third of the bytes, but costs a journal commit where there is a journal | 2 | 707 | 857, 1,269, 5,231 |
+| With no fsync for a probe whose voting state is unchanged; the median network then deposed 4 honest leaders instead of 0 | 2 | 635 | 1,321, 1,920, 3,088 |
+| With a leader's idle time of up to 180 ms instead of 120 | 2 | 782 | 1,228, 1,484, 4,018 |
+
+With one network capped at 3,000 write requests a second by a control group, which counts every flush, direct writes change little. Two seeds had
+a p50 of 302 and 330 ms and a p99 of 474 and 489 ms before, and 272, 312, 468 and 557 ms after. A vote's requests are at their floor there.
 
 ## Related choices
 
