@@ -94,6 +94,35 @@ Each row is one run of 24 networks for 20 s. The same build varies by a third be
 With one network capped at 3,000 write requests a second by a control group, which counts every flush, direct writes change little. Two seeds had
 a p50 of 302 and 330 ms and a p99 of 474 and 489 ms before, and 272, 312, 468 and 557 ms after. A vote's requests are at their floor there.
 
+## The writeback throttle
+
+The networks reached only 15,000 fsyncs a second, half of what the loop above did, and 14 per flush where it had 50. The kernel stacks of the blocked
+threads showed why: of 1,240, 510 were in `wbt_wait`, 680 waited for an inode block, and 12 for their data. Linux's writeback throttle exempts direct writes,
+but neither inode writes nor flushes. On a disk with a write cache it wakes its waiters only when no throttled request is left, and a woken thread
+already counts as one. So each group waits for a follower 14 nice levels down to get a core, while the disk is idle.
+
+One run each, on a third host:
+
+| Who waits in `fdatasync` | Blocks/s | Median p50 (ms) | p99: lowest, median, highest (ms) |
+|---|---|---|---|
+| `d68bdb2` | 3.8 | 854 | 1,106, 1,352, 2,812 |
+| The follower, after a direct write | 4.0 | 760 | 1,510, 2,419, 4,301 |
+| The follower, under `SCHED_OTHER` with a slice of 0.1 ms for the call | 5.3 | 573 | 800, 1,044, 2,462 |
+| A further thread at the launch's priority, under `SCHED_OTHER` | 5.2 | 635 | 901, 1,089, 2,329 |
+| The same with a slice of 0.1 ms | 6.1 | 498 | 722, 913, 1,914 |
+| **The idle leading thread, for the write too, and only for 10 s after an fsync of 30 ms** | 7.2 | 416 | 611, 827, 2,357 |
+| A kernel worker, through `io_submit` | 8.8 | 322 | 740, 886, 1,602 |
+| The follower, with `wbt_lat_usec` set to 0 | 10.1 | 280 | 469, 587, 1,436 |
+
+Delegating every fsync, to the thread with the short slice, raised a quiet network's CPU per block from 34 and 39 ms to 44 and 47 ms, hence the
+condition. With it, a hostile network on one core had the same p99, 546 and 547 ms. `io_submit` has the best median, but no better p99, and needs unsafe code and a
+second path for sandboxes that refuse it. It is the next thing to try under the same condition.
+
+Direct writes by themselves change nothing for one quiet network on 4 cores: 34 and 38 ms of CPU per block before, 34 and 39 ms after, and with a
+journal, on a loop device, 39 and 40 ms against 37 and 39 ms. The p50 and p99 were within 5%.
+
+The goal of 24 networks that each stay under 1 s is still missed. The highest p99 comes from single seconds, probably those of a launch or of hostile leaders, and was 1.75 s even on tmpfs.
+
 ## Related choices
 
 - **Torn or corrupt.** The usual rule, that a valid frame after an invalid one means corruption, is wrong

@@ -27,6 +27,7 @@ use wildgate_types::{
 use crate::Validator;
 use crate::entry_checks::EntryChecks;
 use crate::events::EventRecorder;
+use crate::fsync_delegate::{FsyncClient, create_fsync_channel};
 use crate::report::{DriverStatus, ReportSchedule};
 use crate::requests::DriverRequest;
 use crate::turn_forecast::TurnForecast;
@@ -41,6 +42,8 @@ pub(crate) struct Driver {
     faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
     group_commit: GroupCommit,
+    /// `None` while this validator leads.
+    fsync_client: Option<FsyncClient>,
     entry_checks: EntryChecks,
     /// The start of the current pass, if it has had a proposal.
     proposal_time: Option<Duration>,
@@ -104,6 +107,7 @@ impl Driver {
             faults,
             shard_requests: RequestQueue::default(),
             group_commit: GroupCommit::default(),
+            fsync_client: None,
             entry_checks: EntryChecks::default(),
             proposal_time: None,
             start_time,
@@ -125,7 +129,16 @@ impl Driver {
         self.update_forecast();
         loop {
             self.run_role(true)?;
-            run_at_priority("voting", ThreadPriority::Follower, || self.run_role(false))??;
+            let (validator, (client, server)) = (self.validator.clone(), create_fsync_channel());
+            let run_follower = || {
+                self.fsync_client = Some(client);
+                let result = self.run_role(false);
+                self.fsync_client = None;
+                result
+            };
+            run_at_priority("voting", ThreadPriority::Follower, run_follower, || {
+                server.serve_requests(&validator.log)
+            })??;
         }
     }
 
@@ -315,7 +328,10 @@ impl Driver {
     fn finish_group_commit(&mut self) -> anyhow::Result<()> {
         let mut proposal_time = self.proposal_time.take();
         while let Some(envelopes) = self.group_commit.take_envelopes() {
-            self.validator.log.lock().fsync_file()?;
+            match &mut self.fsync_client {
+                Some(client) => client.fsync_log(&self.validator.log)?,
+                None => self.validator.log.lock().fsync_file()?,
+            }
             self.send_envelopes(envelopes);
             if let Some(delay) = proposal_time.take().map(|time| self.start_time.elapsed() - time) {
                 self.validator.vote_delays.lock().record_delay(delay);

@@ -8,6 +8,7 @@ mod driver;
 mod entry_checks;
 mod events;
 mod forged_responses;
+mod fsync_delegate;
 mod http;
 mod misconduct;
 mod offload;
