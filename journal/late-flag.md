@@ -56,6 +56,22 @@ so a new process waits for the third reply, for at most 2 s. An operator writes 
 A writer that takes over has to state another's reading, which a header's clock cannot express. Hence the header's `notice`. A header without one keeps
 the old rule, so stored chains keep their flags. The field also replaced the repetition of old clocks, which had needed one commit per reading.
 
+## While two operators are down
+
+Draws then stay without a cutoff, one entry per batch, which the first version kept in one list. A review measured 90 batches per round, in wall time on a busy machine:
+
+| Outage | The writer's work per input | One ledger's work for the cutoffs, in all |
+|---|---|---|
+| 10 minutes, one list, up to 256 cutoffs per header | 91 µs | 16 ms, in one block |
+| 60 minutes | 399 µs | 152 ms, in five blocks |
+| 60 minutes, a queue per writer, one cutoff per writer and header | Under 1 µs | 19 ms, in 1,025 blocks |
+
+Each validator has two ledgers, so the first row would have put 3 s of CPU time of 100 validators into one block. The memory still grows during such an
+outage, by 24 bytes per batch with a draw and ledger.
+
+The same review found that an operator could replay 1,024 signed readings of covered draws to a new process. They filled its set, displaced the current reading
+and so made a draw late. A writer now ignores the readings up to the height that the chain covers.
+
 ## What no design removes
 
 Suppose that the gateway may lose its state at any time, that any one other node may be hostile or silent, and that a draw must resolve without those two. Order

@@ -8,13 +8,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_types::limits::{MAX_CUTOFF_COUNT, OPERATOR_COUNT};
+use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
     Committee, Cutoff, Digest, Ed25519Signature, Height, OperatorIndex, ProducerId, ReadingList, Round,
     SignedReading, WriterClock,
 };
 
-use crate::{BeaconLedger, ReadingSet, TAKEOVER_ROUND_COUNT};
+use crate::{BeaconLedger, ReadingSet};
 
 /// Any two sets of this many operators share one.
 const OPERATOR_QUORUM: usize = 2;
@@ -31,7 +31,7 @@ struct Subject {
     stored_clocks: [Option<Vec<WriterClock>>; OPERATOR_COUNT],
     inquiry_end_time: Option<Duration>,
     has_inquiry_ended: bool,
-    /// The highest height in this process's cutoffs.
+    /// The highest height that the chain's cutoffs or this process's cover.
     stated_height: Height,
     next_send_time: Duration,
 }
@@ -47,24 +47,15 @@ impl Subject {
         heights[OPERATOR_COUNT - OPERATOR_QUORUM]
     }
 
-    /// The clocks that the next header may state, ascending.
-    fn list_ready_clocks(&self) -> Vec<WriterClock> {
-        let mut clocks = Vec::new();
-        for reading in self.readings.get_readings().iter().filter(|_| self.has_inquiry_ended) {
-            let WriterClock { round, verified_height } = reading.clock;
-            if verified_height <= self.stated_height {
-                continue;
-            }
-            let stored_height = verified_height.min(self.find_stored_height(round));
-            if stored_height > self.stated_height {
-                clocks.push(WriterClock { round, verified_height: stored_height });
-            }
-            // A later reading would give the remaining draws of this one a higher cutoff.
-            if stored_height < verified_height {
-                break;
-            }
-        }
-        clocks
+    /// The clock that the next header may state. A later reading waits until all draws of this one are stated, or it
+    /// would give the remaining ones a higher cutoff.
+    fn find_ready_clock(&self) -> Option<WriterClock> {
+        let readings = self.readings.get_readings();
+        let index = readings.partition_point(|reading| reading.clock.verified_height <= self.stated_height);
+        let WriterClock { round, verified_height } =
+            readings.get(index).filter(|_| self.has_inquiry_ended)?.clock;
+        let stored_height = verified_height.min(self.find_stored_height(round));
+        (stored_height > self.stated_height).then_some(WriterClock { round, verified_height: stored_height })
     }
 }
 
@@ -114,10 +105,10 @@ impl DrawReadings {
             self.subjects.entry(author).or_default().readings.insert_reading(sign_clock(author, clock));
         }
         let mut heights = BTreeMap::new();
-        for batch in ledger.get_cutoffs().list_uncovered_batches() {
-            if batch.producer == author || round.0.saturating_sub(batch.round.0) >= TAKEOVER_ROUND_COUNT {
-                let covered_height = Height(batch.height.0 - 1);
-                heights.entry(batch.producer).or_insert((covered_height, batch.height)).1 = batch.height;
+        for (&producer, batches) in ledger.get_cutoffs().get_uncovered_batches() {
+            if let Some(last) = batches.iter().rfind(|batch| producer == author || batch.is_abandoned(round))
+            {
+                heights.insert(producer, (Height(batches[0].height.0 - 1), last.height));
             }
         }
         self.subjects.retain(|producer, _| *producer == author || heights.contains_key(producer));
@@ -125,6 +116,7 @@ impl DrawReadings {
         for (producer, (covered_height, verified_height)) in heights {
             let subject = self.subjects.entry(producer).or_default();
             subject.readings.remove_covered(covered_height);
+            subject.stated_height = subject.stated_height.max(covered_height);
             subject.has_inquiry_ended |= subject.inquiry_end_time.is_some_and(|time| time <= now);
             let last_clock = subject.readings.get_readings().last().map(|reading| reading.clock);
             let last_clock = last_clock.unwrap_or_default();
@@ -166,14 +158,15 @@ impl DrawReadings {
     }
 
     pub fn has_ready_cutoff(&self) -> bool {
-        self.subjects.values().any(|subject| !subject.list_ready_clocks().is_empty())
+        self.subjects.values().any(|subject| subject.find_ready_clock().is_some())
     }
 
-    /// The cutoffs for a header that this writer will resend until it is committed.
+    /// The cutoffs for a header that this writer will resend until it is committed. It has one per writer, since every
+    /// validator works for each batch that they cover, and those of a long outage would all fall into one block.
     pub fn take_cutoffs(&mut self) -> Vec<Cutoff> {
         let mut cutoffs = Vec::new();
         for (&producer, subject) in &mut self.subjects {
-            for clock in subject.list_ready_clocks().into_iter().take(MAX_CUTOFF_COUNT - cutoffs.len()) {
+            if let Some(clock) = subject.find_ready_clock() {
                 subject.stated_height = clock.verified_height;
                 cutoffs.push(Cutoff { producer, clock });
             }

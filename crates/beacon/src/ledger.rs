@@ -263,7 +263,7 @@ impl BeaconLedger {
 
     /// Whether a draw of any writer waits for a header that covers it.
     pub fn has_uncovered_draw(&self) -> bool {
-        !self.cutoffs.list_uncovered_batches().is_empty()
+        !self.cutoffs.get_uncovered_batches().is_empty()
     }
 
     pub(crate) fn get_cutoffs(&self) -> &DrawCutoffs {

@@ -71,6 +71,9 @@ impl TestNetwork {
         for _ in 0..3 {
             self.exchange_readings(writer, get_time_ms(round), operators);
             self.append_header(self.build_cutoff_header(writer, round));
+            while writer.readings.has_ready_cutoff() {
+                self.append_header(self.build_cutoff_header(writer, round));
+            }
         }
         assert!(!self.ledger.has_uncovered_draw() && !writer.readings.has_ready_cutoff());
     }
@@ -135,6 +138,40 @@ fn an_operator_can_neither_invent_a_reading_nor_move_one_to_another_writer() {
             [9]
         );
     }
+}
+
+#[test]
+fn after_an_outage_of_the_operators_each_header_covers_the_draws_of_one_round() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    for round in 4..34 {
+        (0..3).for_each(|_| network.append_header(build_draw_header(0, round, 0)));
+        network.exchange_readings(&mut writer, get_time_ms(round), &[]);
+    }
+    network.exchange_readings(&mut writer, get_time_ms(34), ALL_OPERATORS);
+    for round in 4..34 {
+        let clock = WriterClock { round: Round(round), verified_height: Height(3 * (round - 3)) };
+        assert_eq!(writer.readings.take_cutoffs(), [Cutoff { producer: writer.producer, clock }]);
+    }
+    assert!(!writer.readings.has_ready_cutoff());
+}
+
+#[test]
+fn an_operator_cannot_displace_a_reading_with_those_of_covered_draws() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    let mut old_readings = Vec::new();
+    for round in 1..=limits::MAX_READING_COUNT as u64 {
+        network.append_header(build_draw_header(0, round, 0));
+        network.exchange_readings(&mut writer, get_time_ms(round), ALL_OPERATORS);
+        network.append_header(network.build_cutoff_header(&mut writer, round));
+        old_readings.extend(network.operators[0][&writer.producer].get_readings());
+    }
+    network.append_header(build_draw_header(0, 2_000, 0));
+    let (height, mut successor) = (network.ledger.get_height(), start_writer(0, Vec::new()));
+    network.exchange_readings(&mut successor, get_time_ms(2_000), &[1, 2]);
+    let list = ReadingList { producer: writer.producer, covered_height: Height(0), readings: old_readings };
+    successor.readings.record_reply(network.now, OperatorIndex(0), list);
+    network.cover_draws(&mut successor, 2_001, &[]);
+    assert!(!network.is_late(2_001, height.0));
 }
 
 #[test]
