@@ -10,6 +10,7 @@ use crate::{get_current_round, get_due_time_ms, get_next_draw_round, get_period_
 
 /// How far an honest operator's clock may be ahead of a writer's without a wrong `late` flag.
 pub const CLOCK_MARGIN_MS: u64 = 500;
+/// The most rounds by which an on-demand draw may be ahead of the closed round.
 /// On demand a draw closes every round up to its own, so one extreme round would leave none for later draws.
 pub const MAX_ROUND_ADVANCE: u64 = 1 << 20;
 /// 4 to 10 times a round's check, so the checks of all validators take at most a quarter of one core during their window.

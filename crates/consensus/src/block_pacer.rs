@@ -9,6 +9,7 @@ use crate::timing::BURST_BLOCK_COUNT;
 const FREE_VOTING_FACTOR: f64 = 0.5;
 /// The interval grows by this multiple of any further time, which leaves cores to the app and to other networks.
 const VOTING_TIME_FACTOR: f64 = 4.0;
+/// The most by which the interval exceeds the voting time.
 /// A long voting time is mostly a queue or a slow disk, which more idle time would not shorten.
 const MAX_IDLE_TIME: Duration = Duration::from_millis(120);
 const SAMPLE_COUNT: usize = 7;

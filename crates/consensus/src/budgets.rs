@@ -27,6 +27,7 @@ const REPLY_BURST: Duration = Duration::from_millis(200);
 const REPLY_COST: Duration = Duration::from_millis(20);
 const BLOCK_BURST: Duration = Duration::from_secs(1);
 const NEW_BLOCK_COST: Duration = Duration::from_micros(50);
+/// The cost of a block that the peer has been sent before.
 /// An honest peer asks for a committed block twice only if the response was lost or late.
 const REPEATED_BLOCK_COST: Duration = Duration::from_millis(10);
 /// A new connection makes all blocks new again at most this often.

@@ -12,7 +12,7 @@ use wildgate_types::{
 };
 
 use crate::chain::{Branch, ChainState};
-use crate::effects::{Effects, Unsynced};
+use crate::effects::{Effects, Volatile};
 use crate::interface::Event;
 use crate::safety::Safety;
 use crate::tree::BlockTree;
@@ -80,12 +80,12 @@ impl Certificates {
         data: VoteData,
         parent_rank: Rank,
         effects: &mut Effects,
-    ) -> Option<Unsynced<Vote>> {
+    ) -> Option<Volatile<Vote>> {
         let result = self.safety.sign_vote(data, parent_rank, effects);
         result.map_err(|refusal| effects.report_event(Event::RefusedVote(refusal))).ok()
     }
 
-    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Unsynced<BlsSignature> {
+    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Volatile<BlsSignature> {
         self.safety.sign_timeout(view, effects)
     }
 

@@ -11,15 +11,15 @@ use crate::timers::Timers;
 /// is `Effects::send_after_fsync`.
 #[derive(Clone, Copy)]
 #[must_use]
-pub(crate) struct Unsynced<T>(T);
+pub(crate) struct Volatile<T>(T);
 
-impl<T> Unsynced<T> {
+impl<T> Volatile<T> {
     pub fn new(signed: T) -> Self {
         Self(signed)
     }
 
-    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Unsynced<U> {
-        Unsynced(convert(self.0))
+    pub fn map<U>(self, convert: impl FnOnce(T) -> U) -> Volatile<U> {
+        Volatile(convert(self.0))
     }
 
     /// For this validator's own collector.
@@ -49,7 +49,7 @@ impl Effects {
     pub fn send_after_fsync(
         &mut self,
         recipients: impl IntoIterator<Item = impl Into<Peer>>,
-        message: Unsynced<Message>,
+        message: Volatile<Message>,
     ) {
         if let Some(envelope) = self.address_message(recipients, message.0) {
             self.output.durable_messages.push(envelope);

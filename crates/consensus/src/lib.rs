@@ -43,7 +43,7 @@ pub use chain::{BlockError, ChainState, ProducerCursor};
 pub use collector::ShareCollector;
 pub use group_commit::GroupCommit;
 pub use interface::*;
-pub use light_client::{FollowError, LightClient};
+pub use light_client::{LightClient, LightClientError};
 pub use replica::Replica;
 pub use schedule::{Schedule, get_schedule_seed};
 pub use timing::RETRANSMISSION_INTERVAL;

@@ -10,7 +10,7 @@ use wildgate_types::{
 use crate::chain::{BlockError, ChainState};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum FollowError {
+pub enum LightClientError {
     /// Not a lie: the blocks in between have to be requested.
     #[error("the segment starts at height {first_height}, but the chain ends at height {height}")]
     Gap { first_height: Height, height: Height },
@@ -86,13 +86,16 @@ impl LightClient {
     }
 
     /// Verifies `segment` and returns its new blocks. A segment with none costs no pairing check.
-    pub fn apply_segment<'a>(&mut self, segment: &'a CommittedSegment) -> Result<&'a [Block], FollowError> {
+    pub fn apply_segment<'a>(
+        &mut self,
+        segment: &'a CommittedSegment,
+    ) -> Result<&'a [Block], LightClientError> {
         let height = self.chain.get_height();
         let known_count = segment.blocks.iter().take_while(|block| block.get_height() <= height).count();
         let new_blocks = &segment.blocks[known_count..];
         let Some(first) = new_blocks.first() else { return Ok(new_blocks) };
         if first.get_height() > height.get_next() {
-            return Err(FollowError::Gap { first_height: first.get_height(), height });
+            return Err(LightClientError::Gap { first_height: first.get_height(), height });
         }
         segment.verify_with_known(self.chain.get_committee(), Some(&self.sync_info.highest_certificate))?;
         new_blocks.iter().try_for_each(|block| self.apply_trusted_block(block))?;

@@ -10,7 +10,7 @@ use wildgate_types::{
 
 use crate::collector::ShareCollector;
 use crate::context::Context;
-use crate::effects::{Effects, Unsynced};
+use crate::effects::{Effects, Volatile};
 use crate::timers::Timer;
 use crate::timing::{BURST_BLOCK_COUNT, RETRANSMISSION_INTERVAL};
 
@@ -25,7 +25,7 @@ pub(crate) struct OpenProposal {
     block: Block,
     shards: Vec<ShardSet>,
     timeout_certificate: Option<TimeoutCertificate>,
-    own_vote: Unsynced<Vote>,
+    own_vote: Volatile<Vote>,
     pub collector: ShareCollector,
     /// Each validator's first vote at this rank, to prove a second one.
     first_votes: BTreeMap<ValidatorIndex, Vote>,
@@ -40,7 +40,7 @@ impl OpenProposal {
         block: Block,
         shards: Vec<ShardSet>,
         timeout_certificate: Option<TimeoutCertificate>,
-        own_vote: Unsynced<Vote>,
+        own_vote: Volatile<Vote>,
     ) -> Self {
         let Vote { data, signature } = own_vote.get_local();
         let mut collector = ShareCollector::new(data.hash_message(&context.committee));

@@ -13,11 +13,12 @@ use wildgate_types::{
 use crate::certificates::Certificates;
 use crate::collector::ShareCollector;
 use crate::context::Context;
-use crate::effects::{Effects, Unsynced};
+use crate::effects::{Effects, Volatile};
 use crate::interface::{Event, TimeoutCause, Violation};
 use crate::timers::Timer;
 use crate::timing::RETRANSMISSION_INTERVAL;
 
+/// The recipients of a retransmission, besides the leader.
 /// A timeout's rotation starts with the next leaders, so the timeouts meet without a common clock.
 const RECIPIENT_COUNT: usize = 6;
 /// Each recipient gets two messages in a row, so a lost one does not wait for a whole rotation.
@@ -31,7 +32,7 @@ pub(crate) struct Pacemaker {
     has_proposal: bool,
     /// A reason to leave the view that later progress does not cancel.
     forced_cause: Option<TimeoutCause>,
-    own_signature: Option<Unsynced<BlsSignature>>,
+    own_signature: Option<Volatile<BlsSignature>>,
     has_timed_out: bool,
     timeouts: Option<ShareCollector>,
     /// Into the list of next leaders. Sync info starts at the validator's own index, so that it spreads quickly.
@@ -101,7 +102,7 @@ impl Pacemaker {
             let (view, sync_info) = (context.view, certificates.build_sync_info(context.view));
             match own_signature {
                 Some(own) => own.map(|signature| Message::Timeout(Timeout { view, signature, sync_info })),
-                None => Unsynced::new(Message::SyncInfo(sync_info)),
+                None => Volatile::new(Message::SyncInfo(sync_info)),
             }
         };
         if let Some(signature) = own_signature
@@ -130,7 +131,7 @@ impl Pacemaker {
         context: &Context,
         certificates: &mut Certificates,
         effects: &mut Effects,
-    ) -> Unsynced<BlsSignature> {
+    ) -> Volatile<BlsSignature> {
         *self.own_signature.get_or_insert_with(|| certificates.sign_timeout(context.view, effects))
     }
 

@@ -7,7 +7,7 @@ use wildgate_types::{
     TimeoutCertificate, ValidatorIndex, Verified, View, Vote, VoteData, VotingState,
 };
 
-use crate::effects::{Effects, Unsynced};
+use crate::effects::{Effects, Volatile};
 use crate::interface::VoteRefusal;
 
 /// An unverified certificate for one of this validator's votes.
@@ -174,7 +174,7 @@ impl Safety {
         data: VoteData,
         parent_rank: Rank,
         effects: &mut Effects,
-    ) -> Result<Unsynced<Vote>, VoteRefusal> {
+    ) -> Result<Volatile<Vote>, VoteRefusal> {
         self.check_recovery()?;
         self.check_rank(data.rank)?;
         self.check_lock(parent_rank)?;
@@ -187,7 +187,7 @@ impl Safety {
         self.last_vote = Some(data);
         self.persist_state(effects);
         let signature = self.signer.sign_share(&data.hash_message(&self.committee));
-        Ok(Unsynced::new(Vote { data, signature }))
+        Ok(Volatile::new(Vote { data, signature }))
     }
 
     fn check_recovery(&self) -> Result<(), VoteRefusal> {
@@ -213,9 +213,9 @@ impl Safety {
     }
 
     /// A timeout promises nothing about later votes, but its view's sync info must be durable.
-    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Unsynced<BlsSignature> {
+    pub fn sign_timeout(&mut self, view: View, effects: &mut Effects) -> Volatile<BlsSignature> {
         self.persist_state(effects);
-        Unsynced::new(self.signer.sign_share(&TimeoutCertificate::hash_message(&self.committee, view)))
+        Volatile::new(self.signer.sign_share(&TimeoutCertificate::hash_message(&self.committee, view)))
     }
 
     /// Whether `certificate`, if valid, shows a vote that the state lacks: the disk was rolled back.

@@ -2,7 +2,6 @@
 //! the committed chain is fresh enough for reads.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use wildgate_types::{Height, Message, ProducerId, Rank, Recovery, ValidatorIndex, View};
 
@@ -27,7 +26,6 @@ pub(crate) struct Startup {
     query: Option<StatusQuery>,
     /// `None` once it is complete. Only reads wait for it, since the commit that it needs may need this vote.
     freshness: Option<FreshnessProof>,
-    resend_time: Duration,
     /// The committed height at the start of `Phase::Repairing`.
     repair_height: Height,
     /// The last view whose leader was told that this validator is recovering.
@@ -43,7 +41,6 @@ impl Startup {
             nonce,
             query: (!is_first_start).then(StatusQuery::default),
             freshness: (!is_first_start).then(FreshnessProof::default),
-            resend_time: Duration::ZERO,
             repair_height: Height(0),
             announced_view: None,
             held_probes: BTreeMap::new(),
@@ -81,8 +78,8 @@ impl Startup {
         }
     }
 
-    /// After a restart of all validators, a producer can depose no leader without their replies, and would probe
-    /// again only after `RETRANSMISSION_INTERVAL`.
+    /// Keeps the probe for an answer once this validator can vote. After a restart of all validators, a producer can
+    /// depose no leader without their replies, and would probe again only after `RETRANSMISSION_INTERVAL`.
     pub fn hold_probe(&mut self, producer: ProducerId, probe_id: u64) {
         if self.phase != Phase::Active {
             self.held_probes.insert(producer, probe_id);
@@ -132,7 +129,7 @@ impl Startup {
         if is_state_lost && !self.query.as_ref().is_some_and(|query| query.is_after_loss) {
             self.nonce = self.nonce.wrapping_add(1);
             self.query = Some(StatusQuery { is_after_loss: true, ..StatusQuery::default() });
-            self.resend_time = context.now;
+            effects.timers.stop_timer(Timer::StatusResend);
         }
         let Some(query) = &self.query else { return };
         // A validator counts toward its own quorum only if it can trust its own log.
@@ -149,15 +146,14 @@ impl Startup {
         if self.query.is_none() && self.freshness.is_none() {
             return;
         }
-        if self.resend_time <= context.now {
+        if !effects.timers.is_running(Timer::StatusResend) {
             let is_awaited = |&index: &ValidatorIndex| {
                 self.query.as_ref().is_some_and(|query| !query.responders.contains(&index))
                     || self.freshness.as_ref().is_some_and(|freshness| !freshness.has_report(index))
             };
             let recipients = context.committee.list_validators().filter(is_awaited);
             effects.send_message(recipients, self.build_status_request());
-            self.resend_time = context.now + STATUS_RESEND_INTERVAL;
+            effects.timers.set_timer(Timer::StatusResend, context.now + STATUS_RESEND_INTERVAL);
         }
-        effects.timers.set_timer(Timer::StatusResend, self.resend_time);
     }
 }

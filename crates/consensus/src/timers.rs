@@ -50,6 +50,10 @@ impl Timers {
         self.deadlines[timer as usize] = None;
     }
 
+    pub fn is_running(&self, timer: Timer) -> bool {
+        self.deadlines[timer as usize].is_some_and(|deadline| deadline > self.now)
+    }
+
     pub fn has_expired(&self, timer: Timer) -> bool {
         self.deadlines[timer as usize].is_some_and(|deadline| deadline <= self.now)
     }

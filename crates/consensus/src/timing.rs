@@ -10,12 +10,14 @@ pub(crate) const STATUS_RESEND_INTERVAL: Duration = Duration::from_millis(400);
 /// After a pause, this many blocks beyond the first may follow back to back: enough for a commit.
 pub(crate) const BURST_BLOCK_COUNT: u32 = 2;
 
+/// The part of the no-commit timeout that does not follow the base timeout.
 /// An idle leader commits once per `RETRANSMISSION_INTERVAL`.
 const MIN_NO_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// In base timeouts. With the minimum, it outlasts a producer's deadline.
 const NO_COMMIT_FACTOR: u32 = 8;
 /// In base timeouts: how long a leader waits for a message that is due, such as a backlog or a recent signer's vote.
 const GRACE_FACTOR: f64 = 0.25;
+/// A producer's base timeout lasts this long, plus the next factor times itself.
 /// A producer repeats its base timeout once a second while its batches are slow.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 const REPORT_LIFETIME_FACTOR: u32 = 4;

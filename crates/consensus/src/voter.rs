@@ -6,7 +6,7 @@ use wildgate_types::{Block, BlockData, LogRecord, Message, Proposal, Rank, Shard
 use crate::certificates::Certificates;
 use crate::chain::Shortcuts;
 use crate::context::Context;
-use crate::effects::{Effects, Unsynced};
+use crate::effects::{Effects, Volatile};
 use crate::interface::{Violation, VoteRefusal};
 
 pub(crate) enum ProposalDecision {
@@ -44,7 +44,7 @@ struct AcceptedBlock {
     leader_vote: Vote,
     parent_rank: Rank,
     is_decided: bool,
-    own_vote: Option<Unsynced<Vote>>,
+    own_vote: Option<Volatile<Vote>>,
 }
 
 /// The state of one view.

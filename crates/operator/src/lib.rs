@@ -6,7 +6,7 @@
 //! On demand, a round is due once a producer has proved the commit of a header that closes it. Operators also store
 //! the clock readings that decide whether draws are late.
 //!
-//! [`Operator`] has all of the logic and no IO; [`run_operator`] connects it to sockets and a clock.
+//! [`Operator`] has all of the logic for rounds and no IO; [`run_operator`] connects it to sockets and a clock.
 
 mod clock;
 mod equivocation;

@@ -9,6 +9,7 @@ use crate::{SealJob, SealedWrites, WriteQueue};
 
 /// The batches that are being sealed, or that wait for the window to open.
 const MAX_SEALING_BATCH_COUNT: usize = 6;
+/// After this many batches without a commit or a new leader, only full ones are sealed.
 /// Further batches would only wait for the next leader, where each would cost every validator a check.
 const MAX_UNANSWERED_BATCH_COUNT: u32 = 4;
 

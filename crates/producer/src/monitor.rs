@@ -22,7 +22,7 @@ use crate::prober::{ProbeResult, Prober};
 
 /// In base timeouts before the deadline: the latest time for a probe.
 const PROBE_LEAD_FACTOR: f64 = 0.4;
-/// Sooner, the repeated probes of several producers would slow each other.
+/// The least time until a slow probe is repeated. Sooner, the probes of several producers would slow each other.
 const MIN_REMEASURE_INTERVAL: Duration = Duration::from_millis(250);
 /// A commit that would be on time with this share of the base timeout lowers the backoff,
 const EARLY_COMMIT_FACTOR: f64 = 0.85;
@@ -88,7 +88,7 @@ impl LeaderMonitor {
         self.base_timeout.get_measured_value()
     }
 
-    /// The backoff is for a slow leader, and not for one that has stopped replying. An honest leader's replies are at
+    /// Includes the backoff, unless the leader has stopped replying. An honest leader's replies are at
     /// most a probe interval and its delay apart, which the growing backoff exceeds in the end.
     fn get_base_timeout(&self) -> Duration {
         let value = self.base_timeout.get_value();

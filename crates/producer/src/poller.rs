@@ -8,6 +8,7 @@ use std::time::Duration;
 use wildgate_consensus::RETRANSMISSION_INTERVAL;
 use wildgate_types::{Height, ProducerId, ValidatorIndex};
 
+/// The validators that the first poll asks.
 /// A poll costs each validator up to three pairing checks. The width doubles with each poll that brings nothing.
 pub(crate) const INITIAL_POLL_WIDTH: usize = 4;
 /// Limits a hostile validator to one failed pairing check in this time.

@@ -133,8 +133,11 @@ impl PreviewPacer {
 
     /// Returns whether a preview has ended.
     pub fn end_preview(&mut self, now: Duration) -> bool {
-        let preview = self.preview.take_if(|preview| preview.end_time <= now);
-        preview.inspect(|_| self.last_end_time = now).is_some()
+        let has_ended = self.preview.take_if(|preview| preview.end_time <= now).is_some();
+        if has_ended {
+            self.last_end_time = now;
+        }
+        has_ended
     }
 
     /// The most entries that the validators verify per `interval` at the open preview's pace.

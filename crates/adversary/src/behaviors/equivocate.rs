@@ -51,7 +51,9 @@ impl Split {
     fn share_fork(&self, context: &mut AttackContext<'_>, recipients: &[Peer]) {
         let colluders =
             self.colluders.iter().copied().filter(|&index| recipients.contains(&Peer::Validator(index)));
-        self.fork.iter().for_each(|fork| context.send_message(colluders.clone(), fork.build_message()));
+        if let Some(fork) = &self.fork {
+            context.send_message(colluders, fork.build_message());
+        }
     }
 
     fn route_proposal(

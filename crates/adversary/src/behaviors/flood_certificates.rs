@@ -90,7 +90,7 @@ impl FloodCertificates {
         targets.filter(|&peer| !context.is_colluder(peer)).collect()
     }
 
-    fn send_round(&self, context: &mut AttackContext<'_>, block: &Block) {
+    fn send_burst(&self, context: &mut AttackContext<'_>, block: &Block) {
         let (mut recipients, sync_info) =
             (self.list_targets(context), build_redundant_sync_info(context, block));
         let message = build_future_proposal(context, block, &sync_info);
@@ -139,7 +139,7 @@ impl Attack for FloodCertificates {
         if let Some(block) = &self.latest_block
             && context.poll_timer(self.next_burst_time)
         {
-            self.send_round(context, block);
+            self.send_burst(context, block);
             self.burst_count += 1;
             self.next_burst_time = context.now + context.block_interval * BURST_INTERVAL_COUNT;
             context.poll_timer(self.next_burst_time);

@@ -136,7 +136,9 @@ impl Attack for InvalidSignatures {
                         ConflictingBlock::new(context, block)
                     });
                 }
-                self.forgery.iter().for_each(|forgery| forgery.replace_block(proposal));
+                if let Some(forgery) = &self.forgery {
+                    forgery.replace_block(proposal);
+                }
             }
             message => {
                 if let Some(signature) = find_signature(message) {

@@ -5,7 +5,7 @@ use wildgate_types::{Block, Message, Peer, Proposal, View};
 use super::{Replica, ViewMessage};
 use crate::deferral::Deferral;
 use crate::draft::Pools;
-use crate::effects::Unsynced;
+use crate::effects::Volatile;
 use crate::interface::{Event, TimeoutCause, Violation};
 use crate::pacemaker::Pacemaker;
 use crate::proposer::{Proposer, find_next_rank};
@@ -129,7 +129,7 @@ impl Replica {
         // Any other validator may have hidden the sync info from the leader. A producer has sent it there first.
         if !matches!(source, Some(Peer::Producer(_))) && source != Some(leader.into()) {
             // A timeout certificate can contain a share that was signed in this step.
-            self.effects.send_after_fsync([leader], Unsynced::new(Message::SyncInfo(self.build_sync_info())));
+            self.effects.send_after_fsync([leader], Volatile::new(Message::SyncInfo(self.build_sync_info())));
         }
         true
     }

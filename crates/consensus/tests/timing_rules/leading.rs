@@ -50,8 +50,8 @@ fn deliver_batch(fixture: &mut Fixture, draw_count: u32) {
     fixture.deliver_producer_message(0, Message::Batch(batch));
 }
 
-/// Completes the round of the leader of view 0.0 of 4 validators, and returns the pause until its next proposal.
-fn run_round(fixture: &mut Fixture, has_batch: bool) -> Duration {
+/// Certifies the block of the leader of view 0.0 of 4 validators, and returns the pause until its next proposal.
+fn certify_block(fixture: &mut Fixture, has_batch: bool) -> Duration {
     measure_proposal_delay(fixture, |fixture| {
         deliver_votes(fixture, 1..3);
         if has_batch {
@@ -60,26 +60,26 @@ fn run_round(fixture: &mut Fixture, has_batch: bool) -> Duration {
     })
 }
 
-/// A leader that has just proposed after a pause, and to which the voters of `run_round` are recent signers.
+/// A leader that has just proposed after a pause, and to which the voters of `certify_block` are recent signers.
 fn start_idle_leader(setup: Setup) -> Fixture {
     let mut fixture = Fixture::new(setup);
     wait_for_first_proposal(&mut fixture);
-    (0..2).for_each(|_| _ = run_round(&mut fixture, false));
+    (0..2).for_each(|_| _ = certify_block(&mut fixture, false));
     fixture
 }
 
 #[test]
 fn leader_proposes_three_blocks_at_once_after_a_pause_and_then_one_per_interval() {
     let mut fixture = start_idle_leader(Setup::new(4, 0));
-    let pauses = [(); 4].map(|()| run_round(&mut fixture, true));
+    let pauses = [(); 4].map(|()| certify_block(&mut fixture, true));
     assert_eq!(pauses, [Duration::ZERO, Duration::ZERO, INTERVAL, INTERVAL]);
 }
 
 #[test]
 fn leader_waits_briefly_for_a_batch_that_is_due() {
     let mut fixture = start_idle_leader(Setup::new(4, 0));
-    (0..4).for_each(|_| _ = run_round(&mut fixture, true));
-    let pause = run_round(&mut fixture, false);
+    (0..4).for_each(|_| _ = certify_block(&mut fixture, true));
+    let pause = certify_block(&mut fixture, false);
     assert!(INTERVAL < pause && pause < 2 * INTERVAL, "{pause:?}");
 }
 
@@ -88,10 +88,10 @@ fn idle_leader_sends_its_certificate_and_pauses_unless_a_peer_is_recovering() {
     let mut fixture = start_idle_leader(Setup::new(4, 0));
     fixture.sent.retain(|(_, envelope)| matches!(envelope.message, Message::Proposal(_)));
     let start_time = fixture.now;
-    assert_eq!(run_round(&mut fixture, false), SECOND);
+    assert_eq!(certify_block(&mut fixture, false), SECOND);
     assert_eq!(fixture.list_sent("sync_info"), [(start_time, 3)]);
     fixture.deliver_message(3, Message::Recovering { view: get_view(0) });
-    assert_eq!(run_round(&mut fixture, false), 3 * INTERVAL);
+    assert_eq!(certify_block(&mut fixture, false), 3 * INTERVAL);
 }
 
 #[test]
@@ -99,20 +99,20 @@ fn leader_does_not_pace_the_blocks_of_a_draw_on_demand() {
     let mut fixture = start_idle_leader(Setup { beacon_mode: BeaconMode::OnDemand, ..Setup::new(4, 0) });
     for _ in 0..6 {
         deliver_batch(&mut fixture, 1);
-        assert_eq!(run_round(&mut fixture, false), Duration::ZERO);
+        assert_eq!(certify_block(&mut fixture, false), Duration::ZERO);
     }
 }
 
 #[test]
 fn leader_sends_the_certificate_that_ends_its_epoch_early_and_does_not_pace_its_last_block() {
     let mut fixture = start_idle_leader(Setup { epoch_length: 8, ..Setup::new(4, 0) });
-    (4..=8).for_each(|_| _ = run_round(&mut fixture, true));
+    (4..=8).for_each(|_| _ = certify_block(&mut fixture, true));
     let previous_count = fixture.list_sent("sync_info").len();
     deliver_batch(&mut fixture, 0);
     deliver_votes(&mut fixture, 1..3);
     assert_eq!(fixture.list_sent("sync_info").len(), previous_count + 1);
     measure_proposal_delay(&mut fixture, |_| ());
-    let pauses = [10, 11, 12].map(|_| run_round(&mut fixture, true));
+    let pauses = [10, 11, 12].map(|_| certify_block(&mut fixture, true));
     assert!(pauses[1] >= INTERVAL && pauses[2].is_zero(), "{pauses:?}");
 }
 
@@ -136,12 +136,12 @@ fn new_leader_waits_briefly_for_the_end_of_a_backlog() {
 fn slow_votes_lengthen_the_block_interval_up_to_the_base_timeout_of_the_producer() {
     let intervals = [1, 3, 10].map(|factor| {
         let mut fixture = start_idle_leader(Setup::new(4, 0));
-        let mut run_slow_round = |_| {
+        let mut certify_slow_block = |_| {
             fixture.deliver_probe(0, factor * INTERVAL, None);
             fixture.run_for(2 * INTERVAL);
-            2 * INTERVAL + run_round(&mut fixture, true)
+            2 * INTERVAL + certify_block(&mut fixture, true)
         };
-        (0..20).map(&mut run_slow_round).fold(Duration::ZERO, |_, interval| interval)
+        (0..20).map(&mut certify_slow_block).fold(Duration::ZERO, |_, interval| interval)
     });
     assert_eq!(intervals, [2, 3, 7].map(|factor| factor * INTERVAL));
 }
@@ -157,7 +157,7 @@ fn leader_admits_one_validator_that_signed_no_recent_certificate() {
 #[test]
 fn leader_uses_the_other_shares_if_the_last_one_of_a_recent_signer_is_invalid() {
     let mut fixture = start_leader(4);
-    run_round(&mut fixture, true);
+    certify_block(&mut fixture, true);
     deliver_batch(&mut fixture, 0);
     let data = get_last_block(&fixture).build_vote_data();
     let delay = measure_proposal_delay(&mut fixture, |fixture| {

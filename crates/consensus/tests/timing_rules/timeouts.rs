@@ -62,11 +62,14 @@ fn slow_path_sends_to_the_leader_each_second_and_to_every_validator_twice_in_a_r
     let mut fixture = start_voter(31, 30);
     wait_for_timeout(&mut fixture);
     fixture.run_for(11 * SECOND);
-    let (times, rounds) = (fixture.list_sent("timeout"), list_recipients(&fixture, "timeout"));
+    let (times, recipient_lists) = (fixture.list_sent("timeout"), list_recipients(&fixture, "timeout"));
     assert!(times.len() == 11 && times.windows(2).all(|pair| pair[1].0 - pair[0].0 == SECOND), "{times:?}");
-    assert_eq!(rounds[0], [1, 2, 3, 4, 5, 6, 0].map(|attempt| fixture.get_peer(attempt)));
+    assert_eq!(recipient_lists[0], [1, 2, 3, 4, 5, 6, 0].map(|attempt| fixture.get_peer(attempt)));
     for peer in (0..30).map(|attempt| fixture.get_peer(attempt)) {
-        assert!(rounds.windows(2).any(|pair| pair.iter().all(|round| round.contains(&peer))), "{peer}");
+        assert!(
+            recipient_lists.windows(2).any(|pair| pair.iter().all(|list| list.contains(&peer))),
+            "{peer}"
+        );
     }
 }
 
@@ -76,8 +79,11 @@ fn slow_path_repeats_the_sync_info_of_a_view_until_it_has_a_proposal() {
     fixture.deliver_timeout_certificate(3, true);
     fixture.run_for(2 * SECOND);
     let leader = fixture.get_peer(1);
-    let rounds = list_recipients(&fixture, "sync_info");
-    assert!(rounds.len() == 3 && rounds.iter().all(|round| round.contains(&leader)), "{rounds:?}");
+    let recipient_lists = list_recipients(&fixture, "sync_info");
+    assert!(
+        recipient_lists.len() == 3 && recipient_lists.iter().all(|list| list.contains(&leader)),
+        "{recipient_lists:?}"
+    );
     let proposal = fixture.build_proposal(1, false);
     fixture.deliver_message(1, Message::Proposal(proposal));
     fixture.run_for(SECOND * 3 / 2);

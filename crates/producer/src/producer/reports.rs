@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_consensus::{Envelope, FollowError, Now};
+use wildgate_consensus::{Envelope, LightClientError, Now};
 use wildgate_types::{
     BatchHeader, Block, CommittedSegment, Message, Peer, Position, Progress, StoredPayload, SyncInfo,
     ValidatorIndex,
@@ -72,9 +72,9 @@ impl<Reply> Producer<Reply> {
     /// Returns `false` if no honest validator would have sent `segment`.
     fn apply_segment(&mut self, now: Now, mut segment: CommittedSegment) -> bool {
         let new_count = match self.light_client.apply_segment(&segment) {
-            Ok([]) | Err(FollowError::Gap { .. }) => return true,
+            Ok([]) | Err(LightClientError::Gap { .. }) => return true,
             Ok(new_blocks) => new_blocks.len(),
-            Err(FollowError::Segment(_) | FollowError::Block(_)) => return false,
+            Err(LightClientError::Segment(_) | LightClientError::Block(_)) => return false,
         };
         self.delivery.record_certified_block(&segment.proof.child);
         segment.blocks.drain(..segment.blocks.len() - new_count);

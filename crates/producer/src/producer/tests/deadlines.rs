@@ -182,7 +182,6 @@ fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
     );
 }
 
-/// The sides of a partition reach the producer, so it ends turn after turn. A faulty leader may have the last one.
 #[test]
 fn leader_that_answers_no_probe_gets_no_backoff() {
     let mut fixture = Fixture::start_active();
@@ -194,6 +193,7 @@ fn leader_that_answers_no_probe_gets_no_backoff() {
     }
 }
 
+/// The sides of a partition reach the producer, so it ends turn after turn. A faulty leader may have the last one.
 #[test]
 fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_only_if_a_quorum_is_that_slow() {
     let slow_reply = Duration::from_secs(3);
