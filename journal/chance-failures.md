@@ -27,6 +27,7 @@ A short delay beside a write stands for the preemption that the woken reader cau
 | A corrupt log is detected | The middle of the log is before the last fsynced write. A lagging validator had put over half of its log in that one. |
 | A correct app gets no finding | A wiped gateway is ready within 8 attempts. The test ignored `Retry-After`, so the finding was right. |
 | A fault ends by its count | The gateways know of the end as soon as the supervisor lists it. |
+| No shard is repaired from a crashed gateway | No validator had lagged, and repaired some, before the crash. |
 | A write is held | The request arrives before its client's timeout. |
 | A draw is not late | A commit takes less than 1.5 s. This one was found by reading, and failed in no run. |
 

@@ -196,28 +196,27 @@ fn a_bare_quorum_commits_without_the_beacon_and_one_fewer_does_not() {
 }
 
 /// Wipes every validator in turn, so that the earlier records exist only as repaired shards.
-fn wipe_validators_in_turn(network: &TestNetwork) {
-    for index in 0..7 {
+/// Returns how many heights they then repaired from a gateway. One that lagged before may have repaired others.
+fn wipe_validators_in_turn(network: &TestNetwork) -> u64 {
+    let wipe_validator = |index| {
         let loss_count = get_counter(network, index, "voting_state_losses");
         let fault_id = network.start_fault(json!({"type": "crash", "validators": [index], "disk": "wipe"}));
+        let earlier_count = get_counter(network, index, "heights_repaired_from_gateway");
         network.end_fault(fault_id);
         wait_until("the wiped validator has recovered", || {
             let report = get_validator(network, index).report;
             report.counters.get("voting_state_losses") > Some(&loss_count) && report.pending.is_none()
         });
-    }
-}
-
-fn sum_counters(network: &TestNetwork, name: &str) -> u64 {
-    (0..7).map(|index| get_counter(network, index, name)).sum()
+        get_counter(network, index, "heights_repaired_from_gateway") - earlier_count
+    };
+    (0..7).map(wipe_validator).sum()
 }
 
 #[test]
 fn shards_repaired_from_a_gateway_restore_the_log_after_other_disks_are_lost() {
     let network = start_network();
     let load = Load::start(&network);
-    wipe_validators_in_turn(&network);
-    assert!(sum_counters(&network, "heights_repaired_from_gateway") > 0);
+    assert!(wipe_validators_in_turn(&network) > 0);
     let receipts = load.stop_writers();
     network.start_fault(json!({"type": "gateway_crash", "gateways": [0], "disk": "wipe"}));
     check_network(&network, &receipts);
@@ -229,12 +228,10 @@ fn shards_repaired_without_a_gateway_restore_the_log_and_the_rebuilt_gateway_rep
     let load = Load::start(&network);
     let receipts = load.stop_writers();
     network.start_fault(json!({"type": "gateway_crash", "gateways": [0], "disk": "wipe"}));
-    wipe_validators_in_turn(&network);
-    assert_eq!(sum_counters(&network, "heights_repaired_from_gateway"), 0);
+    assert_eq!(wipe_validators_in_turn(&network), 0);
     check_network(&network, &receipts);
     // Now every payload of the gateway is one that it has fetched.
-    wipe_validators_in_turn(&network);
-    assert!(sum_counters(&network, "heights_repaired_from_gateway") > 0);
+    assert!(wipe_validators_in_turn(&network) > 0);
 }
 
 #[test]
