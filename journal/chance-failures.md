@@ -29,6 +29,7 @@ A short delay beside a write stands for the preemption that the woken reader cau
 | A fault ends by its count | The gateways know of the end as soon as the supervisor lists it. |
 | No shard is repaired from a crashed gateway | No validator had lagged, and repaired some, before the crash. |
 | A write is held | The request arrives before its client's timeout. |
+| The roulette example passes within 5 s per test | Its 100 validators get the CPU beside the compilers and all other jobs. It now runs after them. |
 | A draw is not late | A commit takes less than 1.5 s. This one was found by reading, and failed in no run. |
 
 ## Causes in the product
