@@ -61,7 +61,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         supervisor.handle_plan_update(message).await.map(Json).map_err(convert_error)
     };
     let register_machine = async move |State(supervisor): SupervisorExtractor, Json(message)| {
-        supervisor.handle_registration(&message).map(Json).map_err(convert_error)
+        supervisor.handle_registration(&message).await.map(Json).map_err(convert_error)
     };
     let adopt_gateway = async move |State(supervisor): SupervisorExtractor, Json(key_file)| {
         supervisor.adopt_gateway(key_file).await.map(|url| Json(json!({"url": url}))).map_err(convert_error)

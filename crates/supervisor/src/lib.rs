@@ -47,6 +47,8 @@ struct Supervisor {
     pid_file: PidFile,
     http: reqwest::Client,
     state: Mutex<State>,
+    /// By machine index, from all attempts so far. An attempt holds the lock.
+    registration_responses: tokio::sync::Mutex<BTreeMap<usize, registration::RegistrationResponse>>,
     /// Starts when this machine first coordinates a ready network.
     sampler: OnceLock<wildgate_report::Sampler>,
     findings: findings::FindingState,

@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use axum::body::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use serde::de::DeserializeOwned;
@@ -130,7 +131,12 @@ impl Supervisor {
         if self.get_settings().placement.hosts.len() == 1 {
             return std::future::pending().await;
         }
-        tokio::try_join!(self.repeat_exchange(), self.wait_for_adoptions().map(Ok)).map(drop)
+        tokio::try_join!(
+            self.repeat_exchange(),
+            self.repeat_registration(),
+            self.wait_for_adoptions().map(Ok)
+        )
+        .map(drop)
     }
 
     async fn repeat_exchange(self: &Arc<Self>) -> Result<()> {
@@ -139,8 +145,15 @@ impl Supervisor {
                 self.spawn_replication();
             }
             tokio::time::sleep(EXCHANGE_INTERVAL).await;
+        }
+    }
+
+    async fn repeat_registration(&self) -> Result<()> {
+        while self.state.lock().history.is_replacement.is_none() {
+            tokio::time::sleep(EXCHANGE_INTERVAL).await;
             self.register_machine().await?;
         }
+        Ok(())
     }
 
     /// Holds this machine's gateways back until it knows whether another has adopted one. A gateway that
@@ -155,37 +168,30 @@ impl Supervisor {
         self.environment.status_changed.notify_one();
     }
 
-    /// Posts `body` to all other machines at once, and passes each index and response to `handle`.
-    pub(crate) async fn call_machines<R: DeserializeOwned>(
+    /// Starts after this machine's index, so that machines that call in this order have different targets.
+    pub(crate) fn list_other_machines(&self) -> Vec<usize> {
+        let Settings { placement, machine, .. } = self.get_settings();
+        (machine + 1..placement.hosts.len()).chain(0..*machine).collect()
+    }
+
+    pub(crate) fn encode_message(&self, body: impl Serialize) -> Bytes {
+        let (network_id, machine) = (self.addresses.network_id, self.get_settings().machine);
+        wildgate_node::node_process::encode_line(&MachineMessage { network_id, machine, body }).into()
+    }
+
+    pub(crate) async fn call_machine<R: DeserializeOwned>(
         &self,
+        machine: usize,
         path: &str,
-        body: impl Serialize,
-        handle: impl Fn(usize, Option<R>),
-    ) {
-        let settings = self.get_settings();
-        let message =
-            MachineMessage { network_id: self.addresses.network_id, machine: settings.machine, body };
-        let bytes = axum::body::Bytes::from(wildgate_node::node_process::encode_line(&message));
-        let call_machine = |machine: usize| {
-            let request =
-                self.http.post(self.addresses.get_control_url(machine) + path).timeout(EXCHANGE_TIMEOUT);
-            let request =
-                request.bearer_auth(&settings.control_token).header("content-type", "application/json");
-            let (response, handle) = (request.body(bytes.clone()).send(), &handle);
-            async move {
-                let result = async { response.await?.error_for_status()?.json().await }.await;
-                handle(
-                    machine,
-                    result.inspect_err(|error| tracing::debug!(machine, %error, "no response")).ok(),
-                );
-            }
-        };
-        join_all(
-            (0..settings.placement.hosts.len())
-                .filter(|machine| *machine != settings.machine)
-                .map(call_machine),
-        )
-        .await;
+        message: Bytes,
+    ) -> Option<R> {
+        let request =
+            self.http.post(self.addresses.get_control_url(machine) + path).timeout(EXCHANGE_TIMEOUT);
+        let request = request
+            .bearer_auth(&self.get_settings().control_token)
+            .header("content-type", "application/json");
+        let result = async { request.body(message).send().await?.error_for_status()?.json().await }.await;
+        result.inspect_err(|error| tracing::debug!(machine, %error, "no response")).ok()
     }
 
     pub(crate) fn check_sender<T>(&self, message: &MachineMessage<T>) -> Result<()> {
@@ -263,7 +269,12 @@ impl Supervisor {
             }
             count_machine(state, machine);
         };
-        self.call_machines(PLAN_PATH, update, handle_response).await;
+        let message = self.encode_message(update);
+        let calls = self.list_other_machines().into_iter().map(|machine| {
+            let call = self.call_machine(machine, PLAN_PATH, message.clone());
+            call.map(move |response| handle_response(machine, response))
+        });
+        join_all(calls).await;
         self.environment.status_changed.notify_one();
     }
 

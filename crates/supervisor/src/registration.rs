@@ -7,8 +7,11 @@
 //! validators, so a replacement is detected unless more than `f` validators are lost at once.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use anyhow::Result;
+use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use wildgate_control::history::Incarnation;
 use wildgate_node::role::Role;
@@ -17,10 +20,14 @@ use crate::Supervisor;
 use crate::machines::MachineMessage;
 
 pub(crate) const REGISTRATION_PATH: &str = "/v1/machine/registration";
+/// Every machine calls every other, so this also bounds the mean count of calls that wait at one machine.
+const MAX_CONCURRENT_CALL_COUNT: usize = 64;
+/// The registrations that arrive within this time share one durable write.
+const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RegistrationResponse {
-    /// Of each machine, as far as the responder knows.
+    /// The caller's. A replacement, or a machine that joins a ready network, gets all that the responder knows.
     first_incarnations: BTreeMap<usize, Incarnation>,
     /// The validators of a machine that joins a ready network must catch up before they answer.
     was_ready: bool,
@@ -30,6 +37,7 @@ impl Supervisor {
     /// Makes one attempt to learn whether this machine replaces an earlier one, unless that is known.
     pub(crate) async fn register_machine(&self) -> Result<()> {
         let settings = self.get_settings();
+        let mut responses = self.registration_responses.lock().await;
         let incarnation = {
             let state = &mut *self.state.lock();
             if state.history.is_replacement.is_some() {
@@ -39,11 +47,18 @@ impl Supervisor {
             self.store_history(state, state.history.clone())?;
             state.history.incarnation
         };
-        let responses = parking_lot::Mutex::new(BTreeMap::<usize, RegistrationResponse>::new());
-        let handle_response =
-            |machine, known: Option<_>| responses.lock().extend(known.map(|known| (machine, known)));
-        self.call_machines(REGISTRATION_PATH, incarnation, handle_response).await;
-        let responses = responses.into_inner();
+        let (message, mut remaining_machines) =
+            (self.encode_message(incarnation), self.list_other_machines());
+        remaining_machines.retain(|machine| !responses.contains_key(machine));
+        let mut calls = futures::stream::iter(remaining_machines)
+            .map(|machine| {
+                self.call_machine(machine, REGISTRATION_PATH, message.clone())
+                    .map(move |response| (machine, response))
+            })
+            .buffer_unordered(MAX_CONCURRENT_CALL_COUNT);
+        while let Some((machine, response)) = calls.next().await {
+            responses.extend(response.map(|response| (machine, response)));
+        }
         let validator_count = settings.scenario.get_node_count(Role::Validator);
         let machines = responses.keys().chain([&settings.machine]);
         let witness_count: usize =
@@ -54,29 +69,39 @@ impl Supervisor {
         let state = &mut *self.state.lock();
         let mut history = state.history.clone();
         history.was_ready |= responses.values().any(|known| known.was_ready);
-        for (machine, incarnation) in responses.into_values().flat_map(|known| known.first_incarnations) {
-            history.first_incarnations.entry(machine).or_insert(incarnation);
+        for (machine, incarnation) in responses.values().flat_map(|known| &known.first_incarnations) {
+            history.first_incarnations.entry(*machine).or_insert(*incarnation);
         }
         if is_replacement || witness_count >= settings.get_quorum() {
             tracing::info!(is_replacement, witness_count, "registered with the other machines");
             history.is_replacement.get_or_insert(is_replacement);
+            responses.clear();
             self.environment.status_changed.notify_one();
         }
         self.store_history(state, history)
     }
 
-    pub(crate) fn handle_registration(
+    pub(crate) async fn handle_registration(
         &self,
         message: &MachineMessage<Incarnation>,
     ) -> Result<RegistrationResponse> {
         self.check_sender(message)?;
+        {
+            let state = &mut *self.state.lock();
+            if let Entry::Vacant(entry) = state.history.first_incarnations.entry(message.machine) {
+                entry.insert(message.body);
+                state.is_history_stored = false;
+            }
+        }
+        tokio::time::sleep(GROUP_COMMIT_DELAY).await;
         let state = &mut *self.state.lock();
-        let mut history = state.history.clone();
-        history.first_incarnations.entry(message.machine).or_insert(message.body);
-        self.store_history(state, history)?;
-        Ok(RegistrationResponse {
-            first_incarnations: state.history.first_incarnations.clone(),
-            was_ready: state.history.was_ready,
-        })
+        if !state.is_history_stored {
+            self.store_history(state, state.history.clone())?;
+        }
+        let (known, was_ready) = (&state.history.first_incarnations, state.history.was_ready);
+        let is_first_launch = !was_ready && known.get(&message.machine) == Some(&message.body);
+        let first_incarnations =
+            if is_first_launch { BTreeMap::from([(message.machine, message.body)]) } else { known.clone() };
+        Ok(RegistrationResponse { first_incarnations, was_ready })
     }
 }

@@ -142,6 +142,11 @@ fn lost_machine_is_replaced_and_its_gateway_moves() {
     cluster.start_machine(0);
     assert!(!cluster.has_first_start(0));
     let replacement = &cluster.machines[0];
+    // The replacement is again a witness of every machine's first incarnation.
+    let history: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(replacement.get_data_dir().join("history.json")).unwrap())
+            .unwrap();
+    assert_eq!(history["first_incarnations"].as_object().unwrap().len(), MACHINE_COUNT, "{history}");
     wait_until("the replacement has the plan", || replacement.get_state().faults.len() == 1);
     wait_until("the old gateway is stopped", || replacement.read_descriptor().gateways[0].pid.is_none());
     replacement.wait_until_settled();
