@@ -1,12 +1,14 @@
 //! A draw's `late` flag does not depend on whether a leader commits the last header of a gateway that is lost.
 
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
+use crate::beacon::{submit_timely_draw, wait_for_draw};
 use crate::draws::{
     PERIODIC_SCENARIO, audit_draws, build_draw, get_next_draw_round, post_draw, resolve_draw,
     wait_for_operator_round,
 };
-use crate::harness::{TestNetwork, wait_until};
+use crate::harness::{TestNetwork, send_signal, wait_until};
 
 /// Saves a timely draw through `gateway_index`, and stops all validators and that gateway before the draw has a
 /// cutoff in the chain. Returns once its round is public, with the answer and the ids of the validators' faults.
@@ -57,4 +59,23 @@ fn a_timely_draw_is_not_late_although_another_gateway_takes_over() {
     let (answer, fault_ids) = lose_covering_header(&network, 1, "wipe");
     fault_ids.into_iter().for_each(|fault_id| network.end_fault(fault_id));
     assert_eq!(resolve_draw(&network, answer)["late"], false);
+}
+
+#[test]
+fn draws_of_several_rounds_are_not_late_although_two_operators_were_stopped() {
+    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+    let operators = network.read_descriptor().operators;
+    let signal_operators =
+        |signal| operators[..2].iter().for_each(|operator| send_signal(operator.pid.unwrap(), signal));
+    signal_operators(Signal::STOP);
+    let paths = [(); 5].map(|()| {
+        let (path, round) = (submit_timely_draw(&network), get_next_draw_round(&network));
+        wait_until("the next round is due", || get_next_draw_round(&network) > round);
+        path
+    });
+    assert_eq!(network.get_json(&paths[4])["status"], "pending");
+    signal_operators(Signal::CONT);
+    for path in &paths {
+        assert_eq!(wait_for_draw(&network, path)["late"], false, "{path}");
+    }
 }
