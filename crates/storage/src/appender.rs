@@ -126,3 +126,26 @@ impl Appender {
         frames.tail.write().drop_old_pages();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn absent_or_failing_direct_io_loses_no_byte() {
+        for has_direct_file in [false, true] {
+            let file = tempfile::NamedTempFile::new().unwrap();
+            let frames = FrameFile::new(file.reopen().unwrap(), 0);
+            // It is read-only, so the first direct write fails.
+            let direct_file = has_direct_file.then(|| File::open(&file).unwrap());
+            let (mut appender, mut expected) = (Appender::new(&frames, direct_file, 0).unwrap(), Vec::new());
+            for (byte, size) in (1..).zip([100, 5_000, MAX_TAIL_APPEND_BYTES + 1, 60_000, 1]) {
+                appender.push_bytes(&frames, &vec![byte; size]).unwrap();
+                appender.fsync_file(&frames).unwrap();
+                expected.resize(expected.len() + size, byte);
+                assert!(std::fs::read(&file).unwrap() == expected, "size is {size}");
+            }
+            assert!(appender.direct_file.is_none());
+        }
+    }
+}
