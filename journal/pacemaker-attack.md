@@ -135,6 +135,33 @@ No honest leader was deposed in these runs. At 80 ms the median is 427 ms or mor
 none, and 31 honest leaders were deposed in the 8 runs, with gaps of up to 2.24 s at 20 ms and 9.70 s at 80 ms. With the batches sent
 again on each new connection, none was deposed, and the longest gaps were 1.48 and 1.46 s.
 
+## Stale replies to probes
+
+A third attack aimed at [the rules for scarce cores](scarce-cores.md) and for restarts. While one honest validator is down, a probe has 66 replies and stays open.
+One member completes any of them, so it chooses a duration of up to the outage's. Over 30 s it raised `T` to 45 s, and the probes carried that to every validator's
+timer. The rows have the longest gap after the validator's return, with seed 1 of `stale_replies.rs`.
+
+| The last stale reply | Gap | Cause | Fix | Gap with it |
+|---|---|---|---|---|
+| Is just recent enough to count for the deadline | 11.8 s | The producer stopped probing once the time of a failure was known. | The periodic probes go on. | 1.1 s |
+| Is for a probe after the deadline | 4.0 s | The same, while the leader got the probe's time again. | The same | 1.1 s |
+| Ends a turn at a `T` of 9 s, with the backoff running | 20.7 s | The backoff kept that `T` for each hostile leader in a row. | A later probe limits the backoff. | 5.5 s |
+
+The first fix also helps without a coalition. With all 31 validators delayed by 5 s, the longest gap was 254 s in 2 of 8 seeds, and is now 33 to 40 s in all.
+Two other fixes failed in that case. A limit of 1 s on the time after a probe left gaps of about 200 s in 3 of 8 seeds. Together with it, a backoff that rises by at most 1 s per failure
+gave 337 s in seed 1, and 3.6 s in the last row above.
+
+| Other attack | p99 | Longest gap |
+|---|---|---|
+| 33 honest validators are 30 or 80 ms away, and members only answer probes. With a request every 2 s, an honest leader's last reply is old. | 236; 724 ms | The same, with 8 of 12 and 4 of 8 honest leaders deposed |
+| Members vote and answer no probe, and one honest validator is 50 ms away: `slow_leader`; `stall_leader` | 563; 279 ms | 592; 373 ms |
+| The same at 200 ms | **1.95; 2.48 s** | 1.79; **2.71 s** |
+
+The last row stays. A producer cannot tell those members from ones that do not vote either, for which that `T` is right.
+
+The light client's exemption of a known certificate was only read. It compares the whole certificate with one that it has verified itself or has from genesis, and
+always verifies the proof's second one.
+
 ## Limits
 
 - Hostile leaders in a row raise the backoff. The gap is 0.4, 0.8, about 1, 2 and 5-6 s after 5, 8, 10, 12 and 16 of them.

@@ -40,6 +40,8 @@ pub(crate) struct BaseTimeout {
     slowest_reply: Duration,
     failure_count: f64,
     backoff: Duration,
+    /// The part of `backoff` that failed turns have added. The rest is from the probe at a failure.
+    step_sum: Duration,
 }
 
 impl BaseTimeout {
@@ -84,6 +86,8 @@ impl BaseTimeout {
         self.peak_probes = [first.max(sample), second.max(first.min(sample))];
         (self.latest_probe, self.peak_time) = (duration, now);
         self.slowest_reply = self.slowest_reply.max(duration);
+        // The probe at a failure may have taken as long as an outage that has ended since.
+        self.backoff = self.backoff.min(self.get_measured_value() + self.step_sum + MAX_BACKOFF_STEP);
     }
 
     pub fn record_reply(&mut self, duration: Duration) {
@@ -96,8 +100,8 @@ impl BaseTimeout {
         if self.failure_count > FREE_FAILURE_COUNT {
             let value = self.get_value();
             let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply * REPLY_BACKOFF_FACTOR);
-            self.backoff =
-                value + if is_explained { MAX_BACKOFF_STEP.min(value / 4) } else { SLOW_BACKOFF_STEP };
+            let step = if is_explained { MAX_BACKOFF_STEP.min(value / 4) } else { SLOW_BACKOFF_STEP };
+            (self.backoff, self.step_sum) = (value + step, self.step_sum + step);
         }
     }
 
@@ -106,7 +110,8 @@ impl BaseTimeout {
         (self.latest_probe, self.slowest_reply) = (Duration::ZERO, Duration::ZERO);
         self.failure_count *= DECAY_PER_COMMIT;
         if is_early {
-            self.backoff = self.backoff.mul_f64(DECAY_PER_COMMIT);
+            [self.backoff, self.step_sum] =
+                [self.backoff, self.step_sum].map(|it| it.mul_f64(DECAY_PER_COMMIT));
         }
     }
 }

@@ -291,21 +291,24 @@ impl LeaderMonitor {
     }
 
     /// The deadline, once a quorum has answered a probe from the last base timeout before it. Votes that were ahead of
-    /// those replies may just have reached the leader, so it also gets as long again as the probe took.
+    /// those replies may just have reached the leader, so it also gets as long again as the probe took. That counts from
+    /// at most a probe interval after the deadline, or each periodic probe on a slow network would postpone the failure.
     fn compute_failure_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
         let turn = self.turn.as_ref().filter(|turn| turn.failure_time.is_none())?;
         let deadline = turn.deadline.compute_deadline(oldest?, self.get_base_timeout());
         let (send_time, duration) = self.prober.get_last_result()?;
-        (send_time + self.get_base_timeout() >= deadline).then(|| deadline.max(send_time + 2 * duration))
+        let vote_time = send_time.min(deadline + self.compute_probe_interval()) + 2 * duration;
+        (send_time + self.get_base_timeout() >= deadline).then(|| deadline.max(vote_time))
     }
 
     /// A probe leaves shortly before the deadline, and then twice per base timeout until the turn has ended. One also
     /// leaves each second while `oldest` would be late on a quiet machine, so that the base timeout follows the load.
     /// A slow result is measured again after one base timeout, or a leader that has stopped would keep the late deadline.
     fn compute_probe_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
-        // Each further result would postpone the failure.
+        // Prompt probes would postpone the failure. The periodic ones go on, since the last result may be from an outage:
+        // while an honest validator is down, a hostile one chooses its duration by the open probe that it answers.
         if self.compute_failure_time(oldest).is_some() {
-            return None;
+            return Some(self.prober.get_send_time()? + self.compute_probe_interval());
         }
         let (Turn { deadline, failure_time, .. }, base_timeout) =
             (self.turn.as_ref()?, self.get_base_timeout());
