@@ -69,8 +69,17 @@ Draws then stay without a cutoff, one entry per batch, which the first version k
 Each validator has two ledgers, so the first row would have put 3 s of CPU time of 100 validators into one block. The memory still grows during such an
 outage, by 24 bytes per batch with a draw and ledger.
 
-The same review found that an operator could replay 1,024 signed readings of covered draws to a new process. They filled its set, displaced the current reading
-and so made a draw late. A writer now ignores the readings up to the height that the chain covers.
+## An operator that replays old readings
+
+An operator sees every signed reading, and a new process has no record of which are old. A review and an attack found two uses of that.
+
+| Attack | Result | Fix |
+|---|---|---|
+| It answers a successor last, with the readings of 1,024 earlier rounds. | They filled the successor's set, which dropped the timely reading that both honest operators had sent. The cutoff was round 2,040 in place of 2,000, so the operator chose `late`. | A writer ignores the readings up to the height that the chain covers. One that is behind the chain cannot, so its set has no size limit, and it sends only the readings that its uncovered draws need. |
+| It repeats such a list until the successor states its first cutoff. | Each update removed the covered readings, so each list cost up to 1,024 signature checks on the thread that sends the batches. | A reading on covered draws is skipped, and any other is verified once. |
+
+By reading alone, these did not work: a false claim to have stored a reading, which counts for one operator only; a reading that only the liar has, which the
+writer sends on to the others; and a delayed commit of a reservation, since any writer closes a saved draw's round after 3 s.
 
 ## What no design removes
 

@@ -112,6 +112,9 @@ impl DrawReadings {
             }
         }
         self.subjects.retain(|producer, _| *producer == author || heights.contains_key(producer));
+        if let Some(subject) = self.subjects.get_mut(&author).filter(|_| !heights.contains_key(&author)) {
+            subject.stated_height = subject.stated_height.max(ledger.get_height());
+        }
         let mut lists = Vec::new();
         for (producer, (covered_height, verified_height)) in heights {
             let subject = self.subjects.entry(producer).or_default();
@@ -126,7 +129,10 @@ impl DrawReadings {
             self.has_unsaved_clock |= is_new && producer == author;
             if is_new || (subject.next_send_time <= now && subject.stated_height < verified_height) {
                 subject.next_send_time = now + RESEND_INTERVAL;
-                let readings = subject.readings.get_readings().to_vec();
+                let mut readings = subject.readings.get_earliest_readings().to_vec();
+                // A writer that is behind the chain may hold replayed readings on later draws, which are covered by now.
+                readings
+                    .truncate(readings.partition_point(|it| it.clock.verified_height < verified_height) + 1);
                 lists.push(ReadingList { producer, covered_height, readings });
             }
         }
@@ -137,7 +143,7 @@ impl DrawReadings {
     pub fn record_reply(&mut self, now: Duration, operator: OperatorIndex, list: ReadingList) {
         let Some(subject) = self.subjects.get_mut(&list.producer) else { return };
         for &reading in &list.readings {
-            // An earlier reading was implied by one that has been stated since.
+            // An operator may replay any old reading, so each is verified at most once.
             let is_known = reading.clock.verified_height <= subject.stated_height
                 || subject.readings.implies_clock(reading.clock);
             if is_known {
@@ -178,6 +184,6 @@ impl DrawReadings {
     pub fn take_covering_clocks(&mut self) -> Option<Vec<WriterClock>> {
         let subject =
             self.subjects.get(&self.producer).filter(|_| std::mem::take(&mut self.has_unsaved_clock))?;
-        Some(subject.readings.get_readings().iter().map(|reading| reading.clock).collect())
+        Some(subject.readings.get_earliest_readings().iter().map(|reading| reading.clock).collect())
     }
 }

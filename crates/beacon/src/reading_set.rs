@@ -22,7 +22,12 @@ impl ReadingSet {
         self.0[..count].last().is_some_and(|reading| is_implied_by(clock, reading.clock))
     }
 
-    /// Returns whether the set has changed. A full set drops its latest reading, which can only make draws late.
+    /// The earliest readings, as many as one list holds.
+    pub fn get_earliest_readings(&self) -> &[SignedReading] {
+        &self.0[..self.0.len().min(MAX_READING_COUNT)]
+    }
+
+    /// Returns whether the set has changed. It has no size limit, or replayed readings could evict a timely one.
     pub fn insert_reading(&mut self, reading: SignedReading) -> bool {
         if self.implies_clock(reading.clock) {
             return false;
@@ -30,8 +35,7 @@ impl ReadingSet {
         self.0.retain(|other| !is_implied_by(other.clock, reading.clock));
         let index = self.0.partition_point(|other| other.clock.round < reading.clock.round);
         self.0.insert(index, reading);
-        self.0.truncate(MAX_READING_COUNT);
-        index < MAX_READING_COUNT
+        true
     }
 
     /// Drops the readings that concern no draw above `covered_height`.

@@ -90,7 +90,7 @@ impl ReadingStore {
                 recipients.clear();
             }
             for (recipient, producer) in recipients {
-                let readings = self.sets[&producer].get_readings().to_vec();
+                let readings = self.sets[&producer].get_earliest_readings().to_vec();
                 let list = ReadingList { producer, covered_height: Height(0), readings };
                 transport.send(recipient, &Message::Readings(list));
             }

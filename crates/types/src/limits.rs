@@ -16,7 +16,7 @@ pub const MAX_BATCH_RECORD_COUNT: u32 = 1 << 20;
 pub const MAX_BATCH_BEACON_ENTRY_COUNT: usize = 16;
 /// The cutoffs in one header.
 pub const MAX_CUTOFF_COUNT: usize = 256;
-/// The clock readings on one writer's draws that wait for the operators. There is at most one per round.
+/// The clock readings in one list between a writer and an operator. There is at most one per round.
 pub const MAX_READING_COUNT: usize = 1_024;
 /// The encoded size of a header's forced outcomes, which every validator receives and stores.
 pub const MAX_FORCED_OUTCOME_BYTES: usize = 256 << 10;

@@ -157,18 +157,11 @@ fn after_an_outage_of_the_operators_each_header_covers_the_draws_of_one_round() 
 
 #[test]
 fn an_operator_cannot_displace_a_reading_with_those_of_covered_draws() {
-    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
-    let mut old_readings = Vec::new();
-    for round in 1..=limits::MAX_READING_COUNT as u64 {
-        network.append_header(build_draw_header(0, round, 0));
-        network.exchange_readings(&mut writer, get_time_ms(round), ALL_OPERATORS);
-        network.append_header(network.build_cutoff_header(&mut writer, round));
-        old_readings.extend(network.operators[0][&writer.producer].get_readings());
-    }
+    let mut network = TestNetwork::new();
+    let list = collect_old_readings(&mut network);
     network.append_header(build_draw_header(0, 2_000, 0));
     let (height, mut successor) = (network.ledger.get_height(), start_writer(0, Vec::new()));
     network.exchange_readings(&mut successor, get_time_ms(2_000), &[1, 2]);
-    let list = ReadingList { producer: writer.producer, covered_height: Height(0), readings: old_readings };
     successor.readings.record_reply(network.now, OperatorIndex(0), list);
     network.cover_draws(&mut successor, 2_001, &[]);
     assert!(!network.is_late(2_001, height.0));
@@ -184,6 +177,63 @@ fn another_writer_takes_over_only_old_draws() {
         });
         assert_eq!(writer.readings.take_cutoffs().pop().map(|cutoff| cutoff.clock.verified_height), expected);
     }
+}
+
+/// Covers a draw of writer 0 in each of `MAX_READING_COUNT` rounds. Returns the readings, as an operator has seen them.
+fn collect_old_readings(network: &mut TestNetwork) -> ReadingList {
+    let mut writer = start_writer(0, Vec::new());
+    let cover_draw = |round| {
+        network.append_header(build_draw_header(0, round, 0));
+        network.exchange_readings(&mut writer, get_time_ms(round), ALL_OPERATORS);
+        network.append_header(network.build_cutoff_header(&mut writer, round));
+        *network.operators[0][&ProducerId(0)].get_readings().last().unwrap()
+    };
+    let readings = (1..=limits::MAX_READING_COUNT as u64).map(cover_draw).collect();
+    ReadingList { producer: ProducerId(0), covered_height: Height(0), readings }
+}
+
+/// Operator 0 replies last, with the old readings. With `is_behind`, the successor has only the first block by then.
+#[test]
+fn replayed_readings_do_not_evict_a_timely_one() {
+    let mut network = TestNetwork::new();
+    let old_list = collect_old_readings(&mut network);
+    network.append_header(build_draw_header(0, 2_000, 0));
+    network.exchange_readings(&mut start_writer(0, Vec::new()), get_time_ms(2_000), ALL_OPERATORS);
+    let timely_clock = WriterClock { round: Round(2_000), verified_height: network.ledger.get_height() };
+    for (successor_index, is_behind) in [(0, false), (1, false), (0, true)] {
+        let (ledger, operators) = (network.ledger.clone(), network.operators.clone());
+        let (mut run, mut successor) =
+            (TestNetwork { ledger, operators, ..network }, start_writer(successor_index, Vec::new()));
+        if is_behind {
+            run.ledger = TestNetwork::new().ledger;
+            run.append_header(build_draw_header(0, 1, 0));
+        }
+        for _ in 0..3 {
+            run.exchange_readings(&mut successor, get_time_ms(2_040), &[1, 2]);
+            successor.readings.record_reply(run.now, OperatorIndex(0), old_list.clone());
+        }
+        assert!(run.operators[1][&ProducerId(0)].implies_clock(timely_clock), "is_behind is {is_behind}");
+        run.ledger = network.ledger.clone();
+        run.exchange_readings(&mut successor, get_time_ms(2_040), &[]);
+        let clocks = Vec::from_iter(successor.readings.take_cutoffs().iter().map(|cutoff| cutoff.clock));
+        assert_eq!(clocks, [timely_clock], "successor_index is {successor_index}, is_behind is {is_behind}");
+    }
+}
+
+/// A signature check for each would let an operator occupy the thread that sends the batches. The signatures are false
+/// here, so a check would void the reply, and the writer would wait for `INQUIRY_TIMEOUT`.
+#[test]
+fn readings_on_covered_draws_cost_no_signature_check() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    network.append_header(build_draw_header(0, 4, 0));
+    network.cover_draws(&mut start_writer(0, Vec::new()), 4, ALL_OPERATORS);
+    let old_reading = network.operators[0][&ProducerId(0)].get_readings()[0];
+    network.append_header(build_draw_header(0, 9, 0));
+    network.exchange_readings(&mut writer, get_time_ms(9), &[1, 2]);
+    let readings = vec![SignedReading { signature: Default::default(), ..old_reading }];
+    let list = ReadingList { producer: ProducerId(0), covered_height: Height(0), readings };
+    writer.readings.record_reply(network.now, OperatorIndex(0), list);
+    assert!(writer.readings.has_ready_cutoff());
 }
 
 proptest! {
