@@ -54,7 +54,8 @@ async function watchActivity(
   play: () => Promise<unknown>,
 ): Promise<string[]> {
   const lines: string[] = [];
-  const waitForLines = () => vi.waitUntil(() => lines.includes(lastLine), { interval: 10 });
+  // The default of 1 s would end the wait before the test's own timeout.
+  const waitForLines = () => vi.waitUntil(() => lines.includes(lastLine), { interval: 10, timeout: 5_000 });
   await Promise.race([table.showActivity(lines), play().then(waitForLines)]);
   return lines;
 }

@@ -18,15 +18,16 @@ fn every_process_limit_gives_a_network_or_an_error_that_names_the_limit() {
     // A child process writes the copy, or one that another test forks could keep it open for writing.
     assert!(Command::new("cp").arg(env!("CARGO_BIN_EXE_wildgate")).arg(&binary).status().unwrap().success());
     chown(directory.path(), Some(user_id), None).unwrap();
-    let mut failure_count = 0;
-    for limit in (1..24).chain((24..64).step_by(5)) {
+    let (mut failure_count, mut has_run) = (0, false);
+    for limit in (1..24).chain((24..64).step_by(5)).chain([4_096]) {
         let mut command = Command::new("prlimit");
         command.arg(format!("--nproc={limit}")).arg(&binary).args(["run", "--validators=4", "--", "true"]);
         command.env_clear().env("TMPDIR", directory.path()).env("PATH", "/usr/bin:/bin");
         command.current_dir(directory.path()).uid(user_id).gid(user_id).stdin(Stdio::null());
         let output = command.output().unwrap();
         let error = String::from_utf8_lossy(&output.stderr);
-        if output.status.success() {
+        has_run = output.status.success();
+        if has_run {
             break;
         }
         failure_count += 1;
@@ -34,5 +35,5 @@ fn every_process_limit_gives_a_network_or_an_error_that_names_the_limit() {
         assert!(is_explained && !error.contains("panicked"), "limit {limit}: {error}");
         assert!(!error.contains("; see /"), "limit {limit}: {error}");
     }
-    assert!(failure_count > 8, "{failure_count} launches failed");
+    assert!(has_run && failure_count > 8, "{failure_count} launches failed; has_run is {has_run}");
 }
