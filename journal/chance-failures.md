@@ -41,4 +41,5 @@ A short delay beside a write stands for the preemption that the woken reader cau
 | No cause at the limit on processes | A thread that flushes files panicked, while the main thread went on logging or removed the log. | It returns an error. |
 | An audit without the last receipt | The leader sends a commit proof before its next fsync writes it, and the gateway writes every 250 ms. | The audit waits for the gateways' height. Writing first would add a system call to each receipt's path. |
 | An export without the last receipt, after `down` | The same, and the stop killed both. | A gateway gets SIGTERM, and writes its log. |
+| A process outlived a killed `run`, once | Presumably the kill came between the start of the command and its registration. | The child registers itself before `exec`. |
 | One retry storm found twice | A connection was identified by its task, which changes when it moves to another thread. | It is identified by its index. |

@@ -43,7 +43,7 @@ fn spawn_command(words: &[OsString], network: &LaunchedNetwork, has_own_group: b
     if has_own_group {
         command.process_group(0);
     }
-    command.spawn().with_context(|| format!("cannot run {}", program.display()))
+    network.spawn_owned_process(command).with_context(|| format!("cannot run {}", program.display()))
 }
 
 /// Returns once the command, and what it left in its process group, has been ended.
@@ -54,10 +54,12 @@ pub async fn run_user_command(
 ) -> Result<CommandOutcome> {
     // Its own group lets its descendants be killed with it, but a background group cannot read the terminal.
     let has_own_group = !std::io::stdin().is_terminal();
-    let mut child = spawn_command(words, network, has_own_group)?;
+    let spawn_result = spawn_command(words, network, has_own_group);
+    if spawn_result.is_err() {
+        let _ = network.release_owned_process().await;
+    }
+    let mut child = spawn_result?;
     let pid = child.id().context("the command has no pid")?;
-    // A supervisor that has exited cannot take these messages; `wait_for_exit` reports that.
-    let _ = network.set_owned_process(Some(pid)).await;
     let outcome = tokio::select! {
         biased;
         stop = signals.receive_signal() => {
@@ -71,6 +73,7 @@ pub async fn run_user_command(
         _ = network.wait_for_exit() => Ok(CommandOutcome::NetworkStopped),
     };
     signal_process_and_group(pid, Signal::KILL);
-    let _ = network.set_owned_process(None).await;
+    // A supervisor that has exited cannot take this message; `wait_for_exit` reports that.
+    let _ = network.release_owned_process().await;
     Ok(outcome?)
 }

@@ -5,6 +5,9 @@
 //! the network at the end of its input, which also covers a launcher that was killed. A launcher that has
 //! sent `OwnProcess` gets a `NetworkSnapshot` as the rest of the output.
 
+use std::fs::File;
+use std::io::{Cursor, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -152,9 +155,24 @@ impl LaunchedNetwork {
         &self.control
     }
 
-    /// Has the supervisor kill `pid` and its group when the network stops, even if this process is killed.
-    pub async fn set_owned_process(&mut self, pid: Option<u32>) -> Result<()> {
-        Ok(self.input.write_all(&encode_line(&LauncherMessage::OwnProcess(pid))).await?)
+    /// Has the supervisor kill the process and its group when the network stops, even if this process is killed.
+    /// The child sends its own pid before it runs `command`, so that no kill can come in between.
+    #[expect(unsafe_code)]
+    pub fn spawn_owned_process(&self, mut command: Command) -> std::io::Result<Child> {
+        let input = File::from(self.input.as_fd().try_clone_to_owned()?);
+        let send_pid = move || {
+            let mut line = Cursor::new([0; 64]);
+            serde_json::to_writer(&mut line, &LauncherMessage::OwnProcess(Some(std::process::id())))?;
+            Write::write_all(&mut line, b"\n")?;
+            (&input).write_all(&line.get_ref()[..line.position() as usize])
+        };
+        // SAFETY: `send_pid` neither allocates nor locks, and calls only `getpid` and `write`.
+        unsafe { command.pre_exec(send_pid) }.spawn()
+    }
+
+    /// Call it when that process has ended, or has failed to start.
+    pub async fn release_owned_process(&mut self) -> Result<()> {
+        Ok(self.input.write_all(&encode_line(&LauncherMessage::OwnProcess(None))).await?)
     }
 
     /// Leaves the network running until `stop_network`.
@@ -169,7 +187,7 @@ impl LaunchedNetwork {
         omit_temporary_log(result, self.temporary_dir.as_ref())
     }
 
-    /// The present state or, after `set_owned_process`, the last one of a network that was stopped.
+    /// The present state or, after `spawn_owned_process`, the last one of a network that was stopped.
     pub async fn take_snapshot(&mut self) -> Result<NetworkSnapshot> {
         let control = &self.control;
         let error = match tokio::try_join!(
