@@ -50,7 +50,9 @@ fn writes_are_saved_with_f_silent_and_one_validator_delayed_by_1_s() {
 #[test]
 fn writes_are_saved_with_all_validators_delayed_by_5_s() {
     for validator_count in [4, 31] {
-        let cluster = Cluster::new(build_default_config(1, validator_count));
-        check_delay(cluster, 0..validator_count, 5 * SECOND);
+        check_seeds(1, |seed| {
+            let cluster = Cluster::new(build_default_config(seed, validator_count));
+            check_delay(cluster, 0..validator_count, 5 * SECOND);
+        });
     }
 }
