@@ -75,6 +75,12 @@ A producer that spans a partition ends turn after turn, and cannot tell it from 
 
 Only the first was built. Members that answer probes late and then do not lead still get 4 to 9 s after a partition of 30 s.
 
+## A commit on a slow network
+
+The test with 5 s of delay on every validator had one seed. In 32 seeds with 4 validators, half stalled for about 250 s. A commit discarded the latest probe's
+time, so the next probe told the validators a `T` of 30 ms, and their own timers ended the view. Keeping that time as far as the commit's latency would
+have let a slow leader keep it. It is now kept as far as the age of the oldest open probe, which no leader controls. The longest gap in 32 seeds with 4 and with 31 validators is 44 s.
+
 ## A capped disk
 
 At 3,000 operations a second, probing every 2 s instead of every second gave a p99 of 497 to 1,662 ms against 501 to 761 ms, in six runs each. It was not kept.

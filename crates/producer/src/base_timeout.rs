@@ -106,8 +106,9 @@ impl BaseTimeout {
     }
 
     /// A commit `is_early` if it would also have been on time with a lower backoff.
-    pub fn record_commit(&mut self, is_early: bool) {
-        (self.latest_probe, self.slowest_reply) = (Duration::ZERO, Duration::ZERO);
+    /// It shows that the latest probe's delay has ended, but for `open_probe_age`, which a later probe has already taken.
+    pub fn record_commit(&mut self, is_early: bool, open_probe_age: Duration) {
+        (self.latest_probe, self.slowest_reply) = (self.latest_probe.min(open_probe_age), Duration::ZERO);
         self.failure_count *= DECAY_PER_COMMIT;
         if is_early {
             [self.backoff, self.step_sum] =

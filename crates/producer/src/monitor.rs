@@ -172,7 +172,7 @@ impl LeaderMonitor {
         );
         // The next honest leader needs as long to start as this one did.
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
-        self.base_timeout.record_commit(now <= early_time && was_start_early);
+        self.base_timeout.record_commit(now <= early_time && was_start_early, self.prober.get_open_age(now));
     }
 
     /// Verifies `certificate` if it would be the turn's first.

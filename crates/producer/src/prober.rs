@@ -62,6 +62,11 @@ impl Prober {
         !self.open_times.is_empty()
     }
 
+    /// Of the oldest probe that no quorum has answered; zero without one.
+    pub fn get_open_age(&self, now: Duration) -> Duration {
+        self.open_times.first().map_or(Duration::ZERO, |&send_time| now - send_time)
+    }
+
     /// How long before the latest result `validator` last replied.
     pub fn get_reply_age(&self, validator: ValidatorIndex) -> Duration {
         self.result_time.saturating_sub(self.reply_times[validator.to_usize()])

@@ -50,7 +50,7 @@ fn writes_are_saved_with_f_silent_and_one_validator_delayed_by_1_s() {
 #[test]
 fn writes_are_saved_with_all_validators_delayed_by_5_s() {
     for validator_count in [4, 31] {
-        check_seeds(1, |seed| {
+        check_seeds(4, |seed| {
             let cluster = Cluster::new(build_default_config(seed, validator_count));
             check_delay(cluster, 0..validator_count, 5 * SECOND);
         });

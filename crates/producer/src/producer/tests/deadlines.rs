@@ -108,10 +108,21 @@ fn one_slow_probe_leaves_no_trace_and_two_raise_the_base_timeout_for_seconds() {
     let values =
         [(0, INTERVAL), (0, INTERVAL), (1, PROMPT_REPLY), (9, PROMPT_REPLY)].map(|(second, duration)| {
             base_timeout.record_probe(Duration::from_secs(second), duration, false);
-            base_timeout.record_commit(true);
+            base_timeout.record_commit(true, Duration::ZERO);
             base_timeout.get_value().as_millis()
         });
     assert_eq!(values, [80, 200, 129, 80]);
+}
+
+#[test]
+fn commit_keeps_as_much_of_a_slow_probe_as_an_open_one_has_taken() {
+    let values = [Duration::ZERO, 2 * INTERVAL, 20 * INTERVAL].map(|open_probe_age| {
+        let mut base_timeout = crate::base_timeout::BaseTimeout::new(INTERVAL);
+        base_timeout.record_probe(Duration::ZERO, 10 * INTERVAL, false);
+        base_timeout.record_commit(true, open_probe_age);
+        base_timeout.get_value().as_millis()
+    });
+    assert_eq!(values, [80, 440, 2_360]);
 }
 
 #[test]
