@@ -99,3 +99,9 @@ have answered.
 A lock was held until each instruction's commit, so that the next one counted it toward the size limit, and a batch ended at its first instruction. 200
 calls took 12 to 20 s. The gateway now counts the instructions in flight, and a batch takes up to 128 KiB of them. With 100 validators on 4 cores they take 0.31, 0.42 and 0.42 s,
 against 11.9 s before and 0.27 to 0.35 s for as many writes.
+
+## A draw that newer rounds starved
+
+An operator publishes only the highest round of a closure, and computes the others on request, 50 a second. It took the highest request first, and a request for a round
+that it was already computing used a turn too. With four clients that drew without pause on 4 validators, a saved draw was still pending after 60 s in 3 of 4 runs.
+Gateways' requests now go lowest first, and a computed round leaves the queue. The same test then passed 4 of 4 runs, in 18 s each.

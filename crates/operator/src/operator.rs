@@ -12,7 +12,7 @@ use crate::clock::{convert_to_real_ms, read_clock};
 use crate::equivocation::FalseValueId;
 use crate::exchange::{Exchange, PartialOutcome};
 use crate::outbox::{Recipient, RoundOutbox};
-use crate::pacing::{Pace, RoundQueue};
+use crate::pacing::{Pace, QueueOrder, RoundQueue};
 
 /// The newest rounds that are published after a stall or a clock jump, newest first. Older ones are served on request.
 pub const MAX_BACKLOG_ROUND_COUNT: u64 = 128;
@@ -59,9 +59,10 @@ impl Operator {
             last_retry_unix_ms: unix_ms,
             committee,
             index,
-            producer_requests: RoundQueue::new(REQUEST_PACE),
-            http_requests: RoundQueue::new(REQUEST_PACE),
-            backlog: RoundQueue::new(BACKLOG_PACE),
+            // On demand, rounds can close faster than this pace, and the newer ones would starve a draw.
+            producer_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::LowestFirst),
+            http_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::HighestFirst),
+            backlog: RoundQueue::new(BACKLOG_PACE, QueueOrder::HighestFirst),
             backlog_round: Round(0),
             faults: BeaconFaults::default(),
             messages: Vec::new(),
@@ -129,7 +130,8 @@ impl Operator {
                 match self.exchange.add_partial(unix_ms, sender, round, signature) {
                     PartialOutcome::Unneeded => {}
                     PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
-                    PartialOutcome::Combined(recipients) => {
+                    PartialOutcome::Combined(mut recipients) => {
+                        recipients.extend(self.producer_requests.remove_round(round));
                         self.increment_counter("combined_rounds");
                         self.deliver_combined_round(unix_ms, round, recipients);
                         self.release_deliveries(unix_ms);

@@ -44,20 +44,27 @@ impl Pace {
     }
 }
 
-/// Beyond this, the lowest round is dropped; its requesters ask again.
+/// Beyond this, the round that would go last is dropped; its requesters ask again.
 const MAX_QUEUED_ROUND_COUNT: usize = 512;
 
-/// The rounds that wait for their turn, with their recipients. The highest goes first.
+#[derive(Clone, Copy)]
+pub enum QueueOrder {
+    LowestFirst,
+    HighestFirst,
+}
+
+/// The rounds that wait for their turn, with their recipients.
 pub struct RoundQueue {
     pace: Pace,
+    order: QueueOrder,
     rounds: BTreeMap<Round, BTreeSet<Recipient>>,
     /// The Unix time at which a delay started, and its length.
     delay_ms: (u64, u64),
 }
 
 impl RoundQueue {
-    pub fn new(pace: Pace) -> Self {
-        Self { pace, rounds: BTreeMap::new(), delay_ms: (0, 0) }
+    pub fn new(pace: Pace, order: QueueOrder) -> Self {
+        Self { pace, order, rounds: BTreeMap::new(), delay_ms: (0, 0) }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -72,12 +79,23 @@ impl RoundQueue {
     pub fn push_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
         self.rounds.entry(round).or_default().extend(recipients);
         if self.rounds.len() > MAX_QUEUED_ROUND_COUNT {
-            self.rounds.pop_first();
+            match self.order {
+                QueueOrder::LowestFirst => self.rounds.pop_last(),
+                QueueOrder::HighestFirst => self.rounds.pop_first(),
+            };
         }
     }
 
+    /// Returns the recipients of `round`, which then takes no turn.
+    pub fn remove_round(&mut self, round: Round) -> BTreeSet<Recipient> {
+        self.rounds.remove(&round).unwrap_or_default()
+    }
+
     pub fn pop_round(&mut self, unix_ms: u64) -> Option<(Round, BTreeSet<Recipient>)> {
-        (self.get_delay_ms(unix_ms)? == 0 && self.pace.take_token(unix_ms)).then(|| self.rounds.pop_last())?
+        (self.get_delay_ms(unix_ms)? == 0 && self.pace.take_token(unix_ms)).then(|| match self.order {
+            QueueOrder::LowestFirst => self.rounds.pop_first(),
+            QueueOrder::HighestFirst => self.rounds.pop_last(),
+        })?
     }
 
     /// The time until `pop_round` returns a round.
