@@ -105,3 +105,22 @@ against 11.9 s before and 0.27 to 0.35 s for as many writes.
 An operator publishes only the highest round of a closure, and computes the others on request, 50 a second. It took the highest request first, and a request for a round
 that it was already computing used a turn too. With four clients that drew without pause on 4 validators, a saved draw was still pending after 60 s in 3 of 4 runs.
 Gateways' requests now go lowest first, and a computed round leaves the queue. The same test then passed 4 of 4 runs, in 18 s each.
+
+That fixed the order, but not the rate. Beyond 16 waiting rounds each entry needs a preview, and with 100 validators previews pass about 3 entries a second, while
+15 rounds close. So one short stall left a backlog that lasted as long as the load.
+
+| Option | Why not, or why |
+|---|---|
+| Stop closing rounds during a backlog, so that draws share one | A seed's outcomes would depend on timing. |
+| Delay the writes | Ordering would wait on the beacon. |
+| No previews on demand | The end of a long outage would fill the blocks with unverified entries, even without draws. |
+| **Each closed round exempts two old ones from the preview and the operators' pace** | The extra work is proportional to the draw load, and is none without it. |
+
+The longest time from a receipt to `ready`, with a stall of 3 s at the start of 40 s of load. Debug builds, one run each, seven networks at once on 32 shared cores:
+
+| Validators | Clients | Before | With the exemption from previews |
+|---|---|---|---|
+| 4 | 4 | 8.6 s | 5.3 s |
+| 16 | 8 | 11.3 s | 4.1 s |
+| 100 | 8 | 26.1 s | 7.6 s |
+| 100 | 32 | 38.8 s, and the backlog outlasted the load | 9.0 s, and at most 1.1 s for draws from the 8th second on |

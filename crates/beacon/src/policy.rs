@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
 use wildgate_types::{BeaconMode, Committee, Parameters, Round, ValidatorIndex, WriterClock};
 
 use crate::{get_current_round, get_due_time_ms, get_next_draw_round, get_period_ms};
@@ -27,6 +28,14 @@ const MIN_OVERDUE_AGE_MS: u64 = 600;
 const ANSWER_TIME_MS: u64 = 750;
 /// On demand: the rounds that can be closed and uncommitted while the operators keep up.
 const PIPELINED_ROUND_COUNT: u64 = 4;
+/// On demand: the old rounds that each newly closed round exempts from pacing. Above 1, a backlog shrinks under load.
+const CATCH_UP_FACTOR: u64 = 2;
+
+/// On demand: the count of old rounds that are exempt from pacing, up to a header's, after `closed_count` rounds close.
+pub fn add_catch_up_rounds(catch_up_count: usize, closed_count: u64) -> usize {
+    let sum = closed_count.saturating_mul(CATCH_UP_FACTOR).saturating_add(catch_up_count as u64);
+    sum.min(MAX_BATCH_BEACON_ENTRY_COUNT as u64) as usize
+}
 
 /// The time at which `validator` starts a check, if all start in turn over `spread`.
 pub fn compute_check_offset(committee: &Committee, validator: ValidatorIndex, spread: Duration) -> Duration {

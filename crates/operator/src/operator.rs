@@ -59,7 +59,7 @@ impl Operator {
             last_retry_unix_ms: unix_ms,
             committee,
             index,
-            // On demand, rounds can close faster than this pace, and the newer ones would starve a draw.
+            // Requests for newer rounds must not starve a draw.
             producer_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::LowestFirst),
             http_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::HighestFirst),
             backlog: RoundQueue::new(BACKLOG_PACE, QueueOrder::HighestFirst),
@@ -149,7 +149,9 @@ impl Operator {
         if segment.verify_commit(&self.committee).is_err() {
             return self.increment_counter("invalid_closures");
         }
-        if self.outbox.timetable.get_closed_round() == Round(0) {
+        let previous_round = self.outbox.timetable.get_closed_round();
+        self.producer_requests.record_closure(round.0 - previous_round.0);
+        if previous_round == Round(0) {
             // As after a start in periodic mode, older rounds are served only on request.
             self.last_round = Round(round.0 - 1);
         }

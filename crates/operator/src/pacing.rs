@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use wildgate_beacon::add_catch_up_rounds;
 use wildgate_types::{Round, TokenBucket};
 
 use crate::Recipient;
@@ -60,11 +61,13 @@ pub struct RoundQueue {
     rounds: BTreeMap<Round, BTreeSet<Recipient>>,
     /// The Unix time at which a delay started, and its length.
     delay_ms: (u64, u64),
+    /// The rounds that may leave without a token of `pace`.
+    catch_up_count: usize,
 }
 
 impl RoundQueue {
     pub fn new(pace: Pace, order: QueueOrder) -> Self {
-        Self { pace, order, rounds: BTreeMap::new(), delay_ms: (0, 0) }
+        Self { pace, order, rounds: BTreeMap::new(), delay_ms: (0, 0), catch_up_count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -91,11 +94,19 @@ impl RoundQueue {
         self.rounds.remove(&round).unwrap_or_default()
     }
 
+    /// On demand, rounds can close faster than `pace`, so each closure raises it.
+    pub fn record_closure(&mut self, closed_count: u64) {
+        self.catch_up_count = add_catch_up_rounds(self.catch_up_count, closed_count);
+    }
+
     pub fn pop_round(&mut self, unix_ms: u64) -> Option<(Round, BTreeSet<Recipient>)> {
-        (self.get_delay_ms(unix_ms)? == 0 && self.pace.take_token(unix_ms)).then(|| match self.order {
+        if self.get_delay_ms(unix_ms)? != 0 || !self.pace.take_token(unix_ms) {
+            self.catch_up_count = self.catch_up_count.checked_sub(1)?;
+        }
+        match self.order {
             QueueOrder::LowestFirst => self.rounds.pop_first(),
             QueueOrder::HighestFirst => self.rounds.pop_last(),
-        })?
+        }
     }
 
     /// The time until `pop_round` returns a round.

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy};
+use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy, add_catch_up_rounds};
 use wildgate_consensus::Now;
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
 use wildgate_types::{BeaconEntry, Committee, Height, Message, ProducerId, Round};
@@ -40,6 +40,10 @@ pub(crate) struct EntryQueue {
     entries: BTreeMap<Round, (Stage, BeaconEntry)>,
     held_poll_count: u32,
     polled_height: Height,
+    /// The `overdue_round` of the last poll.
+    polled_round: Round,
+    /// On demand: the entries of a backlog that may skip their preview.
+    catch_up_count: usize,
     pub previews: PreviewPacer,
 }
 
@@ -51,6 +55,8 @@ impl EntryQueue {
             entries: BTreeMap::new(),
             held_poll_count: HELD_POLL_COUNT_PER_WRITER * u32::from(producer.0),
             polled_height: Height(0),
+            polled_round: Round(0),
+            catch_up_count: 0,
             previews: PreviewPacer::new(committee),
         }
     }
@@ -59,10 +65,11 @@ impl EntryQueue {
         self.entries.contains_key(&round)
     }
 
-    /// The old rounds to request per `interval`: those that fill the next preview, at the pace of the validators' checks.
+    /// The old rounds to request per `interval`: those that fill the next preview, at the pace of the validators' checks,
+    /// or those that may skip it.
     pub fn count_needed_rounds(&self, interval: Duration) -> usize {
         let free_count = MAX_BATCH_BEACON_ENTRY_COUNT.saturating_sub(self.count_held_entries());
-        free_count.min(self.previews.count_verified_entries(interval))
+        free_count.min(self.previews.count_verified_entries(interval)).max(self.catch_up_count)
     }
 
     fn count_held_entries(&self) -> usize {
@@ -122,6 +129,9 @@ impl EntryQueue {
         let has_commit =
             std::mem::replace(&mut self.polled_height, ledger.get_height()) < ledger.get_height();
         let has_new_entry = self.build_entries(now, ledger, draw_rounds, overdue_round, has_commit);
+        if self.policy.is_draw_urgent() {
+            self.release_catch_up_entries(draw_rounds, overdue_round);
+        }
         // The operators' answers arrive one by one, and one window for all of them is shorter than two.
         let is_collecting = has_new_entry
             && self.count_held_entries() < MAX_BATCH_BEACON_ENTRY_COUNT
@@ -135,6 +145,21 @@ impl EntryQueue {
         }
         let entries = self.advance_entries(AWAITING_PREVIEW, Stage::Previewed);
         self.previews.start_preview(now.elapsed, entries)
+    }
+
+    /// Previews are slower than closures. So each newly closed round of `draw_rounds` makes the oldest entries ready.
+    fn release_catch_up_entries(&mut self, draw_rounds: &BTreeSet<Round>, overdue_round: Round) {
+        let polled_round = std::mem::replace(&mut self.polled_round, overdue_round);
+        let closed_rounds =
+            draw_rounds.range(..=overdue_round).rev().take_while(|round| **round > polled_round);
+        self.catch_up_count = add_catch_up_rounds(self.catch_up_count, closed_rounds.count() as u64);
+        let is_waiting = |stage: &&mut Stage| **stage == AWAITING_PREVIEW || **stage == Stage::Previewed;
+        for stage in
+            self.entries.values_mut().map(|(stage, _)| stage).filter(is_waiting).take(self.catch_up_count)
+        {
+            *stage = Stage::Ready;
+            self.catch_up_count -= 1;
+        }
     }
 
     fn count_ready_entries(&self) -> usize {
@@ -179,5 +204,59 @@ impl EntryQueue {
         }
         self.advance_entries(Stage::Held { poll_count: 0, needs_preview: false }, Stage::Ready);
         self.entries.len() > previous_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::{
+        BeaconMode, Digest, OperatorIndex, OperatorSignature, Parameters, generate_genesis,
+    };
+
+    use super::*;
+
+    /// Starts with a backlog of 100 rounds, and then closes one round per poll. No preview ends. The operators answer
+    /// each request by the next poll. Returns the submitted rounds.
+    fn submit_backlog(beacon_mode: BeaconMode, poll_count: u64) -> Vec<u64> {
+        let parameters = Parameters { beacon_mode, ..Parameters::new(100, 0) };
+        let genesis = generate_genesis(1, Digest::default(), parameters, 100, 1);
+        let committee = Arc::new(Committee::new(genesis).unwrap());
+        let (ledger, mut queue) = (BeaconLedger::new(&committee), EntryQueue::new(committee, ProducerId(0)));
+        let mut draw_rounds = BTreeSet::from_iter((1..=100).map(Round));
+        let (mut unrequested_rounds, mut submitted_rounds) = ((1..).map(Round), Vec::new());
+        for overdue_round in (101..101 + poll_count).map(Round) {
+            draw_rounds.insert(overdue_round);
+            queue.poll_entries(
+                Now { elapsed: Duration::ZERO, unix_ms: 0 },
+                &ledger,
+                &draw_rounds,
+                overdue_round,
+            );
+            for entry in queue.take_ready_entries() {
+                queue.remove_committed(&entry);
+                draw_rounds.remove(&entry.round);
+                submitted_rounds.push(entry.round.0);
+            }
+            for round in unrequested_rounds.by_ref().take(queue.count_needed_rounds(Duration::from_millis(1)))
+            {
+                let signers =
+                    [OperatorSignature { operator: OperatorIndex(0), signature: Default::default() }; 2];
+                let entry = BeaconEntry { round, group_signature: Default::default(), signers };
+                queue.entries.insert(round, (AWAITING_PREVIEW, entry));
+            }
+        }
+        submitted_rounds.sort_unstable();
+        submitted_rounds
+    }
+
+    #[test]
+    fn an_on_demand_backlog_drains_twice_as_fast_as_rounds_close() {
+        // Poll 1 requests a header's 16 entries, and poll 2 submits them. Poll 3 is the first that requests 2.
+        assert_eq!(submit_backlog(BeaconMode::OnDemand, 51), Vec::from_iter(1..=16 + 2 * 48));
+    }
+
+    #[test]
+    fn a_periodic_backlog_waits_for_its_preview() {
+        assert_eq!(submit_backlog(BeaconMode::Periodic, 51), [0; 0]);
     }
 }

@@ -89,13 +89,25 @@ fn a_periodic_operator_ignores_a_closure() {
 
 /// Each closure skips a round, which only a request releases. That is 100 a second, twice the pace of requests.
 #[test]
-fn requests_for_newer_rounds_do_not_starve_an_old_one() {
+fn requests_are_served_as_fast_as_rounds_close() {
     let mut cluster = Cluster::with_mode(BeaconMode::OnDemand);
     for round in (1..=60).map(|index| 2 * index) {
         close_round(&mut cluster, round, 3);
         cluster.request_round(round - 1);
         cluster.run_for(10);
     }
+    assert_eq!(cluster.list_entry_rounds(PRODUCER), Vec::from_iter((1..120).step_by(2)));
+}
+
+#[test]
+fn requests_for_newer_rounds_do_not_starve_an_old_one() {
+    let mut cluster = Cluster::with_mode(BeaconMode::OnDemand);
+    close_round(&mut cluster, 200, 3);
+    for round in 1..=120 {
+        cluster.request_round(round);
+        cluster.run_for(10);
+    }
     let rounds = cluster.list_entry_rounds(PRODUCER);
-    assert!(rounds.len() < 60 && (1..=41).step_by(2).all(|round| rounds.contains(&round)), "{rounds:?}");
+    assert!((70..100).contains(&rounds.len()), "{rounds:?}");
+    assert_eq!(rounds, Vec::from_iter(1..=rounds.len() as u64));
 }
