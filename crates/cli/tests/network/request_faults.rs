@@ -158,6 +158,27 @@ fn refused_writes_are_not_saved_and_the_count_covers_all_gateways() {
 }
 
 #[test]
+fn a_gateway_learns_without_a_heal_that_the_gateways_have_reached_the_count() {
+    const COUNT: usize = 1_000;
+    let network = TestNetwork::start_scenario("validators = 4\ngateways = 2");
+    network.start_fault(json!({"type": "refuse_write", "count": COUNT}));
+    let (client, gateways) = (create_http_client(), network.read_descriptor().gateways);
+    let post_bet = |gateway_index: usize| {
+        let request = client.post(format!("{}/v1/records", gateways[gateway_index].url));
+        request.json(&json!({"records": [create_bet("a", 1)]})).send().unwrap().status()
+    };
+    assert!((1..COUNT).all(|_| post_bet(0) == 429));
+    let mut refusal_count = 0;
+    wait_until("gateway 1 saves a write", || {
+        let status = post_bet(1);
+        refusal_count += usize::from(status == 429);
+        status == 200
+    });
+    // At `COUNT`, its own count would have ended the fault.
+    assert!((1..COUNT).contains(&refusal_count), "refusal_count is {refusal_count}");
+}
+
+#[test]
 fn held_write_is_overtaken_and_outlives_its_client() {
     let (network, bet) = (TestNetwork::start(&["--validators", "4"]), create_bet("slow", 1));
     let fault_id = network.start_fault(json!({"type": "hold_write", "key": "slow", "count": 1}));

@@ -148,11 +148,10 @@ fn no_leader_is_deposed_without_a_batch_or_without_the_replies_of_a_quorum() {
 
 #[test]
 fn slow_replies_scale_the_deadline() {
-    for reply_delay in [INTERVAL, Duration::from_secs(2)] {
-        let deadline = Fixture::start_active().measure_deadline(reply_delay);
-        let due_time = 3 * (3 * reply_delay - INTERVAL / 2);
-        assert!((due_time..12 * reply_delay).contains(&deadline), "{deadline:?} for {reply_delay:?}");
-    }
+    let deadlines = [INTERVAL, Duration::from_secs(2)]
+        .map(|reply_delay| Fixture::start_active().measure_deadline(reply_delay).as_millis());
+    // The base timeouts are 200 and 5,960 ms. A batch is due after three, and the rest is slack and probing.
+    assert_eq!(deadlines, [656, 22_936]);
 }
 
 #[test]
