@@ -17,6 +17,16 @@ machines with `n - f` validators, itself included, know no earlier one. Two such
 validators, so a wrong answer needs more than `f` validators lost at once. A replacement copies the others'
 records when it registers, so machines can be replaced one after another.
 
+### Registration of hundreds of machines
+
+A rehearsal with 250 loopback hosts showed that a first launch was cubic in the machine count. Each machine called all others at once; each call
+rewrote `history.json` durably on the supervisor's only thread and returned every incarnation; and an attempt below the quorum dropped its witnesses.
+Extrapolated to 1,000 one-core machines, that is 10 to 20 s of CPU time on each, against timeouts of 2 and 10 s.
+
+Now 64 calls run at a time, witnesses count across attempts, the calls of 50 ms share one write, and only a replacement or a late machine gets every
+incarnation. Together, in one run each, that took the busier supervisors from 1.3 s of CPU time (release build) to 0.5 s (debug build), and from 8 to 10 MB
+written to 1 MB. The changes were not measured apart. Stopping at the quorum would save a third of the calls, but leave fewer witnesses.
+
 ## Firing faults consistently
 
 | Option | Why not |
