@@ -37,7 +37,7 @@ base timeout of 220 ms, on top of a p50 of 360 ms. A shorter base timeout is no 
 | A large `SO_RCVBUF` on validators | Linux caps it at 208 KiB by default and then stops its own tuning. At an MTU of 1,500 the sender's window is the limit. |
 | A standby all the time | It doubles the gateway's traffic, and does not help at an epoch change, whose leader is unknown until four blocks before it. |
 
-## 1,000 validators on 100 machines: goal 1.5 s, met
+## 1,000 validators on 100 machines: goal 1.5 s, met at first
 
 Most windows of 5 s had a p99 of 600 to 850 ms, but 45 s into the load a validator's machine went from 8% to over 90% CPU for 6 s.
 The first guess was the end of the beacon's outage, which falls at the same time. But most of the time was the kernel's, and each machine had sent about 10,000
@@ -52,10 +52,10 @@ The CPU peak is now under 40%. The two runs of 60 s end soon after the first pro
 rejected: a firewall that forgets an idle connection would then cost each new leader its turn. No tree for proposals and votes was needed.
 These runs predate the last changes to the producer's deadline: the allowance for congestion, the launch's probe and the backoff in a partition.
 
-## Power loss on all machines: goal 2 s, met in 4 of 7 restarts
+## Power loss on all machines: goal 2 s, met
 
 The first receipt took 2.9 s. The gateway spent 1.2 s of that on indexing a minute of its log again, because it never synced its idempotency index. It now does
-every 4 s, off the write path, and that step takes 0.05 to 0.2 s. Four restarts then took 1.8, 1.9, 2.4 and 1.9 s, and three on the final code 1.94, 2.12 and 2.04 s. In the fourth, the
+every 4 s, off the write path, and that step takes 0.05 to 0.2 s. Four restarts then took 1.8, 1.9, 2.4 and 1.9 s, and three on a later build 1.94, 2.12 and 2.04 s. In the fourth, the
 validators started for 0.9 s, three failed views and the fence took 0.4 s, and the first write waited 0.3 s behind the generator's retries.
 
 A trace on one machine, with all processes killed and their files evicted from the page cache, then showed a second in which nothing happened after the validators were active.
@@ -71,3 +71,21 @@ to time a restart, so these are from the simulator: 10 validators whose repair t
 A restarted validator also waited up to 1.5 s for the handshakes of all its peers, and now waits for a quorum's. That was not measured. The replay of the logs is still linear in their size.
 
 A power loss can leave `network.json` empty, since it is not synced. `up` writes it again, and needs nothing from it.
+
+## The last build of 0.3.0
+
+Every run of build `8256c79` is in [the docs](../docs/performance-machines.md). Against the figures above, on other machines of the same kind:
+
+| Case | Before | Now |
+|---|---|---|
+| Ten machines, p99 (ms) | 178, 218, 222 | 175, 221, 208 |
+| Three sites, p99 (ms) | 831, 966, 1,296 | 823, 1,682, 1,280 |
+| 1,000 validators on 100 machines, p99 (ms) | 806, 880, 996 | 3,062, 1,602, 836 |
+| First receipt after a power loss on all (s) | 1.94, 2.12, 2.04 | 1.41, 1.27, 1.38 |
+
+With 1,000 validators no honest leader was deposed, and 8 or 9 of each run's 10 windows had a p99 below 1.2 s. In the worst run, an equivocating leader was detected at the start of
+a gap of 2.8 s, and double votes show a second one 1.5 s later. The runs lasted 40 s instead of 60 or 120, so a gap of 0.4 s already reaches the p99.
+
+The p50 and the p99 rose with the use of the gateway's two cores, which was 79%, 49% and 33% at the same load. In the runs with 100 validators it was 20% to 45%. The samples counted steal time as use,
+so a busy host may explain it. The guess is that probes then take longer and raise the base timeout, which is not logged. The two builds were not run alternately, so
+these runs neither show nor exclude a regression.

@@ -60,3 +60,19 @@ the kernel then closes the connections.
 
 One attempt with build B never started: its directories had been copied without a sync, and lost power before their first `up`,
 which is what flushes them. `up` named the empty `settings.json`.
+
+## Ten machines on the last build of 0.3.0
+
+Build `8256c79`, seed 48611, the same setup and five faults as above, with both gateways on an eleventh machine. The history of 22,104 write attempts and 2,230,679 records **passed at its
+first check**, and the checker was unchanged. The rows are read from the history and the faults' times.
+
+| Fault | Receipts of new requests |
+|---|---|
+| Power loss on one machine, which with the 23 hostile validators makes `f` | No gap above 0.8 s |
+| On the gateways' machine, with their data deleted | First 3.0 s after the restart |
+| On all | First 1.2 s after the restart |
+| Halves partitioned for 8 s | None for a request first sent during it; first within 0.4 s of its end |
+| On all, with the gateways' data deleted | First 6.0 s after the restart, of which 4.7 s indexed 1,363 heights |
+
+Two readings looked like violations and were not. The 29 receipts during the partition were all for retries of earlier requests. The 58 attempts that took 40 s had been received by a machine
+that then lost power, and ended at the recorder's own timeout, since it sets no TCP keepalive.
