@@ -1,4 +1,4 @@
-//! Moves a follower's fsyncs to the validator's idle leading thread while they are slow.
+//! Moves a follower's fsyncs to the validator's idle leading thread while they are slow and it waits for cores.
 //!
 //! Linux's writeback throttle admits a busy disk's flushes in groups, and the next group only once all of the last are
 //! done. A follower that waits for a core at its low priority would then keep the disk idle for everyone.
@@ -10,8 +10,10 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use wildgate_storage::{Log, StorageError};
 
-/// Delegation costs two thread switches per vote, so it starts only after an fsync of this duration.
+/// Delegation costs two thread switches per vote, so it starts only after an fsync of this duration,
 const SLOW_FSYNC_DURATION: Duration = Duration::from_millis(30);
+/// of which the thread waited this long for a core. On a disk that is slow by itself, it only delays the leader's fsyncs.
+const SLOW_RUN_DELAY: Duration = Duration::from_millis(10);
 const DELEGATION_DURATION: Duration = Duration::from_secs(10);
 
 /// The follower's end.
@@ -19,6 +21,7 @@ pub(crate) struct FsyncClient {
     requests: SyncSender<()>,
     results: Receiver<Result<(), StorageError>>,
     delegation_end: Instant,
+    was_slow: bool,
 }
 
 /// The leading thread's end.
@@ -29,26 +32,35 @@ pub(crate) struct FsyncServer {
 
 pub(crate) fn create_fsync_channel() -> (FsyncClient, FsyncServer) {
     let ((request_sender, requests), (result_sender, results)) = (sync_channel(1), sync_channel(1));
-    let client = FsyncClient { requests: request_sender, results, delegation_end: Instant::now() };
+    let client =
+        FsyncClient { requests: request_sender, results, delegation_end: Instant::now(), was_slow: false };
     (client, FsyncServer { requests, results: result_sender })
+}
+
+/// The total time that the calling thread has waited for a core; `None` if the kernel does not report it.
+fn read_run_delay() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    statistics.split(' ').nth(1)?.parse().ok().map(Duration::from_nanos)
 }
 
 impl FsyncClient {
     /// Returns once `log` is durable.
     pub fn fsync_log(&mut self, log: &Mutex<Log>) -> Result<(), StorageError> {
-        let start_time = Instant::now();
+        let (start_time, start_delay) = (Instant::now(), self.was_slow.then(read_run_delay).flatten());
         let result = if start_time < self.delegation_end {
             self.requests.send(()).expect("the server outlives the client");
             self.results.recv().expect("the server answers each request")
         } else {
             log.lock().fsync_file()
         };
-        self.record_fsync(start_time, start_time.elapsed());
+        let run_delay = start_delay.and_then(|start_delay| read_run_delay()?.checked_sub(start_delay));
+        self.record_fsync(start_time, start_time.elapsed(), run_delay.unwrap_or_default());
         result
     }
 
-    fn record_fsync(&mut self, start_time: Instant, duration: Duration) {
-        if duration >= SLOW_FSYNC_DURATION {
+    fn record_fsync(&mut self, start_time: Instant, duration: Duration, run_delay: Duration) {
+        self.was_slow = duration >= SLOW_FSYNC_DURATION;
+        if self.was_slow && run_delay >= SLOW_RUN_DELAY {
             self.delegation_end = start_time + DELEGATION_DURATION;
         }
     }
@@ -70,7 +82,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_slow_fsync_moves_the_next_ones_to_the_server() {
+    fn only_a_slow_fsync_with_a_wait_for_a_core_moves_the_next_ones_to_the_server() {
         let directory = tempfile::tempdir().unwrap();
         let log = Mutex::new(Log::open(directory.path(), Digest::default()).unwrap());
         let certificate = QuorumCertificate { vote: Default::default(), aggregate: Default::default() };
@@ -82,7 +94,9 @@ mod tests {
         assert_eq!(log.lock().count_volatile_bytes(), 0);
 
         let start_time = Instant::now();
-        client.record_fsync(start_time, SLOW_FSYNC_DURATION);
+        client.record_fsync(start_time, SLOW_FSYNC_DURATION, SLOW_RUN_DELAY / 2);
+        assert_eq!(client.delegation_end, first_end);
+        client.record_fsync(start_time, SLOW_FSYNC_DURATION, SLOW_RUN_DELAY);
         assert!(client.delegation_end > first_end.max(start_time));
         // However long this thread waits for a core.
         client.delegation_end += 100 * DELEGATION_DURATION;
