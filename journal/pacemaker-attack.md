@@ -86,7 +86,7 @@ choice of sync sources. Runs last 60 s or more.
 
 The last two rows miss the goal in one seed each, and an earlier build gave 1.47 s and a gap of 1.82 s in the first of them. The
 allowance adds to a base timeout that the coalition has already raised. Without it, their worst p99 is 911 and 875 ms. Counting only
-the latency above `3 T`, in place of `3 I`, gave 637-884 ms in the last row; it was not measured on saturated cores, which the allowance is for.
+the latency above `3 T`, in place of `3 I`, gave 637-884 ms in the last row, and [a later change](scarce-cores.md#raised-deadlines) took part of that.
 
 **One reply undid the slow backoff step.** The step depends on the slowest reply to a probe, which a single member can choose, with a
 late reply or an invented id. In this script a partition lasts 30 s or more, and ends when the next two leaders are silent. The opposite case is a

@@ -52,12 +52,22 @@ turn for over a second on an idle machine. The cells have the worst simulated p9
 | Variant | Seeds | Flood and `raise_deadlines` | Failed turns, then `raise_deadlines` | Forgeries behind probes | `raise_deadlines`, five producers |
 |---|---|---|---|---|---|
 | No change | 4 | 1,000 | 1,800 | 980 | 1,220 |
-| **The allowance counts only the latency above `3 T`** | 4 | 884 | 942 | 980 | 1,200 |
-| And a slow probe is repeated after `T` | 8 | 815 | 722 | 631 | 1,090 |
+| The allowance counts only the latency above `3 T` | 4 | 884 | 942 | 980 | 1,200 |
+| And **a slow probe is repeated after `T`** | 8 | 815 | 722 | 631 | 1,090 |
 | **But after no less than 250 ms** | 8 | | | | 1,190 |
 
 Without that minimum, five producers slowed each other's probes: under `withhold_certificate` they deposed 73 honest leaders in 8 seeds instead of 17,
 and p99 rose from at most 300 ms to 1,020 ms. Among eight real networks neither change moved the p99 or the deposed beyond the noise.
+
+`3 T` was a mistake, which only a capped disk showed: there it left no allowance, and a turn's first certificate needs two slow fsyncs in a row. With the repeated probe:
+
+| The allowance counts from | Healthy at 3,000 operations a second: p99 (ms); deposed in 40 s | Flood and `raise_deadlines`: worst simulated p99 | Failed turns, then `raise_deadlines` |
+|---|---|---|---|
+| `3 I` | 484, 487, 493; 0, 0, 0 | 1,070 | 1,200 |
+| **`2 I + T`** | 487, 494, 507; 0, 1, 1 | 836 | 887 |
+| `3 T` | 521, 607, 726; 3, 2, 5 | 815 | 722 |
+
+The first two rows have 6 simulated seeds. With a round trip of 80 ms, `raise_deadlines` now reaches 1.30 to 1.73 s, where it had 1.05 to 1.29 s. The cause was not isolated.
 
 The case of five producers still passes 1 s in about one seed of five. Each member may forge one certificate a minute, at 67 pairing checks each.
 

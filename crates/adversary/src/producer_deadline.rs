@@ -82,7 +82,8 @@ impl ProducerDeadline {
             self.batches.clear();
         }
         if context.is_leader() && self.turn.is_none() {
-            self.allowance = self.congestion.compute_allowance(self.get_base_timeout(context));
+            self.allowance =
+                self.congestion.compute_allowance(context.block_interval, self.get_base_timeout(context));
             self.turn = Some((view, CommitDeadline::new(context.now + self.allowance)));
         }
         if let Some((_, deadline)) = self.turn.as_mut().filter(|(_, deadline)| !deadline.has_certificate())

@@ -26,9 +26,11 @@ impl Congestion {
         self.mean_latency = self.mean_latency.mul_f64(1.0 - SAMPLE_WEIGHT) + sample.mul_f64(SAMPLE_WEIGHT);
     }
 
-    /// The latency that `base_timeout` already allows does not count.
-    pub fn compute_allowance(&self, base_timeout: Duration) -> Duration {
-        self.mean_latency.saturating_sub(base_timeout.mul_f64(FREE_LATENCY_FACTOR)).mul_f64(ALLOWANCE_FACTOR)
+    /// The excess of `base_timeout` over `block_interval` does not count, since each deadline has it at least once.
+    pub fn compute_allowance(&self, block_interval: Duration, base_timeout: Duration) -> Duration {
+        self.mean_latency
+            .saturating_sub(block_interval.mul_f64(FREE_LATENCY_FACTOR - 1.0) + base_timeout)
+            .mul_f64(ALLOWANCE_FACTOR)
     }
 }
 
@@ -41,7 +43,7 @@ mod tests {
     fn measure_allowance_ms(latency_ms: u64, commit_count: usize) -> u128 {
         let mut congestion = Congestion::default();
         (0..commit_count).for_each(|_| congestion.record_commit(Duration::from_millis(latency_ms), INTERVAL));
-        congestion.compute_allowance(INTERVAL).as_millis()
+        congestion.compute_allowance(INTERVAL, INTERVAL).as_millis()
     }
 
     #[test]
@@ -50,5 +52,14 @@ mod tests {
         assert_eq!(measure_allowance_ms(60_000, 3), 0);
         assert_eq!(measure_allowance_ms(190, 200), 69);
         assert_eq!(measure_allowance_ms(60_000, 200), 209);
+    }
+
+    #[test]
+    fn raised_base_timeout_counts_once_against_the_allowance() {
+        let congestion = Congestion { mean_latency: 3 * INTERVAL + Duration::from_millis(200) };
+        let allowances = [0, 100, 300].map(|excess_ms| {
+            congestion.compute_allowance(INTERVAL, INTERVAL + Duration::from_millis(excess_ms)).as_millis()
+        });
+        assert_eq!(allowances, [140, 70, 0]);
     }
 }

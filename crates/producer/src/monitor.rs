@@ -139,7 +139,8 @@ impl LeaderMonitor {
 
     /// `leader` has been sent batches since `delivery_time`. Its time starts once their connection is up to speed.
     pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
-        let allowance = self.congestion.compute_allowance(self.base_timeout.get_measured_value());
+        let allowance =
+            self.congestion.compute_allowance(self.base_timeout.get_minimum(), self.get_block_interval());
         let deadline = CommitDeadline::new(
             (now + allowance).max(delivery_time + self.compute_slow_start_time()) + self.spacing,
         );
