@@ -76,3 +76,27 @@ first check**, and the checker was unchanged. The rows are read from the history
 
 Two readings looked like violations and were not. The 29 receipts during the partition were all for retries of earlier requests. The 58 attempts that took 40 s had been received by a machine
 that then lost power, and ended at the recorder's own timeout, since it sets no TCP keepalive.
+
+## One machine on the last builds of 0.3.0
+
+Builds `8256c79` to `52e6020`, two gateways, on 32 shared cores at a load average of 60 to 400. Every run **passed at its first check**.
+
+| Schedule | Validators | Runs | Records |
+|---|---|---|---|
+| The 16 faults at 20,000 records/s, in both beacon modes | 100 | 4 | 12,252,264 |
+| `hostile` and `chaos`, each in both modes | 100 | 4 | 6,031,974 |
+| Overload: the 16 faults on one shared core, and 150,000 records/s offered to one core | 100, 31 | 2 | 10,066,231 |
+| 33 emulated power losses of all nodes, on a slow disk | 16, 100 | 2 | 1,017,296 |
+| 60 kills of gateways and operators with draws in flight, most with deleted directories | 10 | 2 | 561,876 |
+| 50 kills over 46,982 heights and 3,776 rounds on demand, so that the history is paged | 7 | 1 | 720,598 |
+| A second checker, which draws and bets on each value as soon as an operator shows it. All 104 such draws were `late`. | 10, 31 | 3 | 349,424 |
+
+**Power loss on one machine.** SIGKILL keeps volatile writes, so a preloaded library delayed each fsync by up to 80 ms, which also starts their
+delegation, and recorded the end of the log that the fsync covered. After the kill, all or a random half of the later sectors were zeroed. Up to 94 of 100
+validators lost bytes, and the first receipt came at most 2.4 s after `up` returned. As a control, zeroing 60 kB of fsynced bytes made `up` refuse to start.
+
+**The request scanner.** Of 40,000 generated and mutated bodies, the gateway accepted the same 9,237 as a reference on Python's `json`, and returned their `data` unchanged.
+
+**One miss, in a finding.** The roulette example's `tight_loop` got no `retry_storm` in 1 of 20 seeds, and in 4 of 6 runs at once on 16 shared cores. Its 24 tests
+share one Node.js process, which needed 0.2 to 0.5 s for the 8 repeats of a key in the other 19 seeds, of the 0.9 s that the refusal lasts. The likely cause is that a starved process repeats
+less often than a doubling backoff may. The attempts were not counted, and the threshold is unchanged.
