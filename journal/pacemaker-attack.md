@@ -162,6 +162,42 @@ The last row stays. A producer cannot tell those members from ones that do not v
 The light client's exemption of a known certificate was only read. It compares the whole certificate with one that it has verified itself or has from genesis, and
 always verifies the proof's second one.
 
+## Bursts before a leader stops
+
+A fourth attack aimed at the periodic probes, the limit on the backoff, the probe time that a commit keeps, and the allowance from `2 I + T`.
+None of those rules caused a stall, but one coalition misses the goal. Members have `raise_deadlines`, and each sends every honest validator a burst of 15 ignored messages,
+within the rate limits. The next probe takes up to 355 ms, so `T` is 1 s. The leader stops, and keeps its turn until that probe is repeated one `T` later.
+
+The cells have the p99 and the longest gap, in runs of 60 s. No honest leader was deposed.
+
+| Attack | Seeds | Unchanged | A slow probe is repeated after 250 ms | Only if it took twice as long as the last |
+|---|---|---|---|---|
+| One burst at a member's 30th block, which is its last | 8 | **1.12-1.39 s**; 1.33 s | 0.76-0.97 s; 0.97 s | The same as after 250 ms |
+| The same, split 4 to 11 or 6 to 9 behind two probes | 6 each | **1.59-1.96 s**; 1.97 s | 0.77-1.52 s; 1.50 s | 1.14-1.59 s; 1.66 s |
+| One burst at each leader's 40th block, and members in a row are silent but for the last | 20 | 0.54-**2.22 s**, above 1 s in 9; **2.42 s**, above 2 s in 5 | 0.57-1.23 s, above 1 s in 6; 1.49 s | The same as after 250 ms |
+
+The miss is older than those rules. In 8 seeds of the last row, the worst p99 and gap were 1.95 and 2.22 s with an allowance from `3 T` or with none, and unchanged when a commit discards the probe time.
+Neither prototype was kept: both miss the goal once the coalition adapts, and their further probes were not measured on real saturated cores. The cause is the work that a burst's budget admits.
+
+| Other attack | Seeds | p99 | Longest gap |
+|---|---|---|---|
+| A burst in each honest turn, to raise the allowance, and then up to 5 silent leaders in a row | 3 each at 2 blocks | 421-426 ms | 663 ms |
+| A stale reply raises `T` to 7 s, and open probes keep it across commits until the absent validator returns. Then `slow_leader` or `silent`. | 3 each | 74-116 ms | 204 ms |
+| A reply to a probe of that outage 10 s after its end, which raises `T` to 39 s | 3 each | 74-108 ms | 188 ms |
+
+Commits continued or resumed under each delay. These are the longest gaps with 4, 7, 31 and 100 validators, in 16, 8, 3 and 3 seeds of 240 s, or of 120 s with 100, without the CPU model.
+
+| Delayed | Members | 0.3 s | 1 s | 2 s |
+|---|---|---|---|---|
+| All | None | 2.1 s | 8.0 s | 18 s |
+| All honest ones | `silent`; `slow_leader`; only probe replies, always or only in honest turns, with or without votes | 6.4 s | 29 s | 45 s |
+| `f` honest ones | Only probe replies | 8.4 s | 15 s | **171 s**; 169 s in one run of 260 s with 100 |
+
+In the last row no probe measures the delay, and above 1.2 s the backoff rises by only 10 ms per failed turn.
+
+The on-demand exemption from previews was only read. It adds at most two unverified entries per closed round that a draw names, and a header has at most 16.
+So the work is bounded per draw and per header, but not as a share of the CPU time.
+
 ## Limits
 
 - Hostile leaders in a row raise the backoff. The gap is 0.4, 0.8, about 1, 2 and 5-6 s after 5, 8, 10, 12 and 16 of them.

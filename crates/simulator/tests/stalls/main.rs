@@ -16,6 +16,7 @@ mod producers;
 mod raised_deadlines;
 mod restarted_validators;
 mod round_trips;
+mod slow_networks;
 mod stale_replies;
 #[path = "../simulation/support.rs"]
 #[expect(dead_code, reason = "shared with other tests")]

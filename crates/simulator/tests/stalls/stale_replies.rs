@@ -74,6 +74,30 @@ fn stale_reply_does_not_postpone_a_missed_deadline() {
     check_postponed_failure(0.88);
 }
 
+/// After a stale reply, members vote and answer no probe, so each commit keeps its base timeout while the outage lasts.
+#[test]
+fn open_probes_do_not_extend_later_deadlines() {
+    check_seeds(1, |seed| {
+        let mut coalition = Coalition::start_seed(seed);
+        coalition.cluster.set_batch_interval(Some(SECOND / 50));
+        let is_delivered = |_: Peer, message: &Message| !matches!(message, Message::ProbeReply { view, .. } if *view != View::default());
+        coalition.set_policy(|_, _| false);
+        coalition.cluster.crash_validator(ABSENT_INDEX, DiskFault::Keep);
+        coalition.traffic.borrow_mut().probes.clear();
+        coalition.cluster.run_for(5 * SECOND / 2);
+        coalition.set_policy(is_delivered);
+        answer_old_probe(&mut coalition, 0.0);
+        coalition.cluster.run_for(3 * SECOND / 2);
+        assert!(coalition.get_max_base_timeout() > 5 * SECOND, "seed {seed}");
+        coalition.cluster.restart_validator(ABSENT_INDEX);
+        coalition.restart_measurement();
+        coalition.cluster.run_for(3 * SECOND);
+        coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::SlowLeader]);
+        coalition.cluster.run_for(20 * SECOND);
+        coalition.assert_service("slow leaders after open probes", BOUNDS);
+    });
+}
+
 /// Enough turns fail to start the backoff. One more fails at a base timeout of 9 s, and a silent member leads next.
 #[test]
 fn stale_reply_does_not_become_the_backoff() {
