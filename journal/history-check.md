@@ -91,6 +91,8 @@ Builds `8256c79` to `52e6020`, two gateways, on 32 shared cores at a load averag
 | 50 kills over 46,982 heights and 3,776 rounds on demand, so that the history is paged | 7 | 1 | 720,598 |
 | A second checker, which draws and bets on each value as soon as an operator shows it. All 104 such draws were `late`. | 10, 31 | 3 | 349,424 |
 
+After the last changes to the timers and fsyncs, `5c5ac53` passed the 16 faults (2,122,781 records), six emulated power losses of 100 validators, and the second checker.
+
 **Power loss on one machine.** SIGKILL keeps volatile writes, so a preloaded library delayed each fsync by up to 80 ms, which also starts their
 delegation, and recorded the end of the log that the fsync covered. After the kill, all or a random half of the later sectors were zeroed. Up to 94 of 100
 validators lost bytes, and the first receipt came at most 2.4 s after `up` returned. As a control, zeroing 60 kB of fsynced bytes made `up` refuse to start.
