@@ -83,7 +83,7 @@ Every run of build `8256c79` is in [the docs](../docs/performance-machines.md). 
 | 1,000 validators on 100 machines, p99 (ms) | 806, 880, 996 | 3,062, 1,602, 836 |
 | First receipt after a power loss on all (s) | 1.94, 2.12, 2.04 | 1.41, 1.27, 1.38 |
 
-With 1,000 validators no honest leader was deposed, and 8 or 9 of each run's 10 windows had a p99 below 1.2 s. In the worst run, an equivocating leader was detected at the start of
+With 1,000 validators no honest leader was deposed, and 8 to 10 of each run's 10 windows had a p99 below 1.2 s. In the worst run, an equivocating leader was detected at the start of
 a gap of 2.8 s, and double votes show a second one 1.5 s later. The runs lasted 40 s instead of 60 or 120, so a gap of 0.4 s already reaches the p99.
 
 The p50 and the p99 rose with the use of the gateway's two cores, which was 79%, 49% and 33% at the same load. In the runs with 100 validators it was 20% to 45%. The samples counted steal time as use,
