@@ -16,7 +16,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 - [pacemaker-timers](pacemaker-timers.md): The first timers, and the cost of a view change
 - [view-change-cost](view-change-cost.md): Taking pairing checks out of a change of leader
 - [timers-across-machines](timers-across-machines.md): Timers that follow the round trip time
-- [distant-sites-and-large-meshes](distant-sites-and-large-meshes.md): A standby leader against slow start, keepalive probes of a mesh, and the restart after a power loss
+- [distant-sites-and-large-meshes](distant-sites-and-large-meshes.md): A standby leader against slow start, keepalive probes of a mesh, and the restart after a power loss; one-core leaders of 1,000 validators
 - [batch-pacing](batch-pacing.md): When the producer seals a batch
 
 ## The cost of a block

@@ -72,7 +72,7 @@ A restarted validator also waited up to 1.5 s for the handshakes of all its peer
 
 A power loss can leave `network.json` empty, since it is not synced. `up` writes it again, and needs nothing from it.
 
-## The last build of 0.3.0
+## A late build of 0.3.0
 
 Every run of build `8256c79` is in [the docs](../docs/performance-machines.md). Against the figures above, on other machines of the same kind:
 
@@ -89,3 +89,36 @@ a gap of 2.8 s, and double votes show a second one 1.5 s later. The runs lasted 
 The p50 and the p99 rose with the use of the gateway's two cores, which was 79%, 49% and 33% at the same load. In the runs with 100 validators it was 20% to 45%. The samples counted steal time as use,
 so a busy host may explain it. The guess is that probes then take longer and raise the base timeout, which is not logged. The two builds were not run alternately, so
 these runs neither show nor exclude a regression.
+
+## 1,000 validators on one-core machines: goal 2 s on 1,000 machines, missed on 250 and 650
+
+Starting the machines took 157 s for 250 and 404 s for 652, and all of that time is charged, so the remaining machine time covered 650 and not 1,000. The rehearsal on loopback found
+[a cubic cost in the first launch](multi-machine-control.md#registration-of-hundreds-of-machines); with its fix, the sampled machine of the 650 had registered 8 s after its start. The build is `5c5ac53`, and each row is one run with seed 1.
+
+| Machines | Block interval (ms) | Blocks/s | Records without a receipt | p50 (s) | Timeout certificates; for honest leaders |
+|---|---|---|---|---|---|
+| 250, one of them with the gateway | 250 | 2.0 | 26% | 22.9 | 5; 3 |
+| 650, and 4 cores for the gateway | 250 | 1.8 | 27% | 9.0 | 16; 6 |
+| The same | 600 | 1.4 | 0 | 1.7 | 4; 2 |
+
+| Guess | Evidence |
+|---|---|
+| The gateway's single core is the limit | Only in part. It was saturated at times in the first run, but its four cores in the second were under 30% busy, and that run failed too. |
+| The tunnels' delay for idle peers is | Not by itself. The first run had no such delay, and in the others it was at most 48 ms for one peer and 0.75 s for all at once. |
+| The leader's core is | Yes, as far as samples of CPU use show. The median machine was under 25% busy, and the saturated one changed every few seconds, as leaders do. About 40% of its time was steal time. |
+
+So the verdict above, that no tree is needed, holds only for two cores. The interval of 50 ms plus 0.2 ms per validator is below what a one-core leader sustains behind these tunnels. At 600 ms, an established
+leader's core was half busy, and seven windows in a row had a p99 of 1.98 to 2.09 s. Then came a hostile leader's invalid proposal. The successors were saturated for seconds each, two honest ones were deposed, and no receipt came for 9.7 s.
+The guess is that the producer's probes miss this: they time a quorum's replies to the gateway, not the leader's sends. Above a latency of about 5 s, the generator also runs out of connections, and its backlog grows.
+
+The defect is open. None of these was built:
+
+| Option | Expected effect |
+|---|---|
+| A tree for proposals and votes | About 32 peers per node instead of 1,000, for two more hops. It alone removes the cause. |
+| A longer default interval from `init` for one-core machines | Every record is saved, as in the third row, but the p99 stays above 2 s. |
+| A longer deadline for a new leader, by the validator count | Fewer honest leaders deposed, but longer hostile turns. |
+| Connection reuse, or less frequent exchanges, for the coordinator | It opens a connection to each machine every second, which saturated its core among 650. |
+
+The same build with 100 validators on 100 one-core machines had a p99 of 834 and 298 ms, with 4 and 2 honest leaders deposed; an earlier one had 333 and 232 ms, with one each. In the worse run the gateway's core
+was saturated, with 27% steal time, in the window that set the p99.

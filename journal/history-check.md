@@ -61,7 +61,7 @@ the kernel then closes the connections.
 One attempt with build B never started: its directories had been copied without a sync, and lost power before their first `up`,
 which is what flushes them. `up` named the empty `settings.json`.
 
-## Ten machines on the last build of 0.3.0
+## Ten machines on a late build of 0.3.0
 
 Build `8256c79`, seed 48611, the same setup and five faults as above, with both gateways on an eleventh machine. The history of 22,104 write attempts and 2,230,679 records **passed at its
 first check**, and the checker was unchanged. The rows are read from the history and the faults' times.
