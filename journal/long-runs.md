@@ -215,3 +215,16 @@ With all changes and the `compact` workload, 12 minutes saved and audited all 14
 
 The first minutes are low while caches fill and before each validator has led. Why the gateway took eight minutes to level off was not isolated. Smaller segments and repair groups would cut the
 peaks further, for an estimated 10 to 15% more CPU time per repaired height, and were not tried. `compact` exists because an hour of `mixed` takes over 30 GB of disk.
+
+## One hour
+
+Three runs on three machines each saved and audited 72,000,000 `compact` records, and started about 1,080 faults.
+
+| Run | p99 in the first and the last 5 minutes (ms) | Highest window | PSS in the first, the second and the last (MiB) | Of which the gateway |
+|---|---|---|---|---|
+| 1 | 100, 132 | 145 | 198, 208, 250 | 29, 31, 34 |
+| 2 | 128, 199 | 199 | 199, 209, 250 | 29, 32, 38 |
+| 3 | 198, 142 | 258 | 193, 207, 247 | 31, 34, 36 |
+
+Memory gains 26 to 28% in the hour, where it gained 29% in half of one, and is level in the last 15 minutes. The goal of 10% is missed. The validators account for about 35 MiB and the
+supervisor for 7. After 47 minutes the median validator had 1.5 to 1.7 MiB of anonymous memory, and about a third had 2 to 4.6 MiB. Whether those were the repairing ones was not checked.

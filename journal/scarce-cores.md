@@ -94,3 +94,19 @@ have let a slow leader keep it. It is now kept as far as the age of the oldest o
 ## A capped disk
 
 At 3,000 operations a second, probing every 2 s instead of every second gave a p99 of 497 to 1,662 ms against 501 to 761 ms, in six runs each. It was not kept.
+
+## The result
+
+The builds ran on the same kind of machine at the same time. The cells have the median p99 in ms, and the number of runs or networks.
+
+| Case | This design | 0.2.0 |
+|---|---|---|
+| `hostile` on 4 cores | 88 (36) | 148 (9); 0.1.0 has 430 (3), and the baseline 2,185 (3) |
+| Eight networks on 8 cores, on a disk; on tmpfs | 1,098 (48); 593 (48) | 5,915 (24); 27,779 (24) |
+| One core, with a 30 s outage | 520 (6) | 4,678 (6) |
+| One core, in the last minute of a 10-minute outage | 743 (3) | 14,180, 17,465 and unanswered writes |
+| 300,000 records/s; with the leader killed | 269 (3); 451 (3) | 5,824 (3); 5,312 (3) |
+| 1,000 validators on 8 cores | 984 (3) | 4,747 (3) |
+
+Eight networks on a disk are not reliably under 1 s. In the series above with 45 s per run, on faster hosts, 117 of 120 were. In the last one a block took up to twice the CPU time, and
+19 of 48 were. There, every build's p99 doubles for about 10 s when the eight beacon outages end together. A preview timeout of 8 windows instead of 1.4 changed nothing beyond the noise.
