@@ -120,6 +120,7 @@ second path for sandboxes that refuse it. It is the next thing to try under the 
 
 On a disk capped at 3,000 operations a second, with idle cores, every fsync is slow, and delegation only hurt: a healthy network had a p99 of 521 to 742 ms and deposed
 1 to 5 honest leaders in 25 or 30 s, against 473 to 571 ms and 0 to 3 without it. So the slow fsync must now also include 10 ms of waiting for a core.
+The condition costs 24 networks nothing: in alternating runs their median p99 was 1,212 and 1,276 ms with it, and 1,169 and 1,198 ms without.
 
 Direct writes by themselves change nothing for one quiet network on 4 cores: 34 and 38 ms of CPU per block before, 34 and 39 ms after, and with a
 journal, on a loop device, 39 and 40 ms against 37 and 39 ms. The p50 and p99 were within 5%.

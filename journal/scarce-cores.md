@@ -106,6 +106,7 @@ The builds ran on the same kind of machine at the same time. The cells have the 
 | One core, with a 30 s outage | 520 (6) | 4,678 (6) |
 | One core, in the last minute of a 10-minute outage | 743 (3) | 14,180, 17,465 and unanswered writes |
 | 300,000 records/s; with the leader killed | 269 (3); 451 (3) | 5,824 (3); 5,312 (3) |
+| 24 networks on 32 cores, by run on one machine | 879, 992, 1,323 | 1,563, 2,279, 2,699 |
 | 1,000 validators on 8 cores | 984 (3) | 4,747 (3) |
 
 Eight networks on a disk are not reliably under 1 s. In the series above with 45 s per run, on faster hosts, 117 of 120 were. In the last one a block took up to twice the CPU time, and
