@@ -7,7 +7,7 @@ use std::time::Duration;
 
 /// A commit latency of up to this many block intervals shows a quiet machine.
 const FREE_LATENCY_FACTOR: f64 = 3.0;
-/// The allowance is this share of the mean latency above that many base timeouts,
+/// The allowance is this share of the mean latency above that,
 const ALLOWANCE_FACTOR: f64 = 0.7;
 /// to which a commit contributes at most this much.
 const MAX_EXCESS: Duration = Duration::from_millis(300);

@@ -42,7 +42,7 @@ pub(crate) struct Driver {
     faults: watch::Receiver<NodeFaults>,
     shard_requests: RequestQueue,
     group_commit: GroupCommit,
-    /// `None` while this validator leads.
+    /// `None` on the leading thread.
     fsync_client: Option<FsyncClient>,
     entry_checks: EntryChecks,
     /// The start of the current pass, if it has had a proposal.
