@@ -11,8 +11,8 @@ use wildgate_sdk::{Genesis, RecordProof, verify_record_proof};
 use crate::beacon::{submit_draw, wait_for_draw};
 use crate::harness::{TestNetwork, create_command, expect_success, get_json};
 
-/// The fixtures of 0.1.0 and 0.2.0, named for their format versions.
-const RELEASES: [&str; 2] = ["version-1", "version-2"];
+/// The fixtures of 0.1.0 and 0.2.0, named for their format versions, and that of 0.3.0.
+const RELEASES: [&str; 3] = ["version-1", "version-2", "release-0.3.0"];
 
 fn get_fixture_path(release: &str, name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures").join(release).join(name)
@@ -157,7 +157,7 @@ fn a_record_proof_verifies() {
 
 #[test]
 fn a_scenario_with_every_key_resumes_with_and_without_its_file() {
-    for release in RELEASES.map(|release| format!("{release}/every-key")) {
+    for release in RELEASES[..2].iter().map(|release| format!("{release}/every-key")) {
         let (network, file) = (copy_network(&release), get_fixture_path(&release, "scenario.toml"));
         for (position, options) in [(1, vec!["--scenario", file.to_str().unwrap()]), (2, Vec::new())] {
             network.run_successfully(&[vec!["up", "--detach"], options].concat());
