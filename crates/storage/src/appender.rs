@@ -135,7 +135,7 @@ mod tests {
     fn absent_or_failing_direct_io_loses_no_byte() {
         for has_direct_file in [false, true] {
             let file = tempfile::NamedTempFile::new().unwrap();
-            let frames = FrameFile::new(file.reopen().unwrap(), 0);
+            let frames = FrameFile::new(file.reopen().unwrap(), file.path(), 0);
             // It is read-only, so the first direct write fails.
             let direct_file = has_direct_file.then(|| File::open(&file).unwrap());
             let (mut appender, mut expected) = (Appender::new(&frames, direct_file, 0).unwrap(), Vec::new());

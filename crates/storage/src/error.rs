@@ -19,6 +19,17 @@ pub enum StorageError {
     Network { path: PathBuf, actual: Digest, expected: Digest },
     #[error("the file header of {} is corrupt", path.display())]
     CorruptHeader { path: PathBuf },
+    #[error(
+        "the frame at offset {offset} of {} is intact, but this release cannot decode it; use the release that wrote it",
+        path.display()
+    )]
+    UnknownEncoding { path: PathBuf, offset: u64 },
+    #[error("the frame at offset {offset} of {} is damaged", path.display())]
+    DamagedFrame { path: PathBuf, offset: u64 },
+    #[error("the unnamed height table of {} is damaged", path.display())]
+    DamagedHeightTable { path: PathBuf },
+    #[error("{} was deleted or replaced while it was open", path.display())]
+    Replaced { path: PathBuf },
     #[error("the blocks in the log do not link height {height}, which a certificate commits, to the chain")]
     UnlinkedCommit { height: Height },
     #[error("an earlier write to {} failed; the log must be opened again", path.display())]

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt as _;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytemuck::{Pod, Zeroable};
@@ -110,12 +110,15 @@ impl FrameHeader {
         bytes
     }
 
-    /// The header at the start of `bytes`, which is at `offset` in the file.
-    pub fn decode_header(salt: u32, offset: u64, bytes: &[u8]) -> Option<Self> {
+    /// The fields of the header at the start of `bytes`, which is at `offset` in the file, if its checksum matches.
+    pub fn verify_fields(salt: u32, offset: u64, bytes: &[u8]) -> Option<&[u8]> {
         let (fields, checksum) = bytes.get(..FRAME_HEADER_BYTES)?.split_at(FRAME_HEADER_BYTES - 4);
         // The first test keeps a search through zeros cheap.
-        let is_valid = fields[0] != 0 && checksum == compute_header_checksum(salt, offset, fields);
-        is_valid.then(|| borsh::from_slice(fields).ok())?
+        (fields[0] != 0 && checksum == compute_header_checksum(salt, offset, fields)).then_some(fields)
+    }
+
+    pub fn decode_header(salt: u32, offset: u64, bytes: &[u8]) -> Option<Self> {
+        borsh::from_slice(Self::verify_fields(salt, offset, bytes)?).ok()
     }
 
     pub fn matches_body(&self, body: &[u8]) -> bool {
@@ -224,33 +227,45 @@ impl BodyCodec {
 /// An open log file.
 pub struct FrameFile {
     pub file: File,
+    pub path: PathBuf,
     pub salt: u32,
     pub tail: RwLock<Tail>,
 }
 
 impl FrameFile {
-    pub fn new(file: File, salt: u32) -> Self {
-        Self { file, salt, tail: RwLock::default() }
+    pub fn new(file: File, path: &Path, salt: u32) -> Self {
+        Self { file, path: path.to_owned(), salt, tail: RwLock::default() }
+    }
+
+    /// Empty if the file ends before `offset + size`.
+    fn read_bytes(&self, offset: u64, size: usize) -> Result<Vec<u8>, StorageError> {
+        if let Some(bytes) = self.tail.read().get_bytes(offset, size) {
+            return Ok(bytes.to_vec());
+        }
+        let mut bytes = vec![0; size];
+        match self.file.read_exact_at(&mut bytes, offset) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
+            result => result.map(|()| bytes).name_operation("read", &self.path),
+        }
     }
 
     /// Whether a valid frame header is at `offset`.
-    pub fn has_frame(&self, offset: u64) -> bool {
-        let mut bytes = [0; FRAME_HEADER_BYTES];
-        self.file.read_exact_at(&mut bytes, offset).is_ok()
-            && FrameHeader::decode_header(self.salt, offset, &bytes).is_some()
+    pub fn has_frame(&self, offset: u64) -> Result<bool, StorageError> {
+        let bytes = self.read_bytes(offset, FRAME_HEADER_BYTES)?;
+        Ok(FrameHeader::verify_fields(self.salt, offset, &bytes).is_some())
     }
 
-    /// The body of the frame at `location`; `None` if it is damaged or cannot be read.
-    pub fn read_body<T: BorshDeserialize>(&self, location: Location) -> Option<T> {
-        let size = FRAME_HEADER_BYTES + location.body_size as usize;
-        let tail_bytes = self.tail.read().get_bytes(location.offset, size).map(<[u8]>::to_vec);
-        let bytes = tail_bytes.or_else(|| {
-            let mut bytes = vec![0; size];
-            self.file.read_exact_at(&mut bytes, location.offset).ok().map(|()| bytes)
-        })?;
-        let body = &bytes[FRAME_HEADER_BYTES..];
-        FrameHeader::decode_header(self.salt, location.offset, &bytes)
-            .filter(|header| header.matches_body(body))?;
-        borsh::from_slice(body).ok()
+    /// The header and the body of the frame at `location`, with both checksums verified.
+    pub fn read_frame(&self, location: Location) -> Result<Vec<u8>, StorageError> {
+        let bytes = self.read_bytes(location.offset, FRAME_HEADER_BYTES + location.body_size as usize)?;
+        match FrameHeader::decode_header(self.salt, location.offset, &bytes) {
+            Some(header) if header.matches_body(&bytes[FRAME_HEADER_BYTES..]) => Ok(bytes),
+            _ => Err(StorageError::DamagedFrame { path: self.path.clone(), offset: location.offset }),
+        }
+    }
+
+    pub fn read_body<T: BorshDeserialize>(&self, location: Location) -> Result<T, StorageError> {
+        borsh::from_slice(&self.read_frame(location)?[FRAME_HEADER_BYTES..])
+            .map_err(|_| StorageError::UnknownEncoding { path: self.path.clone(), offset: location.offset })
     }
 }

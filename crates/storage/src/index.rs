@@ -1,15 +1,20 @@
 //! The state that a log's frames add up to. Appending and replaying apply the same entries to it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 
 use wildgate_types::{Block, CommitProof, Digest, Height, QuorumCertificate, VotingState};
 
-use crate::StorageError;
 use crate::frame::{Entry, Location};
 use crate::height_table::{HeightEntry, HeightTable};
 
 pub const NO_BATCHES: Location = Location { offset: 0, body_size: 0 };
 pub const MISSING_DATA: Location = Location { offset: 0, body_size: 1 };
+
+pub enum EntryError {
+    UnlinkedCommit(Height),
+    HeightTable(io::Error),
+}
 
 struct UncommittedBlock {
     block: Block,
@@ -18,7 +23,7 @@ struct UncommittedBlock {
 
 pub struct Index {
     /// Entry `i` is height `i + 1`.
-    heights: HeightTable,
+    pub heights: HeightTable,
     pub committed_hash: Digest,
     pub latest_proof: Option<CommitProof>,
     pub voting_state: Option<VotingState>,
@@ -47,16 +52,19 @@ impl Index {
         Height(self.heights.count_entries() as u64)
     }
 
-    pub fn read_entry(&mut self, height: Height) -> Option<HeightEntry> {
-        self.heights.read_entry(height.to_usize().checked_sub(1)?)
+    /// `None` if `height` is not committed.
+    pub fn read_entry(&mut self, height: Height) -> io::Result<Option<HeightEntry>> {
+        height.to_usize().checked_sub(1).map_or(Ok(None), |index| self.heights.read_entry(index))
     }
 
-    /// The lowest `limit` heights with `MISSING_DATA` from `first_height` on.
+    /// The lowest `limit` heights from `first_height` on that have `MISSING_DATA`, or whose entry cannot be read.
     pub fn list_missing_heights(&mut self, first_height: Height, limit: usize) -> Vec<Height> {
         let heights = (first_height.max(self.missing_floor).0..=self.get_committed_height().0).map(Height);
         let limit = limit.min(self.missing_count);
         heights
-            .filter(|&height| self.read_entry(height).is_some_and(|entry| entry.data == MISSING_DATA))
+            .filter(
+                |&height| !matches!(self.read_entry(height), Ok(Some(entry)) if entry.data != MISSING_DATA),
+            )
             .take(limit)
             .collect()
     }
@@ -80,10 +88,12 @@ impl Index {
         location: Location,
         entry: Entry,
         visit_block: impl FnMut(&Block),
-    ) -> Result<(), StorageError> {
+    ) -> Result<(), EntryError> {
         match entry {
             Entry::Block(block) => self.insert_block(location, block),
-            Entry::Data { height, block } => self.attach_data(location, height, block),
+            Entry::Data { height, block } => {
+                self.attach_data(location, height, block).map_err(EntryError::HeightTable)?
+            }
             Entry::VotingState(state) => self.voting_state = state,
             Entry::Commit(certificate) => return self.commit_blocks(certificate, visit_block),
         }
@@ -91,10 +101,12 @@ impl Index {
     }
 
     /// `height` must be committed and have batches.
-    pub fn set_data(&mut self, height: Height, location: Location) {
-        let Some(previous) = self.heights.replace_data(height.to_usize() - 1, location) else { return };
-        self.missing_count -= usize::from(previous == MISSING_DATA);
-        self.count_if_missing(height, location);
+    pub fn set_data(&mut self, height: Height, location: Location) -> io::Result<()> {
+        if let Some(previous) = self.heights.replace_data(height.to_usize() - 1, location)? {
+            self.missing_count -= usize::from(previous == MISSING_DATA);
+            self.count_if_missing(height, location);
+        }
+        Ok(())
     }
 
     fn count_if_missing(&mut self, height: Height, data: Location) {
@@ -116,30 +128,31 @@ impl Index {
         }
     }
 
-    fn attach_data(&mut self, location: Location, height: Height, hash: Digest) {
+    fn attach_data(&mut self, location: Location, height: Height, hash: Digest) -> io::Result<()> {
         if let Some(uncommitted) = self.uncommitted.get_mut(&(height, hash)) {
             if uncommitted.entry.data != NO_BATCHES {
                 uncommitted.entry.data = location;
             }
         } else if self
-            .read_entry(height)
+            .read_entry(height)?
             .is_some_and(|entry| entry.data != NO_BATCHES && entry.block_hash == hash.0)
         {
-            self.set_data(height, location);
+            self.set_data(height, location)?;
         }
+        Ok(())
     }
 
     fn commit_blocks(
         &mut self,
         certificate: QuorumCertificate,
         mut visit_block: impl FnMut(&Block),
-    ) -> Result<(), StorageError> {
+    ) -> Result<(), EntryError> {
         let vote = certificate.vote;
         let Some(height) = vote.get_committed_height().filter(|height| *height > self.get_committed_height())
         else {
             return Ok(());
         };
-        let get_block = |key| self.uncommitted.get(&key).ok_or(StorageError::UnlinkedCommit { height });
+        let get_block = |key| self.uncommitted.get(&key).ok_or(EntryError::UnlinkedCommit(height));
         let child = get_block((vote.height, vote.block))?.block.clone();
         let (mut ancestors, mut hash) = (Vec::new(), child.get_parent());
         for ancestor_height in (self.get_committed_height().0 + 1..=height.0).rev() {
@@ -148,7 +161,7 @@ impl Index {
             hash = ancestor.block.get_parent();
         }
         if hash != self.committed_hash {
-            return Err(StorageError::UnlinkedCommit { height });
+            return Err(EntryError::UnlinkedCommit(height));
         }
         ancestors.iter().rev().for_each(|ancestor| visit_block(&ancestor.block));
         for entry in ancestors.iter().rev().map(|ancestor| ancestor.entry).collect::<Vec<_>>() {

@@ -14,7 +14,8 @@ use crate::frame::{
     Location, estimate_frame_size,
 };
 use crate::height_table::HeightTable;
-use crate::index::Index;
+use crate::index::{EntryError, Index};
+use crate::reader::LogEnd;
 use crate::replay::{Replay, ReplayEvent};
 use crate::{LogReader, StorageError};
 
@@ -58,7 +59,7 @@ impl Log {
                 &mut visit_block,
             )
         };
-        let (reader, codec, end_offset) = match replay_log() {
+        let (reader, LogEnd { codec, end_offset, volatile_frames }) = match replay_log() {
             Err(error @ StorageError::CorruptHeader { .. }) => {
                 tracing::error!("{error}; the log starts again from genesis, without a voting state");
                 directory.create_log(network_id)?;
@@ -66,6 +67,7 @@ impl Log {
             }
             result => result?,
         };
+        rewrite_frames(&reader.0.frames, &volatile_frames)?;
         let appender = drop_invalid_frames(&reader, path, end_offset)
             .and_then(|end_offset| Appender::new(&reader.0.frames, directory.open_direct_log(), end_offset))
             .name_operation("truncate", path)?;
@@ -104,7 +106,16 @@ impl Log {
         let mut index = self.reader.0.index.lock();
         let mut result = Ok(());
         for (location, record) in frames {
-            result = result.and(index.apply_entry(location, Entry::from(record), |_| {}));
+            match index.apply_entry(location, Entry::from(record), |_| {}) {
+                Ok(()) => {}
+                Err(EntryError::UnlinkedCommit(height)) => {
+                    result = result.and(Err(StorageError::UnlinkedCommit { height }))
+                }
+                // The height stays missing, and is fetched again.
+                Err(EntryError::HeightTable(error)) => {
+                    tracing::warn!("cannot update the height table: {error}")
+                }
+            }
         }
         result
     }
@@ -157,6 +168,17 @@ impl Log {
     }
 }
 
+/// After a failed writeback, Linux keeps the pages in its cache as clean ones. A replay then reads frames that
+/// are not on the disk, and an fsync skips them unless they are written again.
+fn rewrite_frames(frames: &FrameFile, locations: &[Location]) -> Result<(), StorageError> {
+    locations.iter().try_for_each(|&location| {
+        frames
+            .file
+            .write_all_at(&frames.read_frame(location)?, location.offset)
+            .name_operation("write", &frames.path)
+    })
+}
+
 /// Truncates the file after its valid frames, and fsyncs it. Returns its size.
 fn drop_invalid_frames(reader: &LogReader, path: &Path, mut end_offset: u64) -> io::Result<u64> {
     let FrameFile { file, salt, .. } = &reader.0.frames;
@@ -199,14 +221,14 @@ pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
     }
     let file = directory.open_log()?;
     let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
-    let frames = FrameFile::new(file, salt);
+    let frames = FrameFile::new(file, path, salt);
     let mut fsync_points = Vec::new();
     let replay = Replay::read_log(&frames, Index::new(network_id, HeightTable::default()), |event| {
         if let ReplayEvent::FsyncPoint { offset, committed_height } = event {
             fsync_points.push((offset, committed_height));
         }
     });
-    let committed_height = replay.name_operation("read", path)?.index.get_committed_height();
+    let committed_height = replay?.index.get_committed_height();
     let Some(&(offset, height)) = fsync_points.iter().rfind(|(_, height)| height.0 <= committed_height.0 / 2)
     else {
         return Ok(committed_height);

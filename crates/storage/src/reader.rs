@@ -1,15 +1,17 @@
 //! Read access to a log, concurrent with its writer.
 
 use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt as _;
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use wildgate_types::{Block, BlockData, CommitProof, Digest, Height, History, VotingState};
 
 use crate::error::IoContext as _;
-use crate::frame::{BodyCodec, DataBody, FileHeader, FrameFile};
-use crate::height_table::HeightTable;
+use crate::frame::{BodyCodec, DataBody, FileHeader, FrameFile, Location};
+use crate::height_table::{HeightEntry, HeightTable};
 use crate::index::{Index, MISSING_DATA, NO_BATCHES};
 use crate::replay::{Replay, ReplayEvent};
 use crate::{Damage, LOG_FILE_NAME, StorageError};
@@ -18,6 +20,15 @@ pub(crate) struct SharedLog {
     pub frames: FrameFile,
     pub index: Mutex<Index>,
     damage: Damage,
+    /// The first block frame that a read has found damaged.
+    damaged_block_offset: OnceLock<u64>,
+}
+
+/// The state that a writer continues from.
+pub(crate) struct LogEnd {
+    pub codec: BodyCodec,
+    pub end_offset: u64,
+    pub volatile_frames: Vec<Location>,
 }
 
 /// A cheap handle. One from [`crate::Log::get_reader`] sees each append at once, fsynced or not.
@@ -33,28 +44,53 @@ impl LogReader {
         Ok(Self::replay_file(file, &path, network_id, HeightTable::default(), |_| {})?.0)
     }
 
-    /// Also returns the state that a writer continues from: the codec and the end offset.
     pub(crate) fn replay_file(
         file: File,
         path: &Path,
         expected: Digest,
         heights: HeightTable,
         mut visit_block: impl FnMut(&Block),
-    ) -> Result<(Self, BodyCodec, u64), StorageError> {
+    ) -> Result<(Self, LogEnd), StorageError> {
         let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
         if network_id != expected {
             return Err(StorageError::Network { path: path.to_owned(), actual: network_id, expected });
         }
-        let frames = FrameFile::new(file, salt);
+        let frames = FrameFile::new(file, path, salt);
         let visit_event = |event: ReplayEvent<'_>| {
             if let ReplayEvent::Committed(block) = event {
                 visit_block(block);
             }
         };
-        let Replay { index, codec, damage, end_offset } =
-            Replay::read_log(&frames, Index::new(network_id, heights), visit_event)
-                .name_operation("read", path)?;
-        Ok((Self(Arc::new(SharedLog { frames, index: Mutex::new(index), damage })), codec, end_offset))
+        let Replay { index, codec, damage, end_offset, volatile_frames } =
+            Replay::read_log(&frames, Index::new(network_id, heights), visit_event)?;
+        let log =
+            SharedLog { frames, index: Mutex::new(index), damage, damaged_block_offset: OnceLock::new() };
+        Ok((Self(Arc::new(log)), LogEnd { codec, end_offset, volatile_frames }))
+    }
+
+    /// Damage since the log was opened, which only opening it again repairs. An IO error is none.
+    pub fn find_new_damage(&self) -> Option<StorageError> {
+        let FrameFile { file, path, salt, .. } = &self.0.frames;
+        let is_unlinked = match path.metadata() {
+            Ok(named) => file.metadata().is_ok_and(|opened| opened.ino() != named.ino()),
+            Err(error) => error.kind() == io::ErrorKind::NotFound,
+        };
+        let is_overwritten = match FileHeader::read_header(file, path) {
+            Ok(header) => header.salt != *salt,
+            Err(error) => !matches!(error, StorageError::Io { .. }),
+        };
+        if is_unlinked || is_overwritten {
+            Some(StorageError::Replaced { path: path.clone() })
+        } else if let Some(&offset) = self.0.damaged_block_offset.get() {
+            Some(StorageError::DamagedFrame { path: path.clone(), offset })
+        } else {
+            self.0
+                .index
+                .lock()
+                .heights
+                .is_damaged
+                .then(|| StorageError::DamagedHeightTable { path: path.clone() })
+        }
     }
 
     pub fn get_damage(&self) -> Damage {
@@ -75,22 +111,42 @@ impl LogReader {
         self.0.index.lock().list_uncommitted_blocks()
     }
 
-    /// The data of the committed block at `height`; `None` if it has no batches or its data is missing.
-    /// Data that turns out to be damaged becomes missing.
+    /// `None` if `height` is not committed, or if its entry cannot be read now.
+    fn read_entry(&self, height: Height) -> Option<HeightEntry> {
+        let result = self.0.index.lock().read_entry(height);
+        result.inspect_err(|error| tracing::warn!(%height, "cannot read the height table: {error}")).ok()?
+    }
+
+    /// The data of the committed block at `height`; `None` if it has no batches, or if its data is missing or
+    /// cannot be read now. Data that fails its checksum becomes missing.
     pub fn read_data(&self, height: Height) -> Option<BlockData> {
-        let location = self.0.index.lock().read_entry(height)?.data;
+        self.read_valid_data(height, Some)
+    }
+
+    /// Like [`Self::read_data`]. Data for which `validate_data` returns `None` becomes missing too, until the next start.
+    pub fn read_valid_data<T>(
+        &self,
+        height: Height,
+        validate_data: impl FnOnce(BlockData) -> Option<T>,
+    ) -> Option<T> {
+        let location = self.read_entry(height)?.data;
         if [NO_BATCHES, MISSING_DATA].contains(&location) {
             return None;
         }
-        let body: Option<DataBody> = self.0.frames.read_body(location);
-        if body.is_none() {
-            tracing::warn!(%height, offset = { location.offset }, "a data frame of the log is damaged");
+        let body = self.0.frames.read_body::<DataBody>(location);
+        let data = match body.inspect_err(|error| tracing::warn!(%height, "{error}")) {
+            Ok((_, _, data)) => validate_data(data),
+            Err(StorageError::DamagedFrame { .. }) => None,
+            Err(_) => return None,
+        };
+        if data.is_none() {
             let mut index = self.0.index.lock();
-            if index.read_entry(height)?.data == location {
-                index.set_data(height, MISSING_DATA);
+            // After an error, the next read of this height tries again.
+            if index.read_entry(height).ok()??.data == location {
+                index.set_data(height, MISSING_DATA).ok()?;
             }
         }
-        body.map(|(_, _, data)| data)
+        data
     }
 
     /// The data of a block that this log holds but has not seen committed. A network can stop after
@@ -98,7 +154,7 @@ impl LogReader {
     pub fn read_uncommitted_data(&self, height: Height, hash: Digest) -> Option<BlockData> {
         let location = self.0.index.lock().get_uncommitted_entry(height, hash)?.data;
         let has_data = ![NO_BATCHES, MISSING_DATA].contains(&location);
-        has_data.then(|| self.0.frames.read_body(location))?.map(|(_, _, data): DataBody| data)
+        has_data.then(|| self.0.frames.read_body(location).ok())?.map(|(_, _, data): DataBody| data)
     }
 
     /// The number of committed blocks that have batches but no data.
@@ -118,11 +174,33 @@ impl History for LogReader {
     }
 
     fn read_block(&self, height: Height) -> Option<Block> {
-        let location = self.0.index.lock().read_entry(height)?.block;
-        let block = self.0.frames.read_body(location);
-        if block.is_none() {
-            tracing::error!(%height, offset = { location.offset }, "a block frame of the log is damaged");
+        let result = self.0.frames.read_body(self.read_entry(height)?.block);
+        if let Err(StorageError::DamagedFrame { offset, .. }) = result {
+            self.0.damaged_block_offset.get_or_init(|| offset);
         }
-        block
+        result.inspect_err(|error| tracing::error!(%height, "{error}")).ok()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_io_error_is_not_damage() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let location = Location { offset: 100, body_size: 10 };
+        let mut heights = HeightTable::default();
+        heights.push_entry(HeightEntry { block_hash: [0; 32], block: location, data: location });
+        // The file is write-only, so every read fails.
+        let reader = LogReader(Arc::new(SharedLog {
+            frames: FrameFile::new(File::create(&file).unwrap(), file.path(), 0),
+            index: Mutex::new(Index::new(Digest::default(), heights)),
+            damage: Damage::default(),
+            damaged_block_offset: OnceLock::new(),
+        }));
+        assert_eq!((reader.read_data(Height(1)), reader.read_block(Height(1))), (None, None));
+        assert_eq!(reader.count_missing_heights(), 0);
+        assert!(reader.find_new_damage().is_none());
     }
 }

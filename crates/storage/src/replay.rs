@@ -5,10 +5,12 @@ use std::os::unix::fs::FileExt as _;
 
 use wildgate_types::{Block, Height};
 
+use crate::StorageError;
+use crate::error::IoContext as _;
 use crate::frame::{
     BodyCodec, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
 };
-use crate::index::Index;
+use crate::index::{EntryError, Index};
 
 const READ_BUFFER_BYTES: usize = 64 << 10;
 
@@ -29,6 +31,8 @@ pub struct Replay {
     pub damage: Damage,
     /// The end of the valid frames.
     pub end_offset: u64,
+    /// The valid frames that no later frame proves durable.
+    pub volatile_frames: Vec<Location>,
 }
 
 /// What a replay passes, in file order.
@@ -55,9 +59,15 @@ impl Replay {
         frames: &FrameFile,
         index: Index,
         mut visit_event: impl FnMut(ReplayEvent<'_>),
-    ) -> io::Result<Self> {
+    ) -> Result<Self, StorageError> {
         let end_offset = FILE_HEADER_BYTES as u64;
-        let mut replay = Self { index, codec: BodyCodec::default(), damage: Damage::default(), end_offset };
+        let mut replay = Self {
+            index,
+            codec: BodyCodec::default(),
+            damage: Damage::default(),
+            end_offset,
+            volatile_frames: Vec::new(),
+        };
         // A concurrent writer can complete a frame and its successor between two reads, so a frame is
         // damaged only if it is still invalid after its successor was seen.
         let mut suspect_offset = None;
@@ -70,10 +80,12 @@ impl Replay {
                 return Ok(replay);
             }
             suspect_offset = offset;
-            if invalid_data.is_some_and(|location| frames.has_frame(location.get_end_offset())) {
+            if let Some(location) = invalid_data
+                && frames.has_frame(location.get_end_offset())?
+            {
                 continue;
             }
-            match classify_remainder(frames, replay.end_offset)? {
+            match classify_remainder(frames, replay.end_offset).name_operation("read", &frames.path)? {
                 Remainder::Zeros => return Ok(replay),
                 Remainder::Torn => {
                     replay.damage.torn_offset = offset;
@@ -91,38 +103,51 @@ impl Replay {
         frames: &FrameFile,
         suspect_offset: Option<u64>,
         visit_event: &mut impl FnMut(ReplayEvent<'_>),
-    ) -> io::Result<Option<Location>> {
+    ) -> Result<Option<Location>, StorageError> {
         let mut input = BufReader::with_capacity(READ_BUFFER_BYTES, &frames.file);
-        input.seek(SeekFrom::Start(self.end_offset))?;
+        input.seek(SeekFrom::Start(self.end_offset)).name_operation("read", &frames.path)?;
         let mut bytes = Vec::new();
         let mut read_bytes = |bytes: &mut Vec<u8>, size: usize| {
             bytes.clear();
-            input.by_ref().take(size as u64).read_to_end(bytes).map(|read_size| read_size == size)
+            let result = input.by_ref().take(size as u64).read_to_end(bytes);
+            result.map(|read_size| read_size == size).name_operation("read", &frames.path)
         };
         while read_bytes(&mut bytes, FRAME_HEADER_BYTES)? {
             let offset = self.end_offset;
-            let Some(header) = FrameHeader::decode_header(frames.salt, offset, &bytes) else { break };
+            // What has a valid checksum is no damage, and must not be truncated.
+            let create_encoding_error =
+                || StorageError::UnknownEncoding { path: frames.path.clone(), offset };
+            let Some(fields) = FrameHeader::verify_fields(frames.salt, offset, &bytes) else { break };
+            let header: FrameHeader = borsh::from_slice(fields).map_err(|_| create_encoding_error())?;
             if !read_bytes(&mut bytes, header.body_size as usize)? {
                 break;
             }
             if header.follows_fsync {
+                self.volatile_frames.clear();
                 visit_event(ReplayEvent::FsyncPoint {
                     offset,
                     committed_height: self.index.get_committed_height(),
                 });
             }
             let location = Location { offset, body_size: header.body_size };
-            match header.matches_body(&bytes).then(|| self.codec.decode_entry(header.kind, &bytes)).flatten()
-            {
-                // `Log::append` has reported an entry that fails, and it had no effect then either.
-                Some(entry) => {
-                    _ = self
-                        .index
-                        .apply_entry(location, entry, |block| visit_event(ReplayEvent::Committed(block)))
+            if header.matches_body(&bytes) {
+                let entry = self.codec.decode_entry(header.kind, &bytes).ok_or_else(create_encoding_error)?;
+                match self
+                    .index
+                    .apply_entry(location, entry, |block| visit_event(ReplayEvent::Committed(block)))
+                {
+                    // `Log::append` has reported such an entry, and it had no effect then either.
+                    Ok(()) | Err(EntryError::UnlinkedCommit(_)) => self.volatile_frames.push(location),
+                    Err(EntryError::HeightTable(cause)) => {
+                        return Err(cause).name_operation("index", &frames.path);
+                    }
                 }
-                None if header.kind != FrameKind::Data => break,
-                None if suspect_offset == Some(offset) => self.damage.damaged_data_count += 1,
-                None => return Ok(Some(location)),
+            } else if header.kind != FrameKind::Data {
+                break;
+            } else if suspect_offset == Some(offset) {
+                self.damage.damaged_data_count += 1;
+            } else {
+                return Ok(Some(location));
             }
             self.end_offset = location.get_end_offset();
         }

@@ -172,3 +172,51 @@ proptest! {
         fixture.chain.assert_complete(&fixture.open_log());
     }
 }
+
+#[test]
+fn an_intact_frame_in_an_unknown_encoding_is_refused_and_kept() {
+    let fixture = Fixture::new();
+    let salt = u32::from_le_bytes(fixture.bytes[44..48].try_into().unwrap());
+    for offset in [FILE_HEADER_BYTES, fixture.get_last_vote_offset()] {
+        // The body of a block is not that of a commit, which is kind 4. Kind 99 does not exist.
+        for kind in [4, 99] {
+            let (mut bytes, mut hasher) = (fixture.bytes.clone(), crc32fast::Hasher::new_with_initial(salt));
+            bytes[offset] = kind;
+            hasher.update(&[&(offset as u64).to_le_bytes(), &bytes[offset..offset + 10]].concat());
+            bytes[offset + 10..offset + 14].copy_from_slice(&hasher.finalize().to_le_bytes());
+            fs::write(&fixture.path, &bytes).unwrap();
+            let result = Log::open(fixture.directory.path(), NETWORK_ID);
+            assert!(matches!(result, Err(StorageError::UnknownEncoding { .. })), "kind is {kind}");
+            assert!(fs::read(&fixture.path).unwrap() == bytes);
+        }
+    }
+}
+
+#[test]
+fn a_torn_shard_beside_an_intact_vote_is_missing_once_its_block_is_committed() {
+    let (fixture, height) = (Fixture::new(), Height(BLOCK_COUNT.into()));
+    fs::write(&fixture.path, fixture.flip_byte(fixture.find_data_offset(height))).unwrap();
+    let mut log = fixture.open_log();
+    for block in &Chain::new(BLOCK_COUNT + 2).blocks[height.to_usize()..] {
+        log.append(&build_vote_records(block)).unwrap();
+    }
+    assert_eq!(log.list_missing_heights(Height(0), 9), [height]);
+}
+
+#[test]
+fn damage_to_an_open_log_is_reported() {
+    let damage_functions: [fn(&Fixture); 4] = [
+        |fixture| fs::remove_file(&fixture.path).unwrap(),
+        |fixture| drop(fixture.read_snapshot(&fixture.bytes)),
+        |fixture| fs::write(&fixture.path, fixture.flip_byte(20)).unwrap(),
+        |fixture| fs::write(&fixture.path, fixture.flip_byte(FILE_HEADER_BYTES + 30)).unwrap(),
+    ];
+    for damage_log in damage_functions {
+        let fixture = Fixture::new();
+        let log = fixture.open_log();
+        assert!(log.find_new_damage().is_none());
+        damage_log(&fixture);
+        log.read_block(Height(1));
+        assert!(log.find_new_damage().is_some());
+    }
+}
