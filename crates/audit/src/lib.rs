@@ -20,6 +20,7 @@ mod network_logs;
 mod receipt_height;
 mod records;
 mod remote_logs;
+mod repeated_keys;
 mod report;
 
 pub use export_audit::audit_export;

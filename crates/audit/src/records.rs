@@ -122,18 +122,22 @@ impl RecordTotals {
         }
     }
 
-    /// Returns the number of keys. Sorting needs 24 bytes per key, which is half of a hash table's.
-    pub fn check_keys(&mut self) -> Result<usize, AuditError> {
+    /// Returns the number of keys that were used once. Sorting needs 24 bytes per key, which is half of a hash table's.
+    /// `may_repeat` gets the position of a request and that of the next one with its key.
+    pub fn check_keys(
+        &mut self,
+        mut may_repeat: impl FnMut(Position, Position) -> Result<bool, AuditError>,
+    ) -> Result<usize, AuditError> {
         self.key_uses.par_sort_unstable();
-        let Some([first, second]) = self.key_uses.array_windows().find(|[first, second]| first.0 == second.0)
-        else {
-            return Ok(self.key_uses.len());
-        };
-        let detail = format!(
-            "the requests at positions {} and {} have the same producer and idempotency key",
-            first.1, second.1
-        );
-        Err(AuditError::Violation(Promise::Idempotency, detail))
+        for &[KeyUse(first_key, first), KeyUse(second_key, second)] in self.key_uses.array_windows() {
+            if first_key == second_key && !may_repeat(first, second)? {
+                let detail = format!(
+                    "the requests at positions {first} and {second} have the same producer and idempotency key"
+                );
+                return Err(AuditError::Violation(Promise::Idempotency, detail));
+            }
+        }
+        Ok(self.key_uses.chunk_by(|first, second| first.0 == second.0).filter(|uses| uses.len() == 1).count())
     }
 
     /// Adds the totals of the whole log, and the verdicts on its records and draws.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result};
 use memchr::memmem;
 use parking_lot::Mutex;
 use serde::Deserialize;
-use serde_json::value::RawValue;
+use wildgate_payload::JsonText;
 use wildgate_sdk::Receipt;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -123,7 +123,7 @@ impl BucketCheck<'_> {
         #[derive(Deserialize)]
         struct Page<'a> {
             #[serde(borrow)]
-            records: Vec<&'a RawValue>,
+            records: Vec<JsonText<&'a str>>,
         }
         let page: Page = serde_json::from_str(std::str::from_utf8(body)?)?;
         anyhow::ensure!(

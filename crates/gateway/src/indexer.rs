@@ -4,13 +4,13 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::Context as _;
 use futures::{StreamExt, stream};
+use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use wildgate_client::ProducerPhase;
 use wildgate_payload::DecodedBatch;
 use wildgate_server::Store;
-use wildgate_types::{Height, Position};
+use wildgate_types::Height;
 
 use crate::identity::IndexUpdate;
 use crate::key_index::{Checkpoint, IndexError, KeyIndex};
@@ -77,11 +77,21 @@ impl Indexer {
             if let Some(error) = self.gateway.writes.table.take_lookup_error() {
                 return Err(error.into());
             }
-            height = self.index_receipts(&index, height).await?;
-            if height > fsynced_height && fsync_time.elapsed() >= FSYNC_INTERVAL {
-                let index = index.clone();
-                spawn_blocking(move || index.fsync_file()).await??;
-                (fsynced_height, fsync_time) = (height, Instant::now());
+            let update_index = async {
+                height = self.index_receipts(&index, height).await?;
+                if height > fsynced_height && fsync_time.elapsed() >= FSYNC_INTERVAL {
+                    let index = index.clone();
+                    spawn_blocking(move || index.fsync_file()).await??;
+                    (fsynced_height, fsync_time) = (height, Instant::now());
+                }
+                anyhow::Ok(())
+            };
+            // After a failed write, `index` and the `WriteTable` still have every key, so retries are answered.
+            let cause = update_index.await.err().map(|error| format!("{error:#}"));
+            self.gateway.set_store_error(Store::KeyIndex, cause.clone());
+            if let Some(cause) = cause {
+                tracing::warn!("new writes are refused: {cause}");
+                tokio::time::sleep(RETRY_DELAY).await;
             }
         }
     }
@@ -169,17 +179,18 @@ fn read_own_requests(gateway: &Gateway, heights: impl Iterator<Item = u64>) -> a
             continue;
         }
         let payloads = gateway.log.read_written_payloads(height);
-        let payloads = payloads.with_context(|| format!("the payloads of height {height} are damaged"))?;
-        let mut position = block.first_position;
-        for (header, payload) in block.list_headers().zip(payloads) {
+        for (batch_index, (position, header)) in block.locate_headers().enumerate() {
             if gateway.is_own_batch(header) {
-                update.add_batch(
-                    &DecodedBatch::from_verified_payload(header, &payload.bytes),
-                    position,
-                    height,
-                );
+                let batch = match payloads.as_ref().and_then(|payloads| payloads.get(batch_index)) {
+                    Some(payload) => Arc::new(DecodedBatch::from_verified_payload(header, &payload.bytes)),
+                    None => Handle::current().block_on(gateway.payloads.load_batch(
+                        height,
+                        batch_index,
+                        header,
+                    ))?,
+                };
+                update.add_batch(&batch, position, height);
             }
-            position = Position(position.0 + u64::from(header.record_count));
         }
     }
     Ok(update)

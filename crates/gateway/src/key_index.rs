@@ -25,8 +25,9 @@ use crate::key_buckets::{
     ChainPointer, GROUP_SEGMENT_COUNT, KeyLocation, SEGMENT_ENTRY_COUNT, SegmentBuckets, SegmentGroup,
 };
 
-/// Version 1 did not identify its chain, so such a file is rebuilt from the log.
-const INDEX_FORMAT_VERSION: u32 = 2;
+/// Version 1 did not identify its chain, and version 2 may lack the keys of valid batches that release 0.3.0 took for
+/// undecodable. Such a file is rebuilt from the log.
+const INDEX_FORMAT_VERSION: u32 = 3;
 const ENTRY_BYTES: usize = 64;
 const BODY_BYTES: usize = ENTRY_BYTES - size_of::<u32>();
 const READ_BUFFER_BYTES: usize = 1 << 16;
@@ -253,7 +254,7 @@ impl KeyIndex {
         !summary.groups.is_empty() || summary.list_chains(KeyLocation::new(key_hash)).next().is_some()
     }
 
-    /// The records' hash and the receipt of the saved request with this key.
+    /// The records' hash and the receipt of the first saved request with this key. Release 0.3.0 could save a second.
     pub fn find_request(&self, key_hash: ShortHash) -> Result<Option<(ShortHash, Receipt)>, IndexError> {
         let (summary, location) = (self.0.summary.read(), KeyLocation::new(key_hash));
         let (mut chains, groups): (Vec<_>, _) =
@@ -264,6 +265,7 @@ impl KeyIndex {
                 group.read_chains(location)?.into_iter().map(|(index, link)| (first_index + index, link)),
             );
         }
+        let mut matches = Vec::new();
         for (segment_index, mut link) in chains {
             while link != 0 {
                 let entry_index = segment_index as u64 * SEGMENT_ENTRY_COUNT + u64::from(link - 1);
@@ -271,19 +273,25 @@ impl KeyIndex {
                 self.0.file.read_exact_at(&mut bytes, entry_index * ENTRY_BYTES as u64)?;
                 match KeyIndexEntry::decode_entry(entry_index, &bytes) {
                     Some(KeyIndexEntry::Request {
-                        identity, first_position, record_count, height, ..
-                    }) if identity.key_hash == key_hash => {
-                        return Ok(Some((
-                            identity.records_hash,
-                            Receipt { first_position, record_count, height },
-                        )));
+                        identity,
+                        first_position,
+                        record_count,
+                        height,
+                        previous,
+                    }) if previous < link => {
+                        if identity.key_hash == key_hash {
+                            matches.push((
+                                identity.records_hash,
+                                Receipt { first_position, record_count, height },
+                            ));
+                        }
+                        link = previous;
                     }
-                    Some(KeyIndexEntry::Request { previous, .. }) if previous < link => link = previous,
                     _ => return Err(IndexError::Damage(entry_index)),
                 }
             }
         }
-        Ok(None)
+        Ok(matches.into_iter().min_by_key(|(_, receipt)| receipt.first_position))
     }
 
     /// `update` must complete the index up to `checkpoint`. Blocks on the disk.

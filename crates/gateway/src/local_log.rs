@@ -3,14 +3,14 @@
 //! A commit is readable as soon as it is verified, and is written later. So no receipt waits for the
 //! disk, and reads stay current while the disk is full. Whatever a crash loses is fetched again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use wildgate_client::Commit;
-use wildgate_storage::{Log, LogReader, StorageError};
+use wildgate_storage::{LOG_FILE_NAME, Log, LogReader, StorageError};
 use wildgate_types::{
     Blob, Block, BlockData, CommitProof, Digest, Height, History, LogRecord, StoredPayload,
 };
@@ -22,6 +22,11 @@ pub(crate) struct UnwrittenSize {
     pub payload_bytes: usize,
 }
 
+/// Only a new process can continue from the file.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct UnusableLog(pub String);
+
 pub(crate) struct LocalLog {
     directory: PathBuf,
     network_id: Digest,
@@ -30,6 +35,13 @@ pub(crate) struct LocalLog {
     reader: RwLock<LogReader>,
     /// A commit leaves this queue only after `reader` has it.
     unwritten: Mutex<VecDeque<Arc<Commit>>>,
+    /// The heights with a batch that this process has found undecodable. Any other stored placeholder is fetched
+    /// again, because release 0.3.0 also stored them for valid batches.
+    placeholder_heights: Mutex<BTreeSet<Height>>,
+}
+
+fn has_placeholder(payloads: &[StoredPayload]) -> bool {
+    payloads.iter().any(|payload| payload.bytes.is_empty())
 }
 
 impl LocalLog {
@@ -45,6 +57,7 @@ impl LocalLog {
             reader: RwLock::new(log.get_reader()),
             writer: Mutex::new(Some(log)),
             unwritten: Mutex::default(),
+            placeholder_heights: Mutex::default(),
         })
     }
 
@@ -83,6 +96,14 @@ impl LocalLog {
             }
             log.append(&records)?;
             self.unwritten.lock().drain(..commits.len());
+            self.placeholder_heights.lock().extend(data_records.iter().filter_map(|record| match record {
+                LogRecord::Data { height, data: BlockData::Payloads(payloads), .. }
+                    if has_placeholder(payloads) =>
+                {
+                    Some(*height)
+                }
+                _ => None,
+            }));
             log.append(data_records)
         })
     }
@@ -91,19 +112,30 @@ impl LocalLog {
         self.use_writer(Log::fsync_file)
     }
 
+    /// Replays the log if a write has failed. Until then every write fails at once.
+    pub fn reopen_failed_writer(&self) -> anyhow::Result<()> {
+        if self.writer.lock().is_none() {
+            let log = Log::open(&self.directory, self.network_id)?;
+            // The commits that were written before are no longer in memory.
+            let (height, previous_height) =
+                (log.get_committed_height(), self.get_reader().get_committed_height());
+            anyhow::ensure!(
+                height >= previous_height,
+                UnusableLog(format!("the height of {LOG_FILE_NAME} fell from {previous_height} to {height}"))
+            );
+            *self.reader.write() = log.get_reader();
+            *self.writer.lock() = Some(log);
+        }
+        Ok(())
+    }
+
     fn use_writer(
         &self,
         operation: impl FnOnce(&mut Log) -> Result<(), StorageError>,
     ) -> Result<(), StorageError> {
         let mut writer = self.writer.lock();
-        let mut log = match writer.take() {
-            Some(log) => log,
-            None => {
-                let log = Log::open(&self.directory, self.network_id)?;
-                *self.reader.write() = log.get_reader();
-                log
-            }
-        };
+        let mut log =
+            writer.take().ok_or_else(|| StorageError::Failed { path: self.directory.join(LOG_FILE_NAME) })?;
         operation(&mut log)?;
         *writer = Some(log);
         Ok(())
@@ -131,10 +163,12 @@ impl LocalLog {
     }
 
     pub fn read_written_payloads(&self, height: Height) -> Option<Vec<StoredPayload>> {
-        match self.get_reader().read_data(height)? {
-            BlockData::Payloads(payloads) => Some(payloads),
+        self.get_reader().read_valid_data(height, |data| match data {
+            BlockData::Payloads(payloads) => (!has_placeholder(&payloads)
+                || self.placeholder_heights.lock().contains(&height))
+            .then_some(payloads),
             BlockData::Shards(_) => None,
-        }
+        })
     }
 
     /// Calls `read` with the commit in memory that has `height`, and the index of that block in it.

@@ -12,6 +12,7 @@ use wildgate_node::ConfirmedBlock;
 use wildgate_server::{Readiness, Store};
 use wildgate_types::{CommitProof, Height, History};
 
+use crate::local_log::UnusableLog;
 use crate::state::Gateway;
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,8 +37,15 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     loop {
         let (log, is_fsync_due) = (gateway.log.clone(), fsync_time <= Instant::now());
         let result = spawn_blocking(move || {
+            if let Some(damage) = log.get_reader().find_new_damage() {
+                anyhow::bail!(UnusableLog(damage.to_string()));
+            }
+            log.reopen_failed_writer()?;
             log.write_records(&[])?;
-            if is_fsync_due { log.fsync_file() } else { Ok(()) }
+            if is_fsync_due {
+                log.fsync_file()?;
+            }
+            anyhow::Ok(())
         })
         .await?;
         if is_fsync_due {
@@ -51,8 +59,7 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
             sleep(WRITE_INTERVAL).await;
             continue;
         };
-        let error = anyhow::Error::from(error);
-        if unwritten.block_count > MAX_UNWRITTEN_BLOCK_COUNT {
+        if error.is::<UnusableLog>() || unwritten.block_count > MAX_UNWRITTEN_BLOCK_COUNT {
             return Err(error);
         }
         tracing::error!("writes are refused: {error:#}");
@@ -65,6 +72,7 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
 /// last receipts, and an export of the stopped network would lack their records.
 pub(crate) async fn write_log_on_sigterm(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     signal(SignalKind::terminate())?.recv().await;
+    gateway.log.reopen_failed_writer()?;
     Ok(gateway.log.write_records(&[])?)
 }
 

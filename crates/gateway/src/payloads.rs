@@ -14,7 +14,7 @@ use tokio::task::spawn_blocking;
 use wildgate_client::shards::FetchedBlock;
 use wildgate_client::{Client, Commit};
 use wildgate_payload::{DecodedBatch, SealedPayload, verify_payload};
-use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, History, LogRecord, Round};
+use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, LogRecord, Round};
 
 use crate::identity::list_draw_rounds;
 use crate::local_log::{LocalLog, build_data_record};
@@ -84,9 +84,12 @@ impl PayloadStore {
         first_height: Height,
         filter: impl Fn(&Block) -> bool,
     ) -> anyhow::Result<()> {
-        let reader = self.log.get_reader();
-        let heights = reader.list_missing_heights(first_height, usize::MAX);
-        let blocks = heights.into_iter().filter_map(|height| reader.read_block(height)).filter(filter);
+        let heights = self.log.get_reader().list_missing_heights(first_height, usize::MAX);
+        let read_error = Mutex::new(None);
+        let read_block = |height| {
+            self.log.read_committed_block(height).map_err(|error| *read_error.lock() = Some(error)).ok()
+        };
+        let blocks = heights.into_iter().filter_map(read_block).filter(filter);
         let groups = self.client.get_fetcher().stream_groups(blocks);
         let mut results = std::pin::pin!(
             groups.map(|group| async { self.store_group(group?).await }).buffer_unordered(self.thread_count)
@@ -98,7 +101,7 @@ impl PayloadStore {
                 Err(error) => outcome = outcome.and(Err(error)),
             }
         }
-        outcome
+        read_error.lock().take().map_or(outcome, Err)
     }
 
     /// Returns the verified group, and the result of writing it.

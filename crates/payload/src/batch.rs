@@ -91,14 +91,13 @@ pub fn decode_batch(committee: &Committee, header: &BatchHeader, payload: &[u8])
     decode_with_tree(committee, header, payload).0
 }
 
-/// For a `payload` from a gateway, which has sealed or decoded it: checks only that it gives the `shards_root`
-/// of `header`, which binds every byte. That skips the hashing and parsing of each record.
+/// Like [`decode_batch`] for a `payload` from a gateway; `None` if it is not the one that `header` signs.
 pub fn decode_copy(committee: &Committee, header: &BatchHeader, payload: &[u8]) -> Option<DecodedBatch> {
     if payload.len() != header.payload_size as usize {
         return None;
     }
     build_shard_tree(committee, header, payload, |_, _| {})?;
-    Some(DecodedBatch::from_verified_payload(header, payload))
+    Some(verify_records(header, payload))
 }
 
 /// Like [`decode_batch`], and also returns what a local copy stores for the batch.
@@ -117,16 +116,18 @@ fn decode_with_tree(
     header: &BatchHeader,
     payload: &[u8],
 ) -> (DecodedBatch, Option<MerkleTree>) {
-    if let Some(shard_tree) = build_shard_tree(committee, header, payload, |_, _| {}) {
-        let batch = DecodedBatch::from_verified_payload(header, payload);
-        if !batch.is_placeholder()
-            && batch.has_canonical_records()
-            && batch.build_tree().get_root() == header.records_root
-        {
-            return (batch, Some(shard_tree));
-        }
-    }
-    (DecodedBatch { record_count: header.record_count as usize, content: None }, None)
+    let shard_tree = build_shard_tree(committee, header, payload, |_, _| {});
+    let batch = verify_records(header, if shard_tree.is_some() { payload } else { &[] });
+    let shard_tree = shard_tree.filter(|_| !batch.is_placeholder());
+    (batch, shard_tree)
+}
+
+fn verify_records(header: &BatchHeader, payload: &[u8]) -> DecodedBatch {
+    let batch = DecodedBatch::from_verified_payload(header, payload);
+    let is_valid = !batch.is_placeholder()
+        && batch.has_canonical_records()
+        && batch.build_tree().get_root() == header.records_root;
+    DecodedBatch { content: batch.content.filter(|_| is_valid), ..batch }
 }
 
 /// The records of a batch. There are always as many as its header states.

@@ -19,7 +19,10 @@ pub fn parse_request_body(body: &[u8]) -> Result<Vec<Record>, RecordError> {
         return Err(RecordError::TooLarge { name, byte_count: body.len(), limit: MAX_REQUEST_BYTES });
     }
     let json = decode_text(body)?;
-    let sink = scan_records(json).map_or_else(|| deserialize_records(json), Ok)?;
+    let sink = scan_records(json).ok_or_else(|| {
+        let error = deserialize_records(json).err();
+        error.unwrap_or(RecordError::Malformed("request body: the text is not valid JSON".to_owned()))
+    })?;
     // Without spare capacity, the text of a single record needs no allocation for a reference count.
     let mut text = Bytes::from(sink.text.into_boxed_slice());
     let mut start = 0;
@@ -133,7 +136,7 @@ mod tests {
 
     const BODY: &str = r#" { "records" : [{"kind":"bet","key":"tisch/é","data":{"a":[0,-1.50e+3,1234567890123,2E-7,true,
         false,null,{ },[ ]],"long name of a field":"\"\\\/\b\f\n\r\t\u00e9\ud800 é"}}, {"data": 10, "key": null,
-        "draw": null, "kind": "b"},{"kind":"\u0062","key":"\/","data":""},{"kind":"draw","data":[],
+        "draw": null, "kind": "b"},{"\u006bind":"\u0062","key":"\/","data":""},{"kind":"draw","data":[],
         "draw":{"id":"a","round":9,"type":"shuffle","size":52,"count":5}} ] } "#;
 
     /// Returns whether `json` is valid.

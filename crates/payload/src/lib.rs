@@ -7,6 +7,7 @@ mod batch;
 mod body;
 mod erasure;
 mod filter;
+mod json_text;
 mod layout;
 mod record;
 mod scanner;
@@ -18,6 +19,7 @@ pub use batch::{
 pub use body::parse_request_body;
 pub use erasure::{RestoreError, SingleShardEncoder, encode_shards, rebuild_shard, restore_payload};
 pub use filter::{Label, LabelFilter, read_labels};
+pub use json_text::JsonText;
 pub use layout::{MAX_BATCH_CONTENT_BYTES, Request, RequestSpan, hash_records};
 pub use record::{
     MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES, Record, RecordError, RecordFields, write_positioned_record,

@@ -10,11 +10,13 @@ use std::io::Write as _;
 use bytes::Bytes;
 use serde::de::{self, MapAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
 use wildgate_beacon::DrawRequest;
 use wildgate_types::limits::MAX_RECORD_BYTES;
 use wildgate_types::merkle::hash_leaf;
 use wildgate_types::{Digest, Height, Position, Round};
+
+use crate::JsonText;
+use crate::scanner::scan_single_record;
 
 pub const MAX_KIND_BYTES: usize = 64;
 pub const MAX_KEY_BYTES: usize = 1_024;
@@ -96,13 +98,19 @@ pub fn write_positioned_record(output: &mut Vec<u8>, position: Position, height:
 pub struct RecordFields<'a> {
     pub kind: Cow<'a, str>,
     pub key: Option<Cow<'a, str>>,
-    pub data: &'a RawValue,
+    pub data: JsonText<&'a str>,
     pub draw: Option<DrawRequest>,
 }
 
 impl<'a> RecordFields<'a> {
     pub fn parse_json(json: &'a [u8]) -> Result<Self, RecordError> {
-        serde_json::from_str(decode_text(json)?).map_err(|error| RecordError::Malformed(error.to_string()))
+        let json = decode_text(json)?;
+        let describe_error = || match serde_json::from_str::<Self>(json) {
+            Err(error) => error.to_string(),
+            Ok(_) => "the record is not valid JSON".to_owned(),
+        };
+        let fields = scan_single_record(json).and_then(|fields| fields.validate_fields().ok());
+        fields.ok_or_else(|| RecordError::Malformed(describe_error()))
     }
 
     /// For new records only: a log may hold older ones with the reserved kind.
@@ -124,7 +132,8 @@ impl<'a> RecordFields<'a> {
         if let Some(key) = &self.key {
             write_field(output, r#","key":"#, key);
         }
-        write_field(output, r#","data":"#, self.data);
+        output.extend_from_slice(br#","data":"#);
+        output.extend_from_slice(self.data.get().as_bytes());
         if let Some(draw) = &self.draw {
             write_field(output, r#","draw":"#, draw);
         }
@@ -149,23 +158,23 @@ pub(crate) fn build_excerpt(text: &str) -> String {
     format!("{}{}", &text[..end], if end < text.len() { "..." } else { "" })
 }
 
-fn describe_value(field: &str, value: &RawValue, problem: impl fmt::Display) -> String {
+fn describe_value(field: &str, value: JsonText<&str>, problem: impl fmt::Display) -> String {
     format!("field `{field}` is {}; {problem}", build_excerpt(value.get()))
 }
 
 fn parse_string<'a>(
     field: &str,
-    value: &'a RawValue,
+    value: JsonText<&'a str>,
     minimum: usize,
     maximum: usize,
 ) -> Result<Cow<'a, str>, String> {
-    match serde_json::from_str(value.get()) {
+    match serde_json::from_str(value.0) {
         Ok(BorrowedString(text)) if (minimum..=maximum).contains(&text.len()) => Ok(text),
         _ => Err(describe_value(field, value, format!("expected a string of {minimum} to {maximum} bytes"))),
     }
 }
 
-fn parse_draw(value: &RawValue) -> Result<DrawRequest, String> {
+fn parse_draw(value: JsonText<&str>) -> Result<DrawRequest, String> {
     let describe = |problem: &dyn fmt::Display| describe_value("draw", value, problem);
     if !value.get().starts_with('{') {
         return Err(describe(&"expected an object"));
@@ -201,30 +210,34 @@ fn exceeds_depth_limit(json: &[u8]) -> bool {
 
 /// The unvalidated fields of a record.
 #[derive(Default)]
-struct RawFields<'a> {
-    kind: Option<&'a RawValue>,
-    key: Option<&'a RawValue>,
-    data: Option<&'a RawValue>,
-    draw: Option<&'a RawValue>,
+pub(crate) struct RawFields<'a> {
+    pub kind: Option<JsonText<&'a str>>,
+    pub key: Option<JsonText<&'a str>>,
+    pub data: Option<JsonText<&'a str>>,
+    pub draw: Option<JsonText<&'a str>>,
 }
 
 impl<'a> RawFields<'a> {
-    fn set_field(&mut self, name: &str, value: &'a RawValue) -> Result<(), String> {
-        let field = match name {
-            "kind" => &mut self.kind,
-            "key" => &mut self.key,
-            "data" => &mut self.data,
-            "draw" => &mut self.draw,
-            _ => {
-                let problem = "the field is unknown; expected `kind`, `key`, `data` or `draw`";
-                return Err(describe_value(&build_excerpt(name), value, problem));
-            }
-        };
+    pub fn find_field(&mut self, name: &str) -> Option<&mut Option<JsonText<&'a str>>> {
+        match name {
+            "kind" => Some(&mut self.kind),
+            "key" => Some(&mut self.key),
+            "data" => Some(&mut self.data),
+            "draw" => Some(&mut self.draw),
+            _ => None,
+        }
+    }
+
+    fn set_field(&mut self, name: &str, value: JsonText<&'a str>) -> Result<(), String> {
+        let field = self.find_field(name).ok_or_else(|| {
+            let problem = "the field is unknown; expected `kind`, `key`, `data` or `draw`";
+            describe_value(&build_excerpt(name), value, problem)
+        })?;
         field.replace(value).map_or(Ok(()), |_| Err(describe_value(name, value, "the field is repeated")))
     }
 
-    fn validate_fields(self) -> Result<RecordFields<'a>, String> {
-        let is_present = |value: &&RawValue| value.get() != "null";
+    pub fn validate_fields(self) -> Result<RecordFields<'a>, String> {
+        let is_present = |value: &JsonText<&str>| value.get() != "null";
         let kind = parse_string("kind", self.kind.ok_or("field `kind` is missing")?, 1, MAX_KIND_BYTES)?;
         let key = self.key.filter(is_present).map(|key| parse_string("key", key, 0, MAX_KEY_BYTES));
         let data = self.data.ok_or("field `data` is missing")?;

@@ -1,16 +1,18 @@
-//! Validates the usual forms of a request body in a third of the time of `serde_json`, which parses all others.
+//! Decides which JSON text is a record, for admission and for decoding alike, so that no library's version changes
+//! whether a committed batch is valid. It reports no errors: `serde_json` describes what it refuses.
 //!
-//! It accepts a subset of what that parser accepts, with the same result, and reports no errors of its own.
 //! See `journal/gateway-per-record.md`.
+
+use std::borrow::Cow;
 
 use wildgate_types::Round;
 
-use crate::record::RESERVED_KIND;
-use crate::{MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES, RecordFields};
+use crate::record::{RESERVED_KIND, RawFields};
+use crate::{JsonText, MAX_DATA_DEPTH, MAX_KEY_BYTES, MAX_KIND_BYTES};
 
 /// Every method returns `None` for input that it does not accept.
 struct Scanner<'a> {
-    json: &'a [u8],
+    json: &'a str,
     offset: usize,
 }
 
@@ -21,9 +23,9 @@ pub(crate) fn scan_body(
     text: &mut Vec<u8>,
     mut end_record: impl FnMut(usize, Option<Round>),
 ) -> Option<()> {
-    let mut scanner = Scanner { json: body.as_bytes(), offset: 0 };
+    let mut scanner = Scanner { json: body, offset: 0 };
     scanner.expect_byte(b'{')?;
-    (scanner.read_name()? == b"records").then_some(())?;
+    (decode_name(scanner.read_name()?)? == "records").then_some(())?;
     scanner.expect_byte(b'[')?;
     scanner.scan_elements(b']', |scanner| {
         let draw_round = scanner.scan_record(text)?;
@@ -34,30 +36,44 @@ pub(crate) fn scan_body(
     scanner.peek_token().is_none().then_some(())
 }
 
+pub(crate) fn scan_single_record(json: &str) -> Option<RawFields<'_>> {
+    let mut scanner = Scanner { json, offset: 0 };
+    scanner.scan_fields().filter(|_| scanner.peek_token().is_none())
+}
+
+#[inline(always)]
+fn decode_name(string: &str) -> Option<Cow<'_, str>> {
+    match get_plain_content(string.as_bytes()) {
+        Some(_) => Some(string[1..string.len() - 1].into()),
+        None => serde_json::from_str(string).ok(),
+    }
+}
+
 /// The content of the JSON value `value`, if it is a string that is in canonical form as it stands.
 fn get_plain_content(value: &[u8]) -> Option<&[u8]> {
     value.strip_prefix(b"\"")?.strip_suffix(b"\"").filter(|content| !content.contains(&b'\\'))
 }
 
 impl<'a> Scanner<'a> {
-    /// Returns the record's draw round.
-    fn scan_record(&mut self, text: &mut Vec<u8>) -> Option<Option<Round>> {
-        let (start, mut fields) = (self.offset, [None; 4]);
+    #[inline(always)]
+    fn scan_fields(&mut self) -> Option<RawFields<'a>> {
+        let mut fields = RawFields::default();
         self.expect_byte(b'{')?;
         self.scan_elements(b'}', |scanner| {
-            let index = match scanner.read_name()? {
-                b"kind" => 0,
-                b"key" => 1,
-                b"data" => 2,
-                b"draw" => 3,
-                _ => return None,
-            };
+            let field = fields.find_field(&decode_name(scanner.read_name()?)?)?;
             scanner.peek_token()?;
             let value_start = scanner.offset;
             scanner.skip_value(MAX_DATA_DEPTH)?;
-            fields[index].replace(&scanner.json[value_start..scanner.offset]).is_none().then_some(())
+            field.replace(JsonText(&scanner.json[value_start..scanner.offset])).is_none().then_some(())
         })?;
-        let [kind, key, data, draw] = fields.map(|field| field.unwrap_or_default());
+        Some(fields)
+    }
+
+    /// Returns the record's draw round.
+    fn scan_record(&mut self, text: &mut Vec<u8>) -> Option<Option<Round>> {
+        let fields = self.scan_fields()?;
+        let [kind, key, data, draw] = [fields.kind, fields.key, fields.data, fields.draw]
+            .map(|field| field.map_or("", |value| value.0).as_bytes());
         let is_plain_kind =
             |kind: &[u8]| (1..=MAX_KIND_BYTES).contains(&kind.len()) && kind != RESERVED_KIND.as_bytes();
         let has_key = !matches!(key, b"" | b"null");
@@ -77,7 +93,7 @@ impl<'a> Scanner<'a> {
             text.push(b'}');
             return Some(None);
         }
-        let fields = RecordFields::parse_json(&self.json[start..self.offset]).ok()?;
+        let fields = fields.validate_fields().ok()?;
         fields.check_kind().ok()?;
         fields.write_text(text);
         Some(fields.draw.map(|draw| draw.round))
@@ -99,13 +115,13 @@ impl<'a> Scanner<'a> {
         }
     }
 
-    /// A field's name as it is written, with the colon after it.
+    /// A field's name as it is written, with its quotes. Also skips the colon after it.
     #[inline(always)]
-    fn read_name(&mut self) -> Option<&'a [u8]> {
+    fn read_name(&mut self) -> Option<&'a str> {
         self.expect_byte(b'"')?;
         let start = self.offset;
         self.skip_string()?;
-        let name = &self.json[start..self.offset - 1];
+        let name = &self.json[start - 1..self.offset];
         self.expect_byte(b':').map(|()| name)
     }
 
@@ -144,7 +160,7 @@ impl<'a> Scanner<'a> {
     fn skip_string(&mut self) -> Option<()> {
         loop {
             self.skip_until(|word| mark_below(word, 0x20) | mark_equal(word, b'"') | mark_equal(word, b'\\'));
-            let byte_count = match self.json[self.offset..] {
+            let byte_count = match *self.get_rest() {
                 [b'"', ..] => {
                     self.offset += 1;
                     return Some(());
@@ -187,7 +203,7 @@ impl<'a> Scanner<'a> {
     #[inline(always)]
     fn skip_until(&mut self, mark_bytes: impl Fn(u64) -> u64) {
         loop {
-            let rest = &self.json[self.offset..];
+            let rest = self.get_rest();
             let word = rest.first_chunk().copied().unwrap_or_else(|| pad_word(rest));
             let marks = mark_bytes(u64::from_le_bytes(word));
             if marks != 0 {
@@ -198,8 +214,13 @@ impl<'a> Scanner<'a> {
     }
 
     #[inline(always)]
+    fn get_rest(&self) -> &'a [u8] {
+        &self.json.as_bytes()[self.offset..]
+    }
+
+    #[inline(always)]
     fn skip_prefix(&mut self, prefix: &[u8]) -> bool {
-        let is_present = self.json[self.offset..].starts_with(prefix);
+        let is_present = self.get_rest().starts_with(prefix);
         if is_present {
             self.offset += prefix.len();
         }
@@ -210,7 +231,7 @@ impl<'a> Scanner<'a> {
     #[inline(always)]
     fn peek_token(&mut self) -> Option<u8> {
         loop {
-            match *self.json.get(self.offset)? {
+            match *self.json.as_bytes().get(self.offset)? {
                 b' ' | b'\t' | b'\n' | b'\r' => self.offset += 1,
                 byte => return Some(byte),
             }

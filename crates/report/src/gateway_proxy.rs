@@ -7,8 +7,8 @@ use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use serde::Deserialize;
-use serde_json::value::RawValue;
 use wildgate_api::Problem;
+use wildgate_payload::JsonText;
 
 use crate::Sampler;
 
@@ -31,7 +31,7 @@ fn quote_record_fields(body: &[u8]) -> serde_json::Result<Response> {
     #[derive(Deserialize)]
     struct RawRecordPage<'a> {
         #[serde(borrow)]
-        records: Vec<BTreeMap<String, &'a RawValue>>,
+        records: Vec<BTreeMap<String, JsonText<&'a str>>>,
         next_position: Option<u64>,
     }
     let RawRecordPage { records, next_position } = serde_json::from_slice(body)?;

@@ -25,6 +25,7 @@ pub use wildgate_api::{
 pub use wildgate_beacon::{DrandRound, DrawKind, DrawRequest};
 pub use wildgate_control::{Fault, FaultId, FaultRecord, LaunchOptions, NetworkOptions};
 pub use wildgate_findings::{Finding, FindingName};
+pub use wildgate_payload::JsonText;
 pub use wildgate_types::{BeaconMode, Genesis, Height, Position, Round};
 pub use write::{WriteIdentity, generate_idempotency_key};
 

@@ -1,8 +1,8 @@
 //! Records as apps write and read them. `data` stays JSON text, so 64-bit integers are never rounded.
 
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use wildgate_beacon::DrawRequest;
+use wildgate_payload::JsonText;
 use wildgate_types::{Height, Position};
 
 use crate::Error;
@@ -12,14 +12,14 @@ pub struct Record {
     pub kind: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
-    pub data: Box<RawValue>,
+    pub data: JsonText,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub draw: Option<DrawRequest>,
 }
 
 impl Record {
     pub fn new(kind: impl Into<String>, data: &(impl Serialize + ?Sized)) -> Result<Self, Error> {
-        Ok(Self { kind: kind.into(), key: None, data: serde_json::value::to_raw_value(data)?, draw: None })
+        Ok(Self { kind: kind.into(), key: None, data: JsonText::from_value(data)?, draw: None })
     }
 
     #[must_use]
@@ -35,7 +35,7 @@ pub struct SavedRecord {
     pub kind: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
-    pub data: Box<RawValue>,
+    pub data: JsonText,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub draw: Option<DrawRequest>,
 }

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::ArgGroup;
-use serde_json::value::RawValue;
 use wildgate_control::parse_duration;
 use wildgate_sdk::{
     Client, Draw, DrawKind, Position, Record, Round, WriteIdentity, generate_idempotency_key,
@@ -79,7 +78,7 @@ async fn submit_draw(client: &Client, arguments: &Arguments) -> Result<Position>
     let kind = arguments.shuffle.map(|size| DrawKind::Shuffle { size }).or(integers);
     let kind = kind.or_else(|| arguments.weights.clone().map(|weights| DrawKind::Weighted { weights }));
     let kind = kind.context("expected --shuffle, --weights, or --min and --max")?;
-    let data = RawValue::from_string(arguments.data.clone())
+    let data = serde_json::from_str(&arguments.data)
         .with_context(|| format!("--data is {:?}; expected JSON", arguments.data))?;
     let record = Record { kind: arguments.kind.clone(), key: arguments.key.clone(), data, draw: None };
     let identity = WriteIdentity {

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde_json::value::RawValue;
+use wildgate_payload::JsonText;
 use wildgate_sdk::{DrawProof, Genesis, Height, Position, ProofError, RecordProof, verify_record_proof};
 use wildgate_types::Digest;
 
@@ -37,7 +37,7 @@ struct VerifiedRecord {
     network_id: Digest,
     position: Position,
     height: Height,
-    record: Box<RawValue>,
+    record: JsonText,
     draw: Option<DrawProof>,
 }
 
@@ -79,7 +79,7 @@ fn verify_files(Arguments { file, genesis, .. }: &Arguments) -> Result<VerifiedR
     let RecordProof { network_id, position, height, record, draw, .. } = proof;
     // A line break between tokens is only whitespace, and the output is one line.
     let record =
-        RawValue::from_string(record.replace(['\r', '\n'], " ")).context("the record is not JSON")?;
+        serde_json::from_str(&record.replace(['\r', '\n'], " ")).context("the record is not JSON")?;
     Ok(VerifiedRecord { network_id, position, height, record, draw })
 }
 

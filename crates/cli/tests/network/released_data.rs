@@ -9,7 +9,7 @@ use serde_json::Value;
 use wildgate_sdk::{Genesis, RecordProof, verify_record_proof};
 
 use crate::beacon::{submit_draw, wait_for_draw};
-use crate::harness::{TestNetwork, create_command, expect_success, get_json};
+use crate::harness::{TestNetwork, create_command, create_http_client, expect_success, get_json};
 
 /// The fixtures of 0.1.0 and 0.2.0, named for their format versions, and that of 0.3.0.
 const RELEASES: [&str; 3] = ["version-1", "version-2", "release-0.3.0"];
@@ -170,4 +170,39 @@ fn a_scenario_with_every_key_resumes_with_and_without_its_file() {
         assert_eq!(copy.get_json("/v1/status")["record_count"], 3);
         copy.run_successfully(&["audit"]);
     }
+}
+
+#[test]
+fn a_batch_that_was_stored_as_placeholders_reads_whole() {
+    let release = "release-0.3.0/reserved-key";
+    // `Value` cannot hold the reserved key.
+    let parse_json =
+        |text: &str| -> Value { serde_json::from_str(&text.replace("$serde_json", "serde_json")).unwrap() };
+    let network = copy_network(release);
+    let responses = parse_json(&fs::read_to_string(get_fixture_path(release, "responses.json")).unwrap());
+    let export_path = network.get_data_dir().join("export.jsonl");
+    let report = network.run_successfully(&["export", export_path.to_str().unwrap()]);
+    assert!(report.contains("positions 7 and 11 have one idempotency key"), "{report}");
+    network.run_successfully(&["audit", export_path.to_str().unwrap()]);
+
+    network.run_successfully(&["up", "--detach"]);
+    network.wait_until_settled();
+    let descriptor = network.read_descriptor();
+    for node in descriptor.gateways.iter().chain(&descriptor.validators) {
+        for name in ["records", "draws"] {
+            let response = create_http_client().get(format!("{}/v1/{name}", node.url)).send().unwrap();
+            expect_superset(&parse_json(&response.text().unwrap())[name], &responses[name], name);
+        }
+    }
+    let tail = network.run_successfully(&["tail", "--from=0", "--no-follow"]);
+    expect_superset(&tail.lines().map(parse_json).collect(), &responses["records"], "tail");
+    for write in
+        responses["writes"].as_array().unwrap().iter().filter(|write| write["idempotency_key"] != "trigger")
+    {
+        let receipt =
+            network.submit_records(write["idempotency_key"].as_str().unwrap(), write["records"].clone());
+        expect_superset(&receipt, &write["receipt"], "receipt");
+    }
+    let proof = serde_json::from_value(network.get_json("/v1/proofs/8")).unwrap();
+    verify_record_proof(&read_fixture(release, "data/genesis.json"), &proof).unwrap();
 }

@@ -105,6 +105,7 @@ fn a_header_that_misstates_its_payload_reads_as_placeholders() {
             &decode_batch(&committee, &header, &sealed.payload),
             header.record_count as usize,
         );
+        assert!(decode_copy(&committee, &header, &sealed.payload).unwrap().is_placeholder());
     }
 }
 
@@ -119,6 +120,8 @@ fn a_record_that_is_not_canonical_reads_as_a_placeholder() {
         let header = BatchHeader { record_count: 1, records_root, ..seal_requests(&committee, &[]).0 };
         let batch = decode_batch(&committee, &replace_payload(&committee, &header, &payload), &payload);
         assert_eq!(batch.is_placeholder(), is_placeholder);
+        let copy = decode_copy(&committee, &replace_payload(&committee, &header, &payload), &payload);
+        assert_eq!(copy.unwrap().is_placeholder(), is_placeholder);
     }
 }
 
@@ -157,4 +160,26 @@ fn a_copy_decodes_only_with_every_byte_of_the_signed_payload() {
         assert!(decode_copy(&committee, &header, &altered).is_none(), "index {index}");
     }
     assert!(decode_copy(&committee, &header, &[&sealed.payload[..], &[0]].concat()).is_none());
+}
+
+#[test]
+fn data_with_a_marker_of_serde_json_is_admitted_and_decoded() {
+    let committee = create_committee(4, 1);
+    let draw = r#","draw":{"id":"a","round":9,"type":"shuffle","size":6,"count":2}"#;
+    for data in [
+        r#"{"$serde_json::private::RawValue":500}"#,
+        r#"[{ "\u0024serde_json::private::RawValue2": "1" }]"#,
+        r#"{"$serde_json::private::Number":"x"}"#,
+    ] {
+        for (name, suffix) in [("kind", ""), ("kind", draw), ("kind", r#","key":"\n""#), (r"\u006bind", "")] {
+            let body = format!(r#"{{"records":[{{"{name}":"a","data":{data}{suffix}}}]}}"#);
+            let request =
+                Request { idempotency_key: None, records: parse_request_body(body.as_bytes()).unwrap() };
+            let (header, sealed) = seal_requests(&committee, &[request]);
+            let batch = decode_batch(&committee, &header, &sealed.payload);
+            assert_eq!(RecordFields::parse_json(batch.get_record(0).unwrap()).unwrap().data.get(), data);
+        }
+        let text: JsonText = serde_json::from_reader(data.as_bytes()).unwrap();
+        assert_eq!(serde_json::to_string(&[text]).unwrap(), format!("[{data}]"));
+    }
 }
