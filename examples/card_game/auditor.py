@@ -61,13 +61,13 @@ def find_violations(hand_id: str, history: HandHistory) -> Iterator[str]:
         yield f"{hand_id}: the revealed secret does not match the commitment"
     if not DRAW_PARAMETERS.items() <= closing["draw"].items():
         yield f"{hand_id}: the draw is {closing['draw']}; expected {DRAW_PARAMETERS}"
-    # A late draw counts too: discarding it would be another way to choose between two decks.
     if draw["outcome"] is None:
         yield f"{hand_id}: the draw on round {draw['round']} is pending"
         return
-    expected = compute_settlement(secret, draw["outcome"], sum_stakes(hand_id, history.records), bonus_suit)
+    stakes_cents, is_late = sum_stakes(hand_id, history.records), draw["late"]
+    expected = compute_settlement(secret, draw["outcome"], stakes_cents, bonus_suit, is_late=is_late)
     if settled["data"] != expected:
-        yield f"{hand_id}: the house settled {settled['data']}; the log gives {expected}"
+        yield f"{hand_id}: the house settled {settled['data']}; the log gives {expected}, with {is_late=}"
 
 
 def main() -> int:

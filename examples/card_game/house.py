@@ -53,7 +53,8 @@ class House:
         """Safe to call again after a timeout: it computes the same settlement, which is saved once."""
         outcome = self.fetch_outcome(hand)
         stakes_cents = sum_stakes(hand.id, self.read_hand(hand))
-        settlement = compute_settlement(hand.secret, outcome, stakes_cents, hand.bonus_suit)
+        is_late = self.client.get_draw(hand.draw_position)["late"]
+        settlement = compute_settlement(hand.secret, outcome, stakes_cents, hand.bonus_suit, is_late=is_late)
         record: Record = {"kind": "hand_settled", "key": hand.id, "data": settlement}
         self.client.submit_records([record], idempotency_key=f"{hand.id}/settlement")
         return settlement

@@ -8,6 +8,8 @@ have the hand's id as their key:
     bet            any number of them; a player's stakes add up
     card_draw      closes the bets, and names a beacon round that is not yet public
     hand_settled   the house reveals its secret, the cards and the winnings
+
+If the draw is late, the house may have chosen the deck. It then forfeits: each player gets the maximum win.
 """
 
 import hashlib
@@ -70,12 +72,19 @@ def sum_stakes(hand_id: str, records: Iterable[Record]) -> dict[str, int]:
 
 
 def compute_settlement(
-    secret: str, outcome: Sequence[int], stakes_cents: Mapping[str, int], bonus_suit: int | None
+    secret: str,
+    outcome: Sequence[int],
+    stakes_cents: Mapping[str, int],
+    bonus_suit: int | None,
+    *,
+    is_late: bool = False,
 ) -> Settlement:
     house_card, *deck = shuffle_deck(secret, outcome)
     cards = dict(zip(stakes_cents, deck, strict=False))
 
     def compute_multiplier(card: int) -> int:
+        if is_late:
+            return 1 if bonus_suit is None else 2
         if card % RANK_COUNT > house_card % RANK_COUNT:
             return 2 if card // RANK_COUNT == bonus_suit else 1
         return -1 if card % RANK_COUNT < house_card % RANK_COUNT else 0

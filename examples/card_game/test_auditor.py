@@ -20,7 +20,7 @@ def create_history() -> HandHistory:
             {"kind": "card_draw", "key": "1", "data": {}, "draw": request},
             {"kind": "hand_settled", "key": "1", "data": compute_settlement("secret", outcome, {"ana": 500}, 2)},
         ],
-        draws=[cast(Draw, {"round": 9, "outcome": outcome})],
+        draws=[cast(Draw, {"round": 9, "outcome": outcome, "late": False})],
         bonus_height=cast(Height, {"beacon": {"status": "value", "value": "06"}}),
     )
 
@@ -37,6 +37,7 @@ def test_fair_hand_has_no_violation() -> None:
         (lambda history: history.records.insert(3, history.records[2]), "'card_draw', 'card_draw'"),
         (lambda history: history.records[2]["draw"].update(max=0), "the draw is"),
         (lambda history: history.draws[0].update(outcome=None), "is pending"),
+        (lambda history: history.draws[0].update(late=True), "'winnings_cents': {'ana': 1000}}, with is_late=True"),
         (lambda history: history.bonus_height.update(beacon={"status": "missing"}), "the bonus suit 2"),
     ],
 )

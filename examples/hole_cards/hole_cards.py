@@ -33,7 +33,7 @@ class Dealer:
     def deal_cards(self) -> dict[str, list[Opening]]:
         """Returns what to send to each player in private."""
         commitments = [opening.compute_commitment() for opening in self.openings]
-        # The deck is part of the draw's record, so it is fixed before the round's value exists.
+        # The deck is part of the draw's record, so it is fixed before the round's value exists, unless it is late.
         record: Record = {"kind": "deal", "key": self.hand_id, "data": {"players": self.players, "deck": commitments}}
         position = self.client.submit_draw(record, self.hand_id, create_draw_parameters(self.players))
         slots = self.client.wait_for_draw(position)["outcome"]
@@ -70,15 +70,28 @@ class Deal:
         return is_committed and sorted(opening.card for opening in openings) == list(range(DECK_SIZE))
 
 
+class ForfeitError(ValueError):
+    """The dealer may have chosen the cards of `deal`. It pays each player the maximum win, and does not deal again."""
+
+    def __init__(self, message: str, deal: Deal) -> None:
+        super().__init__(message)
+        self.deal = deal
+
+
 def read_deal(client: Client, hand_id: str) -> Deal:
-    """The first deal of the hand counts, so a dealer gains nothing from a second one."""
+    """The first deal of the hand counts, also if it raises `ForfeitError`: a dealer gains nothing from a second one."""
     record = next(
         record for record in client.read_records() if (record["kind"], record.get("key")) == ("deal", hand_id)
     )
     expected = create_draw_parameters(record["data"]["players"])
     if not expected.items() <= record["draw"].items():
         raise ValueError(f"the draw of {hand_id} is {record['draw']}; expected {expected}")
-    return Deal(record["data"]["players"], record["data"]["deck"], client.wait_for_draw(record["position"])["outcome"])
+    draw = client.wait_for_draw(record["position"])
+    deal = Deal(record["data"]["players"], record["data"]["deck"], draw["outcome"])
+    if draw["late"] or draw["forced"]:
+        flags = f"late={draw['late']} and forced={draw['forced']}"
+        raise ForfeitError(f"the dealer forfeits {hand_id}: its draw has {flags}; expected neither", deal)
+    return deal
 
 
 def show_cards(client: Client, hand_id: str, player: str, openings: Sequence[Opening]) -> int:

@@ -2,15 +2,27 @@ import json
 import secrets
 from dataclasses import replace
 
-from hole_cards import DECK_SIZE, Dealer, Opening, read_deal, show_cards
-from wildgate import Client
+import pytest
+
+from hole_cards import DECK_SIZE, Deal, Dealer, ForfeitError, Opening, create_draw_parameters, read_deal, show_cards
+from wildgate import Client, Record
+
+
+def read_possibly_forfeited_deal(client: Client, hand_id: str) -> Deal:
+    """A scenario can make an honest dealer's draw late."""
+    try:
+        return read_deal(client, hand_id)
+    except ForfeitError as error:
+        deal = error.deal
+    assert next(client.read_draws(key=hand_id))["late"]
+    return deal
 
 
 def test_players_verify_their_cards_and_folded_ones_stay_hidden(wildgate_client: Client) -> None:
     hand_id = f"hand/{secrets.token_hex(8)}"
     dealer = Dealer(wildgate_client, hand_id, ["ana", "ben"])
     cards = dealer.deal_cards()
-    deal = read_deal(wildgate_client, hand_id)
+    deal = read_possibly_forfeited_deal(wildgate_client, hand_id)
     assert all(deal.verify_cards(player, openings) for player, openings in cards.items())
     assert deal.verify_deck(dealer.openings)
 
@@ -29,4 +41,16 @@ def test_auditor_finds_a_deck_with_a_repeated_card(wildgate_client: Client) -> N
     dealer = Dealer(wildgate_client, hand_id, ["ana"])
     dealer.openings[0] = replace(dealer.openings[0], card=dealer.openings[1].card)
     dealer.deal_cards()
-    assert not read_deal(wildgate_client, hand_id).verify_deck(dealer.openings)
+    assert not read_possibly_forfeited_deal(wildgate_client, hand_id).verify_deck(dealer.openings)
+
+
+def test_dealer_forfeits_a_deal_on_a_public_round_despite_a_second_deal(wildgate_client: Client) -> None:
+    earlier_id, hand_id, players = f"hand/{secrets.token_hex(8)}", f"hand/{secrets.token_hex(8)}", ["ana"]
+    Dealer(wildgate_client, earlier_id, players).deal_cards()
+    public_round = next(wildgate_client.read_draws(key=earlier_id))["round"]
+    record: Record = {"kind": "deal", "key": hand_id, "data": {"players": players, "deck": []}}
+    for draw_id, round_number in [("first", public_round), ("second", None)]:
+        position = wildgate_client.submit_draw(record, draw_id, create_draw_parameters(players), round=round_number)
+        wildgate_client.wait_for_draw(position)
+        with pytest.raises(ForfeitError, match="late=True"):
+            read_deal(wildgate_client, hand_id)
