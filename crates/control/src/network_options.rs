@@ -157,6 +157,9 @@ impl NetworkOptions {
     }
 }
 
+/// The most that is exact in JavaScript. The public keys in genesis let anyone test a candidate seed.
+const DEFAULT_SEED_BIT_COUNT: u32 = f64::MANTISSA_DIGITS;
+
 /// The keys that the options and their file or preset set, without defaults.
 pub(crate) struct ScenarioSource {
     scenario: Scenario,
@@ -169,8 +172,8 @@ impl ScenarioSource {
     }
 
     pub fn create_scenario(&self) -> Result<Scenario> {
-        // 32 bits are exact in JavaScript and short enough to retype.
-        let defaults = Scenario { seed: Some(rand::random::<u32>().into()), ..Scenario::default() };
+        let seed = rand::random_range(0..1 << DEFAULT_SEED_BIT_COUNT);
+        let defaults = Scenario { seed: Some(seed), ..Scenario::default() };
         self.build_scenario(&defaults, validate_scenario)
     }
 
@@ -189,5 +192,17 @@ impl ScenarioSource {
             None => error.into(),
         })?;
         Ok(scenario)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn default_seeds_have_53_bits() {
+        let source = ScenarioSource { scenario: Scenario::default(), file: None };
+        let seeds = (0..64).map(|_| source.create_scenario().unwrap().get_seed());
+        assert_eq!(seeds.max().unwrap().ilog2() + 1, 53);
     }
 }
