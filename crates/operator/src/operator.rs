@@ -84,7 +84,7 @@ impl Operator {
         self.outbox
             .change_selected_rounds(|selected| selected.select_round(fault, round, clock_ms, due_round));
         if self.outbox.get_selected_rounds().is_leaked(round) && self.faults.stall.is_none() {
-            self.publish_round(round);
+            self.publish_round(unix_ms, round);
         }
     }
 
@@ -108,7 +108,7 @@ impl Operator {
                 self.increment_counter("early_rounds");
             }
             if round == current_round {
-                self.publish_round(round);
+                self.publish_round(unix_ms, round);
             } else {
                 self.extend_backlog(unix_ms, round, self.list_subscribers());
             }
@@ -165,9 +165,7 @@ impl Operator {
         if self.faults.stall.is_some() {
             return self.increment_counter("stalled_requests");
         }
-        let is_due =
-            round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round);
-        if round == Round(0) || !is_due {
+        if round == Round(0) || !self.may_sign_round(unix_ms, round) {
             return;
         }
         let queue = match requester {
@@ -257,6 +255,10 @@ impl Operator {
         self.get_due_round(read_clock(&self.faults.drifts, unix_ms))
     }
 
+    fn may_sign_round(&self, unix_ms: u64, round: Round) -> bool {
+        round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round)
+    }
+
     fn is_released_over_http(&self, unix_ms: u64, round: Round) -> bool {
         self.outbox.compute_release_time_ms(round, Recipient::Http)
             <= read_clock(&self.faults.drifts, unix_ms)
@@ -280,8 +282,8 @@ impl Operator {
         validators.chain([Recipient::Http]).collect()
     }
 
-    fn publish_round(&mut self, round: Round) {
-        self.deliver_round(round, self.list_subscribers());
+    fn publish_round(&mut self, unix_ms: u64, round: Round) {
+        self.deliver_round(unix_ms, round, self.list_subscribers());
     }
 
     fn extend_backlog(&mut self, unix_ms: u64, round: Round, recipients: Vec<Recipient>) {
@@ -295,11 +297,11 @@ impl Operator {
         while let Some((round, recipients)) =
             self.producer_requests.pop_round(unix_ms).or_else(|| self.http_requests.pop_round(unix_ms))
         {
-            self.deliver_round(round, recipients);
+            self.deliver_round(unix_ms, round, recipients);
         }
         if let Some((round, recipients)) = self.backlog.pop_round(unix_ms) {
             self.backlog_round = round;
-            self.deliver_round(round, recipients);
+            self.deliver_round(unix_ms, round, recipients);
         }
     }
 
@@ -316,7 +318,11 @@ impl Operator {
         self.outbox.add_deliveries(round, others);
     }
 
-    fn deliver_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
+    fn deliver_round(&mut self, unix_ms: u64, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
+        // The clock may have stepped back since the round was queued.
+        if !self.may_sign_round(unix_ms, round) {
+            return;
+        }
         if self.exchange.get_signature(round).is_some() {
             self.outbox.add_deliveries(round, recipients);
         } else {

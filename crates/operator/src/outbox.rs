@@ -11,7 +11,8 @@ use wildgate_types::{OperatorIndex, Peer, Round, encode_value, hash_parts};
 
 use crate::selected_rounds::SelectedRounds;
 
-/// 128 rounds for 1,000 validators. Beyond it a delivery is dropped, and producers request the round.
+/// 128 rounds for 1,000 validators. Beyond it the delivery with the latest release time is dropped,
+/// and producers request the round.
 const MAX_DELIVERY_COUNT: usize = 1 << 17;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -75,8 +76,11 @@ impl RoundOutbox {
     }
 
     pub fn add_deliveries(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
-        for recipient in recipients.into_iter().take(MAX_DELIVERY_COUNT - self.deliveries.len()) {
+        for recipient in recipients {
             self.deliveries.insert((self.compute_release_time_ms(round, recipient), round, recipient));
+            if self.deliveries.len() > MAX_DELIVERY_COUNT {
+                self.deliveries.pop_last();
+            }
         }
     }
 
@@ -91,5 +95,24 @@ impl RoundOutbox {
     pub fn pop_released(&mut self, clock_ms: u64) -> Option<(Round, Recipient)> {
         self.get_next_release_time_ms().filter(|release_time_ms| *release_time_ms <= clock_ms)?;
         self.deliveries.pop_first().map(|(_, round, recipient)| (round, recipient))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::{Committee, Digest, Parameters, generate_genesis};
+
+    use super::*;
+
+    #[test]
+    fn a_full_outbox_still_releases_a_due_round() {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
+        let policy = RoundPolicy::new(&Committee::new(genesis).unwrap());
+        let mut outbox = RoundOutbox::new(policy, OperatorIndex(0));
+        for round in (2..).take(MAX_DELIVERY_COUNT).chain([1]) {
+            outbox.add_deliveries(Round(round), [Recipient::Http]);
+        }
+        assert_eq!(outbox.deliveries.len(), MAX_DELIVERY_COUNT);
+        assert_eq!(outbox.pop_released(0), Some((Round(1), Recipient::Http)));
     }
 }

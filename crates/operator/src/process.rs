@@ -21,6 +21,8 @@ use crate::{Operator, OperatorKeys, Recipient};
 
 /// Further HTTP requests for uncached rounds wait for a free slot.
 const MAX_QUEUED_REQUEST_COUNT: usize = 64;
+/// A waiting HTTP client's request is repeated, because a stall or a full queue drops it.
+const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 const READING_FILE_NAME: &str = "readings.json";
 
 /// What the event loop shares with the HTTP handlers.
@@ -54,15 +56,15 @@ impl RoundSource for SharedState {
 
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
         Box::pin(async move {
-            let mut progress = self.progress.notified();
-            if self.get_signature(round).is_some() || self.requests.send(round).await.is_err() {
-                return;
-            }
+            let mut request_interval = tokio::time::interval(REQUEST_INTERVAL);
             loop {
-                progress.await;
-                progress = self.progress.notified();
+                let progress = self.progress.notified();
                 if self.get_signature(round).is_some() {
                     return;
+                }
+                tokio::select! {
+                    () = progress => {}
+                    _ = request_interval.tick() => drop(self.requests.send(round).await),
                 }
             }
         })
@@ -146,14 +148,14 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
-    let selection_state = state.clone();
+    let (selection_state, control_token) = (state.clone(), config.http_access.control_token.as_deref());
     let router = observe_app_reads(
         build_drand_router(committee, state.clone()),
         ObservedNode::Operator,
         recorder,
         &config.http_access,
     )
-    .merge(build_selection_router(faults.clone(), move |fault, round| {
+    .merge(build_selection_router(faults.clone(), control_token, move |fault, round| {
         selection_state.select_round(fault, round)
     }));
     tokio::select! {

@@ -8,6 +8,7 @@ use axum::{Json, Router};
 use tokio::sync::watch;
 use wildgate_api::Problem;
 use wildgate_node::{NodeFaults, ROUND_SELECTION_PATH, RequestFault, RoundSelection};
+use wildgate_server::require_control_token;
 use wildgate_types::Round;
 
 /// The gateway may learn of a fault before this operator does.
@@ -16,8 +17,10 @@ const FAULT_TIMEOUT: Duration = Duration::from_millis(500);
 /// Without a `withhold_round` or `leak_round` fault in force, the route has no effect.
 pub fn build_selection_router(
     faults: watch::Receiver<NodeFaults>,
+    control_token: Option<&str>,
     select_round: impl Fn(&RequestFault, Round) + Clone + Send + Sync + 'static,
 ) -> Router {
+    let Some(control_token) = control_token else { return Router::new() };
     let select_rounds = async move |Json(RoundSelection { fault_id, rounds })| {
         let mut faults = faults;
         let is_in_force = faults.wait_for(|faults| faults.find_request_fault(fault_id).is_some());
@@ -30,5 +33,5 @@ pub fn build_selection_router(
         rounds.into_iter().for_each(|round| select_round(&fault, round));
         Ok::<_, Problem>(StatusCode::NO_CONTENT)
     };
-    Router::new().route(ROUND_SELECTION_PATH, post(select_rounds))
+    require_control_token(Router::new().route(ROUND_SELECTION_PATH, post(select_rounds)), control_token)
 }

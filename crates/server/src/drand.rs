@@ -34,18 +34,16 @@ pub trait RoundSource: Send + Sync + 'static {
         Ok(())
     }
 
-    /// Obtains an unpublished round below the latest one. The caller applies a timeout.
+    /// Obtains an unpublished round that is or will be at most the latest one. The caller applies a timeout.
     fn fetch_past_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
-        Box::pin(wait_for_signature(self, round))
+        Box::pin(async move {
+            self.wait_for_round(round).await;
+            self.get_signature(round)
+        })
     }
 
     /// Completes once `round` is published. The caller applies a timeout.
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()>;
-}
-
-async fn wait_for_signature(source: &(impl RoundSource + ?Sized), round: Round) -> Option<BlsSignature> {
-    source.wait_for_round(round).await;
-    source.get_signature(round)
 }
 
 #[derive(Clone)]
@@ -58,10 +56,8 @@ impl DrandState {
     async fn obtain_signature(&self, round: Round, latest_round: Option<Round>) -> Option<BlsSignature> {
         let hold_ms = MAX_HOLD_PERIOD_COUNT * get_period_ms(self.committee.get_parameters());
         let hold = Duration::from_millis(hold_ms);
-        if Some(round) < latest_round {
+        if Some(round) < latest_round || round <= self.source.get_due_round().get_next() {
             timeout(hold, self.source.fetch_past_round(round)).await.ok()?
-        } else if round <= self.source.get_due_round().get_next() {
-            timeout(hold, wait_for_signature(&*self.source, round)).await.ok()?
         } else {
             None
         }

@@ -385,3 +385,39 @@ fn a_draw_resolves_after_an_outage_although_its_gateway_has_stopped() {
     network.end_fault(stall_id);
     assert_eq!(resolve_draw(&network, answer)["round"], round);
 }
+
+#[test]
+fn only_the_control_token_selects_rounds_at_an_operator() {
+    let network = TestNetwork::new();
+    let mut up = network.create_command(&["up", "--detach", "--validators", "4"]);
+    expect_success(up.env("WILDGATE_WRITE_TOKEN", WRITE_TOKEN).output().unwrap());
+    let (descriptor, fault_id) =
+        (network.read_descriptor(), network.start_fault(json!({"type": "leak_round"})));
+    let selection = json!({"fault_id": fault_id, "rounds": [9_000]});
+    for operator in &descriptor.operators {
+        let request = create_http_client().post(format!("{}/v1/selected-rounds", operator.url));
+        assert_eq!(request.bearer_auth(WRITE_TOKEN).json(&selection).send().unwrap().status(), 401);
+    }
+    assert_eq!(
+        post_json(&(descriptor.gateway_url + "/v1/records"), WRITE_TOKEN, &build_draw("a", 9_000)).0,
+        200
+    );
+    wait_for_operator_round(&network, 9_000);
+}
+
+#[test]
+fn an_operator_answers_a_request_for_a_round_that_arrived_during_its_stall() {
+    let network =
+        TestNetwork::start_scenario("validators = 4\nbeacon_mode = \"on_demand\"\nbeacon_period = \"20s\"\n");
+    let fault_id = network.start_fault(json!({"type": "beacon_stall"}));
+    // No draw names round 1, so only a request makes the operators compute it.
+    assert_eq!(post_draw(&network, 0, "", &build_draw("a", 1_000)).0, 200);
+    let url = network.read_descriptor().operators[0].url.clone();
+    wait_until("the operator has the closure", || {
+        create_http_client().get(format!("{url}/health")).send().unwrap().status() == 503
+    });
+    let request = std::thread::spawn(move || get_json(&format!("{url}/public/1")));
+    network.submit_bet("during-the-stall");
+    network.end_fault(fault_id);
+    assert_eq!(request.join().unwrap()["round"], 1);
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use wildgate_api::CONTROL_TOKEN_HEADER;
 use wildgate_node::{NodeConfig, ROUND_SELECTION_PATH, RoundSelection};
 
 use super::selection::Selection;
@@ -14,6 +15,7 @@ pub(super) struct OperatorClient {
     http: reqwest::Client,
     urls: Vec<String>,
     write_token: Option<String>,
+    control_token: String,
 }
 
 impl OperatorClient {
@@ -25,6 +27,7 @@ impl OperatorClient {
                 .map(|operator| format!("http://{}{ROUND_SELECTION_PATH}", operator.http))
                 .collect(),
             write_token: config.http_access.write_token.clone(),
+            control_token: config.http_access.control_token.clone().unwrap_or_default(),
         })
     }
 
@@ -32,7 +35,7 @@ impl OperatorClient {
     pub async fn send_selection(&self, selection: &Selection) {
         let body = RoundSelection { fault_id: selection.fault_id, rounds: selection.rounds.clone() };
         let send_request = async |url: &String| {
-            let mut request = self.http.post(url);
+            let mut request = self.http.post(url).header(CONTROL_TOKEN_HEADER, &self.control_token);
             if let Some(token) = &self.write_token {
                 request = request.bearer_auth(token);
             }

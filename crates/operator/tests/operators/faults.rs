@@ -219,6 +219,18 @@ fn two_fast_clocks_publish_early_but_one_cannot() {
 }
 
 #[test]
+fn a_healed_operator_signs_no_round_that_it_queued_while_its_clock_was_ahead() {
+    let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
+    cluster.set_faults(&[0], &build_drift(-120_000, 0.0));
+    (10..20).for_each(|round| cluster.request_round(round));
+    cluster.heal_all();
+    cluster.set_faults(&[1], &build_drift(-60_000, 0.0));
+    (10..20).rev().for_each(|round| cluster.request_round(round));
+    cluster.run_through_round(8);
+    assert_eq!(cluster.operators[1].get_latest_round(cluster.unix_ms).filter(|round| round.0 > 8), None);
+}
+
+#[test]
 fn a_slow_clock_falls_further_behind_each_round() {
     let cluster = run_with_faults(&[1], &build_drift(0, 250.0), 5);
     let lags_ms: Vec<_> = (2..=4).map(|round| list_lags_ms(&cluster, 1, round)[0]).collect();

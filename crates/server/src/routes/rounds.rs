@@ -35,7 +35,10 @@ impl RoundSource for ReadState {
 
     fn fetch_past_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
         Box::pin(async move {
-            if !self.index.read_ledger(|ledger| ledger.contains_round(round)) {
+            let is_committed = || self.index.read_ledger(|ledger| ledger.contains_round(round));
+            let is_committed_or_skipped = || is_committed() || self.get_latest_round() > Some(round);
+            self.index.wait_until(is_committed_or_skipped, Duration::MAX).await;
+            if !is_committed() {
                 return self.source.fetch_skipped_round(round).await;
             }
             self.wait_for_round(round).await;
