@@ -18,6 +18,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use wildgate_node::process_limits::{describe_thread_failure, explain_process_limit};
+use wildgate_node::working_directory::expand_working_directory;
 
 /// A BFT testnet with hostile validators and a faulty randomness beacon
 #[derive(Parser)]
@@ -47,7 +48,10 @@ fn reset_child_signal() {
 }
 
 fn print_error(message: String) {
-    output::print_diagnostic(format_args!("error: {}", explain_process_limit(message)));
+    output::print_diagnostic(format_args!(
+        "error: {}",
+        explain_process_limit(expand_working_directory(&message))
+    ));
 }
 
 fn report_thread_failures_as_errors() {

@@ -2,9 +2,9 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::{DataDir, read_versioned_json};
+use wildgate_node::data_dir::{DataDir, is_present, read_versioned_json};
 use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Behavior, Digest, Peer};
 
@@ -62,13 +62,24 @@ pub(crate) fn format_dashboard_url(control_url: &str, control_token: &str) -> St
 
 impl NetworkDescriptor {
     pub fn read_from(data_dir: &Path) -> Result<Self> {
-        let path = DataDir::new(data_dir)?.get_descriptor_path();
-        ensure!(
-            path.exists(),
-            "no network in {}: start one with `wildgate up`, or set --data-dir",
-            data_dir.display()
-        );
-        read_versioned_json(&path)
+        Self::read_stored(&DataDir::new(data_dir)?)?.with_context(|| {
+            format!("no network in {}: start one with `wildgate up`, or set --data-dir", data_dir.display())
+        })
+    }
+
+    /// `None` if no launch has become ready. Until a resume is ready, the network reads as stopped.
+    pub(crate) fn read_stored(data_dir: &DataDir) -> Result<Option<Self>> {
+        let read_file = |path: PathBuf| is_present(&path)?.then(|| read_versioned_json(&path)).transpose();
+        match read_file(data_dir.get_descriptor_path())? {
+            None => Ok(read_file(data_dir.get_previous_descriptor_path())?.map(Self::clear_pids)),
+            descriptor => Ok(descriptor),
+        }
+    }
+
+    fn clear_pids(mut self) -> Self {
+        let nodes = self.gateways.iter_mut().chain(&mut self.validators).chain(&mut self.operators);
+        nodes.for_each(|node| node.pid = None);
+        Self { supervisor_pid: None, ..self }
     }
 
     /// As `read_from`, but fails if the file shows that its addresses are not those of a network in `data_dir`.

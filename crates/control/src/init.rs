@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::Serialize;
-use wildgate_node::data_dir::{DataDir, write_json};
+use wildgate_node::data_dir::{DataDir, write_json, write_json_durably};
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
 use wildgate_types::{Digest, Tuning};
 
@@ -152,17 +152,19 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
         bound_ports: BTreeMap::new(),
     };
     let descriptor = addresses.create_descriptor(&lasting);
+    root.create_directory().with_context(|| format!("cannot create {}", path.display()))?;
     write_json(&root.get_genesis_path(), &genesis)?;
-    write_json(&root.get_descriptor_path(), &descriptor)?;
+    write_json_durably(&root.get_descriptor_path(), &descriptor)?;
     addresses.settings.write_auditor_key(&root)?;
     let mut directories = BTreeMap::new();
     for (machine, host) in addresses.settings.placement.hosts.clone().into_iter().enumerate() {
         let data_dir = DataDir::new(&root.get_path().join(&host))?;
         addresses.settings.machine = machine;
         addresses.settings.write_files(&data_dir, &genesis)?;
-        write_json(&data_dir.get_descriptor_path(), &addresses.create_descriptor(&lasting))?;
+        write_json_durably(&data_dir.get_descriptor_path(), &addresses.create_descriptor(&lasting))?;
         directories.insert(host, data_dir.get_path().to_owned());
     }
+    root.fsync_static_files()?;
     Ok(InitSummary {
         network_id,
         seed: descriptor.seed,

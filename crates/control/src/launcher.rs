@@ -24,7 +24,7 @@ use crate::Timeline;
 use crate::access::AccessOptions;
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
-use crate::network_copy::copy_network;
+use crate::network_copy::{check_copy_target, select_copy_scenario};
 use crate::network_options::NetworkOptions;
 use crate::scenario::Scenario;
 use crate::settings::select_scenario;
@@ -56,6 +56,7 @@ pub struct LaunchOptions {
 pub struct LaunchRequest {
     pub data_dir: DataDir,
     pub is_temporary: bool,
+    pub from_dir: Option<DataDir>,
     pub scenario: Scenario,
     pub port: Option<u16>,
     pub access: AccessOptions,
@@ -99,28 +100,22 @@ impl LaunchedNetwork {
     /// returned without waiting for the others.
     pub async fn start(options: LaunchOptions) -> Result<Self> {
         let cleanup = tokio::task::spawn_blocking(remove_orphaned_directories);
-        let (path, temporary_dir) = match options.data_dir {
-            Some(path) => (path, None),
-            None => {
-                let directory = TemporaryDataDir::create_directory()?;
-                (directory.get_path().to_owned(), Some(directory))
-            }
-        };
-        let (data_dir, scenario) = match options.from_dir {
-            Some(source) => {
-                let (source, data_dir) = (DataDir::new(&source)?, DataDir::new(&path)?);
-                let scenario = copy_network(&source, &data_dir, &options.network, temporary_dir.is_none())?;
+        let from_dir = options.from_dir.as_deref().map(DataDir::new).transpose()?;
+        let (data_dir, scenario) = match (&from_dir, &options.data_dir) {
+            (Some(source), path) => {
+                let scenario = select_copy_scenario(source, &options.network)?;
+                let data_dir = path.as_deref().map(DataDir::new).transpose()?;
+                data_dir.iter().try_for_each(check_copy_target)?;
                 (data_dir, scenario)
             }
-            None => select_scenario(&path, &options.network, options.host.as_deref())?,
-        };
-        let request = LaunchRequest {
-            data_dir: data_dir.clone(),
-            is_temporary: temporary_dir.is_some(),
-            scenario,
-            port: options.network.port,
-            access: options.access,
-            cores: options.cores,
+            (None, Some(path)) => {
+                let (data_dir, scenario) = select_scenario(path, &options.network, options.host.as_deref())?;
+                (Some(data_dir), scenario)
+            }
+            (None, None) => {
+                ensure!(options.host.is_none(), "host requires the data_dir that `wildgate init` wrote");
+                (None, options.network.create_scenario()?)
+            }
         };
         let executable = options.executable.map_or_else(std::env::current_exe, Ok)?;
         let mut supervisor = Command::new(&executable)
@@ -131,6 +126,23 @@ impl LaunchedNetwork {
             .spawn()
             .with_context(|| format!("cannot start {}", executable.display()))?;
         let mut input = supervisor.stdin.take().context("the supervisor has no standard input")?;
+        // Only now, so that the supervisor can remove the directory if this process is killed.
+        let (data_dir, temporary_dir) = match data_dir {
+            Some(data_dir) => (data_dir, None),
+            None => {
+                let directory = TemporaryDataDir::create_directory()?;
+                (DataDir::new(directory.get_path())?, Some(directory))
+            }
+        };
+        let request = LaunchRequest {
+            data_dir: data_dir.clone(),
+            is_temporary: temporary_dir.is_some(),
+            from_dir,
+            scenario,
+            port: options.network.port,
+            access: options.access,
+            cores: options.cores,
+        };
         // If the supervisor has exited, the next read reports that with its cause.
         let _ = input.write_all(&encode_line(&request)).await;
         let output = supervisor.stdout.take().context("the supervisor has no standard output")?;

@@ -2,21 +2,24 @@
 //!
 //! Every node holds a duplicate of the lock's descriptor, so a free lock means that no process of the
 //! network is left, even after its supervisor was killed. The supervisor also holds a POSIX record lock on
-//! `supervisor.pid`, through which the kernel gives its pid in the PID namespace of whoever asks.
+//! `supervisor.pid`, through which the kernel gives its pid in the PID namespace of whoever asks. A shared
+//! lock on the directory itself shows a supervisor that is still stopping after both files were removed.
 
 use std::fs::{File, TryLockError};
-use std::io::Write;
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, Write};
+use std::os::fd::{AsFd, BorrowedFd};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
-use wildgate_node::data_dir::DataDir;
+use wildgate_node::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found, recreate_file, remove_file};
 
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
+use crate::open_file::OpenFile;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Covers the exit of a supervisor that was just killed.
@@ -26,33 +29,63 @@ const NODE_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(5);
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn try_lock(file: &File) -> Result<bool> {
-    match file.try_lock() {
+fn is_acquired(result: Result<(), TryLockError>) -> Result<bool> {
+    match result {
         Ok(()) => Ok(true),
         Err(TryLockError::WouldBlock) => Ok(false),
         Err(TryLockError::Error(error)) => Err(error).context("cannot lock the data directory"),
     }
 }
 
-/// The supervisor's lock on `supervisor.pid`. The process must not open that file again, which would release it.
-pub struct PidFile(File);
+/// A supervisor's right to change its data directory.
+pub struct DirectoryLock {
+    lock_file: OpenFile,
+    /// The process must not open this file again, which would release its record lock.
+    pid_file: Option<OpenFile>,
+    _directory: File,
+}
 
-impl PidFile {
-    /// Requires the directory's lock.
-    pub fn create_file(data_dir: &DataDir) -> Result<Self> {
+impl DirectoryLock {
+    /// Writes the directory's inode number to `supervisor.lock`, and this process's id to `supervisor.pid`.
+    pub fn record_owner(&mut self, data_dir: &DataDir) -> Result<()> {
+        let (mut lock_file, inode) = (self.lock_file.get_file(), data_dir.read_inode()?);
+        (lock_file.set_len(0).and_then(|()| lock_file.write_all(format!("{inode}\n").as_bytes())))
+            .with_context(|| format!("cannot write {}", data_dir.get_lock_path().display()))?;
         let path = data_dir.get_pid_path();
-        let create_locked = || -> std::io::Result<File> {
-            let mut file = File::create(&path)?;
+        let create_locked = || {
+            let mut file = recreate_file(&path, PRIVATE_FILE_MODE)?;
             fcntl_lock(&file, FlockOperation::LockExclusive)?;
             writeln!(file, "{}", std::process::id())?;
-            Ok(file)
+            OpenFile::new(file, &path)
         };
-        create_locked().map(Self).with_context(|| format!("cannot write {}", path.display()))
+        self.pid_file = Some(create_locked().with_context(|| format!("cannot write {}", path.display()))?);
+        Ok(())
     }
 
-    /// After that the supervisor must stop: no command could find it, or one has no other way to reach it.
-    pub fn is_removed(&self) -> Result<bool> {
-        Ok(self.0.metadata()?.nlink() == 0)
+    fn list_files(&self) -> impl Iterator<Item = &OpenFile> {
+        std::iter::once(&self.lock_file).chain(&self.pid_file)
+    }
+
+    /// Whether either file was removed or replaced. After that the supervisor must stop: the lock excludes
+    /// no other one, no command could find it, or one has no other way to reach it.
+    pub fn is_removed(&self) -> bool {
+        self.list_files().any(|file| matches!(file.is_at_path(), Ok(false)))
+    }
+
+    /// Call it before each change of the directory. With neither file left, its contents may be another network's.
+    pub fn check_held(&self) -> Result<()> {
+        for file in self.list_files() {
+            if file.is_at_path().with_context(|| format!("cannot read {}", file.get_path().display()))? {
+                return Ok(());
+            }
+        }
+        bail!("the contents of the data directory were removed or replaced")
+    }
+}
+
+impl AsFd for DirectoryLock {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.lock_file.get_file().as_fd()
     }
 }
 
@@ -71,17 +104,32 @@ fn find_supervisor(data_dir: &DataDir) -> Result<SupervisorProcess> {
 }
 
 fn open_existing(path: &Path) -> Result<Option<File>> {
-    match File::open(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(None),
-        result => result.map(Some).with_context(|| format!("cannot open {}", path.display())),
-    }
+    ignore_not_found(File::open(path)).with_context(|| format!("cannot open {}", path.display()))
+}
+
+/// Whether a process of the network in `data_dir` exists.
+fn is_running(data_dir: &DataDir) -> Result<bool> {
+    let Some(directory) = open_existing(data_dir.get_path())? else { return Ok(false) };
+    let is_free = match open_existing(&data_dir.get_lock_path())? {
+        Some(file) => {
+            // A copy that was made with links shares the original's locks. Releases up to 0.3.0 wrote no inode.
+            if let Ok(inode) = io::read_to_string(&file)?.trim().parse::<u64>()
+                && inode != data_dir.read_inode()?
+            {
+                return Ok(false);
+            }
+            is_acquired(file.try_lock_shared())?
+        }
+        None => is_acquired(directory.try_lock())?,
+    };
+    Ok(!is_free || !matches!(find_supervisor(data_dir)?, SupervisorProcess::Absent))
 }
 
 /// Keeps the network in `data_dir` from starting while the result exists. Fails if it is running.
 pub(crate) fn acquire_read_lock(data_dir: &DataDir) -> Result<Option<File>> {
     let file = open_existing(&data_dir.get_lock_path())?;
     ensure!(
-        file.as_ref().is_none_or(|file| file.try_lock_shared().is_ok()),
+        !is_running(data_dir)? && file.as_ref().is_none_or(|file| file.try_lock_shared().is_ok()),
         "the network in {} is running; stop it with `wildgate down`",
         data_dir.get_path().display()
     );
@@ -96,9 +144,8 @@ fn is_release_expected(data_dir: &DataDir, start_time: Instant) -> Result<bool> 
 
 /// Blocks until no process of the network is left. Fails if it is running.
 pub(crate) fn wait_for_killed_processes(data_dir: &DataDir) -> Result<()> {
-    let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(()) };
     let start_time = Instant::now();
-    while !try_lock(&file)? {
+    while is_running(data_dir)? {
         ensure!(is_release_expected(data_dir, start_time)?, "the network is running");
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -106,21 +153,35 @@ pub(crate) fn wait_for_killed_processes(data_dir: &DataDir) -> Result<()> {
 }
 
 /// The lock is held until this process and its nodes have exited.
-pub async fn acquire_lock(data_dir: &DataDir) -> Result<&'static File> {
-    let directory = data_dir.get_path().display();
-    let file = data_dir
-        .create_directory()
-        .and_then(|()| File::options().create(true).append(true).open(data_dir.get_lock_path()))
-        .with_context(|| format!("cannot use {directory} as the data directory"))?;
-    let start_time = Instant::now();
-    while !try_lock(&file)? {
+pub async fn acquire_lock(data_dir: &DataDir) -> Result<&'static mut DirectoryLock> {
+    let (directory, start_time) = (data_dir.get_path().display(), Instant::now());
+    loop {
+        let lock = try_acquire_lock(data_dir)
+            .with_context(|| format!("cannot use {directory} as the data directory"))?;
+        if let Some(lock) = lock {
+            return Ok(Box::leak(Box::new(lock)));
+        }
         ensure!(
             is_release_expected(data_dir, start_time)?,
             "a network is already running in {directory}; stop it with `wildgate down`, or use another --data-dir"
         );
         tokio::time::sleep(POLL_INTERVAL).await;
     }
-    Ok(Box::leak(Box::new(file)))
+}
+
+fn try_acquire_lock(data_dir: &DataDir) -> Result<Option<DirectoryLock>> {
+    if is_running(data_dir)? {
+        return Ok(None);
+    }
+    let path = data_dir.get_lock_path();
+    let file = File::options().create(true).append(true).mode(PRIVATE_FILE_MODE).open(&path)?;
+    if !is_acquired(file.try_lock())? {
+        return Ok(None);
+    }
+    let directory = File::open(data_dir.get_path())?;
+    // If another process has locked the directory, as the launcher of a temporary one has, that lock serves too.
+    is_acquired(directory.try_lock_shared())?;
+    Ok(Some(DirectoryLock { lock_file: OpenFile::new(file, &path)?, pid_file: None, _directory: directory }))
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -148,9 +209,8 @@ pub async fn stop_network(path: &Path, scope: StopScope) -> Result<Vec<String>> 
 }
 
 async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
-    let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(()) };
     let (start_time, mut last_sent) = (Instant::now(), None);
-    while !try_lock(&file)? {
+    while is_running(data_dir)? {
         let elapsed = start_time.elapsed();
         ensure!(elapsed < STOP_TIMEOUT, "the network's processes did not exit within {STOP_TIMEOUT:?}");
         let signal = if elapsed < TERMINATE_TIMEOUT { Signal::TERM } else { Signal::KILL };
@@ -162,7 +222,7 @@ async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {
                     Err(error) => bail!("cannot signal supervisor pid {pid}: {error}"),
                 }
             }
-            SupervisorProcess::InOtherNamespace => std::fs::remove_file(data_dir.get_pid_path())?,
+            SupervisorProcess::InOtherNamespace => remove_file(&data_dir.get_pid_path())?,
             SupervisorProcess::Visible(_) | SupervisorProcess::Absent => {}
         }
         tokio::time::sleep(POLL_INTERVAL).await;

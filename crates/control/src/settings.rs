@@ -6,7 +6,8 @@ use std::path::Path;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use wildgate_node::data_dir::{
-    DataDir, FORMAT_VERSION, KeyFile, read_versioned_json, remove_directory, write_json,
+    DataDir, FORMAT_VERSION, KeyFile, is_present, read_versioned_json, remove_directory,
+    remove_empty_directory, write_json, write_json_durably,
 };
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::{ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesis, hash_parts};
@@ -15,6 +16,7 @@ use crate::access::{AccessOptions, CONTROL_TOKEN_VARIABLE, WRITE_TOKEN_VARIABLE,
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::lock::wait_for_killed_processes;
+use crate::network_copy::check_replaceable;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
 use crate::role::Role;
@@ -153,17 +155,21 @@ impl Settings {
         generate_genesis(self.key_seed, nonce, parameters, validator_count, scenario.get_writer_count())
     }
 
-    /// Writes the genesis, this machine's keys, and first the settings, which mark the other files as ours.
-    pub fn write_files(&self, data_dir: &DataDir, genesis: &Genesis) -> Result<()> {
-        write_json(&data_dir.get_settings_path(), self)?;
-        write_json(&data_dir.get_genesis_path(), genesis)?;
+    /// Every process, and the writers without one.
+    pub(crate) fn list_key_owners(&self) -> impl Iterator<Item = Peer> {
         let spare_writers = self.scenario.get_node_count(Role::Gateway)..self.scenario.get_writer_count();
-        let identities =
-            self.scenario.list_processes().chain(spare_writers.map(|index| Role::Gateway.to_identity(index)));
-        identities
+        self.scenario.list_processes().chain(spare_writers.map(|index| Role::Gateway.to_identity(index)))
+    }
+
+    /// Durably writes the genesis, this machine's keys, and first the settings, which mark the other files as ours.
+    pub fn write_files(&self, data_dir: &DataDir, genesis: &Genesis) -> Result<()> {
+        write_json_durably(&data_dir.get_settings_path(), self)?;
+        write_json(&data_dir.get_genesis_path(), genesis)?;
+        self.list_key_owners()
             .filter(|identity| self.placement.get_machine(*identity) == self.machine)
             .try_for_each(|identity| self.write_key(data_dir, identity))?;
-        self.write_auditor_key(data_dir)
+        self.write_auditor_key(data_dir)?;
+        data_dir.fsync_static_files()
     }
 
     /// `audit` and `export` connect to validators as the last writer, so every directory has its key.
@@ -181,26 +187,51 @@ impl Settings {
 
     /// The stored settings, unless there are none or their network was interrupted before it could commit.
     pub fn read_resumable(data_dir: &DataDir) -> Result<Option<Self>> {
-        if !data_dir.get_settings_path().exists() {
+        if !is_present(&data_dir.get_settings_path())? {
             return Ok(None);
         }
         let settings: Self = read_versioned_json(&data_dir.get_settings_path())?;
-        let validators = settings.scenario.list_identities(Role::Validator);
-        let stored_count = validators.filter(|identity| data_dir.has_node_data(*identity)).count();
-        let is_incomplete = stored_count == 0 && !data_dir.get_history_path().exists();
-        let is_resumable = settings.is_spread()
-            || stored_count >= settings.get_quorum()
-            || (!is_incomplete && MachineHistory::read_from(data_dir)?.was_ready);
-        Ok(is_resumable.then_some(settings))
+        Ok((settings.is_spread() || settings.may_have_committed(data_dir)?).then_some(settings))
+    }
+
+    fn may_have_committed(&self, data_dir: &DataDir) -> Result<bool> {
+        let (mut has_node_data, mut validator_count) = (false, 0);
+        for identity in self.scenario.list_processes() {
+            if data_dir.has_node_data(identity)? {
+                has_node_data = true;
+                validator_count += usize::from(matches!(identity, Peer::Validator(_)));
+            }
+        }
+        if validator_count >= self.get_quorum()
+            || is_present(&data_dir.get_descriptor_path())?
+            || is_present(&data_dir.get_previous_descriptor_path())?
+        {
+            return Ok(true);
+        }
+        // A first launch writes the history before it starts a node.
+        if !is_present(&data_dir.get_history_path())? {
+            return Ok(has_node_data);
+        }
+        let history = MachineHistory::read_from(data_dir)?;
+        Ok(history.was_ready || history.has_committed)
+    }
+
+    /// Removes the directories of this network's nodes, and no other file.
+    pub(crate) fn remove_node_data(&self, data_dir: &DataDir) -> Result<()> {
+        for role in [Role::Validator, Role::Gateway, Role::Operator] {
+            let mut identities = self.scenario.list_identities(role);
+            identities.try_for_each(|identity| remove_directory(&data_dir.get_node_dir(identity)))?;
+            remove_empty_directory(&data_dir.get_role_dir(role))?;
+        }
+        Ok(())
     }
 
     /// Creates a network on this machine, in place of one that is not resumable.
     pub fn create_local(data_dir: &DataDir, scenario: Scenario) -> Result<Self> {
-        if !data_dir.get_settings_path().exists() {
+        if is_present(&data_dir.get_settings_path())? {
+            read_versioned_json::<Self>(&data_dir.get_settings_path())?.remove_node_data(data_dir)?;
+        } else {
             data_dir.check_unused()?;
-        }
-        for role in [Role::Validator, Role::Gateway, Role::Operator] {
-            remove_directory(&data_dir.get_role_dir(role))?;
         }
         let settings = Self::new(scenario, Placement::create_local(), None);
         settings.write_files(data_dir, &settings.generate_genesis())?;
@@ -234,7 +265,7 @@ pub fn select_scenario(
                     || !data_dir.get_genesis_path().exists(),
                 "{directory} holds a network of several machines; start one of them with --host"
             );
-            data_dir.check_unused()?;
+            check_replaceable(&data_dir)?;
         }
         return Ok((data_dir, options.create_scenario()?));
     };

@@ -2,45 +2,77 @@
 //!
 //! The launcher holds a lock on the directory itself, and the network's processes hold `supervisor.lock`.
 //! A directory with neither lock has no process left that would remove it.
+//! Its name ends with its own inode number, which distinguishes it from a copy and from a user's directory.
 
-use std::fs::{self, File};
-use std::os::unix::fs::MetadataExt;
+use std::fs::{self, File, Permissions};
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use tempfile::TempDir;
-use wildgate_node::data_dir::DataDir;
+use wildgate_node::data_dir::{DataDir, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, recreate_file};
 
 use crate::lock::wait_for_killed_processes;
+use crate::open_file::OpenFile;
 
 const NAME_PREFIX: &str = "wildgate-ephemeral-";
+const MAX_REMOVAL_ATTEMPT_COUNT: usize = 50;
+const REMOVAL_RETRY_DELAY: Duration = Duration::from_millis(2);
 
-/// Removed on drop.
-pub(crate) struct TemporaryDataDir {
-    directory: TempDir,
-    _lock: File,
+/// Removed on drop. The launcher and the supervisor each hold one, because either may be killed.
+pub struct TemporaryDataDir(OpenFile);
+
+fn format_name_suffix(inode: u64) -> String {
+    format!("-{inode}")
 }
 
 impl TemporaryDataDir {
-    pub fn create_directory() -> Result<Self> {
-        loop {
-            let directory = TempDir::with_prefix(NAME_PREFIX)?;
-            let lock = File::open(directory.path()).and_then(|file| file.lock().map(|()| file));
-            // Until it is locked, another launcher can take the directory for an orphan.
-            if directory.path().exists() {
-                return Ok(Self { directory, _lock: lock.context("cannot lock a temporary directory")? });
-            }
-        }
+    pub(crate) fn create_directory() -> Result<Self> {
+        let permissions = Permissions::from_mode(PRIVATE_DIRECTORY_MODE);
+        let mut initial = tempfile::Builder::new().prefix(NAME_PREFIX).permissions(permissions).tempdir()?;
+        let lock = File::open(&initial)?;
+        lock.lock().context("cannot lock a temporary directory")?;
+        // Without this file, the lock on the directory would read as that of a running supervisor.
+        recreate_file(&DataDir::new(initial.path())?.get_lock_path(), PRIVATE_FILE_MODE)?;
+        let mut path = initial.path().to_owned();
+        path.as_mut_os_string().push(format_name_suffix(lock.metadata()?.ino()));
+        fs::rename(&initial, &path).with_context(|| format!("cannot create {}", path.display()))?;
+        initial.disable_cleanup(true);
+        Ok(Self(OpenFile::new(lock, &path)?))
+    }
+
+    /// For the supervisor, whose launcher has created `path`.
+    pub fn open_directory(path: &Path) -> io::Result<Self> {
+        OpenFile::new(File::open(path)?, path).map(Self)
     }
 
     pub fn get_path(&self) -> &Path {
-        self.directory.path()
+        self.0.get_path()
+    }
+}
+
+impl Drop for TemporaryDataDir {
+    /// A failure leaves the directory to its other holder, or to the next launch. On FUSE and NFS, no process
+    /// can remove a directory in which a file is open.
+    fn drop(&mut self) {
+        // The supervisor of a cancelled launch can create files until the directory itself is removed.
+        for _ in 0..MAX_REMOVAL_ATTEMPT_COUNT {
+            let has_new_files = self.0.is_at_path().unwrap_or(false)
+                && fs::remove_dir_all(self.get_path())
+                    .is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty);
+            if !has_new_files {
+                return;
+            }
+            std::thread::sleep(REMOVAL_RETRY_DELAY);
+        }
     }
 }
 
 fn remove_if_orphaned(path: &Path) -> Result<()> {
     let metadata = fs::symlink_metadata(path)?;
-    if !metadata.is_dir() || metadata.uid() != rustix::process::geteuid().as_raw() {
+    let is_generated = path.to_string_lossy().ends_with(&format_name_suffix(metadata.ino()));
+    if !is_generated || !metadata.is_dir() || metadata.uid() != rustix::process::geteuid().as_raw() {
         return Ok(());
     }
     let directory = File::open(path)?;

@@ -1,8 +1,8 @@
 //! The layout of a data directory, and how its JSON files are read and written.
 
 use std::fs;
-use std::io::Write;
-use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
+use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -11,10 +11,17 @@ use serde::{Deserialize, Serialize};
 use wildgate_types::{GENESIS_FORMAT_VERSION, Genesis, NodeKeys, Peer};
 
 use crate::role::Role;
+use crate::working_directory::enter_directory;
 
-/// The version of `network.json`, `settings.json`, `history.json` and the key files.
+/// The version of `network.json`, `settings.json` and the key files.
 pub const FORMAT_VERSION: u32 = 1;
 const FSYNC_THREAD_COUNT: usize = 8;
+/// For secrets, and for whatever is locked: a user who can open a file or directory can also lock it.
+pub const PRIVATE_FILE_MODE: u32 = 0o600;
+pub const PRIVATE_DIRECTORY_MODE: u32 = 0o700;
+/// For logs and the directories above them, which other users may read but never change.
+pub const READABLE_FILE_MODE: u32 = 0o644;
+pub const READABLE_DIRECTORY_MODE: u32 = 0o755;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DataDir(PathBuf);
@@ -48,6 +55,11 @@ impl DataDir {
         Ok(Self(path))
     }
 
+    /// Makes this the working directory. The result names it even after a rename or a removal.
+    pub fn enter_directory(&self) -> Result<Self> {
+        enter_directory(&self.0).map(Self)
+    }
+
     pub fn get_path(&self) -> &Path {
         &self.0
     }
@@ -56,12 +68,22 @@ impl DataDir {
         self.0.join("network.json")
     }
 
+    /// The name of `network.json` from the start of a resume until it is ready.
+    pub fn get_previous_descriptor_path(&self) -> PathBuf {
+        self.0.join("network.previous.json")
+    }
+
     pub fn get_genesis_path(&self) -> PathBuf {
         self.0.join("genesis.json")
     }
 
     pub fn get_settings_path(&self) -> PathBuf {
         self.0.join("settings.json")
+    }
+
+    /// The name of `settings.json` until `--from` has copied all other files.
+    pub fn get_pending_settings_path(&self) -> PathBuf {
+        self.0.join("settings.pending.json")
     }
 
     pub fn get_history_path(&self) -> PathBuf {
@@ -85,17 +107,27 @@ impl DataDir {
     }
 
     /// Creates the directory. A new one gets a `.gitignore`, because it will hold tokens and large logs.
-    pub fn create_directory(&self) -> std::io::Result<()> {
+    pub fn create_directory(&self) -> io::Result<()> {
         if self.0.is_dir() {
             return Ok(());
         }
         let new_count = self.0.ancestors().take_while(|path| !path.exists()).count();
-        fs::create_dir_all(&self.0)?;
+        create_directories(&self.0, READABLE_DIRECTORY_MODE)?;
         // A new directory survives a power loss only once its parent is fsynced.
         for parent in self.0.ancestors().skip(1).take(new_count) {
             fs::File::open(parent)?.sync_all()?;
         }
-        fs::write(self.0.join(".gitignore"), "*\n")
+        let mut options = fs::File::options();
+        options
+            .write(true)
+            .create(true)
+            .mode(READABLE_FILE_MODE)
+            .open(self.get_gitignore_path())?
+            .write_all(b"*\n")
+    }
+
+    fn get_gitignore_path(&self) -> PathBuf {
+        self.0.join(".gitignore")
     }
 
     /// Distinguishes this directory from its copies.
@@ -116,6 +148,10 @@ impl DataDir {
             self.get_genesis_path(),
             self.get_settings_path(),
             self.get_history_path(),
+            self.get_previous_descriptor_path(),
+            self.get_pending_settings_path(),
+            self.get_gitignore_path(),
+            self.get_lock_path(),
             self.get_pid_path(),
             self.get_supervisor_log_path(),
             self.get_observation_dir(),
@@ -131,10 +167,13 @@ impl DataDir {
     /// Fails if a new network in this directory would replace a file.
     pub fn check_unused(&self) -> Result<()> {
         let directories = [self.0.clone(), self.get_key_dir(), self.get_log_dir()];
-        for entry in directories.iter().flat_map(fs::read_dir).flatten() {
-            let path = entry?.path();
+        let listings = directories.iter().map(|path| list_directory(path)).collect::<Result<Vec<_>>>()?;
+        for path in listings.into_iter().flatten() {
+            // A launch creates the empty lock file before this check, and keeps an existing `.gitignore`.
+            let loses_nothing = path == self.get_gitignore_path()
+                || (path == self.get_lock_path() && fs::symlink_metadata(&path)?.len() == 0);
             ensure!(
-                !self.is_network_path(&path),
+                loses_nothing || !self.is_network_path(&path),
                 "{} exists, and a new network would replace it; use an empty --data-dir",
                 path.display()
             );
@@ -146,15 +185,16 @@ impl DataDir {
         self.0.join("logs")
     }
 
-    pub fn has_node_data(&self, identity: Peer) -> bool {
-        fs::read_dir(self.get_node_dir(identity)).is_ok_and(|mut entries| entries.next().is_some())
+    pub fn has_node_data(&self, identity: Peer) -> Result<bool> {
+        Ok(!list_directory(&self.get_node_dir(identity))?.is_empty())
     }
 
     /// Makes the files that were written once, or copied from another machine, survive a power loss.
     pub fn fsync_static_files(&self) -> Result<()> {
-        let keys = fs::read_dir(self.get_key_dir())?.map(|entry| Ok(entry?.path()));
-        let others = [self.get_genesis_path(), self.get_settings_path(), self.get_key_dir(), self.0.clone()];
-        let paths: Vec<PathBuf> = keys.chain(others.map(Ok)).collect::<Result<_>>()?;
+        let mut paths = list_directory(&self.get_key_dir())?;
+        paths.extend([self.get_genesis_path(), self.get_key_dir(), self.0.clone()]);
+        // A directory for clients has no settings.
+        paths.extend(is_present(&self.get_settings_path())?.then(|| self.get_settings_path()));
         fsync_paths(&paths).with_context(|| format!("cannot fsync the files in {}", self.0.display()))
     }
 
@@ -191,7 +231,7 @@ impl DataDir {
 }
 
 /// Makes these files and directories survive a power loss. `paths` must not be empty.
-pub fn fsync_paths(paths: &[PathBuf]) -> std::io::Result<()> {
+pub fn fsync_paths(paths: &[PathBuf]) -> io::Result<()> {
     // Concurrent calls of fsync share journal commits.
     let fsync_file = |path: &PathBuf| fs::File::open(path)?.sync_all();
     std::thread::scope(|scope| {
@@ -199,16 +239,61 @@ pub fn fsync_paths(paths: &[PathBuf]) -> std::io::Result<()> {
         let threads = chunks.map(|chunk| {
             std::thread::Builder::new().spawn_scoped(scope, move || chunk.iter().try_for_each(fsync_file))
         });
-        let threads = threads.collect::<std::io::Result<Vec<_>>>()?;
+        let threads = threads.collect::<io::Result<Vec<_>>>()?;
         threads.into_iter().try_for_each(|thread| thread.join().expect("fsync does not panic"))
     })
 }
 
-pub fn remove_directory(path: &Path) -> Result<()> {
-    match fs::remove_dir_all(path) {
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
-        result => result.with_context(|| format!("cannot remove {}", path.display())),
+/// `None` if the file of the operation does not exist. No other error is taken for absence.
+pub fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        result => result.map(Some),
     }
+}
+
+/// Unlike `Path::exists`, this returns an error if `path` cannot be examined.
+pub fn is_present(path: &Path) -> Result<bool> {
+    path.try_exists().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Empty if `path` does not exist.
+fn list_directory(path: &Path) -> Result<Vec<PathBuf>> {
+    let list_paths = || fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect();
+    let paths = ignore_not_found(list_paths()).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(paths.unwrap_or_default())
+}
+
+/// As `fs::create_dir_all`, with at most the permissions of `mode` under any umask.
+pub fn create_directories(path: &Path, mode: u32) -> io::Result<()> {
+    fs::DirBuilder::new().recursive(true).mode(mode).create(path)
+}
+
+/// Creates a new inode at `path`, so that no link to an earlier file, and no descriptor of it, gets the contents.
+pub fn recreate_file(path: &Path, mode: u32) -> io::Result<fs::File> {
+    ignore_not_found(fs::remove_file(path))?;
+    fs::File::options().write(true).create_new(true).mode(mode).open(path)
+}
+
+pub fn remove_file(path: &Path) -> Result<()> {
+    check_removal(path, fs::remove_file(path))
+}
+
+pub fn remove_directory(path: &Path) -> Result<()> {
+    check_removal(path, fs::remove_dir_all(path))
+}
+
+/// Keeps `path` if it has an entry, or is a symbolic link or a mount point.
+pub fn remove_empty_directory(path: &Path) -> Result<()> {
+    use ErrorKind::{DirectoryNotEmpty, NotADirectory, ResourceBusy};
+    match fs::remove_dir(path) {
+        Err(error) if matches!(error.kind(), DirectoryNotEmpty | NotADirectory | ResourceBusy) => Ok(()),
+        result => check_removal(path, result),
+    }
+}
+
+fn check_removal(path: &Path, result: io::Result<()>) -> Result<()> {
+    ignore_not_found(result).map(drop).with_context(|| format!("cannot remove {}", path.display()))
 }
 
 /// `exited with STATUS`, and the error with which the process has ended its log, because that may be removed.
@@ -225,8 +310,8 @@ pub fn describe_exit(status: std::process::ExitStatus, log_path: &Path) -> Strin
 /// Opens a log file for appending.
 pub fn open_log(path: &Path) -> Result<fs::File> {
     let open_file = || {
-        path.parent().map_or(Ok(()), fs::create_dir_all)?;
-        fs::File::options().create(true).append(true).open(path)
+        path.parent().map_or(Ok(()), |parent| create_directories(parent, READABLE_DIRECTORY_MODE))?;
+        fs::File::options().create(true).append(true).mode(READABLE_FILE_MODE).open(path)
     };
     open_file().with_context(|| format!("cannot open {}", path.display()))
 }
@@ -236,7 +321,7 @@ pub fn read_versioned_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
 }
 
 /// Checks `format_version` first, so that a newer file is not reported as a malformed one.
-fn read_json_up_to_version<T: DeserializeOwned>(path: &Path, max_version: u32) -> Result<T> {
+pub fn read_json_up_to_version<T: DeserializeOwned>(path: &Path, max_version: u32) -> Result<T> {
     #[derive(Deserialize)]
     struct Header {
         format_version: u32,
@@ -266,11 +351,10 @@ pub fn write_json_durably(path: &Path, value: &impl Serialize) -> Result<()> {
 fn replace_file(path: &Path, value: &impl Serialize, is_durable: bool) -> Result<()> {
     let write_file = || -> Result<()> {
         let directory = path.parent().context("the path has no parent directory")?;
-        fs::create_dir_all(directory)?;
-        // A fixed name, so that the next write takes over what a killed process left.
+        create_directories(directory, PRIVATE_DIRECTORY_MODE)?;
+        // A fixed name, so that the next write removes what a killed process left.
         let partial_path = path.with_added_extension("wildgate-partial");
-        let mut file =
-            fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&partial_path)?;
+        let mut file = recreate_file(&partial_path, PRIVATE_FILE_MODE)?;
         file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
         if is_durable {
             file.sync_all()?;

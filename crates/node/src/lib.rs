@@ -11,6 +11,7 @@ mod priority;
 pub mod process_limits;
 mod request_fault;
 pub mod role;
+pub mod working_directory;
 
 use std::collections::BTreeMap;
 use std::net::TcpListener;

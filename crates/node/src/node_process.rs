@@ -31,6 +31,7 @@ use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
 use crate::process_limits::{CLIENT_DESCRIPTOR_COUNT, describe_thread_failure, reserve_descriptor_table};
+use crate::working_directory::{enter_directory, expand_working_directory};
 use crate::{AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport};
 
 /// The hidden subcommand that calls `run_node`.
@@ -113,7 +114,7 @@ fn receive_descriptors(socket: &UnixStream) -> Result<[OwnedFd; DESCRIPTOR_COUNT
 
 fn report_failure(mut socket: &UnixStream, cause: String) {
     // Without a supervisor there is nobody to tell.
-    let _ = socket.write_all(&encode_line(&NodeEvent::Failure(cause)));
+    let _ = socket.write_all(&encode_line(&NodeEvent::Failure(expand_working_directory(&cause))));
 }
 
 /// Runs `run_role` for the node that the supervisor describes, until it returns.
@@ -143,7 +144,7 @@ async fn serve_role(
     // The lock must be held until the process exits, because blocking tasks may still write.
     std::mem::forget(lock);
     let mut channel = Channel::new(socket.try_clone()?)?;
-    let NodeLaunch { network_dir, config, faults, finding_settings } = channel.receive_message().await?;
+    let NodeLaunch { network_dir, mut config, faults, finding_settings } = channel.receive_message().await?;
     #[cfg(target_env = "gnu")]
     crate::heap::configure_heap(config.identity);
     if matches!(config.identity, Peer::Validator(_)) {
@@ -155,6 +156,7 @@ async fn serve_role(
         _ => 2 * config.addresses.validators.len() + SPARE_DESCRIPTOR_COUNT,
     })?;
     let committee = Arc::new(Committee::new(network_dir.read_genesis()?)?);
+    config.data_dir = enter_directory(&config.data_dir)?;
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());
     let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());

@@ -16,6 +16,7 @@ use wildgate_api::Problem;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultFields, FaultId};
 use wildgate_control::{ProcessState, Timeline, translate_type_names};
+use wildgate_node::working_directory::expand_working_directory;
 
 use crate::attribution::{list_faults, report_test};
 use crate::dashboard::create_dashboard_routes;
@@ -76,7 +77,7 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
 }
 
 fn create_problem(status: StatusCode, error: &anyhow::Error) -> Problem {
-    Problem::new(status, format!("{error:#}"))
+    Problem::new(status, expand_working_directory(&format!("{error:#}")))
 }
 
 async fn require_token(

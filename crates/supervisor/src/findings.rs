@@ -1,6 +1,7 @@
 //! Sends the inspector's inquiries to the nodes, and serves its findings.
 
 use std::collections::BTreeMap;
+use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -19,6 +20,9 @@ use wildgate_control::{Effect, FaultRecord, NodeState, ProcessState, Role, Scena
 use wildgate_findings::{
     FaultEffect, FaultSpan, FindingList, INQUIRY_PATH, Inquiry, InquiryAnswer, InquiryProgress, Inspector,
     ListOptions,
+};
+use wildgate_node::data_dir::{
+    READABLE_DIRECTORY_MODE, READABLE_FILE_MODE, create_directories, recreate_file,
 };
 use wildgate_node::{DIRECT_READ_COUNTER, get_unix_time_ms};
 use wildgate_types::Peer;
@@ -283,9 +287,13 @@ impl Supervisor {
         }
         let (data_dir, list) = (&self.environment.data_dir, self.list_all_findings(true));
         let file = FindingsFile { format_version: FINDINGS_FORMAT_VERSION, list: &list };
-        let result = std::fs::create_dir(data_dir.get_observation_dir())
-            .and_then(|()| std::fs::write(data_dir.get_findings_path(), serde_json::to_vec_pretty(&file)?));
-        if let Err(error) = result {
+        let write_file = || -> anyhow::Result<()> {
+            self.environment.lock.check_held()?;
+            create_directories(&data_dir.get_observation_dir(), READABLE_DIRECTORY_MODE)?;
+            let mut output = recreate_file(&data_dir.get_findings_path(), READABLE_FILE_MODE)?;
+            Ok(output.write_all(&serde_json::to_vec_pretty(&file)?)?)
+        };
+        if let Err(error) = write_file() {
             tracing::warn!(%error, "cannot write {}", data_dir.get_findings_path().display());
         }
         list

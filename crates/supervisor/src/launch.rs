@@ -17,14 +17,20 @@ use wildgate_control::control_client::create_http_client;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage, NetworkSnapshot};
-use wildgate_control::lock::{PidFile, acquire_lock};
+use wildgate_control::lock::acquire_lock;
+use wildgate_control::network_copy::{copy_network, remove_interrupted_copy};
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals, signal_process_and_group};
-use wildgate_node::data_dir::{DataDir, KeyFile, open_log, remove_directory, write_json_durably};
+use wildgate_control::temporary_dir::TemporaryDataDir;
+use wildgate_node::data_dir::{
+    DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_empty_directory, remove_file,
+    write_json_durably,
+};
 use wildgate_node::node_process::encode_line;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_node::role::Role;
+use wildgate_node::working_directory::expand_working_directory;
 use wildgate_types::Peer;
 
 use crate::findings::FindingState;
@@ -78,7 +84,7 @@ impl Launcher {
 }
 
 fn send_launch_result(result: Result<NetworkDescriptor, &anyhow::Error>) {
-    let result: LaunchResult = result.map_err(|error| format!("{error:#}"));
+    let result: LaunchResult = result.map_err(|error| expand_working_directory(&format!("{error:#}")));
     send_to_launcher(&result);
 }
 
@@ -96,6 +102,10 @@ pub async fn run_supervisor() -> Result<()> {
         Launcher { lines: BufReader::new(input).lines(), owned_pid: None, expects_snapshot: false };
     let request: LaunchRequest =
         serde_json::from_str(&launcher.lines.next_line().await?.context("no launch request")?)?;
+    let temporary_dir = request
+        .is_temporary
+        .then(|| TemporaryDataDir::open_directory(request.data_dir.get_path()))
+        .transpose()?;
     // Terminal signals then reach only the launcher, and a detached network survives its terminal.
     // Under some versions of gVisor the call returns 0, which `rustix` takes for a process id.
     nix::unistd::setsid()?;
@@ -116,9 +126,7 @@ pub async fn run_supervisor() -> Result<()> {
         is_stopped: true,
     });
     tokio::join!(launcher.end_owned_process(), supervisor.stop_nodes(request.is_temporary));
-    if request.is_temporary {
-        remove_directory(request.data_dir.get_path())?;
-    }
+    drop(temporary_dir);
     if let Some(snapshot) = snapshot {
         send_to_launcher(&snapshot);
         return result;
@@ -126,8 +134,12 @@ pub async fn run_supervisor() -> Result<()> {
     result.inspect_err(|error| send_launch_result(Err(error)))
 }
 
-fn load_settings(request: &LaunchRequest) -> Result<(Settings, MachineHistory)> {
-    let LaunchRequest { data_dir, scenario, .. } = request;
+fn load_settings(data_dir: &DataDir, request: &LaunchRequest) -> Result<(Settings, MachineHistory)> {
+    let scenario = &request.scenario;
+    remove_interrupted_copy(data_dir)?;
+    if let Some(source) = &request.from_dir {
+        copy_network(source, data_dir, scenario, !request.is_temporary)?;
+    }
     let settings = match Settings::read_resumable(data_dir)? {
         Some(settings) => settings,
         None => Settings::create_local(data_dir, scenario.clone())?,
@@ -137,7 +149,7 @@ fn load_settings(request: &LaunchRequest) -> Result<(Settings, MachineHistory)> 
         "another command created a network in {}",
         data_dir.get_path().display()
     );
-    let is_fresh_copy = settings.is_spread() && !data_dir.get_history_path().exists();
+    let is_fresh_copy = settings.is_spread() && !is_present(&data_dir.get_history_path())?;
     let mut history =
         if is_fresh_copy { MachineHistory::new() } else { MachineHistory::read_from(data_dir)? };
     if settings.placement.hosts.len() == 1 {
@@ -149,18 +161,26 @@ fn load_settings(request: &LaunchRequest) -> Result<(Settings, MachineHistory)> 
 
 /// Takes the directory, binds every port and creates the node tasks. No process is started yet.
 async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>, TcpListener)> {
-    let data_dir = &request.data_dir;
     if !request.cores.is_empty() {
         pin_to_cores(&request.cores)?;
     }
+    if !request.is_temporary {
+        let path = request.data_dir.get_path().display();
+        request
+            .data_dir
+            .create_directory()
+            .with_context(|| format!("cannot use {path} as the data directory"))?;
+    }
+    let data_dir = &request.data_dir.enter_directory()?;
     let lock = acquire_lock(data_dir).await?;
-    let (stored_settings, history) = load_settings(request)?;
-    let pid_file = PidFile::create_file(data_dir)?;
+    let (stored_settings, history) = load_settings(data_dir, request)?;
+    lock.record_owner(data_dir)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     let mut settings = stored_settings.clone();
     settings.apply_launch_options(request.port, &request.access)?;
     let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
-    remove_directory(&data_dir.get_observation_dir())?;
+    remove_file(&data_dir.get_findings_path())?;
+    remove_empty_directory(&data_dir.get_observation_dir())?;
     check_stored_validators(data_dir, &settings, &history)?;
     let plan = FaultPlan::new(&settings.scenario, history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
@@ -193,6 +213,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let supervisor = Arc::new(Supervisor {
         findings: FindingState::new(&addresses.settings.scenario),
         addresses,
+        launch_dir: request.data_dir.clone(),
         tuning,
         environment: Arc::new(NodeEnvironment {
             data_dir: data_dir.clone(),
@@ -201,7 +222,6 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
             finding_settings: request.scenario.findings.clone(),
             status_changed: Notify::new(),
         }),
-        pid_file,
         http: create_http_client()?,
         state: Mutex::new(state),
         registration_responses: tokio::sync::Mutex::default(),
@@ -269,8 +289,11 @@ impl Supervisor {
         let (data_dir, is_spread) = (self.environment.data_dir.clone(), self.get_settings().is_spread());
         let is_generated = !is_spread && !self.state.lock().history.was_ready;
         // Clients take the file's presence as readiness, and its ports are those of the last launch.
-        if !is_spread && data_dir.get_descriptor_path().exists() {
-            std::fs::remove_file(data_dir.get_descriptor_path())?;
+        let previous_path = data_dir.get_previous_descriptor_path();
+        if !is_spread {
+            self.environment.lock.check_held()?;
+            ignore_not_found(std::fs::rename(data_dir.get_descriptor_path(), &previous_path))
+                .with_context(|| format!("cannot write {}", previous_path.display()))?;
         }
         let fsync = tokio::task::spawn_blocking(move || check_and_fsync_files(&data_dir, is_generated));
         if is_spread {
@@ -287,6 +310,8 @@ impl Supervisor {
         fsync.await??;
         self.check_startup_failures()?;
         self.phase.send_replace(LifecyclePhase::Running);
-        self.store_descriptor(&mut self.state.lock())
+        let descriptor = self.store_descriptor(&mut self.state.lock())?;
+        remove_file(&previous_path)?;
+        Ok(descriptor)
     }
 }

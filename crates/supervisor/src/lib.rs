@@ -35,16 +35,17 @@ use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{FaultId, FaultRecord};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::lock::PidFile;
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::settings::Settings;
+use wildgate_node::data_dir::DataDir;
 use wildgate_types::{Peer, Tuning};
 
 struct Supervisor {
     addresses: NetworkAddresses,
     tuning: Tuning,
     environment: Arc<NodeEnvironment>,
-    pid_file: PidFile,
+    /// The path that the user gave, for `network.json` only. It may name another directory by now.
+    launch_dir: DataDir,
     http: reqwest::Client,
     state: Mutex<State>,
     /// By machine index, from all attempts so far. An attempt holds the lock.

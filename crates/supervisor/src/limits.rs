@@ -39,8 +39,12 @@ pub(crate) fn check_stored_validators(
     settings: &Settings,
     history: &MachineHistory,
 ) -> Result<()> {
-    let missing = history.started_nodes.iter().filter(|identity| !data_dir.has_node_data(**identity));
-    let missing_indexes: Vec<_> = missing.copied().filter_map(get_validator_index).collect();
+    let mut missing_indexes = Vec::new();
+    for &identity in &history.started_nodes {
+        if !data_dir.has_node_data(identity)? {
+            missing_indexes.extend(get_validator_index(identity));
+        }
+    }
     let cause = format!("have no data in {}", data_dir.get_role_dir(Role::Validator).display());
     check_recoverable(settings, &missing_indexes, &cause)
 }

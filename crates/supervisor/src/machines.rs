@@ -319,6 +319,7 @@ impl Supervisor {
         );
         if !self.state.lock().nodes.contains_key(&identity) {
             let listeners = Listeners::bind_for(settings, identity)?;
+            self.environment.lock.check_held()?;
             write_json_durably(&data_dir.get_key_path(identity), &key_file)?;
             // The gateway has run elsewhere, so this is not its first start.
             self.state.lock().history.started_nodes.insert(identity);

@@ -1,7 +1,6 @@
 //! One task per local node, which makes its process match the supervisor's latest `Directive`.
 
 use std::collections::BTreeMap;
-use std::fs::File;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
@@ -14,12 +13,16 @@ use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 use tokio::sync::{Notify, watch};
 use wildgate_control::fault::Disk;
+use wildgate_control::lock::DirectoryLock;
 use wildgate_control::signals::signal_process_and_group;
 use wildgate_control::state::ProcessState;
-use wildgate_node::data_dir::{DataDir, describe_exit, open_log, remove_directory};
+use wildgate_node::data_dir::{
+    DataDir, PRIVATE_DIRECTORY_MODE, create_directories, describe_exit, open_log, remove_directory,
+};
 use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
 use wildgate_node::role::Role;
+use wildgate_node::working_directory::expand_working_directory;
 use wildgate_node::{
     AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority,
 };
@@ -78,7 +81,7 @@ pub(crate) struct NodeEnvironment {
     pub data_dir: DataDir,
     /// Added to a node's configuration at each start, so that the supervisor holds one copy.
     pub address_book: AddressBook,
-    pub lock: &'static File,
+    pub lock: &'static DirectoryLock,
     pub finding_settings: wildgate_findings::FindingSettings,
     /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
     pub status_changed: Notify,
@@ -169,16 +172,20 @@ impl NodeTask {
         let (path, disk) = (self.config.data_dir.clone(), self.directive.disk);
         if !is_new_crash
             || disk == Disk::Keep
-            || !self.environment.data_dir.has_node_data(self.config.identity)
+            || !self.environment.data_dir.has_node_data(self.config.identity)?
         {
             return Ok(());
         }
         self.status.send_modify(|status| status.is_state_lost = true);
-        let change_disk = move || match disk {
-            Disk::Rollback => {
-                wildgate_storage::roll_back(&path).map(drop).context("cannot roll back the disk")
+        let lock = self.environment.lock;
+        let change_disk = move || {
+            lock.check_held()?;
+            match disk {
+                Disk::Rollback => {
+                    wildgate_storage::roll_back(&path).map(drop).context("cannot roll back the disk")
+                }
+                _ => remove_directory(&path),
             }
-            _ => remove_directory(&path),
         };
         // Freeing a long log's pages would otherwise take the cores from the validators that vote.
         tokio::task::spawn_blocking(|| run_at_low_priority(change_disk)).await??
@@ -239,11 +246,12 @@ impl NodeTask {
     async fn start_process(&mut self) -> Result<Process> {
         let NodeEnvironment { data_dir, address_book, lock, .. } = &*self.environment;
         let identity = self.config.identity;
-        let has_data = data_dir.has_node_data(identity);
+        lock.check_held()?;
+        let has_data = data_dir.has_node_data(identity)?;
         let is_first_start = self.directive.is_first_start && !self.has_started;
         self.status.send_modify(|status| status.is_state_lost |= !has_data && !is_first_start);
         self.has_started = true;
-        std::fs::create_dir_all(&self.config.data_dir)
+        create_directories(&self.config.data_dir, PRIVATE_DIRECTORY_MODE)
             .with_context(|| format!("cannot create {}", self.config.data_dir.display()))?;
         let (socket, child_socket) = UnixStream::pair()?;
         send_descriptors(&socket, [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd()])?;
@@ -309,12 +317,13 @@ impl NodeTask {
     }
 
     async fn record_failure(&mut self, error: &anyhow::Error) {
-        tracing::error!(node = %self.config.identity, "{error:#}");
+        let cause = expand_working_directory(&format!("{error:#}"));
+        tracing::error!(node = %self.config.identity, "{cause}");
         let heal_count = self.directive.heal_count;
         self.has_failed =
             self.process.as_ref().is_none_or(|process| process.survived_heal_count == heal_count);
         self.kill_process().await;
-        self.status.send_modify(|status| status.failure = Some(format!("{error:#}")));
+        self.status.send_modify(|status| status.failure = Some(cause));
     }
 
     fn record_report(&mut self, mut report: NodeReport) {

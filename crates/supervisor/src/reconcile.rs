@@ -12,7 +12,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::effects::{NodeEffects, compute_effects};
 use wildgate_control::plan::{FaultPlan, Moment};
 use wildgate_control::state::ProcessState;
-use wildgate_node::data_dir::write_json;
+use wildgate_node::data_dir::write_json_durably;
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
 use wildgate_types::{NodeKeys, Peer, ValidatorIndex};
@@ -120,9 +120,9 @@ impl Supervisor {
         self.state.lock().nodes.insert(identity, LocalNode { handle, crash_ids: Vec::new() });
     }
 
-    /// Runs until the pid file is removed, alone or with the data directory.
+    /// Runs until a lock file is removed, alone or with the data directory.
     pub(crate) async fn follow_plan(self: &Arc<Self>) -> Result<()> {
-        while !self.pid_file.is_removed()? {
+        while !self.environment.lock.is_removed() {
             self.advance_plan().await;
             if let Err(error) = self.send_directives() {
                 if *self.phase.borrow() == LifecyclePhase::Launching {
@@ -235,6 +235,7 @@ impl Supervisor {
 
     pub(crate) fn store_history(&self, state: &mut State, history: MachineHistory) -> Result<()> {
         if !state.is_history_stored || history != state.history {
+            self.environment.lock.check_held()?;
             history.write_to(&self.environment.data_dir)?;
             (state.history, state.is_history_stored) = (history, true);
         }
@@ -296,8 +297,7 @@ impl Supervisor {
         }
         let mut result = self.wait_for_directives().await;
         self.phase.send_replace(LifecyclePhase::Stopped);
-        let keeps_directory = !is_temporary && self.environment.data_dir.get_lock_path().exists();
-        if keeps_directory && (has_descriptor || self.state.lock().history.was_ready) {
+        if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();
             let history = state.collect_history();
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
@@ -310,7 +310,7 @@ impl Supervisor {
     }
 
     pub(crate) fn store_descriptor(&self, state: &mut State) -> Result<NetworkDescriptor> {
-        let data_dir = &self.environment.data_dir;
+        let data_dir = &self.launch_dir;
         let mut descriptor = self.addresses.create_descriptor(&state.plan.lasting);
         descriptor.data_dir = Some(data_dir.get_path().to_owned());
         descriptor.supervisor_pid = (*self.phase.borrow() != LifecyclePhase::Stopped).then(std::process::id);
@@ -326,7 +326,8 @@ impl Supervisor {
                 (node.handle.status.borrow().pid, Some(data_dir.get_node_dir(identity)));
         }
         if state.stored_descriptor.as_ref() != Some(&descriptor) {
-            write_json(&data_dir.get_descriptor_path(), &descriptor)?;
+            self.environment.lock.check_held()?;
+            write_json_durably(&self.environment.data_dir.get_descriptor_path(), &descriptor)?;
             state.stored_descriptor = Some(descriptor.clone());
         }
         Ok(descriptor)
