@@ -145,8 +145,12 @@ impl<'a> AttackContext<'a> {
         Vote { data, signature: self.signer.sign_share(&data.hash_message(self.get_committee())) }
     }
 
-    /// Votes for `block` whatever the lock and the earlier votes are.
+    /// Votes for `block` whatever the lock and the earlier votes are, unless it has batches. Only the replica votes
+    /// for those, after it has stored their shards: the limit on wipes relies on a quorum holding each batch.
     pub fn send_unconditional_vote(&mut self, leader: Peer, block: &Block) {
+        if !block.batches.is_empty() {
+            return;
+        }
         self.record_action();
         let message = Message::Vote(self.sign_vote(block.build_vote_data()));
         self.send_envelope(Envelope { recipients: vec![leader], message });

@@ -75,6 +75,9 @@ impl Participant {
 
     /// Behaviors that continue keep their state. Messages that an ended behavior held are dropped.
     pub fn set_hostility(&mut self, hostility: Hostility) {
+        if !hostility.behaviors.is_empty() {
+            self.mark_key_shared();
+        }
         self.stages.retain(|behavior, _| hostility.behaviors.contains(behavior));
         for &behavior in &hostility.behaviors {
             self.stages
@@ -83,6 +86,11 @@ impl Participant {
         }
         self.effects.next_deadline = if self.stages.is_empty() { Duration::MAX } else { Duration::ZERO };
         self.hostility = hostility;
+    }
+
+    /// Call after each start of a validator that has ever had a behavior. See [`Replica::mark_key_shared`].
+    pub fn mark_key_shared(&mut self) {
+        self.replica.mark_key_shared();
     }
 
     pub fn has_behavior(&self, behavior: Behavior) -> bool {

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use wildgate_types::{
     Block, BlsSignature, CertificateError, CommitProof, CommittedSegment, Committee, Digest, History,
-    LogRecord, QuorumCertificate, Rank, Recovery, SegmentError, SyncInfo, TimeoutCertificate, ValidatorIndex,
-    Verified, View, Vote, VoteData, VotingState,
+    LogRecord, QuorumCertificate, Rank, SegmentError, SyncInfo, TimeoutCertificate, ValidatorIndex, Verified,
+    View, Vote, VoteData, VotingState,
 };
 
 use crate::chain::{Branch, ChainState};
@@ -60,9 +60,6 @@ impl Certificates {
             certificates.tree.insert_block(&certificates.chain, block.compute_hash(), block);
         }
         certificates.safety.restore_lock(&uncommitted, effects);
-        if certificates.safety.get_state().recovery == Recovery::Unbounded {
-            effects.report_event(Event::LostVotingState);
-        }
         certificates
     }
 
@@ -91,6 +88,10 @@ impl Certificates {
 
     pub fn defer_certificate(&mut self, sender: ValidatorIndex, certificate: &QuorumCertificate) -> bool {
         self.safety.defer_certificate(sender, certificate)
+    }
+
+    pub fn mark_key_shared(&mut self) {
+        self.safety.mark_key_shared();
     }
 
     /// Call once `n - f` other validators have shown their sync info after the loss of the voting state.
@@ -252,7 +253,7 @@ impl Certificates {
     /// Records `certificate`, and commits if that needs no further pairing check or ends the epoch.
     pub fn apply_certificate(&mut self, certificate: Verified<QuorumCertificate>, effects: &mut Effects) {
         if self.safety.indicates_rollback(&certificate) {
-            self.report_rollback(effects);
+            self.safety.mark_state_lost(effects);
         }
         let vote = certificate.vote;
         self.highest_claimed_view = self.highest_claimed_view.max(self.get_view_proven_by(&vote));
@@ -270,11 +271,6 @@ impl Certificates {
         if is_free || self.ends_epoch(&vote) {
             self.commit_with(&certificate, effects);
         }
-    }
-
-    fn report_rollback(&mut self, effects: &mut Effects) {
-        self.safety.mark_state_lost(effects);
-        effects.report_event(Event::LostVotingState);
     }
 
     /// Adds a block to the tree and to the log, if it is new and its parent is known.
@@ -335,7 +331,7 @@ impl Certificates {
             if self.safety.indicates_rollback(certificate)
                 && certificate.verify_quorum(&self.committee).is_ok()
             {
-                self.report_rollback(effects);
+                self.safety.mark_state_lost(effects);
             }
             self.store_block(block.compute_hash(), block, effects);
         }

@@ -171,6 +171,12 @@ impl Replica {
         );
     }
 
+    /// Declares that other code signs votes with this validator's key, or has done so. Such a vote is no evidence of
+    /// a rollback, so the validator does not abstain for one. It counts toward `f` for the rest of the network's life.
+    pub fn mark_key_shared(&mut self) {
+        self.certificates.mark_key_shared();
+    }
+
     pub fn take_output(&mut self) -> Output {
         std::mem::take(&mut self.effects.output)
     }

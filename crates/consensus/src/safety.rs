@@ -31,6 +31,8 @@ pub(crate) struct Safety {
     /// Above the highest certificate, in ascending rank. Those that a vote relies on are durable inside the block
     /// that was voted for.
     deferred: Vec<DeferredCertificate>,
+    /// Votes that `state` lacks may have been signed elsewhere with the same key.
+    is_key_shared: bool,
 }
 
 impl Safety {
@@ -56,6 +58,7 @@ impl Safety {
             lock_rank,
             last_vote: None,
             deferred: Vec::new(),
+            is_key_shared: false,
         }
     }
 
@@ -218,9 +221,19 @@ impl Safety {
         Volatile::new(self.signer.sign_share(&TimeoutCertificate::hash_message(&self.committee, view)))
     }
 
+    /// See `Replica::mark_key_shared`.
+    pub fn mark_key_shared(&mut self) {
+        self.is_key_shared = true;
+        // A state that was missing has no vote, so this abstention is from `indicates_rollback`.
+        if self.is_recovering() && self.state.last_voted > Rank::default() {
+            self.modify_state().recovery = Recovery::Intact;
+        }
+    }
+
     /// Whether `certificate`, if valid, shows a vote that the state lacks: the disk was rolled back.
     pub fn indicates_rollback(&self, certificate: &QuorumCertificate) -> bool {
         !self.is_recovering()
+            && !self.is_key_shared
             && certificate.vote.rank > self.state.last_voted
             && certificate.aggregate.signers.contains(self.index)
     }

@@ -9,7 +9,7 @@ use crate::certificates::Certificates;
 use crate::context::Context;
 use crate::effects::Effects;
 use crate::freshness::FreshnessProof;
-use crate::interface::Phase;
+use crate::interface::{Event, Phase};
 use crate::timers::Timer;
 use crate::timing::STATUS_RESEND_INTERVAL;
 
@@ -32,6 +32,8 @@ pub(crate) struct Startup {
     announced_view: Option<View>,
     /// The id of each producer's latest probe before `Phase::Active`.
     held_probes: BTreeMap<ProducerId, u64>,
+    /// Whether the present recovery has had its `Event::LostVotingState`.
+    is_loss_reported: bool,
 }
 
 impl Startup {
@@ -44,6 +46,7 @@ impl Startup {
             repair_height: Height(0),
             announced_view: None,
             held_probes: BTreeMap::new(),
+            is_loss_reported: false,
         }
     }
 
@@ -118,9 +121,22 @@ impl Startup {
             self.freshness.take_if(|freshness| freshness.advance_proof(context, certificates, effects));
         }
         self.send_status_requests(context, effects);
+        self.report_loss(certificates.get_voting_state().recovery, effects);
         if certificates.get_safety().is_recovering() && self.announced_view != Some(context.view) {
             self.announced_view = Some(context.view);
             effects.send_message([context.leader], Message::Recovering { view: context.view });
+        }
+    }
+
+    /// The existing chain may end an abstention from before this start, so that one counts only after the catch-up.
+    fn report_loss(&mut self, recovery: Recovery, effects: &mut Effects) {
+        let is_lost = match recovery {
+            Recovery::Intact => false,
+            Recovery::Unbounded => true,
+            Recovery::AbstainThrough(_) => self.is_loss_reported || self.phase >= Phase::Repairing,
+        };
+        if !std::mem::replace(&mut self.is_loss_reported, is_lost) && is_lost {
+            effects.report_event(Event::LostVotingState);
         }
     }
 

@@ -1,14 +1,15 @@
 //! Restores this validator's missing shards: from a gateway's copy, or else from the shards of its peers.
 //!
-//! The first pass ends early at a height that cannot be restored. The validator votes after that pass, or after
-//! `MAX_VOTE_DELAY` of it: no vote depends on an old shard, so a longer abstention could only cost the quorum.
+//! The validator votes after the first pass, after its first failure, or after `MAX_VOTE_DELAY`: no vote depends on
+//! an old shard, so a longer abstention could only cost the quorum. The repair is complete only once the validator
+//! durably holds every shard that it may have voted for before a loss.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::sleep;
 use wildgate_payload::rebuild_shard;
 use wildgate_shards::{FetchedBlock, OwnShards};
@@ -39,7 +40,11 @@ const MAX_VOLATILE_BYTES: u64 = 2 << 20;
 pub(crate) struct RepairControl {
     start: Notify,
     demand: Notify,
-    is_first_pass_over: AtomicBool,
+    is_voting_allowed: AtomicBool,
+    /// The committed height at which the validator was caught up and had its voting state; `None` while it is not.
+    required_height: watch::Sender<Option<Height>>,
+    /// The last `required_height` up to which all shards were durable.
+    restored_height: AtomicU64,
 }
 
 impl RepairControl {
@@ -53,24 +58,45 @@ impl RepairControl {
         self.demand.notify_one();
     }
 
-    /// Until then the validator counts toward the limit on those without their state.
-    pub fn is_first_pass_over(&self) -> bool {
-        self.is_first_pass_over.load(Ordering::Relaxed)
+    /// A validator that `is_caught_up` has committed every confirmed block that its lost votes were for.
+    pub fn update_required_height(&self, is_caught_up: bool, committed_height: Height) {
+        self.required_height.send_if_modified(|height| {
+            let next = height.or(Some(committed_height)).filter(|_| is_caught_up);
+            std::mem::replace(height, next) != next
+        });
+    }
+
+    /// Until then a validator that has lost its state counts toward the limit on those.
+    pub fn is_complete(&self) -> bool {
+        self.required_height
+            .borrow()
+            .is_some_and(|height| height.0 <= self.restored_height.load(Ordering::Relaxed))
     }
 }
 
-fn finish_first_pass(validator: &Validator) {
-    if !validator.repair.is_first_pass_over.swap(true, Ordering::Relaxed) {
+fn allow_voting(validator: &Validator) {
+    if !validator.repair.is_voting_allowed.swap(true, Ordering::Relaxed) {
         validator.send_request(DriverRequest::FinishRepair);
-        validator.status.send_modify(|_| {});
     }
 }
 
 async fn limit_vote_delay(validator: Arc<Validator>) {
     sleep(MAX_VOTE_DELAY).await;
-    if !validator.repair.is_first_pass_over() {
-        validator.send_request(DriverRequest::FinishRepair);
+    allow_voting(&validator);
+}
+
+/// Completes the repair if no height up to `required_height` lacks its shards.
+fn update_restored_height(validator: &Validator) -> Result<(), StorageError> {
+    let (control, required_height) = (&validator.repair, *validator.repair.required_height.borrow());
+    if let Some(required_height) = required_height
+        && !control.is_complete()
+        && validator.reader.list_missing_heights(Height(1), 1).iter().all(|&height| height > required_height)
+    {
+        validator.log.lock().fsync_file()?;
+        control.restored_height.store(required_height.0, Ordering::Relaxed);
+        validator.status.send_modify(|_| {});
     }
+    Ok(())
 }
 
 pub(crate) async fn run_repair(validator: Arc<Validator>) -> Result<(), StorageError> {
@@ -79,14 +105,23 @@ pub(crate) async fn run_repair(validator: Arc<Validator>) -> Result<(), StorageE
     tokio::spawn(limit_vote_delay(validator.clone()));
     let validator_count = validator.committee.get_validator_count();
     let (mut delay, spread) = (MIN_PASS_DELAY, SPREAD_PER_VALIDATOR * validator_count as u32);
+    let mut required_height = control.required_height.subscribe();
     loop {
+        required_height.mark_unchanged();
         let is_complete = repair_missing_heights(&validator).await?;
-        finish_first_pass(&validator);
+        update_restored_height(&validator)?;
+        allow_voting(&validator);
         delay = if is_complete { MIN_PASS_DELAY } else { MAX_PASS_DELAY.min(delay * 2) };
-        while validator.reader.count_missing_heights() == 0 {
-            control.demand.notified().await;
+        let wait_for_demand = async {
+            while validator.reader.count_missing_heights() == 0 {
+                control.demand.notified().await;
+            }
+            sleep(delay + spread.mul_f64(rand::random())).await;
+        };
+        tokio::select! {
+            () = wait_for_demand => {}
+            _ = required_height.changed() => {}
         }
-        sleep(delay + spread.mul_f64(rand::random())).await;
     }
 }
 
@@ -111,7 +146,7 @@ async fn repair_missing_heights(validator: &Validator) -> Result<bool, StorageEr
                     if std::mem::replace(&mut is_complete, false) {
                         tracing::warn!("cannot repair shards yet: {error}");
                     }
-                    finish_first_pass(validator);
+                    allow_voting(validator);
                 }
             }
         }

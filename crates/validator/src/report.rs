@@ -76,6 +76,9 @@ impl DriverStatus {
         if has_new_phase {
             tracing::info!(height = %validator.chain_index.get_committed_height(), is_fresh, is_recovering, "{phase}");
             validator.chain_index.set_pending(self.describe_pending());
+            validator
+                .repair
+                .update_required_height(is_fresh && !is_recovering, validator.reader.get_committed_height());
             if phase >= Phase::Repairing {
                 validator.repair.start_repair();
             }
@@ -96,7 +99,7 @@ fn build_report(validator: &Validator) -> Option<NodeReport> {
     let background_work = if status.is_recovering {
         Some("recovering voting state".to_owned())
     } else {
-        (!validator.repair.is_first_pass_over()).then(|| Phase::Repairing.to_string())
+        (!validator.repair.is_complete()).then(|| Phase::Repairing.to_string())
     };
     Some(NodeReport {
         is_ready: pending.is_none(),

@@ -27,6 +27,7 @@ impl Cluster {
         self.record_trace(format_args!("{validators:?} have behaviors {behaviors:?}"));
         for process in self.validators.iter_mut().filter(|process| validators.contains(&process.index)) {
             process.hostility.behaviors = behaviors.to_vec();
+            process.has_been_hostile |= !behaviors.is_empty();
             process.is_byzantine = true;
         }
         let originals = self.validators[..self.config.validator_count].iter();

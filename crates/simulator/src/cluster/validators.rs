@@ -6,8 +6,8 @@ use rand::Rng;
 use wildgate_adversary::Participant;
 use wildgate_consensus::{Envelope, Event, GroupCommit, Input, Now, Output, Phase, ReplicaConfig};
 use wildgate_types::{
-    CommittedSegment, Committee, Height, Hostility, LogRecord, Message, Peer, ProducerId, ValidatorIndex,
-    VotingState,
+    Block, CommittedSegment, Committee, Height, Hostility, LogRecord, Message, Peer, ProducerId,
+    ValidatorIndex, VotingState,
 };
 
 use super::threads::ThreadEffect;
@@ -34,6 +34,7 @@ pub(super) struct ValidatorProcess {
     pub disk: SimulatedDisk,
     pub group_commit: GroupCommit,
     pub hostility: Hostility,
+    pub has_been_hostile: bool,
     /// Exempt from the voting rules and from liveness, for the rest of the run.
     pub is_byzantine: bool,
     pub mutation_probability: f64,
@@ -91,6 +92,9 @@ impl Cluster {
         let now = process.read_clock(self.network.now);
         let restored = process.disk.build_restored(config.committee.clone());
         let mut participant = Participant::new(config, restored, &process.disk, now);
+        if process.has_been_hostile {
+            participant.mark_key_shared();
+        }
         participant.set_hostility(process.hostility.clone());
         (process.committed_height, process.is_repair_started) = (participant.get_chain().get_height(), false);
         process.start_height = self.checkers.agreement.get_height();
@@ -103,6 +107,12 @@ impl Cluster {
         if let Some(round_trip) = self.config.round_trip {
             self.queue_input(endpoint, Input::RoundTripMeasured(round_trip));
         }
+    }
+
+    /// The validators that have fsynced `block` and their shards of it.
+    pub fn count_shard_holders(&self, block: &Block) -> usize {
+        let hash = block.compute_hash();
+        self.validators.iter().filter(|process| process.disk.is_block_synced(&hash)).count()
     }
 
     pub(super) fn run_validator(&mut self, endpoint: ProcessIndex, input: Input) {

@@ -262,3 +262,69 @@ fn wiped_validator_abstains_from_every_attempt_of_the_next_epoch() {
     assert_eq!(lock.vote.rank.view.epoch.0, 2);
     assert_live_and_safe(&mut cluster);
 }
+
+/// The behaviors that sign votes outside the replica.
+const SIGNING_BEHAVIORS: [&[Behavior]; 3] = [
+    &[Behavior::DiscardParent],
+    &[Behavior::HideBlock],
+    &[Behavior::Equivocate, Behavior::FloodCertificates],
+];
+
+#[test]
+fn hostile_votes_are_no_evidence_of_a_rollback_even_after_a_restart() {
+    let has_abstention =
+        |cluster: &Cluster| (0..3).any(|endpoint| get_replica(cluster, endpoint).is_recovering());
+    for (seed, behaviors) in (0..9).zip(SIGNING_BEHAVIORS.iter().cycle()) {
+        let mut cluster = start_cluster(seed, 10, 4);
+        cluster.set_behaviors(&list_validators(0..3), behaviors);
+        assert!(!cluster.run_until(20 * SECOND, has_abstention), "seed {seed}");
+        cluster.set_behaviors(&list_validators(0..3), &[]);
+        cut_power(&mut cluster, 0..3);
+        (3..6).for_each(|endpoint| cluster.crash_validator(endpoint, DiskFault::Wipe));
+        cluster.heal_faults();
+        wait_until(&mut cluster, |cluster| (0..10).all(|endpoint| is_voting(cluster, endpoint)));
+        assert_live_and_safe(&mut cluster);
+    }
+}
+
+/// Otherwise the wipe of `f` honest voters could leave fewer than `data_shards` shards.
+#[test]
+fn quorum_holds_the_shards_of_each_batch_that_hostile_validators_certify() {
+    for behaviors in SIGNING_BEHAVIORS {
+        let mut cluster = start_cluster(1, 10, 4);
+        cluster.set_behaviors(&list_validators(0..3), behaviors);
+        wait_for_height(&mut cluster, 3);
+        // Colluder 0 receives the proposals, but never their ancestors, and so stores no shard.
+        cluster.crash_validator(0, DiskFault::Keep);
+        wait_for_height(&mut cluster, 8);
+        cluster.restart_validator(0);
+        cluster.set_filter(|_, recipient, message| {
+            recipient != Peer::Validator(ValidatorIndex(0)) || !matches!(message, Message::SyncResponse(_))
+        });
+        (1..=10).for_each(|step| wait_for_height(&mut cluster, 20 * step));
+        let blocks = cluster.list_committed_blocks().filter(|block| !block.batches.is_empty());
+        let min_holder_count = blocks.map(|block| cluster.count_shard_holders(block)).min().unwrap();
+        assert!(
+            min_holder_count >= cluster.get_committee().get_quorum(),
+            "{behaviors:?}: {min_holder_count}"
+        );
+    }
+}
+
+#[test]
+fn formerly_hostile_validator_ends_a_stored_abstention_for_a_rollback() {
+    let mut cluster = start_cluster(1, 4, 500);
+    // Each certificate then has the signature of validator 0.
+    cluster.crash_validator(3, DiskFault::Keep);
+    wait_for_height(&mut cluster, 100);
+    cluster.crash_validator(0, DiskFault::Rollback);
+    cluster.restart_validator(0);
+    wait_until(&mut cluster, |cluster| get_replica(cluster, 0).is_recovering());
+    for behaviors in [&[][..], &[Behavior::HideBlock]] {
+        cluster.crash_validator(0, DiskFault::Keep);
+        cluster.set_behaviors(&[ValidatorIndex(0)], behaviors);
+        cluster.set_behaviors(&[ValidatorIndex(0)], &[]);
+        cluster.restart_validator(0);
+        assert_eq!(get_replica(&cluster, 0).is_recovering(), behaviors.is_empty());
+    }
+}
