@@ -5,10 +5,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use wildgate_node::ConfirmedBlock;
-use wildgate_node::data_dir::{DataDir, FORMAT_VERSION, read_versioned_json, write_json_durably};
+use wildgate_node::data_dir::{DataDir, read_json_up_to_version, write_json_durably};
 use wildgate_types::Peer;
 
 use crate::plan::LastingState;
+
+/// A supervisor stores this version before it starts a node. Releases up to 0.3.0 read only version 1, and so refuse
+/// the directory before they can truncate a log at a frame that they cannot decode. Raise it with every change of
+/// what nodes store.
+const HISTORY_FORMAT_VERSION: u32 = 2;
 
 /// A random number that distinguishes a machine from a replacement with a fresh copy of its directory.
 pub type Incarnation = u64;
@@ -35,7 +40,7 @@ pub struct MachineHistory {
 
 impl MachineHistory {
     pub fn new() -> Self {
-        Self { format_version: FORMAT_VERSION, incarnation: rand::random(), ..Self::default() }
+        Self { format_version: HISTORY_FORMAT_VERSION, incarnation: rand::random(), ..Self::default() }
     }
 
     /// A launch that ended before any commit may have started nodes that stored nothing. They start as new
@@ -55,7 +60,8 @@ impl MachineHistory {
     }
 
     pub fn read_from(data_dir: &DataDir) -> Result<Self> {
-        read_versioned_json(&data_dir.get_history_path())
+        let history = read_json_up_to_version(&data_dir.get_history_path(), HISTORY_FORMAT_VERSION)?;
+        Ok(Self { format_version: HISTORY_FORMAT_VERSION, ..history })
     }
 
     pub fn write_to(&self, data_dir: &DataDir) -> Result<()> {

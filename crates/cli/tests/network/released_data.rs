@@ -90,6 +90,9 @@ fn check_stored_responses(release: &str, network: &TestNetwork) {
 fn check_resumed_network(release: &str, network: &TestNetwork) {
     expect_stored_totals(release, &network.run_successfully(&["audit", "--json"]));
     network.run_successfully(&["up", "--detach"]);
+    let history = fs::read(network.get_data_dir().join("history.json")).unwrap();
+    // Earlier releases refuse this version, and would truncate the logs without it.
+    assert_eq!(serde_json::from_slice::<Value>(&history).unwrap()["format_version"], 2);
     network.wait_until_settled();
     check_stored_responses(release, network);
 
