@@ -1,0 +1,95 @@
+"""Child processes and their state."""
+
+import contextlib
+import json
+import os
+import re
+import signal
+import subprocess
+from pathlib import Path
+
+from harness.conditions import require_setup
+
+REPOSITORY = Path(__file__).resolve().parents[3]
+BINARY = Path(os.environ.get("WILDGATE_BINARY", REPOSITORY / "target/release/wildgate")).resolve()
+
+
+def run_process(*command, timeout_s=150, input_text="", **options):
+    arguments = list(map(str, command))
+    return subprocess.run(arguments, input=input_text, capture_output=True, text=True, timeout=timeout_s, **options)
+
+
+def require_success(result):
+    require_setup(result.returncode == 0, f"{result.args} exited with {result.returncode}: {result.stderr[-2000:]}")
+    return result
+
+
+def run_tool(*command, **options):
+    """Returns the standard output of a command that must succeed."""
+    return require_success(run_process(*command, **options)).stdout
+
+
+@contextlib.contextmanager
+def start_process(*command, **options):
+    """Yields a process with text pipes. The end of the block closes its standard input and terminates it."""
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(list(map(str, command)), text=True, **(pipes | options)) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+            try:
+                process.wait(30)
+            except subprocess.TimeoutExpired:
+                process.kill()
+
+
+def run_typescript(source, *arguments, timeout_s=150):
+    """Returns the result of the function body `source`, which has the built SDK as `sdk` and `arguments` as `argv`."""
+    sdk_path = json.dumps(str(REPOSITORY / "sdks/typescript/dist/index.js"))
+    program = f"""
+        const sdk = require({sdk_path}), argv = process.argv.slice(1);
+        (async () => {{ {source} }})().then((result) => {{ console.log(JSON.stringify(result)); process.exit(0); }});"""
+    return json.loads(run_tool("node", "-e", program, "--", *arguments, timeout_s=timeout_s))
+
+
+def read_memory_mib(pid, field="VmRSS"):
+    return int(re.search(rf"{field}:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+
+
+def read_stat_fields(pid):
+    """Returns the fields of /proc/PID/stat from the state on, or None if the process is gone."""
+    with contextlib.suppress(OSError):
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+
+
+def is_running(pid):
+    fields = read_stat_fields(pid)
+    return bool(fields) and fields[0] != "Z"
+
+
+def list_process_tree(root_pid):
+    all_pids = [int(path.name) for path in Path("/proc").glob("[0-9]*")]
+    parent_pids = {pid: int(fields[1]) for pid in all_pids if (fields := read_stat_fields(pid))}
+    pids = [root_pid]
+    for pid in pids:
+        pids += [child_pid for child_pid, parent_pid in parent_pids.items() if parent_pid == pid]
+    return pids
+
+
+def send_signal(pids, signal_number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal_number)
+
+
+@contextlib.contextmanager
+def kill_at_exit(pid):
+    """Kills the process when the block ends. The pidfd keeps a reused `pid` from being signaled."""
+    pidfd = os.pidfd_open(pid)
+    try:
+        yield
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            signal.pidfd_send_signal(pidfd, signal.SIGKILL)
+        os.close(pidfd)

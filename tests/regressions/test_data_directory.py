@@ -1,0 +1,237 @@
+"""Data directories that are removed, renamed, copied, restored or shared with other users."""
+
+import json
+import os
+import shutil
+import signal
+import tarfile
+import time
+
+import pytest
+
+from harness.conditions import repeat_in_background, require_setup, wait_until
+from harness.disks import mount_fuse
+from harness.network import Network
+from harness.processes import BINARY, is_running, kill_at_exit, run_process, start_process
+from harness.records import build_bet
+
+
+def remove_running_network(network):
+    """Returns the process id of the removed network's supervisor."""
+    network.save_records()
+    time.sleep(1.2)
+    shutil.rmtree(network.directory)
+    return network.descriptor["supervisor_pid"]
+
+
+def assert_audit_after_resume(network):
+    network.assert_launch()
+    network.save_records()
+    network.stop_nodes()
+    network.assert_command("audit")
+
+
+def test_removed_network_overwrites_successor(start_network):
+    for index in range(3):
+        network = start_network(directory=f"network-{index}")
+        pid = remove_running_network(network)
+        network.start_nodes("--validators", 4)
+        wait_until(lambda pid=pid: not is_running(pid), 15)
+
+        network.assert_command("status")
+        network.assert_command("audit")
+        network.stop_nodes()
+        assert_audit_after_resume(network)
+
+
+def test_removed_network_overwrites_restored_backup(tmp_path, start_network):
+    for index in range(3):
+        network, backup = start_network(directory=f"network-{index}"), tmp_path / f"backup-{index}"
+        network.save_records()
+        network.stop_nodes()
+        shutil.copytree(network.directory, backup)
+        network.start_nodes()
+        pid = remove_running_network(network)
+        shutil.copytree(backup, network.directory)
+        wait_until(lambda pid=pid: not is_running(pid), 15)
+
+        for name in "history.json", "network.json":
+            assert (network.directory / name).read_text() == (backup / name).read_text()
+        assert_audit_after_resume(network)
+
+
+def test_renamed_network_wipes_successor(stack, start_network, create_network):
+    network, renamed = start_network(validator_count=7), create_network("renamed")
+    stack.enter_context(kill_at_exit(network.descriptor["supervisor_pid"]))
+    network.directory.rename(renamed.directory)
+    network.start_nodes("--validators", 4)
+    network.save_records()
+
+    renamed.run_command("fault", "crash", "--validators", "0,1", "--disk", "wipe")
+    assert len(list(network.directory.glob("validators/*/chain.log"))) == 4
+    renamed.run_command("heal")
+    renamed.stop_nodes()
+    network.assert_command("audit")
+    network.stop_nodes()
+    network.assert_launch()
+
+
+@pytest.mark.needs("root", "fuse-overlayfs")
+def test_removed_directory_keeps_running_on_fuse_overlayfs(stack, tmp_path, start_network):
+    names = ["lowerdir", "upperdir", "workdir"]
+    for name in names:
+        (tmp_path / name).mkdir()
+    options = ",".join(f"{name}={tmp_path / name}" for name in names)
+    mount_point = mount_fuse(stack, tmp_path / "mount", "fuse-overlayfs", "-o", options)
+    network = start_network(directory=mount_point / "network")
+    stack.enter_context(kill_at_exit(network.descriptor["supervisor_pid"]))
+
+    shutil.rmtree(network.directory)
+    assert wait_until(lambda: not is_running(network.get_pid()), 15)
+
+
+@pytest.mark.parametrize("is_upgraded", [False, True], ids=["new", "upgraded"])
+def test_older_binary_truncates_logs(create_network, is_upgraded):
+    """A draw puts a `notice` in the log, which release 0.2.0 cannot decode."""
+    earlier_binary = os.environ.get("WILDGATE_BINARY_0_2") or pytest.skip("needs release 0.2.0 in WILDGATE_BINARY_0_2")
+    network, earlier = create_network(), create_network(binary=earlier_binary)
+    if is_upgraded:
+        earlier.start_nodes("--validators", 4)
+        earlier.stop_nodes()
+    network.start_nodes("--validators", 4)
+    network.get_draw(network.save_draw("roll"), wait_s=20)
+    network.save_values(range(20))
+    network.stop_nodes()
+    earlier.launch_nodes()
+    earlier.stop_nodes()
+
+    network.assert_launch()
+    assert network.get_status()["record_count"] == 21
+
+
+def test_up_replaces_partly_deleted_network(network):
+    network.save_records()
+    network.stop_nodes()
+    shutil.rmtree(network.directory / "validators")
+    (network.directory / "history.json").unlink()
+    paths = [network.directory / name for name in ("gateways/0/chain.log", "genesis.json", "keys/validator-0.json")]
+    contents = {path: path.read_bytes() for path in paths}
+
+    assert network.launch_nodes("--validators", 4).returncode == 1
+    assert [path for path in paths if path.read_bytes() != contents[path]] == []
+
+
+def test_launch_deletes_copy_of_temporary_directory(tmp_path, monkeypatch, start_network):
+    monkeypatch.setenv("TMPDIR", str(tmp_path))
+    script = 'cp -a "$WILDGATE_DATA_DIR" "$WILDGATE_DATA_DIR.kept"'
+    result = run_process(BINARY, "run", "--validators", 4, "--", "sh", "-c", script)
+    [copy] = require_setup(list(tmp_path.glob("*.kept")), result.stderr)
+
+    start_network()
+    assert copy.exists()
+
+
+def test_interrupted_resume_loses_descriptor(start_network):
+    network = start_network(validator_count=31)
+    network.save_records()
+    network.stop_nodes()
+    url, log_path = network.get_url(), network.directory / "logs/supervisor.log"
+    start_count = log_path.read_text().count("started")
+    with start_process(*network.build_command("up", "--json")) as launcher:
+        has_started = wait_until(lambda: log_path.read_text().count("started") > start_count, 30, 0.001)
+        require_setup(has_started, "the resume started no node")
+        os.kill(int((network.directory / "supervisor.pid").read_text()), signal.SIGKILL)
+        launcher.kill()
+    network.stop_nodes()
+
+    network.assert_command("audit")
+    network.assert_launch()
+    assert network.get_url() == url
+
+
+def test_running_copy_does_not_start(tmp_path, start_network, create_network):
+    network, copy, receipts = start_network(validator_count=100), create_network("copy"), []
+
+    def save_records():
+        receipts.append(network.save_records([build_bet(os.urandom(60).hex()) for _ in range(50)]))
+
+    with repeat_in_background(save_records, 0.01), tarfile.open(tmp_path / "backup.tgz", "w:gz") as archive:
+        time.sleep(5)
+        expected_count = 50 * len(receipts)
+        archive.add(network.directory, ".")
+    network.stop_nodes()
+    shutil.unpack_archive(tmp_path / "backup.tgz", copy.directory)
+
+    copy.assert_launch()
+    assert copy.get_status()["record_count"] >= expected_count
+
+
+def test_failed_copy_blocks_directory(network, create_network):
+    """A limit on the size of files stands for a full disk."""
+    network.save_records()
+    network.stop_nodes()
+    limited = create_network("copy", prefix=["prlimit", "--fsize=2048"])
+    result = limited.run_command("up", "--detach", "--from", network.directory, restore_signals=False)
+    require_setup(result.returncode != 0, "the first launch succeeded despite RLIMIT_FSIZE")
+
+    copy = create_network("copy")
+    copy.assert_launch("--from", network.directory)
+    assert copy.get_status()["record_count"] == 1
+
+
+def test_resume_refuses_unchanged_probability(create_network):
+    network, scenario = create_network(), 'validators = 4\n[[faults]]\ntype = "refuse_write"\nprobability = {}'
+    options = network.write_scenario(scenario.format(1 / 11))
+    network.start_nodes(*options)
+    network.stop_nodes()
+
+    network.assert_launch(*options)
+    network.stop_nodes()
+    assert network.launch_nodes(*network.write_scenario(scenario.format(0.1))).returncode != 0
+
+
+def test_replaced_lock_file_defeats_down(stack, network):
+    stack.enter_context(kill_at_exit(network.descriptor["supervisor_pid"]))
+    (network.directory / "supervisor.lock").unlink()
+    network.stop_nodes()
+    assert wait_until(lambda: not is_running(network.get_pid()), 3)
+
+
+def test_export_replaces_lock_file(stack, network):
+    stack.enter_context(kill_at_exit(network.descriptor["supervisor_pid"]))
+    assert network.run_command("export", network.directory / "supervisor.lock").returncode != 0
+
+
+def test_down_on_hard_linked_copy_stops_original(network, create_network):
+    copy = create_network("copy")
+    # `cp` fails if the network renames a partial file meanwhile.
+    run_process("cp", "-al", network.directory, copy.directory)
+    require_setup((copy.directory / "supervisor.lock").exists(), "the copy has no supervisor.lock")
+    copy.stop_nodes()
+    network.assert_command("status")
+
+
+@pytest.mark.needs("root")
+@pytest.mark.parametrize(
+    ("umask", "script"),
+    [
+        pytest.param(0o022, 'exec 9<"$1/gateways/0" && flock -w 20 9 && read line', id="lock"),
+        pytest.param(0o000, 'exec 9<>"$1/network.json.wildgate-partial" && { read line; cat <&9; }', id="token"),
+    ],
+)
+def test_temporary_directory_is_open_to_other_users(stack, public_directory, umask, script):
+    def start_as_user(user_id, *command, **options):
+        identity = {"user": user_id, "group": user_id, "extra_groups": []}
+        return stack.enter_context(start_process(*command, cwd=public_directory, **identity, **options))
+
+    command = [public_directory / "wildgate", "up", "--json", "--temporary", "--validators", 4]
+    launcher = start_as_user(61_001, *command, env={"TMPDIR": str(public_directory)}, umask=umask)
+    network = Network(None)
+    network.descriptor = json.loads(launcher.stdout.readline())
+    other_user = start_as_user(61_002, "sh", "-c", script, "sh", network.descriptor["data_dir"], umask=0)
+    time.sleep(0.5)
+    network.inject_fault("gateway_crash", duration="2s")
+    time.sleep(3)
+
+    assert wait_until(lambda: network.call_node("/readyz", timeout_s=3).status == 200, 17)
+    assert network.descriptor["control_token"] not in other_user.communicate(timeout=30)[0]

@@ -1,0 +1,311 @@
+"""Draws are fair, are flagged as `late` exactly when they may not be, and resolve."""
+
+import email.utils
+import itertools
+import json
+import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+import wildgate
+from harness.clocks import build_clock_environment, set_clock_offset
+from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
+from harness.connections import open_connection
+from harness.processes import REPOSITORY, is_running, run_process, run_tool
+from harness.records import HAND, build_draw, compute_shuffle
+
+
+def get_due_time(chain_info, round_number):
+    return chain_info["genesis_time"] + (round_number - 1) * chain_info["period"]
+
+
+def test_round_selection_needs_no_control_token(start_network):
+    network = start_network('beacon_period = "1s"')
+    leak_id = network.inject_fault("leak_round", key="unused")
+    withhold_id = network.inject_fault("withhold_round", key="unused")
+    next_round = network.get_status()["next_draw_round"]
+    future_round = next_round + 86_400
+    for fault_id, rounds in (leak_id, [future_round]), (withhold_id, list(range(next_round, next_round + 1_000))):
+        for index in range(3):
+            network.call_node("/v1/selected-rounds", {"fault_id": fault_id, "rounds": rounds}, "operators", index)
+    time.sleep(1)
+
+    assert network.call_node(f"/public/{future_round}", role="operators").status != 200
+    assert network.get_draw(network.save_draw("spin-1"), wait_s=15)["status"] == "ready"
+    network.heal_faults()
+    time.sleep(3)
+    assert network.get_json("/public/latest", role="operators")["round"] != future_round
+
+
+def test_hole_cards_dealer_chooses_cards(monkeypatch, network):
+    """The dealer tries decks against a public round until its accomplice has two aces."""
+    monkeypatch.syspath_prepend(REPOSITORY / "examples/hole_cards")
+    import hole_cards
+
+    client, players = wildgate.Client(network.get_url()), ["accomplice", "victim"]
+    parameters = hole_cards.create_draw_parameters(players)
+    honest_hands = hole_cards.Dealer(client, "hand/0", players).deal_cards()
+    assert all(hole_cards.read_deal(client, "hand/0").verify_cards(*hand) for hand in honest_hands.items())
+    public_round = next(client.read_draws())["round"]
+    beacon_value = bytes.fromhex(client.get_beacon_round(public_round)["randomness"])
+    cards = None
+    while cards != [12, 25]:
+        dealer = hole_cards.Dealer(client, "hand/1", players)
+        deck = [opening.compute_commitment() for opening in dealer.openings]
+        record = {"kind": "deal", "key": "hand/1", "data": {"players": players, "deck": deck}}
+        slots = compute_shuffle(beacon_value, record | {"draw": {"id": "hand/1", "round": public_round, **parameters}})
+        cards = [dealer.openings[slot].card for slot in hole_cards.select_slots(slots, 0)]
+    position = client.submit_draw(record, "hand/1", parameters, round=public_round)
+    require_setup(network.get_draw(position, wait_s=30)["outcome"] == slots, "the outcome differs from the prediction")
+
+    with pytest.raises(Exception, match="late"):
+        hole_cards.read_deal(client, "hand/1")
+
+
+def test_healed_operator_signs_future_rounds(network):
+    """The two drifts never overlap, so only one operator's clock is ahead at any time."""
+    chain_info = network.get_json("/info", role="operators")
+    drift_id = network.inject_fault("beacon_drift", operators=[0], offset="-120s")
+    time.sleep(0.2)
+    network.end_fault(drift_id)
+    time.sleep(1)
+    network.inject_fault("beacon_drift", operators=[1], offset="-60s")
+
+    def has_early_round():
+        status, body = network.call_node("/public/latest", role="operators", index=1)
+        return status == 200 and get_due_time(chain_info, body["round"]) > time.time() + 10
+
+    assert not wait_until(has_early_round, 35)
+
+
+def assert_late_draw(network, response):
+    draw = network.get_draw(response.require_body()["first_position"], wait_s=30)
+    assert (draw["status"], draw["late"]) == ("ready", True)
+
+
+def test_reading_of_copy_clears_late_flag(start_network, create_network):
+    network, copy = start_network('beacon_period = "1s"'), create_network("copy")
+    network.stop_nodes()
+    copy.start_nodes("--from", network.directory)
+    copy.save_values(range(100))
+    public_round = copy.get_draw(copy.save_draw("draw-in-copy"), wait_s=20)["round"]
+    copy.stop_nodes()
+    shutil.copy(copy.directory / "operators/0/readings.json", network.directory / "operators/0")
+    time.sleep(5)
+    network.start_nodes()
+    time.sleep(2)
+    network.get_json(f"/drand/public/{public_round}")
+
+    assert_late_draw(network, network.write_records([build_draw("known", public_round)], query="?allow_late=true"))
+
+
+def test_restore_keeps_stale_readings(tmp_path, start_network):
+    """A backup from before the first draw is copied over the directory, as by `rsync` without `--delete`."""
+    network = start_network('beacon_period = "1s"')
+    network.stop_nodes()
+    shutil.copytree(network.directory, tmp_path / "backup")
+    network.start_nodes()
+    network.save_values(range(50))
+    network.require_command("draw", "--min", 1, "--max", 6)
+    public_round = network.get_status()["next_draw_round"]
+    network.stop_nodes()
+    time.sleep(10)
+    shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    network.start_nodes()
+    network.get_json(f"/public/{public_round}", role="operators")
+
+    assert_late_draw(network, network.write_records([build_draw("known", public_round)], query="?allow_late=true"))
+
+
+@pytest.fixture
+def clock_path(tmp_path):
+    set_clock_offset(tmp_path / "clock", 0)
+    return tmp_path / "clock"
+
+
+def test_clock_step_back_with_restart_clears_late_flag(start_network, clock_path):
+    network = start_network(environment=build_clock_environment(clock_path))
+    pause_id = network.inject_fault("pause", validators=[0, 1])
+    time.sleep(12)
+    public_round = network.get_json("/public/latest", role="operators")["round"]
+    set_clock_offset(clock_path, -10)
+    network.restart_gateway()
+    network.end_fault(pause_id)
+    network.wait_for_gateway()
+
+    response = network.write_records([build_draw("known", public_round)])
+    if response.status == 422:
+        response = network.write_records([build_draw("known", public_round)], query="?allow_late=true")
+    assert_late_draw(network, response)
+
+
+def test_draws_wait_after_clock_jump(start_network, clock_path):
+    network = start_network(environment=build_clock_environment(clock_path))
+    set_clock_offset(clock_path, 3600)
+    time.sleep(8)
+    set_clock_offset(clock_path, 0)
+    time.sleep(4)
+
+    status, receipt = network.write_records([build_draw("draw", network.get_status()["next_draw_round"])])
+    assert status == 200, receipt
+    assert network.get_draw(receipt["first_position"], wait_s=40)["status"] == "ready", "the draw is pending"
+
+
+def find_directory_descriptor(pid, directory):
+    numbers = [path.name for path in Path(f"/proc/{pid}/fd").iterdir() if path.resolve() == directory.resolve()]
+    return require_setup(numbers, f"process {pid} has no descriptor of {directory}")[0]
+
+
+def measure_clock_offset_s(url):
+    with open_connection(url) as connection:
+        connection.request("GET", "/v1/status")
+        return email.utils.parsedate_to_datetime(connection.getresponse().getheader("Date")).timestamp() - time.time()
+
+
+def test_late_flag_persists_after_clock_correction(start_network, clock_path):
+    """The gateway alone finds its clock offset, through the descriptor with which it locks its directory."""
+    network = start_network(environment=build_clock_environment(clock_path))
+    gateway_directory, receipts = network.directory / "gateways/0", []
+    descriptor_number = find_directory_descriptor(network.get_pid(), gateway_directory)
+    network.stop_nodes()
+    network.environment = build_clock_environment(f"/proc/self/fd/{descriptor_number}/clock")
+    network.start_nodes()
+    chain_info = network.get_json("/info", role="operators")
+
+    def save_draw():
+        receipts.append((network.save_draw(f"draw-{time.time_ns()}"), time.time()))
+
+    with repeat_in_background(save_draw, 0.01, thread_count=4):
+        for _ in range(5):
+            time.sleep(3)
+            set_clock_offset(gateway_directory / "clock", 3600)
+            time.sleep(3)
+            offsets_s = [measure_clock_offset_s(network.get_url(role)) for role in ("validators", "gateways")]
+            require_setup(offsets_s[0] < 1800 < offsets_s[1], f"a validator and the gateway have {offsets_s=}")
+            set_clock_offset(gateway_directory / "clock", 0)
+            network.restart_gateway()
+            time.sleep(5)
+            receipts.clear()
+            time.sleep(15)
+
+            draws = [(network.get_draw(position, wait_s=30), receipt_time) for position, receipt_time in list(receipts)]
+            timely_draws = [draw for draw, time_s in draws if get_due_time(chain_info, draw["round"]) >= time_s + 1]
+            require_setup(len(timely_draws) >= 50, f"only {len(timely_draws)} timely draws were saved")
+            assert {(draw["status"], draw["late"]) for draw in timely_draws} == {("ready", False)}
+
+
+def save_distant_draw(network, key, gateway_index):
+    record = build_draw(f"{key}/{gateway_index}", 1000, key, parameters=HAND)
+    return network.save_records([record], record["draw"]["id"], index=gateway_index)["first_position"]
+
+
+def count_forced_draws(network, positions):
+    require_setup(wait_until(lambda: network.get_status()["record_count"] > max(positions), 20), "gateway 0 lags")
+    return sum(network.get_draw(position)["forced"] for position in positions)
+
+
+def test_instruction_forces_two_concurrent_draws(start_network):
+    network = start_network("gateways = 2\nallow_forced_draws = true")
+    for key in (f"table/{index}" for index in range(10)):
+        network.force_draw(key, [1, 2, 3, 4, 5]).require_body()
+        time.sleep(0.3)
+        positions = map_concurrently(lambda index, key=key: save_distant_draw(network, key, index), [0, 1])
+        assert count_forced_draws(network, positions) == 1
+
+
+def test_instruction_forces_two_consecutive_draws(start_network):
+    network, keys = start_network("gateways = 2\nallow_forced_draws = true"), [f"table/{index}" for index in range(20)]
+    for key in keys:
+        network.force_draw(key, [12, 25, 38, 51, 11]).require_body()
+    network.inject_fault("delay", validators="all", delay="1ms", jitter="300ms")
+    position_lists = [[save_distant_draw(network, key, index) for index in (0, 1)] for key in keys]
+    network.heal_faults()
+    assert {count_forced_draws(network, positions) for positions in position_lists} == {1}
+
+
+def test_forced_outcome_refused_by_control_api(start_network):
+    network = start_network('seed = 1\nallow_forced_draws = true\nbeacon_mode = "on_demand"')
+    outcome = list(range(100_000, 110_000))
+    assert network.force_draw("raffle", outcome).status == 200
+    position = network.save_draw("1", key="raffle", parameters={"type": "shuffle", "size": 1_000_000, "count": 10_000})
+    assert network.get_draw(position, wait_s=20)["outcome"] == outcome
+
+
+def test_foreign_draw_pending_after_restart(start_network):
+    """The test reads no draw from a gateway, because such a read makes the gateway request the round."""
+    network, positions = start_network('gateways = 2\nbeacon_mode = "on_demand"'), []
+    stall_id = network.inject_fault("beacon_stall")
+    for index in 1, 0:
+        positions.append(network.save_draw(f"hand-{index}", index))
+        time.sleep(3)
+    network.inject_fault("gateway_crash", gateways=[1])
+    network.restart_gateway(gateways=[0])
+    network.wait_for_gateway()
+    network.end_fault(stall_id)
+
+    for position in positions:
+        assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready"
+    assert json.loads(network.run_command("audit", "--json").stdout)["draws"]["pending_count"] == 0
+
+
+def test_pending_draw_is_slow_after_resume(start_network):
+    network = start_network("gateways = 30")
+    record = build_draw("draw-1", network.get_status(index=29)["next_draw_round"] + 1)
+    position = network.save_records([record], index=29)["first_position"]
+    time.sleep(2)
+    network.stop_nodes()
+    time.sleep(12)
+    network.start_nodes()
+    assert network.get_draw(position, wait_s=30, index=29)["status"] == "ready"
+
+
+def test_withheld_rounds_stop_other_rounds(start_network):
+    network = start_network('beacon_mode = "on_demand"', validator_count=100)
+    network.inject_fault("withhold_round", key="withheld/*")
+    # The operators publish one round per closing block at once, so the blocks are counted.
+    round_numbers, heights = itertools.count(1), set()
+
+    def submit_selected_draw():
+        round_number = next(round_numbers)
+        record = build_draw("draw", round_number, f"withheld/{round_number}")
+        status, receipt = network.write_records([record], query="?allow_late=true")
+        if status == 200:
+            heights.add(receipt["height"])
+
+    with repeat_in_background(submit_selected_draw, thread_count=2):
+        require_setup(wait_until(lambda: len(heights) >= 2_200, 400), f"only {len(heights)} blocks have draws")
+
+    assert network.get_draw(network.save_draw("unselected"), wait_s=30)["status"] == "ready"
+
+
+def test_drand_request_misses_skipped_round(network):
+    stall_id = network.inject_fault("beacon_stall")
+    path = f"/drand/public/{network.get_status()['next_draw_round']}"
+    time.sleep(12)
+    with ThreadPoolExecutor(1) as executor:
+        waiting_request = executor.submit(network.call_node, path, timeout_s=10)
+        time.sleep(0.3)
+        network.end_fault(stall_id)
+    assert waiting_request.result().status == 200
+
+
+@pytest.mark.needs("root", "setpriv")
+def test_transient_thread_limit_kills_operators(public_directory, start_network):
+    """RLIMIT_NPROC does not apply to root, so the network runs as user 65534."""
+    prefix = ["setpriv", "--reuid", 65534, "--regid", 65534, "--clear-groups"]
+    network = start_network(directory=public_directory / "network", binary=public_directory / "wildgate", prefix=prefix)
+    pids = [node["pid"] for role in ("gateways", "validators", "operators") for node in network.descriptor[role]]
+    original_limit = run_tool("prlimit", "--nproc", "--noheadings", "--output=SOFT").strip()
+    time.sleep(12)
+    for pid in pids:
+        run_tool(*prefix, "prlimit", "--pid", pid, "--nproc=1:")
+    network.write_records([build_draw("deal", network.get_status()["next_draw_round"])], timeout_s=10)
+    time.sleep(4)
+    for pid in pids:
+        run_process(*prefix, "prlimit", "--pid", pid, f"--nproc={original_limit}:")
+
+    assert all(map(is_running, pids))
+    assert network.get_draw(0, wait_s=20)["status"] == "ready"

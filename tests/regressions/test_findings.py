@@ -1,0 +1,242 @@
+"""A correct app gets no finding, and a defective one never passes with nothing unchecked."""
+
+import json
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
+from harness.connections import open_connection
+from harness.records import BET
+
+
+def lose_receipt(run, records=(BET,), **selector):
+    run.inject_fault("lose_response", mode="504", count=1, **selector)
+    require_setup(run.write_records(records, uuid.uuid4().hex).status == 504, "the write did not get 504")
+
+
+def assert_no_finding(run):
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
+    return report
+
+
+def wait_for_draw(run, position, wait_s, expected_status):
+    status = run.get_draw(position, wait_s)["status"]
+    require_setup(status == expected_status, f"the draw at {position=} is {status}; expected {expected_status}")
+
+
+def test_abandoned_write_passes_after_retries(start_run):
+    """The app exits 3 s after its third attempt, when a correct app could still be in its backoff."""
+    run, backoffs_s = start_run('preset = "app-hostile"'), [1, 2, 3]
+    while backoffs_s:
+        status = run.write_records(key="bet").status
+        require_setup(status != 200, "the write got a receipt")
+        time.sleep(1 if status in (429, 503) else backoffs_s.pop(0))
+    report = run.finish_run()
+    require_setup(report["record_count"] == 1, "the write was not saved")
+    assert report["findings"] == []
+    assert report["unchecked_request_count"] > 0
+
+
+def test_duplicate_write_passes_after_gateway_crash(run):
+    lose_receipt(run)
+    run.restart_gateway()
+    run.retry_write().require_body()
+    time.sleep(2)
+    report = run.finish_run()
+    assert report["findings"] or report["unchecked_request_count"]
+
+
+def test_gateway_crash_hides_late_bet_and_redraw(run):
+    run.inject_fault("beacon_stall")
+    wait_for_draw(run, run.save_draw("spin-1"), 8, "pending")
+    run.restart_gateway()
+    run.get_status()
+    time.sleep(1)
+    run.retry_write().require_body()
+    run.save_draw("spin-2")
+    time.sleep(8)
+    report = run.finish_run()
+    assert set(report["finding_counts"]) == {"bet_after_draw", "redraw"} or report["unchecked_request_count"]
+
+
+def test_false_abandoned_write_after_gateway_crash(run):
+    """Each write gets 504 once and is retried until it has its receipt. Five crashes fall among the retries."""
+    run.inject_fault("lose_response", mode="504")
+
+    def send_first_attempts(keys):
+        for key in keys:
+            run.write_records([BET | {"data": key}], key)
+
+    def send_retries(keys):
+        for key in keys:
+            if key.endswith("/0/5"):
+                run.inject_fault("gateway_crash", duration="100ms")
+            while run.write_records([BET | {"data": key}], key).status != 200:
+                time.sleep(2)
+
+    for cycle in range(5):
+        key_lists = [[f"{cycle}/{thread}/{index}" for index in range(50)] for thread in range(8)]
+        map_concurrently(send_first_attempts, key_lists)
+        time.sleep(2)
+        map_concurrently(send_retries, key_lists)
+    report = run.finish_run()
+    assert (report["record_count"], report["finding_counts"]) == (2_000, {})
+
+
+def test_false_duplicate_write_after_32_reads(start_run):
+    """The app reads its key before every attempt, and sends a bet only while fewer than 45 are saved."""
+    run = start_run('preset = "app-suite"')
+
+    def count_saved_bets():
+        bet_count, position = 0, 0
+        while (page := run.get_json(f"/v1/records?key=table&from={position}"))["records"]:
+            bet_count, position = bet_count + len(page["records"]), page["next_position"]
+        return bet_count
+
+    while count_saved_bets() < 45:
+        if run.write_records().status in (429, 503):
+            time.sleep(1)
+    assert assert_no_finding(run)["record_count"] == 45
+
+
+def test_false_redraw_when_polling_draw_list(run):
+    settled_positions = set()
+
+    def settle_draws():
+        draws = run.get_json("/v1/draws?key=table")["draws"]
+        settled_positions.update(draw["position"] for draw in draws if draw["status"] == "ready")
+
+    with repeat_in_background(settle_draws, 0.2):
+        run.inject_fault("beacon_stall", duration="10s")
+        for index in range(4):
+            run.save_draw(f"spin-{index}", data={"wheel": "european"})
+            time.sleep(3)
+        require_setup(wait_until(lambda: len(settled_positions) == 4, 30), "a draw is still pending")
+    assert_no_finding(run)
+
+
+def test_false_bet_after_draw_on_second_gateway(start_run):
+    run = start_run("gateways = 2")
+    run.inject_fault("refuse_write", kind="bet", gateways=[0], count=1)
+    require_setup(run.write_records(key="bet").status == 429, "the bet was not refused")
+    position = run.save_draw("spin-1")
+    time.sleep(1)
+    run.save_records(key="bet", index=1)
+    run.get_draw(position, wait_s=30)
+    assert run.finish_run()["finding_counts"] == {}
+
+
+def test_false_unverified_read_with_wait(run):
+    """The app compares one draw across all validators, with the time left until its deadline as `wait`."""
+    position, deadline, outcomes = run.save_draw("spin-1"), time.monotonic() + 20, set()
+    for index in range(4):
+        path = f"/v1/draws/{position}?wait={int((deadline - time.monotonic()) * 1000)}ms"
+        outcomes.add(tuple(run.get_json(path, role="validators", index=index)["outcome"]))
+        time.sleep(0.002)
+    assert len(outcomes) == 1
+    assert_no_finding(run)
+
+
+def test_rotating_operators_hide_unverified_read(run):
+    run.save_records()
+    rounds = set()
+    for index in range(3):
+        time.sleep(3.5)
+        rounds.add(run.get_json("/public/latest", role="operators", index=index)["round"])
+    require_setup(len(rounds) == 3, f"the app read {rounds=}; expected three distinct ones")
+    assert "unverified_read" in run.finish_run()["finding_counts"]
+
+
+def test_later_page_withdraws_duplicate_write(run):
+    run.save_records([{"kind": "join", "key": "table", "data": index} for index in range(12)], "join")
+    run.get_json("/v1/records?from=0&limit=10")
+    time.sleep(1)
+    lose_receipt(run)
+    run.retry_write().require_body()
+    time.sleep(2)
+    run.call_control("/v1/findings").require_body()
+    run.get_json("/v1/records?from=10&limit=10")
+    assert "duplicate_write" in run.finish_run()["finding_counts"]
+
+
+def test_equal_bet_after_draw_passes(start_run):
+    run = start_run('preset = "app-suite"')
+    run.retry_write().require_body()
+    run.inject_fault("withhold_round", key="table", delay="4s", count=1)
+    position = run.save_draw("spin-1")
+    time.sleep(0.3)
+    run.retry_write().require_body()
+    wait_for_draw(run, position, 0, "pending")
+    wait_for_draw(run, position, 30, "ready")
+    assert "bet_after_draw" in run.finish_run()["finding_counts"]
+
+
+def test_awaited_draw_hides_redraw(run):
+    """On one key, a player keeps waiting for a draw, another gives up and draws again, and a spectator polls."""
+    with repeat_in_background(lambda: run.get_json("/v1/draws?key=table"), 0.2), ThreadPoolExecutor(1) as executor:
+        stall_id = run.inject_fault("beacon_stall")
+        executor.submit(run.get_draw, run.save_draw("ana-1", data={"player": "ana"}), wait_s=35)
+        wait_for_draw(run, run.save_draw("ben-1", data={"player": "ben"}), 9, "pending")
+        position = run.save_draw("ben-2", data={"player": "ben"})
+        run.get_draw(position, wait_s=4)
+        run.end_fault(stall_id)
+        wait_for_draw(run, position, 30, "ready")
+    findings = run.finish_run()["findings"]
+    assert [finding["positions"] for finding in findings if finding["name"] == "redraw"] == [[1, 2]]
+
+
+def test_undelivered_event_hides_abandoned_write(run):
+    run.inject_fault("break_stream", wait_for_event=True, count=1)
+    with open_connection(run.get_url()) as connection:
+        connection.request("GET", "/v1/records/stream?key=table")
+        stream = connection.getresponse()
+        run.save_records([BET | {"kind": "join"}], "join")
+        time.sleep(0.5)
+        lose_receipt(run)
+        events = stream.read()
+    require_setup(b'"join"' in events and b'"bet"' not in events, f"the stream had {events}")
+    time.sleep(3)
+    assert "abandoned_write" in run.finish_run()["finding_counts"]
+
+
+def test_other_traffic_hides_duplicate_write(run):
+    """Correct players who read before each write send the same requests, so an unchecked request suffices."""
+    payout = BET | {"kind": "payout"}
+    with (
+        repeat_in_background(lambda: run.get_json("/v1/records?key=table"), 0.2),
+        repeat_in_background(lambda: run.retry_write([BET | {"data": {"id": uuid.uuid4().hex}}]), 0.1),
+    ):
+        time.sleep(3)
+        lose_receipt(run, [payout], kind="payout")
+        time.sleep(0.5)
+        run.retry_write([payout]).require_body()
+        time.sleep(3)
+    report = run.finish_run()
+    assert "duplicate_write" in report["finding_counts"] or report["unchecked_request_count"], "the app passed"
+
+
+def test_final_query_hides_later_abandoned_write(network):
+    network.call_control("/v1/findings?final=true").require_body()
+    network.inject_fault("lose_response", count=1)
+    require_setup(network.write_records(key="bet").status == 0, "the write got a response")
+    time.sleep(4)
+    network.call_control("/v1/findings").require_body()
+    network.stop_nodes()
+    assert "abandoned_write" in json.loads((network.directory / "findings.json").read_text())["finding_counts"]
+
+
+def test_findings_key_filter_misses_batch(run):
+    records = [BET | {"key": "lobby"}, BET]
+    lose_receipt(run, records, key="table")
+    run.retry_write(records).require_body()
+    time.sleep(2)
+    assert run.run_command("findings", "--key", "table").returncode == 4
+
+
+def test_failed_run_exits_as_inconclusive(run):
+    lose_receipt(run)
+    run.retry_write().require_body()
+    run.inject_fault("refuse_write", key="unused")
+    assert (run.finish_run()["verdict"], run.process.returncode) == ("failed", 4)

@@ -1,0 +1,203 @@
+"""The HTTP server keeps its limits on memory, connections and time, and answers every error with a problem."""
+
+import base64
+import contextlib
+import json
+import os
+import socket
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
+from harness.connections import build_write_head, open_connection, open_unread_requests, parse_address, send_request
+from harness.processes import read_memory_mib
+from harness.records import BET, build_bet
+
+TOKEN_ENVIRONMENT = {"WILDGATE_WRITE_TOKEN": "test-token"}
+DESCRIPTOR_LIMIT_PREFIX = ["prlimit", "--nofile=1024"]
+
+
+def test_segmented_body_memory(stack, network):
+    """200 clients upload 34 MiB in total, one record per TCP segment."""
+    record = b'{"kind":"bet","key":"table/7","data":{"amount_cents":250}}'
+    segments = [b'{"records":[', *[record + b","] * 2_999, record + b"]}"]
+    clients = [stack.enter_context(socket.create_connection(parse_address(network.get_url()), 70)) for _ in range(200)]
+    for client in clients:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    for segment in [build_write_head(b"".join(segments)), *segments]:
+        for client in clients:
+            client.sendall(segment)
+        time.sleep(0.002)
+
+    assert {client.recv(4096)[9:12] for client in clients} == {b"200"}
+    assert read_memory_mib(network.get_pid(), "VmHWM") <= 1_400
+
+
+def test_abandoned_parse_memory(network):
+    """Seven clients, with 111 MiB of bodies in total, repeat one write and wait 0.1 s for each response."""
+    body = b'{"records":[' + b",".join([b'{"kind":"bet","data":1}'] * 690_000) + b"]}"
+    request = build_write_head(body, "Idempotency-Key: a\r\n") + body
+
+    def abandon_request():
+        with contextlib.suppress(OSError), socket.create_connection(parse_address(network.get_url()), 60) as client:
+            client.sendall(request)
+            client.settimeout(0.1)
+            client.recv(4096)
+
+    def is_saved():
+        return network.call_node("/v1/records", body, headers={"Idempotency-Key": "a"}).status == 200
+
+    with repeat_in_background(abandon_request, thread_count=7):
+        wait_until(lambda: read_memory_mib(network.get_pid(), "VmHWM") > 1_500, 20)
+    assert wait_until(is_saved, 60, 1)
+    assert read_memory_mib(network.get_pid(), "VmHWM") <= 1_500
+
+
+def test_gateway_memory_ignores_shard_expansion(start_network):
+    network = start_network("seed = 1\ndata_shards = 10", validator_count=100)
+    records = [build_bet(base64.b85encode(os.urandom(838_000)).decode()) for _ in range(16)]
+    body = json.dumps({"records": records}).encode()
+    network.inject_fault("pause", validators="all")
+    with ThreadPoolExecutor(6) as executor:
+        statuses = list(executor.map(lambda _: network.call_node("/v1/records", body, timeout_s=2).status, range(60)))
+    require_setup(429 in statuses, "no request got 429")
+    assert read_memory_mib(network.get_pid(), "VmHWM") <= 1_434
+
+
+def test_activity_route_exceeds_response_limit(stack, start_network):
+    network = start_network(environment=TOKEN_ENVIRONMENT)
+    network.save_records([{"kind": "replay", "data": "x" * 3_000}] * 1_000)
+    network.inject_fault("refuse_write", kind="bet")
+    with open_connection(network.get_url()) as connection:
+        for index in range(12_000):
+            body = json.dumps({"records": [BET | {"key": f"tournament/7/player/{index}"}]})
+            headers = network.build_headers("write_token") | {"Idempotency-Key": os.urandom(16).hex()}
+            connection.request("POST", "/v1/records", body, headers)
+            connection.getresponse().read()
+            time.sleep(0.0005)
+    network.heal_faults()
+    max_mib = read_memory_mib(network.get_pid()) + 300
+
+    open_unread_requests(stack, network.get_url(), "/activity", 400)
+    with repeat_in_background(network.write_records, 0.2):
+        assert not wait_until(lambda: read_memory_mib(network.get_pid()) > max_mib, 20)
+
+
+def test_long_read_filters_fill_memory(start_network):
+    network = start_network('preset = "app-suite"', environment=TOKEN_ENVIRONMENT)
+    pids = [network.get_pid(), network.descriptor["supervisor_pid"]]
+    initial_mib, start_time = sum(map(read_memory_mib, pids)), time.monotonic()
+    with open_connection(network.get_url()) as connection:
+        for index in range(24_000):
+            connection.request("GET", f"/v1/records?key={index}{'k' * 30_000}")
+            connection.getresponse().read()
+            time.sleep(max(0, start_time + index / 1_800 - time.monotonic()))
+    time.sleep(5)
+    assert sum(map(read_memory_mib, pids)) - initial_mib <= 200
+
+
+def test_trusting_gateway_ignores_response_limit(stack, start_network):
+    network = start_network("trusted_validator = 0")
+    network.save_records([build_bet("x" * 1_000)] * 3_000)
+    initial_mib = read_memory_mib(network.get_pid())
+    open_unread_requests(stack, network.get_url(), "/v1/records?limit=3000", 2_000, interval_s=0.002)
+    time.sleep(5)
+    assert read_memory_mib(network.get_pid()) - initial_mib <= 300
+
+
+def test_trusting_gateway_ignores_connection_limits(stack, start_network):
+    network = start_network("trusted_validator = 0", prefix=DESCRIPTOR_LIMIT_PREFIX)
+    open_unread_requests(stack, network.get_url(), "/v1/records/stream", 800, interval_s=0.002)
+    time.sleep(5)
+    assert network.call_node("/readyz", timeout_s=10).status != 0
+
+
+def test_idle_connections_delay_refusal(stack, start_network):
+    network = start_network(prefix=DESCRIPTOR_LIMIT_PREFIX)
+    for _ in range(1_400):
+        stack.enter_context(socket.create_connection(parse_address(network.get_url())))
+    assert network.call_node("/v1/status", timeout_s=10).status != 0
+
+
+def test_blocked_fetch_stalls_other_reads(start_network):
+    """Gateway 2 fetches another writer's payload only for its readers, and the validators that have it are paused."""
+    network = start_network("gateways = 3")
+    network.save_records(index=0)
+    network.save_records(index=2)
+    time.sleep(1)
+    network.get_json("/v1/records?from=1", index=2)
+    network.inject_fault("pause", validators="all")
+    with ThreadPoolExecutor(50) as executor:
+        for _ in range(50):
+            executor.submit(network.call_node, "/v1/records?limit=1", index=2)
+        time.sleep(0.5)
+        paths = ["/v1/records?from=1", "/v1/heights?from=1&limit=1", "/v1/genesis"]
+        statuses = map_concurrently(lambda path: network.call_node(path, index=2, timeout_s=3).status, paths)
+        network.heal_faults()
+    assert statuses == [200] * 3
+
+
+def test_header_timeout_restarts_at_first_byte(network):
+    def measure_connection(url):
+        with socket.create_connection(parse_address(url), 80) as connection:
+            start_time = time.monotonic()
+            time.sleep(60)
+            connection.sendall(b"G")
+            with contextlib.suppress(OSError):
+                connection.recv(1)
+        return time.monotonic() - start_time
+
+    urls = [*map(network.get_url, ["gateways", "validators", "operators"]), network.descriptor["control_url"]]
+    assert max(map_concurrently(measure_connection, urls)) <= 135
+
+
+def test_slow_stream_reader_reset(network):
+    """The client reads one event per second for 140 s, and then the rest at full speed."""
+    network.save_records([{"kind": "bet", "key": "table/7", "data": {"amount": index}} for index in range(20_000)])
+    event_count, end_time = 0, time.monotonic() + 140
+    with contextlib.suppress(OSError), open_connection(network.get_url()) as connection:
+        connection.request("GET", "/v1/records/stream")
+        stream = connection.getresponse()
+        while event_count < 20_000 and (line := stream.readline()):
+            if line.startswith(b"id:"):
+                event_count += 1
+                time.sleep(1 if time.monotonic() < end_time else 0)
+    assert event_count == 20_000, "the stream ended early"
+
+
+@pytest.mark.parametrize(
+    ("expected_status", "headers"),
+    [
+        (401, {}),
+        (403, {"Authorization": "Bearer test-token", "Origin": "http://other.invalid"}),
+        (421, {"Authorization": "Bearer test-token", "Wildgate-Instance": "other"}),
+    ],
+)
+def test_access_refusal_resets_upload(start_network, expected_status, headers):
+    network, body = start_network(environment=TOKEN_ENVIRONMENT), {"records": [build_bet("x" * 1_000_000)] * 8}
+    assert send_request(network.get_url(), "/v1/records", body, headers).status == expected_status
+
+
+def test_half_closed_write_gets_no_receipt(network):
+    body = json.dumps({"records": [BET]}).encode()
+    with socket.create_connection(parse_address(network.get_url()), 10) as connection:
+        connection.sendall(build_write_head(body) + body)
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(4096).startswith(b"HTTP/1.1 200"), "the write got no receipt"
+
+
+@pytest.mark.parametrize(
+    ("target", "headers", "body"),
+    [
+        pytest.param("GET /v1/status", f"Cookie: {'a' * 40_000}\r\n", "", id="large_cookie"),
+        pytest.param("GET /v1/records?key=table 7", "", "", id="space_in_key"),
+        pytest.param("POST /v1/records?allowlate=true", "", json.dumps({"records": [BET]}), id="unknown_parameter"),
+    ],
+)
+def test_protocol_errors_have_no_problem_body(network, target, headers, body):
+    request = f"{target} HTTP/1.1\r\nHost: localhost\r\n{headers}Content-Length: {len(body)}\r\n\r\n{body}"
+    with socket.create_connection(parse_address(network.get_url()), 10) as connection:
+        connection.sendall(request.encode())
+        assert b"application/problem+json" in connection.recv(4096)

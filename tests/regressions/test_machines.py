@@ -1,0 +1,253 @@
+"""Networks of several machines: partitions, reboots, replacements and adopted gateways."""
+
+import contextlib
+import http.client
+import json
+import os
+import random
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.conditions import repeat_in_background, require_setup, wait_until
+from harness.connections import open_connection, send_request
+from harness.namespaces import run_ip_commands
+from harness.records import build_bet
+
+
+@pytest.mark.needs("root", "nft")
+def test_concurrent_wipes_exceed_limit(start_cluster):
+    """The first two machines cannot reach each other, and each has a majority with the third. f is 2."""
+    cluster = start_cluster(3, validator_count=7, has_namespaces=True)
+    first, second, third = cluster.machines
+    cluster.retry_write().require_body()
+    first.host.drop_packets([second.host])
+    second.host.drop_packets([first.host])
+    time.sleep(14)
+
+    def wipe_validators(machine):
+        indexes = [node["index"] for node in cluster.descriptor["validators"] if f"/{machine.name}:" in node["url"]]
+        return machine.request_fault("crash", disk="wipe", validators=indexes[:2]).status
+
+    # The pause stands for the round trip to the third machine.
+    third.signal_processes(signal.SIGSTOP)
+    with ThreadPoolExecutor(2) as executor:
+        statuses = executor.map(wipe_validators, [first, second])
+        time.sleep(0.05)
+        third.signal_processes(signal.SIGCONT)
+    assert list(statuses).count(200) == 1
+    cluster.set_partition([])
+    time.sleep(4)
+    first.run_command("heal")
+    assert cluster.retry_write(timeout_s=45, attempt_timeout_s=5).status == 200
+
+
+def test_reboot_repeats_launch_wipe(start_cluster):
+    scenario = """faults = [
+        { type = "crash", disk = "wipe", validators = [3, 7, 11, 15], duration = "1s", every = "10m" },
+        { type = "crash", disk = "wipe", validators = [2, 6, 10, 14], at = "15s", duration = "5s", every = "10m" },
+    ]"""
+    cluster = start_cluster(4, scenario)
+    for _ in range(20):
+        cluster.retry_write().require_body()
+    assert wait_until(lambda: [3, 7, 11, 15] in [fault["targets"] for fault in cluster.list_started_faults()], 10)
+    require_setup(wait_until(lambda: not cluster.list_lost_validators(), 5), "the first wipe was not repaired")
+    time.sleep(1)
+    cluster.machines[3].kill_processes()
+    require_setup(not cluster.list_lost_validators(), "the second wipe started before the power loss")
+    require_setup(wait_until(lambda: cluster.list_lost_validators() == [2, 6, 10, 14], 30), "no second wipe started")
+
+    cluster.start_machines([cluster.machines[3]])
+    time.sleep(2)
+    assert len(cluster.list_lost_validators()) <= 5
+    time.sleep(5)
+    assert cluster.retry_write(timeout_s=30, attempt_timeout_s=5).status == 200
+
+
+@pytest.mark.needs("root", "nft")
+def test_stale_minority_plan_wipes_validators(start_cluster):
+    cluster = start_cluster(8, has_namespaces=True)
+    *majority, isolated = cluster.machines
+    first = majority[0]
+
+    def has_majority_recovered():
+        status, state = first.call_control("/v1/network")
+        return status == 200 and not state["lost_validators"] and all("machine" in line for line in state["pending"])
+
+    def wait_for_majority():
+        time.sleep(3)
+        require_setup(wait_until(has_majority_recovered, 40), "the majority did not recover")
+
+    for _ in range(30):
+        cluster.retry_write().require_body()
+        time.sleep(1)
+    first.inject_fault("crash", disk="wipe", validators=[1, 2, 3])
+    cluster.set_partition([isolated])
+    first.require_command("heal")
+    wait_for_majority()
+    first.stop_nodes()
+    for machine in majority:
+        machine.kill_processes()
+    cluster.start_machines(majority)
+    wait_for_majority()
+    cluster.retry_write().require_body()
+    first.inject_fault("crash", disk="wipe", validators=[4, 5, 6])
+    cluster.set_partition([])
+    has_rejoined = wait_until(lambda: not any("machine" in line for line in first.get_state()["pending"]), 60)
+    require_setup(has_rejoined, "the isolated machine did not rejoin")
+    time.sleep(5)
+
+    assert [fault["targets"] for fault in first.get_state()["faults"]] == [[4, 5, 6]]
+    first.require_command("heal")
+    assert cluster.retry_write(timeout_s=40, attempt_timeout_s=5).status == 200
+
+
+def test_replacement_forgets_hostile_limit(start_cluster):
+    cluster = start_cluster(3)
+    first, replaced, absent = cluster.machines
+    absent.kill_processes()
+    first.inject_fault("hostile", behaviors=["equivocate"], validators=[1, 4, 7, 10, 13])
+    first.require_command("heal")
+    first.require_command("down")
+    first.kill_processes()
+    replaced.kill_processes()
+    cluster.install_fresh_copy(replaced)
+    cluster.start_machines([replaced, absent])
+    time.sleep(6)
+
+    result = replaced.run_command("fault", "hostile", "--behaviors", "equivocate", "--validators", "2,5,8,11,14")
+    cluster.start_machines([first])
+    time.sleep(4)
+    assert [node["index"] for node in first.get_state()["validators"] if node["past_behaviors"]] == [1, 4, 7, 10, 13]
+    assert result.returncode != 0
+
+
+def test_late_machine_serves_stale_reads(create_cluster):
+    cluster = create_cluster(4, has_namespaces=False)
+    cluster.init_network("validators = 16")
+    cluster.start_machines(cluster.machines[:3])
+    for _ in range(20):
+        cluster.retry_write().require_body()
+    time.sleep(2)
+
+    def read_first_page(index):
+        def read_page():
+            response = cluster.call_node("/v1/records?from=0", role="validators", index=index, timeout_s=5)
+            return response.status == 200 and response.body
+
+        return require_setup(wait_until(read_page, 40, 0.02), f"validator {index} answered no read")
+
+    with ThreadPoolExecutor(4) as executor:
+        pages = executor.map(read_first_page, [3, 7, 11, 15])
+        cluster.start_machines(cluster.machines[3:])
+    assert [len(page["records"]) for page in pages] == [20] * 4
+
+
+def test_remote_export_lacks_receipt(tmp_path, start_cluster):
+    scenario = """epoch_length = 8
+        tuning.block_interval = "200ms"
+        faults = [{ type = "hostile", validators = { count = 5 }, behaviors = ["withhold_data"] }]"""
+    cluster, export_path = start_cluster(4, scenario), tmp_path / "log.jsonl"
+    with repeat_in_background(lambda: cluster.write_records(timeout_s=0.02), 0.02):
+        for index in range(150):
+            cluster.retry_write([build_bet(f"bet-{index}.")]).require_body()
+            cluster.machines[0].require_command("export", export_path)
+            has_record = f"bet-{index}." in export_path.read_text()
+            assert has_record, f"export {index} lacks the latest confirmed record"
+
+
+@pytest.mark.needs("root", "nft")
+def test_down_reports_unreachable_machine_stopped(start_cluster):
+    cluster = start_cluster(4, has_namespaces=True)
+    first, *_, isolated = cluster.machines
+    cluster.set_partition([isolated])
+    run_ip_commands([f"route add unreachable {isolated.name}"], first.prefix)
+
+    entries = json.loads(first.run_command("down", "--json").stdout)["unreachable_machines"]
+    assert [isolated.name in str(entry) for entry in entries] == [True]
+
+
+def test_paused_machine_blocks_commands(start_cluster):
+    cluster = start_cluster(4, "gateways = 2")
+    cluster.machines[0].signal_processes(signal.SIGSTOP)
+    time.sleep(15)
+    cluster.retry_write(index=1).require_body()
+    cluster.machines[1].require_command("status")
+
+    start_time = time.monotonic()
+    cluster.assert_command("status")
+    assert time.monotonic() - start_time <= 30
+
+
+@pytest.mark.needs("root", "nft")
+def test_old_machine_supersedes_adopted_gateway(start_cluster):
+    cluster, generator = start_cluster(4, has_namespaces=True), random.Random(1)
+    old_machine, other_machine, _, new_machine = cluster.machines
+    for _ in range(14):
+        other_machine.require_command("fault", "gateway_crash", "--duration", "3s")
+        cluster.set_partition([old_machine])
+        time.sleep(5)
+        cluster.adopt_gateway(new_machine)
+        cluster.retry_write().require_body()
+        time.sleep(generator.uniform(1, 2))
+        cluster.set_partition([])
+
+        deadline = time.monotonic() + 6
+        while time.monotonic() < deadline:
+            assert "another process" not in cluster.write_records(timeout_s=6).body.get("detail", "")
+            time.sleep(0.01)
+        assert cluster.retry_write(timeout_s=10, attempt_timeout_s=5).status == 200
+        old_machine, new_machine = new_machine, old_machine
+
+
+def test_replaced_adopter_cannot_restart(start_cluster):
+    cluster = start_cluster(4, "gateways = 2")
+    first, second, _, adopter = cluster.machines
+    cluster.retry_write().require_body()
+    first.kill_processes()
+    cluster.adopt_gateway(adopter)
+    cluster.retry_write().require_body()
+    cluster.start_machines([first])
+    cluster.wait_for_ready()
+    adopter.kill_processes()
+    cluster.install_fresh_copy(adopter)
+    cluster.start_machines([adopter])
+    time.sleep(2)
+
+    status = second.run_command("status", "--wait", "20s")
+    output = status.stdout + status.stderr
+    assert status.returncode == 0 or "gateway-0.json" in output or "adopt-gateway" in output, output
+    adopter.require_command("down", "--local")
+    adopter.kill_processes()
+    assert adopter.boot_machine() is None
+
+
+def test_superseded_gateway_keeps_streams_open(stack, start_cluster):
+    """The stream must end, or deliver the record that the new gateway saves."""
+    cluster = start_cluster(4, validator_count=4)
+    old_machine, old_url = cluster.machines[0], cluster.get_url()
+    connection = stack.enter_context(open_connection(old_url, 45))
+    connection.request("GET", "/v1/records/stream")
+    stream = connection.getresponse()
+    old_machine.read_descriptor()
+    os.kill(old_machine.descriptor["supervisor_pid"], signal.SIGSTOP)
+    time.sleep(8)
+    cluster.adopt_gateway(cluster.machines[3])
+    cluster.wait_for_gateway()
+    require_setup(wait_until(lambda: send_request(old_url, "/readyz").status == 503, 40), "no gateway was superseded")
+    cluster.save_records()
+
+    deadline = time.monotonic() + 40
+    with contextlib.suppress(ConnectionError, http.client.HTTPException):
+        while (line := stream.readline()) and not line.startswith(b"data:"):
+            assert time.monotonic() < deadline, "the stream has only keep-alive comments 40 s after a saved record"
+
+
+def test_machine_computes_other_operator_share(create_network):
+    """No machine has two shares of the 2-of-3 key, which give the third, unless `init` says so."""
+    network, hosts = create_network(), ["127.0.0.1", "127.0.0.2"]
+    result = network.run_command("init", "--validators", 4, "--hosts", ",".join(hosts))
+    share_counts = [len(list((network.directory / host).glob("keys/operator-*.json"))) for host in hosts]
+    assert share_counts == [1, 1] or "operator" in result.stdout + result.stderr
