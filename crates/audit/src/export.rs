@@ -5,14 +5,20 @@
 use std::borrow::Cow;
 use std::io::{self, BufRead, Read};
 
+use serde::de::{DeserializeOwned, Error as _};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use wildgate_api::{Draw, DrawStatus, HeightSummary};
+use wildgate_types::limits::{MAX_BLOCK_BATCH_COUNT, MAX_FORCED_OUTCOME_BYTES};
 use wildgate_types::{
     Block, ByteArray, CommitProof, Digest, FormatVersion, Genesis, Height, Position, Round,
 };
 
-/// A record of the maximum size with every byte escaped, or the genesis of 1,000 validators, is smaller.
-const MAX_LINE_BYTES: u64 = 8 << 20;
+/// JSON takes at most 6 characters per encoded byte, as in `\u0000`. A header's other fields are smaller than its
+/// forced outcomes can be.
+const MAX_HEADER_JSON_BYTES: usize = 6 * 2 * MAX_FORCED_OUTCOME_BYTES;
+/// That of the largest valid block. A record with every byte escaped, or the genesis of 1,000 validators, is smaller.
+const MAX_LINE_BYTES: u64 = (MAX_BLOCK_BATCH_COUNT * MAX_HEADER_JSON_BYTES) as u64;
 
 /// Any line but a record's.
 #[derive(Serialize, Deserialize)]
@@ -92,6 +98,34 @@ pub fn convert_to_json(value: &impl Serialize) -> serde_json::Value {
 pub fn append_line(output: &mut Vec<u8>, line: &impl Serialize) {
     serde_json::to_writer(&mut *output, line).expect("a line has only string keys");
     output.push(b'\n');
+}
+
+/// A script may trust every field of an audited line, so the line must have no field or form that parsing drops.
+pub fn parse_canonical_line<Line: Serialize + DeserializeOwned>(text: &[u8]) -> serde_json::Result<Line> {
+    let line = serde_json::from_slice(text)?;
+    if serde_json::to_vec(&line)? != text.trim_ascii_end()
+        && let Some(path) = find_difference(&serde_json::from_slice(text)?, &convert_to_json(&line))
+    {
+        let name = if path.is_empty() { "the line".to_owned() } else { format!("field {path}") };
+        return Err(serde_json::Error::custom(format!("{name} is unknown, absent or not canonical")));
+    }
+    Ok(line)
+}
+
+/// The path of the first field that differs, such as `.summary.beacon`.
+fn find_difference(actual: &Value, expected: &Value) -> Option<String> {
+    match (actual, expected) {
+        _ if actual == expected => None,
+        (Value::Object(actual), Value::Object(expected)) => {
+            actual.keys().chain(expected.keys()).find_map(|name| {
+                let fields = actual.get(name).zip(expected.get(name));
+                let rest = fields
+                    .map_or(Some(String::new()), |(actual, expected)| find_difference(actual, expected))?;
+                Some(format!(".{name}{rest}"))
+            })
+        }
+        _ => Some(String::new()),
+    }
 }
 
 /// Reads lines of bounded length, skipping blank ones.

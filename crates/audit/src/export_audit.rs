@@ -4,14 +4,12 @@ use std::io::BufRead;
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
-use serde::de::Error as _;
-use serde_json::Value;
 use wildgate_api::HeightSummary;
 use wildgate_findings::LogInspector;
 use wildgate_types::{Block, Digest, FormatVersion, GENESIS_FORMAT_VERSION, Height};
 
 use crate::chain::{VerifiedChain, verify_genesis};
-use crate::export::{ChainLine, LineReader, convert_to_json};
+use crate::export::{ChainLine, LineReader, convert_to_json, parse_canonical_line};
 use crate::export_records::verify_records;
 use crate::report::AuditError;
 use crate::{AuditReport, Promise, Verdict};
@@ -33,7 +31,7 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
     let header = read_header(&mut reader)?;
     AuditReport::collect_verdicts(&PROMISES, |report| {
         let create_violation = |detail| AuditError::Violation(Promise::Saved, detail);
-        let (network_id, genesis) = match parse_chain_line(&header) {
+        let (network_id, genesis) = match parse_canonical_line(&header) {
             Ok(ChainLine::Header { format_version, network_id, genesis })
                 if format_version == genesis.format_version =>
             {
@@ -94,33 +92,6 @@ fn read_header(reader: &mut LineReader<impl BufRead>) -> anyhow::Result<Vec<u8>>
     Ok(line.to_vec())
 }
 
-/// A script may trust every field of an audited line, so the line must have no field that parsing drops.
-fn parse_chain_line(text: &[u8]) -> serde_json::Result<ChainLine<'static>> {
-    let line = serde_json::from_slice(text)?;
-    match find_difference(&serde_json::from_slice(text)?, &convert_to_json(&line)) {
-        Some(path) => {
-            Err(serde_json::Error::custom(format!("field {path} is unknown, absent or not canonical")))
-        }
-        None => Ok(line),
-    }
-}
-
-/// The path of the first field that differs, such as `.summary.beacon`.
-fn find_difference(actual: &Value, expected: &Value) -> Option<String> {
-    match (actual, expected) {
-        _ if actual == expected => None,
-        (Value::Object(actual), Value::Object(expected)) => {
-            actual.keys().chain(expected.keys()).find_map(|name| {
-                let fields = actual.get(name).zip(expected.get(name));
-                let rest = fields
-                    .map_or(Some(String::new()), |(actual, expected)| find_difference(actual, expected))?;
-                Some(format!(".{name}{rest}"))
-            })
-        }
-        _ => Some(String::new()),
-    }
-}
-
 fn describe_unexpected(line_number: u64, expected: &str, error: Option<serde_json::Error>) -> String {
     let cause =
         error.map_or("holds something else".to_owned(), |error| format!("does not parse as it: {error}"));
@@ -140,7 +111,7 @@ fn read_chain_line<Content>(
             format!("{expected} is missing: the export ends before it"),
         ));
     }
-    let content = parse_chain_line(&line).map_err(Some).and_then(|line| select_content(line).ok_or(None));
+    let content = parse_canonical_line(&line).map_err(Some).and_then(|line| select_content(line).ok_or(None));
     content.map_err(|error| {
         AuditError::Violation(promise, describe_unexpected(reader.get_line_number(), expected, error))
     })

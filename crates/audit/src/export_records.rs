@@ -12,7 +12,9 @@ use wildgate_types::{Digest, Position};
 use crate::Promise;
 use crate::app_findings::inspect_draw;
 use crate::chain::VerifiedChain;
-use crate::export::{ExportedDraw, LineReader, RecordLine, convert_to_json, get_checksum};
+use crate::export::{
+    ExportedDraw, LineReader, RecordLine, convert_to_json, get_checksum, parse_canonical_line,
+};
 use crate::records::{CHUNK_BYTES, LocatedBatch, RecordTotals, WINDOW_CHUNK_COUNT, locate_batches};
 use crate::report::AuditError;
 
@@ -111,7 +113,7 @@ impl<'a> LineChunk<'a> {
             .lines
             .get(index - self.indexes.start)
             .ok_or_else(|| create_violation("is missing: the export ends before it"))?;
-        let line: RecordLine = serde_json::from_slice(&self.text[range.clone()]).map_err(|error| {
+        let line: RecordLine = parse_canonical_line(&self.text[range.clone()]).map_err(|error| {
             create_violation(&format!("is missing or altered: line {number} does not parse as it: {error}"))
         })?;
         let leaf_hash = hash_leaf(line.record.as_bytes());

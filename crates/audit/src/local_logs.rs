@@ -3,6 +3,7 @@
 //! Shards prove themselves, so any validator's are used. A hostile validator's or a gateway's chain
 //! counts only with a valid commit proof: it can be the only holder of the proof behind a receipt.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -13,17 +14,16 @@ use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogReader, StorageError};
 use wildgate_types::{
-    Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Shard, ValidatorIndex,
+    Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Recovery, Shard,
+    ValidatorIndex,
 };
 
 use crate::Promise;
 use crate::log_chain::LogChain;
 use crate::network_logs::{Head, NetworkLogs};
-use crate::receipt_height::fetch_receipt_height;
+use crate::receipt_height::{PROOF_TIMEOUT, fetch_gateway_heights};
 use crate::report::AuditError;
 
-/// How long the logs may lag behind a gateway, which normally writes its own every 250 ms.
-const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 const REOPEN_INTERVAL: Duration = Duration::from_millis(50);
 
 struct NodeLog {
@@ -47,6 +47,7 @@ pub struct LocalLogs {
     logs: Vec<NodeLog>,
     longest: LogChain,
     heads: Vec<Head>,
+    receipt_height: Height,
 }
 
 /// `Ok(Err(_))` describes a log that is absent or destroyed, which the promises allow.
@@ -87,21 +88,46 @@ impl LocalLogs {
         hostile_validators: &[ValidatorIndex],
         notes: &mut Vec<String>,
     ) -> Result<Self, AuditError> {
-        let receipt_height = fetch_receipt_height(data_dir.get_path())?;
+        let (gateways, mut receipt_height) = (fetch_gateway_heights(data_dir.get_path(), descriptor)?, None);
         let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());
         loop {
             let is_last_attempt = Instant::now() >= deadline;
-            let logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
-            if logs.longest.get_height() >= receipt_height {
-                return Ok(logs);
-            }
-            if is_last_attempt {
-                notes.push(format!("a gateway reports height {receipt_height}, whose commit no log proves"));
+            let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
+            logs.receipt_height = *receipt_height.get_or_insert_with(|| {
+                let voted_height = (!gateways.is_complete).then(|| logs.find_unproven_commit());
+                gateways.max_height.max(voted_height.flatten().unwrap_or_default())
+            });
+            if logs.longest.get_height() >= logs.receipt_height || is_last_attempt {
                 return Ok(logs);
             }
             notes.truncate(note_count);
             std::thread::sleep(REOPEN_INTERVAL);
         }
+    }
+
+    /// The highest height beyond the proven records for whose commit a quorum may have voted.
+    fn find_unproven_commit(&self) -> Option<Height> {
+        let proven_position =
+            self.longest.get_proof().map(|proof| proof.child.first_position).unwrap_or_default();
+        let has_all_votes = |log: &&NodeLog| {
+            let is_recovering =
+                log.reader.get_voting_state().is_some_and(|state| state.recovery != Recovery::Intact);
+            matches!(log.owner, Peer::Validator(_))
+                && log.reader.get_damage().corrupt_offset.is_none()
+                && !is_recovering
+        };
+        let logs: Vec<_> = self.logs.iter().filter(has_all_votes).collect();
+        let unknown_count = self.committee.get_validator_count() - logs.len();
+        let mut voter_counts = BTreeMap::new();
+        for child in logs.iter().flat_map(|log| log.reader.list_uncommitted_blocks()) {
+            if child.first_position > proven_position {
+                let vote = child.build_vote_data();
+                *voter_counts.entry((vote.get_committed_height(), vote.block)).or_insert(unknown_count) += 1;
+            }
+        }
+        let ((height, _), _) =
+            voter_counts.into_iter().rfind(|(_, count)| *count >= self.committee.get_quorum())?;
+        height
     }
 
     fn open_snapshots(
@@ -141,7 +167,8 @@ impl LocalLogs {
             .into_iter()
             .max_by_key(|(owner, chain)| (chain.get_height(), is_honest(*owner)))
             .ok_or_else(|| anyhow!("no honest validator has a log in {}", data_dir.get_path().display()))?;
-        let mut local_logs = Self { committee: committee.clone(), logs, longest, heads };
+        let mut local_logs =
+            Self { committee: committee.clone(), logs, longest, heads, receipt_height: Height(0) };
         if descriptor.supervisor_pid.is_some() {
             local_logs.reopen_shorter_logs(data_dir);
         }
@@ -202,12 +229,20 @@ impl NetworkLogs for LocalLogs {
         self.longest.read_block(height)
     }
 
+    fn get_receipt_height(&self) -> Height {
+        self.receipt_height
+    }
+
     fn get_heads(&self) -> &[Head] {
         &self.heads
     }
 
     fn may_hold_uncommitted(&self, height: Height, hash: Digest) -> bool {
-        let holders = self.logs.iter().filter(|log| log.reader.read_uncommitted_data(height, hash).is_some());
+        let is_empty_block = |block: &Block| block.batches.is_empty() && block.compute_hash() == hash;
+        let holders = self.logs.iter().filter(|NodeLog { reader, .. }| {
+            reader.read_uncommitted_data(height, hash).is_some()
+                || reader.list_uncommitted_blocks().iter().any(is_empty_block)
+        });
         holders.count() >= self.committee.get_parameters().data_shards.into()
     }
 

@@ -121,6 +121,16 @@ fn audit_network(
         })?;
         let detail = format!("{key_count} keys were each saved once");
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
+        let uncovered = confirmations.iter().filter(|block| block.record_count > report.record_count);
+        let receipt_height = uncovered.map(|block| block.height).fold(logs.get_receipt_height(), Height::max);
+        if receipt_height > report.committed_height {
+            let detail = format!(
+                "records up to height {receipt_height} may have receipts, but the logs prove only height {}; audit again \
+                 once the network commits, after `wildgate up` or `wildgate heal`",
+                report.committed_height
+            );
+            report.set_verdict(Promise::Saved, Verdict::Inconclusive, detail);
+        }
         Ok(())
     })
 }

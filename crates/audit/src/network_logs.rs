@@ -18,6 +18,9 @@ pub(crate) trait NetworkLogs {
 
     fn read_block(&self, height: Height) -> Option<Block>;
 
+    /// The longest chain covers every receipt only if it reaches this height.
+    fn get_receipt_height(&self) -> Height;
+
     /// The heads that must lie on the longest chain.
     fn get_heads(&self) -> &[Head];
 

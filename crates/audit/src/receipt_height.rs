@@ -1,4 +1,4 @@
-//! The height up to which the gateways of a running network may have issued receipts.
+//! The height up to which the gateways of a network may have issued receipts.
 
 use std::path::Path;
 use std::time::Duration;
@@ -9,19 +9,40 @@ use wildgate_control::NetworkDescriptor;
 use wildgate_control::control_client::create_http_client;
 use wildgate_types::Height;
 
-/// A gateway that does not answer within this time is left out.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long the logs may lag behind a receipt. A gateway normally writes its own every 250 ms.
+pub(crate) const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// Height 0 if the network is stopped, or if no gateway answers.
-pub(crate) fn fetch_receipt_height(data_dir: &Path) -> anyhow::Result<Height> {
-    let Ok(descriptor) = NetworkDescriptor::read_running(data_dir) else { return Ok(Height(0)) };
-    let (http, network_id) = (create_http_client()?, descriptor.network_id);
-    let requests = descriptor.gateways.iter().filter(|gateway| gateway.pid.is_some()).map(|gateway| {
+#[derive(Clone, Copy)]
+pub(crate) struct GatewayHeights {
+    /// Of the gateways that have answered.
+    pub max_height: Height,
+    /// Whether every gateway has answered or was stopped with its network. Otherwise only the votes bound the receipts.
+    pub is_complete: bool,
+}
+
+pub(crate) fn fetch_gateway_heights(
+    data_dir: &Path,
+    descriptor: &NetworkDescriptor,
+) -> anyhow::Result<GatewayHeights> {
+    let is_local =
+        descriptor.gateways.iter().chain(&descriptor.validators).all(|node| node.data_dir.is_some());
+    let is_stopped = is_local && descriptor.supervisor_pid.is_none();
+    if is_stopped || NetworkDescriptor::read_running(data_dir).is_err() {
+        return Ok(GatewayHeights { max_height: Height(0), is_complete: is_stopped });
+    }
+    let http = create_http_client()?;
+    let requests = descriptor.gateways.iter().map(|gateway| {
         let request = http.get(format!("{}/v1/status", gateway.url)).timeout(STATUS_TIMEOUT);
         async move { request.send().await?.json::<Status>().await }
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let statuses = runtime.block_on(async { JoinSet::from_iter(requests).join_all().await });
-    let own_statuses = statuses.into_iter().flatten().filter(|status| status.network_id == network_id);
-    Ok(own_statuses.map(|status| status.committed_height).max().unwrap_or_default())
+    let own_statuses =
+        statuses.into_iter().flatten().filter(|status| status.network_id == descriptor.network_id);
+    let heights: Vec<_> = own_statuses.map(|status| status.committed_height).collect();
+    Ok(GatewayHeights {
+        is_complete: heights.len() == descriptor.gateways.len(),
+        max_height: heights.into_iter().max().unwrap_or_default(),
+    })
 }

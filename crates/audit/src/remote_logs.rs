@@ -19,6 +19,7 @@ use wildgate_types::{
 };
 
 use crate::network_logs::{Head, NetworkLogs};
+use crate::receipt_height::{PROOF_TIMEOUT, fetch_gateway_heights};
 use crate::report::AuditError;
 
 /// After this long, a validator that has not reported its height is left out of the comparison.
@@ -34,6 +35,7 @@ pub struct RemoteLogs {
     blocks: Vec<Block>,
     proof: Option<CommitProof>,
     heads: Vec<Head>,
+    receipt_height: Height,
 }
 
 /// Asks each validator for its sync info when it connects, and routes the replies.
@@ -81,6 +83,8 @@ struct ChainDownload {
     committee: Arc<Committee>,
     transport: Transport,
     reports: mpsc::Receiver<(ValidatorIndex, Progress)>,
+    /// The highest that a validator has reported. A receipt needs a quorum that holds its block's certificate.
+    certified_height: Height,
 }
 
 impl ChainDownload {
@@ -103,6 +107,8 @@ impl ChainDownload {
         {
             if let Some(head @ None) = heads.get_mut(&sender) {
                 *head = verify_head(&self.committee, sender, &progress.sync_info);
+                self.certified_height =
+                    self.certified_height.max(progress.sync_info.highest_certificate.vote.height);
             }
         }
         let silent = heads.iter().filter(|(_, head)| head.is_none());
@@ -112,12 +118,18 @@ impl ChainDownload {
         heads
     }
 
-    /// Downloads committed blocks up to at least the highest of `heads`, from their owners in turn.
-    async fn fetch_blocks(&mut self, heads: &[Head]) -> anyhow::Result<(Vec<Block>, Option<CommitProof>)> {
+    /// Downloads committed blocks up to at least `receipt_height` and the highest of `heads`, from their owners in turn.
+    async fn fetch_blocks(
+        &mut self,
+        heads: &[Head],
+        receipt_height: Height,
+    ) -> anyhow::Result<(Vec<Block>, Option<CommitProof>)> {
         let target = heads
             .first()
             .context("no honest validator answers; a network on several machines must be running")?
-            .height;
+            .height
+            .max(receipt_height);
+        let proof_deadline = Instant::now() + PROOF_TIMEOUT;
         let (mut light_client, mut blocks, mut proof) =
             (LightClient::new(self.committee.clone()), Vec::new(), None);
         let (mut servers, mut failure_count) = (heads.iter().cycle(), 0);
@@ -126,7 +138,7 @@ impl ChainDownload {
             && let Some(server) = servers.next()
         {
             anyhow::ensure!(
-                failure_count <= heads.len(),
+                failure_count <= heads.len() || Instant::now() < proof_deadline,
                 "no validator serves the block at height {}",
                 height.get_next()
             );
@@ -194,6 +206,7 @@ impl RemoteLogs {
         hostile_validators: &[ValidatorIndex],
         notes: &mut Vec<String>,
     ) -> Result<Self, AuditError> {
+        let gateways = fetch_gateway_heights(data_dir.get_path(), descriptor)?;
         let identity = Peer::Producer(ProducerId(committee.get_genesis().writers.len() as u16 - 1));
         let (keys, addresses) =
             (KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, descriptor.build_address_book());
@@ -206,11 +219,23 @@ impl RemoteLogs {
         let fetcher = ShardFetcher::new(committee.clone(), transport.clone(), None);
         let (sender, reports) = mpsc::channel(MAX_QUEUED_REPORT_COUNT);
         runtime.spawn(route_events(events, transport.clone(), fetcher.clone(), sender));
-        let mut download = ChainDownload { committee: committee.clone(), transport, reports };
+        let mut download =
+            ChainDownload { committee: committee.clone(), transport, reports, certified_height: Height(0) };
         let heads = runtime.block_on(download.collect_heads(hostile_validators, notes));
-        let (blocks, proof) = runtime.block_on(download.fetch_blocks(&heads))?;
+        let mut receipt_height = gateways.max_height;
+        if !gateways.is_complete && !heads.is_empty() {
+            let unreported_count = committee.get_validator_count() - heads.len();
+            if unreported_count >= committee.get_quorum() {
+                let cause = format!(
+                    "a gateway does not answer, and {unreported_count} validators are silent or hostile"
+                );
+                return Err(anyhow!("cannot find the latest receipt: {cause}").into());
+            }
+            receipt_height = receipt_height.max(download.certified_height);
+        }
+        let (blocks, proof) = runtime.block_on(download.fetch_blocks(&heads, receipt_height))?;
         let heads = runtime.block_on(download.confirm_heads(heads, &blocks, notes));
-        Ok(Self { runtime, fetcher, blocks, proof, heads })
+        Ok(Self { runtime, fetcher, blocks, proof, heads, receipt_height })
     }
 }
 
@@ -221,6 +246,10 @@ impl NetworkLogs for RemoteLogs {
 
     fn read_block(&self, height: Height) -> Option<Block> {
         self.blocks.get(height.to_usize().checked_sub(1)?).cloned()
+    }
+
+    fn get_receipt_height(&self) -> Height {
+        self.receipt_height
     }
 
     fn get_heads(&self) -> &[Head] {

@@ -1,7 +1,7 @@
 //! A node's directory: its writer lock, and the durable creation of its log file.
 
 use std::fs::{self, File, TryLockError};
-use std::io::{self, Write as _};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
@@ -58,10 +58,15 @@ impl LockedDirectory {
 
     /// Atomically replaces the log with an empty one.
     pub fn create_log(&self, network_id: Digest) -> Result<(), StorageError> {
+        self.replace_log(&FileHeader { network_id, salt: rand::random() }.encode_header()[..])
+    }
+
+    /// Atomic, and leaves the previous file to the readers that have it open.
+    pub fn replace_log(&self, mut content: impl io::Read) -> Result<(), StorageError> {
         let temporary_path = self.log_path.with_extension("new");
-        let create_file = || {
+        let mut create_file = || {
             let mut file = File::create(&temporary_path)?;
-            file.write_all(&FileHeader { network_id, salt: rand::random() }.encode_header())?;
+            io::copy(&mut content, &mut file)?;
             file.sync_all()?;
             fs::rename(&temporary_path, &self.log_path)?;
             self.handle.sync_all()?;

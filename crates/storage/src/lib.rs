@@ -14,11 +14,13 @@ mod page_file;
 mod reader;
 mod replay;
 mod tail;
+mod truncation;
 
 pub use directory::LOG_FILE_NAME;
 pub use error::StorageError;
 pub use frame::LOG_FORMAT_VERSION;
-pub use log::{Log, roll_back};
+pub use log::Log;
 pub use page_file::PageFile;
 pub use reader::LogReader;
 pub use replay::Damage;
+pub use truncation::{roll_back, truncate_from_height};

@@ -10,13 +10,11 @@ use crate::appender::Appender;
 use crate::directory::LockedDirectory;
 use crate::error::IoContext as _;
 use crate::frame::{
-    BodyCodec, Entry, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FileHeader, FrameFile, FrameHeader, FrameKind,
-    Location, estimate_frame_size,
+    BodyCodec, Entry, FILE_HEADER_BYTES, FRAME_HEADER_BYTES, FrameFile, FrameHeader, FrameKind, Location,
+    estimate_frame_size,
 };
-use crate::height_table::HeightTable;
-use crate::index::{EntryError, Index};
+use crate::index::EntryError;
 use crate::reader::LogEnd;
-use crate::replay::{Replay, ReplayEvent};
 use crate::{LogReader, StorageError};
 
 /// Dereferences to its [`LogReader`].
@@ -207,32 +205,4 @@ impl History for Log {
     fn read_block(&self, height: Height) -> Option<Block> {
         self.reader.read_block(height)
     }
-}
-
-/// Returns the log in `directory` to an earlier fsynced state, as a restore from an old backup would:
-/// the last one with at most half of the committed heights. The node must be stopped.
-///
-/// Returns the height that is then committed. A directory without a log is left as it is.
-pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
-    let directory = LockedDirectory::acquire_lock(directory)?;
-    let path = &directory.log_path;
-    if !path.try_exists().name_operation("open", path)? {
-        return Ok(Height(0));
-    }
-    let file = directory.open_log()?;
-    let FileHeader { network_id, salt } = FileHeader::read_header(&file, path)?;
-    let frames = FrameFile::new(file, path, salt);
-    let mut fsync_points = Vec::new();
-    let replay = Replay::read_log(&frames, Index::new(network_id, HeightTable::default()), |event| {
-        if let ReplayEvent::FsyncPoint { offset, committed_height } = event {
-            fsync_points.push((offset, committed_height));
-        }
-    });
-    let committed_height = replay?.index.get_committed_height();
-    let Some(&(offset, height)) = fsync_points.iter().rfind(|(_, height)| height.0 <= committed_height.0 / 2)
-    else {
-        return Ok(committed_height);
-    };
-    frames.file.set_len(offset).and_then(|()| frames.file.sync_data()).name_operation("truncate", path)?;
-    Ok(height)
 }

@@ -8,7 +8,9 @@ use wildgate_payload::seal_batch;
 use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::{Digest, Height, Peer, Position, ProducerId, Round, SignerSet, ValidatorIndex};
 
-use crate::fixture::{TestChain, VALIDATOR_COUNT, build_request, expect_violation, get_validator};
+use crate::fixture::{
+    TestChain, VALIDATOR_COUNT, build_request, edit_descriptor, expect_violation, get_validator,
+};
 
 const BET: &str = r#"{"kind":"bet","data":0}"#;
 
@@ -247,4 +249,34 @@ fn a_wrongly_encoded_batch_is_a_note_for_a_directory_and_inconclusive_for_an_exp
     let report = chain.run_audit();
     assert_eq!((report.verdict, report.undecodable_batch_count), (Verdict::Passed, 1));
     assert_eq!(audit_export(chain.build_export().as_bytes(), None).unwrap().get_exit_code(), 2);
+}
+
+#[test]
+fn a_killed_network_whose_last_commit_has_votes_but_no_stored_proof_is_inconclusive() {
+    let mut chain = TestChain::new();
+    chain.append_records(&[build_request("a", &[BET])]);
+    chain.append_empty_blocks(1);
+    chain.defers_commits = true;
+    let directory = chain.write_data_dir();
+    assert_eq!(audit_data_dir(directory.path()).unwrap().verdict, Verdict::Passed);
+    edit_descriptor(directory.path(), |descriptor| descriptor.supervisor_pid = Some(u32::MAX));
+    let report = audit_data_dir(directory.path()).unwrap();
+    assert!(
+        report.get_exit_code() == 2 && report.to_string().contains("height 1 may have receipts"),
+        "{report}"
+    );
+}
+
+#[test]
+fn a_key_that_an_embedded_client_saved_twice_is_a_note() {
+    let mut chain = TestChain::create_sample();
+    chain.append_records(&[build_request("c", &[BET])]);
+    chain.append_empty_blocks(3);
+    let directory = chain.write_data_dir();
+    edit_descriptor(directory.path(), |descriptor| descriptor.gateways.clear());
+    let report = audit_data_dir(directory.path()).unwrap();
+    assert!(
+        report.verdict == Verdict::Passed && report.to_string().contains("positions 4 and 8"),
+        "{report}"
+    );
 }

@@ -200,7 +200,8 @@ fn an_altered_record_with_a_matching_checksum_is_caught_by_the_root() {
 
 #[test]
 fn a_hidden_draw_or_an_added_record_is_refused() {
-    let report = audit_edited(|lines| lines[FIRST_RECORD_INDEX + 1]["draw"] = Value::Null);
+    let report =
+        audit_edited(|lines| _ = lines[FIRST_RECORD_INDEX + 1].as_object_mut().unwrap().remove("draw"));
     expect_violation(&report, Promise::Draws, "position 1");
     let report = audit_edited(|lines| lines.push(lines[FIRST_RECORD_INDEX].clone()));
     expect_violation(&report, Promise::Integrity, "line 25 follows the last committed record");
@@ -220,7 +221,7 @@ fn other_files_newer_versions_and_overlong_lines_cannot_be_checked() {
         (String::new(), "not the header"),
         (r#"{"kind":"bet","data":1}"#.to_owned(), "not the header"),
         (r#"{"type":"header","format_version":3,"new":[]}"#.to_owned(), "format_version is 3"),
-        ("[".repeat(9 << 20), "line 1 is longer than"),
+        ("[".repeat(193 << 20), "line 1 is longer than"),
     ] {
         let message = audit_export(text.as_bytes(), None).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
@@ -259,5 +260,13 @@ proptest! {
         pointers.retain(|pointer| line.pointer(pointer).unwrap().as_u64().is_some_and(|old| old != integer));
         *line.pointer_mut(pointer.get::<String>(&pointers)).unwrap() = json!(integer);
         prop_assert_eq!(audit_lines(&lines).unwrap().verdict, Verdict::Failed);
+    }
+}
+
+#[test]
+fn a_record_line_in_another_form_is_named() {
+    for (name, value) in [("type", json!({"record": null})), ("draw", Value::Null)] {
+        let report = audit_edited(|lines| lines[FIRST_RECORD_INDEX][name] = value);
+        expect_named_line(&report, FIRST_RECORD_INDEX, name);
     }
 }

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 use wildgate_audit::{AuditReport, Promise, Verdict, audit_data_dir, export_log};
 use wildgate_beacon::{get_due_time_ms, sign_attestation};
 use wildgate_consensus::LightClient;
-use wildgate_control::DataDir;
+use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_operator::combine_partials;
 use wildgate_payload::{Record, Request, SealedPayload, seal_batch};
 use wildgate_storage::Log;
@@ -33,6 +33,12 @@ fn create_ed25519_signer(peer: Peer) -> Ed25519Signer {
 pub fn build_request(idempotency_key: &str, records: &[&str]) -> Request {
     let records = records.iter().map(|json| Record::parse_json(json.as_bytes()).unwrap()).collect();
     Request { idempotency_key: Some(idempotency_key.to_owned()), records }
+}
+
+pub fn edit_descriptor(data_dir: &Path, edit: impl FnOnce(&mut NetworkDescriptor)) {
+    let mut descriptor = NetworkDescriptor::read_from(data_dir).unwrap();
+    edit(&mut descriptor);
+    fs::write(data_dir.join("network.json"), json!(descriptor).to_string()).unwrap();
 }
 
 pub struct TestChain {
