@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use wildgate_types::{Committee, Misconduct, SignerSet, ValidatorIndex, Vote};
+use wildgate_types::{Committee, Misconduct, ValidatorIndex, Vote, verify_votes};
 
 use crate::effects::Effects;
 use crate::interface::Violation;
@@ -54,15 +54,7 @@ impl MisconductReporter {
         if self.reported.contains(&key) {
             return false;
         }
-        let signers = SignerSet::new(committee.get_validator_count(), [validator]);
-        let is_signed = |vote: &Vote| {
-            committee.get_scheme().verify_aggregate(
-                &vote.data.hash_message(committee),
-                &signers,
-                &vote.signature,
-            )
-        };
-        if votes.iter().all(is_signed) {
+        if verify_votes(committee, validator, votes) {
             self.reported.insert(key);
             effects.report_misconduct(misconduct);
         } else {

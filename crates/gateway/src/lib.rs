@@ -7,6 +7,7 @@
 mod activity;
 mod admission;
 mod app_observer;
+mod divergence;
 mod http_threads;
 mod identity;
 mod indexer;
@@ -82,6 +83,8 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
+    let validator_addresses =
+        config.addresses.validators.iter().map(|address| address.http.clone()).collect();
     let http_runtimes = start_http_threads(core_count)?;
     let read_limits = start_read_runtime(core_count)?;
     let request_faults = RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new())?;
@@ -98,6 +101,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     // Each commit wakes it, which costs a system call unless it is on the client's thread.
     let supersession = maintenance::stop_reads_when_superseded(gateway.clone());
     let termination = maintenance::write_log_on_sigterm(gateway.clone());
+    let divergence = divergence::detect_divergence(gateway.clone(), validator_addresses);
     let (result_sender, result) = oneshot::channel();
     std::thread::Builder::new().name("gateway-main".to_owned()).spawn(move || {
         let run_runtime = || {
@@ -122,6 +126,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     tokio::select! {
         result = result => result?,
         result = supersession => result,
+        result = divergence => result,
         result = termination => result,
     }
 }

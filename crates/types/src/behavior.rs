@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use strum::VariantArray;
 
-use crate::{BeaconAttestation, ValidatorIndex, Vote};
+use crate::{BeaconAttestation, Committee, SignerSet, ValidatorIndex, Vote};
 
 #[derive(
     Clone,
@@ -79,4 +79,14 @@ pub enum Misconduct {
     },
     /// An operator's valid signature on a value that is not the round's.
     FalseBeaconValue(BeaconAttestation),
+}
+
+/// Whether `validator` has signed both `votes`.
+pub fn verify_votes(committee: &Committee, validator: ValidatorIndex, votes: &[Vote; 2]) -> bool {
+    let validator_count = committee.get_validator_count();
+    let is_signed = |vote: &Vote| {
+        let signers = SignerSet::new(validator_count, [validator]);
+        committee.get_scheme().verify_aggregate(&vote.data.hash_message(committee), &signers, &vote.signature)
+    };
+    validator.to_usize() < validator_count && votes.iter().all(is_signed)
 }

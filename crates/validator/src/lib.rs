@@ -16,6 +16,7 @@ mod repair;
 mod report;
 mod requests;
 mod restore;
+mod shard_owner;
 mod turn_forecast;
 mod vote_delays;
 
@@ -37,7 +38,7 @@ use wildgate_types::{Committee, LogRecord, Peer, ValidatorIndex, VotingState};
 
 use crate::counters::Counters;
 use crate::driver::Driver;
-use crate::misconduct::MisconductStore;
+use crate::misconduct::{MisconductStore, verify_misconduct};
 use crate::repair::RepairControl;
 use crate::report::{DriverStatus, publish_reports};
 use crate::requests::{DriverRequest, PendingRequests};
@@ -90,7 +91,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
         anyhow::bail!("identity is {}; expected a validator", config.identity);
     };
     ensure!(index.to_usize() < committee.get_validator_count(), "validator {index} is not in genesis");
-    let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee)?;
+    let RestoredLog { mut log, chain, chain_index } = restore_log(&config.data_dir, &committee, index)?;
     write_genesis_state(&mut log, &mut config, &committee)?;
     let addresses = std::mem::take(&mut config.addresses);
     let (transport, poller) = Transport::start_with_poller(
@@ -124,7 +125,9 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
         requests: PendingRequests::default(),
         chain_verified: Notify::new(),
         status: watch::Sender::default(),
-        misconduct: Mutex::new(MisconductStore::open(&config.data_dir)?),
+        misconduct: Mutex::new(MisconductStore::open(&config.data_dir, |entry| {
+            verify_misconduct(&committee, entry)
+        })?),
         vote_delays: Mutex::default(),
         counters: Counters::default(),
         behavior_counters: participant.get_counters().clone(),

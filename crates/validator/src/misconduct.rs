@@ -6,9 +6,12 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use serde::Serialize;
-use wildgate_types::{Misconduct, OperatorIndex, Peer, Rank, Round, ValidatorIndex, encode_value};
+use wildgate_beacon::verify_attestation_signature;
+use wildgate_types::{
+    Committee, Misconduct, OperatorIndex, Peer, Rank, Round, ValidatorIndex, encode_value, verify_votes,
+};
 
 const FILE_NAME: &str = "evidence.bin";
 const FORMAT_VERSION: u32 = 1;
@@ -55,9 +58,19 @@ fn build_key(misconduct: &Misconduct) -> (&'static str, Peer) {
     (misconduct.into(), offender)
 }
 
+/// The file has no checksum, and one flipped bit can name another node.
+pub(crate) fn verify_misconduct(committee: &Committee, misconduct: &Misconduct) -> bool {
+    match misconduct {
+        Misconduct::DoubleProposal { validator, votes } | Misconduct::DoubleVote { validator, votes } => {
+            verify_votes(committee, *validator, votes)
+        }
+        Misconduct::FalseBeaconValue(attestation) => verify_attestation_signature(committee, attestation),
+    }
+}
+
 impl MisconductStore {
-    /// No promise depends on these proofs, so a damaged file does not stop the validator.
-    pub fn open(directory: &Path) -> anyhow::Result<Self> {
+    /// No promise depends on these proofs, so a damaged file does not stop the validator. Keeps those that pass `is_valid`.
+    pub fn open(directory: &Path, is_valid: impl Fn(&Misconduct) -> bool) -> anyhow::Result<Self> {
         let path = directory.join(FILE_NAME);
         let bytes = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
@@ -66,21 +79,16 @@ impl MisconductStore {
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
         let entries = match borsh::from_slice::<(u32, Vec<Misconduct>)>(&bytes) {
-            Ok((FORMAT_VERSION, entries)) => entries,
-            Ok((version, _)) => {
-                bail!(
-                    "{} has format version {version}; this release reads version {FORMAT_VERSION}",
-                    path.display()
-                )
-            }
-            Err(error) => {
-                tracing::warn!(
-                    "{} is not valid in format version {FORMAT_VERSION} and is ignored: {error}",
-                    path.display()
-                );
-                Vec::new()
-            }
+            Ok((FORMAT_VERSION, entries)) => entries.into_iter().filter(is_valid).collect(),
+            _ => Vec::new(),
         };
+        if encode_value(&(FORMAT_VERSION, &entries)) != bytes {
+            tracing::warn!(
+                "{} is not valid in format version {FORMAT_VERSION}; {} of its proofs are kept",
+                path.display(),
+                entries.len()
+            );
+        }
         Ok(Self { path, entries })
     }
 
@@ -114,7 +122,9 @@ impl MisconductStore {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{Vote, VoteData};
+    use wildgate_types::{
+        Digest, NodeKeys, Parameters, ShareSigner as _, Vote, VoteData, VoteSigner, generate_genesis,
+    };
 
     use super::*;
 
@@ -128,23 +138,50 @@ mod tests {
     fn keeps_the_first_proof_per_offender_across_restarts() {
         let directory = tempfile::tempdir().unwrap();
         for (validator, step) in [(3, 1), (3, 2), (4, 3)] {
-            let mut store = MisconductStore::open(directory.path()).unwrap();
+            let mut store = MisconductStore::open(directory.path(), |_| true).unwrap();
             store.insert_misconduct(create_double_vote(validator, step)).unwrap();
         }
-        let store = MisconductStore::open(directory.path()).unwrap();
+        let store = MisconductStore::open(directory.path(), |_| true).unwrap();
         assert_eq!(store.entries, [create_double_vote(3, 1), create_double_vote(4, 3)]);
         let entry = serde_json::to_value(&store.list_entries()[1]).unwrap();
         assert_eq!((&entry["kind"], &entry["validator"]), (&"double_vote".into(), &4.into()));
     }
 
     #[test]
-    fn refuses_an_unknown_version_and_ignores_a_damaged_file() {
+    fn no_flipped_bit_accuses_another_validator() {
+        let committee =
+            Committee::new(generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1)).unwrap();
+        let (directory, validator) = (tempfile::tempdir().unwrap(), ValidatorIndex(3));
+        let keys = NodeKeys::derive_from_seed(1, Peer::Validator(validator));
+        let signer = VoteSigner::new(committee.get_format_version(), &keys.bls).unwrap();
+        let votes = [Digest::default(), committee.get_network_id()].map(|block| {
+            let data = VoteData { block, ..VoteData::default() };
+            Vote { data, signature: signer.sign_share(&data.hash_message(&committee)) }
+        });
+        let count_entries = |bytes: &[u8]| {
+            fs::write(directory.path().join(FILE_NAME), bytes).unwrap();
+            MisconductStore::open(directory.path(), |entry| verify_misconduct(&committee, entry))
+                .unwrap()
+                .entries
+                .len()
+        };
+        let intact = encode_value(&(FORMAT_VERSION, vec![Misconduct::DoubleVote { validator, votes }]));
+        assert_eq!(count_entries(&intact), 1);
+        // Bytes 9 and 10 are the validator's index.
+        for bit_index in 9 * 8..11 * 8 {
+            let mut bytes = intact.clone();
+            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert_eq!(count_entries(&bytes), 0, "bit_index is {bit_index}");
+        }
+    }
+
+    #[test]
+    fn ignores_a_damaged_file_or_version() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);
         fs::write(&path, encode_value(&(2_u32, vec![create_double_vote(0, 1)]))).unwrap();
-        let error = MisconductStore::open(directory.path()).err().unwrap();
-        assert!(error.to_string().contains("format version 2"), "{error}");
+        assert!(MisconductStore::open(directory.path(), |_| true).unwrap().entries.is_empty());
         fs::write(&path, [1, 0, 0, 0, 9]).unwrap();
-        assert!(MisconductStore::open(directory.path()).unwrap().entries.is_empty());
+        assert!(MisconductStore::open(directory.path(), |_| true).unwrap().entries.is_empty());
     }
 }

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use wildgate_consensus::ChainState;
 use wildgate_node::run_at_low_priority;
 use wildgate_server::ChainIndex;
-use wildgate_storage::{LOG_FILE_NAME, Log, PageFile, StorageError};
-use wildgate_types::{Committee, PageStore};
+use wildgate_storage::{LOG_FILE_NAME, Log, PageFile};
+use wildgate_types::{Committee, PageStore, ValidatorIndex};
+
+use crate::shard_owner::OwnerCheck;
 
 /// About 20 ms of work. A shorter replay is not worth the stack and allocator arena of a thread.
 const MAX_INLINE_LOG_BYTES: u64 = 8 << 20;
@@ -18,20 +20,31 @@ pub(crate) struct RestoredLog {
     pub chain_index: ChainIndex,
 }
 
-pub(crate) fn restore_log(directory: &Path, committee: &Arc<Committee>) -> anyhow::Result<RestoredLog> {
+pub(crate) fn restore_log(
+    directory: &Path,
+    committee: &Arc<Committee>,
+    owner: ValidatorIndex,
+) -> anyhow::Result<RestoredLog> {
     let is_long =
         directory.join(LOG_FILE_NAME).metadata().is_ok_and(|metadata| metadata.len() > MAX_INLINE_LOG_BYTES);
-    let replay = || replay_log(directory, committee);
-    Ok(if is_long { run_at_low_priority(replay)? } else { replay() }?)
+    let replay = || replay_log(directory, committee, owner);
+    if is_long { run_at_low_priority(replay)? } else { replay() }
 }
 
-fn replay_log(directory: &Path, committee: &Arc<Committee>) -> Result<RestoredLog, StorageError> {
+fn replay_log(
+    directory: &Path,
+    committee: &Arc<Committee>,
+    owner: ValidatorIndex,
+) -> anyhow::Result<RestoredLog> {
     let store: Arc<dyn PageStore> = Arc::new(PageFile::new(directory));
     let mut chain = ChainState::with_store(committee.clone(), Some(store.clone()));
     let chain_index = ChainIndex::with_store(committee.clone(), Some(store));
+    let mut owner_check = OwnerCheck::default();
     let log = Log::open_and_visit(directory, committee.get_network_id(), |block| {
         chain.append_block(block);
         chain_index.append_block(block);
+        owner_check.visit_block(block);
     })?;
+    owner_check.verify_owner(&log, committee, owner)?;
     Ok(RestoredLog { log, chain, chain_index })
 }
