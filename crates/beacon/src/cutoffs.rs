@@ -3,43 +3,25 @@
 //! A draw whose round is at or below its cutoff is late. With a periodic beacon the cutoff is the round of
 //! a clock that a writer read after it had verified the draw's commit. No validator's claim enters it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wildgate_types::{
-    BatchHeader, Cutoff, DrawNotice, Height, PageStore, PagedMap, Position, ProducerId, Round,
-};
+use wildgate_types::{BatchHeader, Cutoff, DrawNotice, PageStore, PagedMap, Position, ProducerId, Round};
 
-/// After this many rounds, any writer gives the cutoff of a draw whose own writer is silent.
-pub const TAKEOVER_ROUND_COUNT: u64 = 20;
-
-/// A batch with draws that no header covers yet.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct UncoveredBatch {
-    first_position: Position,
-    pub height: Height,
-    /// That of the batch's own clock.
-    round: Round,
-}
-
-impl UncoveredBatch {
-    /// Whether any writer whose clock shows `round` gives its cutoff.
-    pub fn is_abandoned(&self, round: Round) -> bool {
-        round.0.saturating_sub(self.round.0) >= TAKEOVER_ROUND_COUNT
-    }
-}
+use crate::uncovered_batches::{UncoveredBatch, UncoveredBatches};
 
 #[derive(Clone, Debug)]
 pub(crate) struct DrawCutoffs {
     /// The first position of each run of draws with one cutoff. A run usually spans a round.
     runs: PagedMap<Position, Option<Round>>,
     /// By writer, and never empty. Each has a run of its own, without a cutoff.
-    uncovered: BTreeMap<ProducerId, VecDeque<UncoveredBatch>>,
+    uncovered: BTreeMap<ProducerId, UncoveredBatches>,
+    store: Option<Arc<dyn PageStore>>,
 }
 
 impl DrawCutoffs {
     pub fn new(store: Option<Arc<dyn PageStore>>) -> Self {
-        Self { runs: PagedMap::new(store), uncovered: BTreeMap::new() }
+        Self { runs: PagedMap::new(store.clone()), uncovered: BTreeMap::new(), store }
     }
 
     /// Adds a batch whose cutoff is known at its commit.
@@ -49,17 +31,12 @@ impl DrawCutoffs {
         }
     }
 
-    /// `round` is that of the batch's own clock.
-    pub fn push_uncovered_batch(
-        &mut self,
-        first_position: Position,
-        height: Height,
-        producer: ProducerId,
-        round: Round,
-    ) {
-        self.runs.insert_value(first_position, None);
-        let batch = UncoveredBatch { first_position, height, round };
-        self.uncovered.entry(producer).or_default().push_back(batch);
+    pub fn push_uncovered_batch(&mut self, producer: ProducerId, batch: UncoveredBatch) {
+        self.runs.insert_value(batch.first_position, None);
+        self.uncovered
+            .entry(producer)
+            .or_insert_with(|| UncoveredBatches::new(self.store.clone()))
+            .push_batch(batch);
     }
 
     /// Takes a header whose block is above those of all pushed batches.
@@ -68,9 +45,7 @@ impl DrawCutoffs {
             (Some(DrawNotice::Cutoffs(cutoffs)), _) => {
                 for Cutoff { producer, clock } in cutoffs {
                     let Some(batches) = self.uncovered.get_mut(producer) else { continue };
-                    while let Some(batch) =
-                        batches.pop_front_if(|batch| batch.height <= clock.verified_height)
-                    {
+                    for batch in batches.remove_batches(clock.verified_height, |_| true) {
                         set_cutoff(&mut self.runs, batch.first_position, clock.round);
                     }
                 }
@@ -78,14 +53,12 @@ impl DrawCutoffs {
             // The chains of release 0.2.0 have their cutoffs in the headers' clocks.
             (_, Some(clock)) => {
                 for (&producer, batches) in &mut self.uncovered {
-                    batches.retain(|batch| {
-                        let is_covered = batch.height <= clock.verified_height
-                            && (producer == header.producer || batch.is_abandoned(clock.round));
-                        if is_covered {
-                            set_cutoff(&mut self.runs, batch.first_position, clock.round);
-                        }
-                        !is_covered
-                    });
+                    let is_covered = |batch: &UncoveredBatch| {
+                        producer == header.producer || batch.is_abandoned(clock.round)
+                    };
+                    for batch in batches.remove_batches(clock.verified_height, is_covered) {
+                        set_cutoff(&mut self.runs, batch.first_position, clock.round);
+                    }
                 }
             }
             (_, None) => {}
@@ -98,8 +71,7 @@ impl DrawCutoffs {
         self.runs.list_up_to(position).next()?.1
     }
 
-    /// By writer, in ascending order of height. They grow for as long as two operators are unreachable.
-    pub fn get_uncovered_batches(&self) -> &BTreeMap<ProducerId, VecDeque<UncoveredBatch>> {
+    pub fn get_uncovered_batches(&self) -> &BTreeMap<ProducerId, UncoveredBatches> {
         &self.uncovered
     }
 }

@@ -10,78 +10,67 @@ use std::time::Duration;
 
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    Committee, Cutoff, Digest, Ed25519Signature, Height, OperatorIndex, ProducerId, ReadingList, Round,
-    SignedReading, WriterClock,
+    Committee, CoveringClock, Cutoff, Digest, Ed25519Signature, Height, OperatorIndex, ProducerId,
+    PublishedRound, ReadingAnchor, ReadingList, Round, SignedReading, WriterClock,
 };
 
-use crate::{BeaconLedger, ReadingSet};
+use crate::BeaconLedger;
+use crate::reading_subject::Subject;
+use crate::uncovered_batches::UncoveredBatches;
 
-/// Any two sets of this many operators share one.
-const OPERATOR_QUORUM: usize = 2;
-/// From the second operator's first reply. The shared operator may be the hostile one, so a writer waits this long
-/// for the third. A writer that takes over waits in any case, for the readings of a writer that is reconnecting.
-pub const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
-
-/// The state for the draws of one writer.
-#[derive(Default)]
-struct Subject {
-    readings: ReadingSet,
-    /// By operator: the clocks of its last reply.
-    stored_clocks: [Option<Vec<WriterClock>>; OPERATOR_COUNT],
-    inquiry_end_time: Option<Duration>,
-    has_inquiry_ended: bool,
-    /// The highest height that the chain's cutoffs or this process's cover.
-    stated_height: Height,
-    next_send_time: Duration,
-}
-
-impl Subject {
-    /// The highest height up to which a quorum of operators has stored a reading of `round` or earlier.
-    fn find_stored_height(&self, round: Round) -> Height {
-        let mut heights = self.stored_clocks.each_ref().map(|clocks| {
-            let clocks = clocks.iter().flatten().filter(|clock| clock.round <= round);
-            clocks.map(|clock| clock.verified_height).max().unwrap_or_default()
-        });
-        heights.sort_unstable();
-        heights[OPERATOR_COUNT - OPERATOR_QUORUM]
-    }
-
-    /// The clock that the next header may state. A later reading waits until all draws of this one are stated, or it
-    /// would give the remaining ones a higher cutoff.
-    fn find_ready_clock(&self) -> Option<WriterClock> {
-        let readings = self.readings.get_readings();
-        let index = readings.partition_point(|reading| reading.clock.verified_height <= self.stated_height);
-        let WriterClock { round, verified_height } =
-            readings.get(index).filter(|_| self.has_inquiry_ended)?.clock;
-        let stored_height = verified_height.min(self.find_stored_height(round));
-        (stored_height > self.stated_height).then_some(WriterClock { round, verified_height: stored_height })
-    }
-}
+/// A writer that holds this many readings on another's draws adds none. Those of 60 gateways would otherwise crowd
+/// that writer's own out of the operators' replies during a long outage.
+const MAX_TAKEOVER_READING_COUNT: usize = 16;
 
 pub struct DrawReadings {
     committee: Arc<Committee>,
     producer: ProducerId,
+    process_nonce: u64,
     /// This writer, and those whose draws it has taken over.
     subjects: BTreeMap<ProducerId, Subject>,
-    /// An earlier process's clocks, until the first update signs them.
-    inherited_clocks: Vec<WriterClock>,
+    /// The clocks on this writer's draws that wait for the chain to reach their heights.
+    waiting_clocks: Vec<CoveringClock>,
     /// It never decreases, even if the clock does.
     last_round: Round,
+    /// The ledger's height at the last update.
+    last_height: Height,
+    /// The last round that an operator has proved to be published.
+    proven_round: Round,
+    /// By operator. Its proofs are then ignored, since each costs a pairing check.
+    has_forged_proof: [bool; OPERATOR_COUNT],
     has_unsaved_clock: bool,
 }
 
 impl DrawReadings {
     /// `covering_clocks` is the last result of `take_covering_clocks` in an earlier process of this writer.
-    pub fn new(committee: Arc<Committee>, producer: ProducerId, covering_clocks: Vec<WriterClock>) -> Self {
+    pub fn new(
+        committee: Arc<Committee>,
+        producer: ProducerId,
+        nonce: Digest,
+        covering_clocks: Vec<CoveringClock>,
+    ) -> Self {
         Self {
             committee,
             producer,
+            process_nonce: u64::from_le_bytes(std::array::from_fn(|index| nonce.0[index])),
             subjects: BTreeMap::new(),
-            inherited_clocks: covering_clocks,
+            waiting_clocks: covering_clocks,
             last_round: Round(0),
+            last_height: Height(0),
+            proven_round: Round(0),
+            has_forged_proof: [false; _],
             has_unsaved_clock: false,
         }
+    }
+
+    /// The round of a reading at `unix_ms`; `None` on demand. The margin allows for operators that are ahead.
+    fn read_round(&self, unix_ms: u64, ledger: &BeaconLedger) -> Option<Round> {
+        Some(
+            self.last_round
+                .max(ledger.get_policy().get_margin_round(unix_ms)?)
+                .max(ledger.get_due_round(unix_ms)),
+        )
     }
 
     /// Reads the clock for the draws that lack a reading, and returns the lists to send to all operators.
@@ -93,74 +82,127 @@ impl DrawReadings {
         ledger: &BeaconLedger,
         sign_hash: &dyn Fn(&Digest) -> Ed25519Signature,
     ) -> Vec<ReadingList> {
-        // The margin allows for operators that are ahead.
-        let Some(margin_round) = ledger.get_policy().get_margin_round(unix_ms) else { return Vec::new() };
-        self.last_round = self.last_round.max(margin_round).max(ledger.get_due_round(unix_ms));
-        let (author, round) = (self.producer, self.last_round);
-        let sign_clock = |producer, clock| {
-            let signature = sign_hash(&SignedReading::hash_clock(&self.committee, producer, clock));
-            SignedReading { author, clock, signature }
-        };
-        for clock in std::mem::take(&mut self.inherited_clocks) {
-            self.subjects.entry(author).or_default().readings.insert_reading(sign_clock(author, clock));
-        }
-        let mut heights = BTreeMap::new();
-        for (&producer, batches) in ledger.get_cutoffs().get_uncovered_batches() {
-            if let Some(last) = batches.iter().rfind(|batch| producer == author || batch.is_abandoned(round))
-            {
-                heights.insert(producer, (Height(batches[0].height.0 - 1), last.height));
+        let Some(round) = self.read_round(unix_ms, ledger) else { return Vec::new() };
+        let uncovered = ledger.get_cutoffs().get_uncovered_batches();
+        if (self.last_round, self.last_height) != (round, ledger.get_height()) {
+            (self.last_round, self.last_height) = (round, ledger.get_height());
+            self.subjects
+                .retain(|producer, _| *producer == self.producer || uncovered.contains_key(producer));
+            for (&producer, batches) in uncovered {
+                self.update_subject(ledger, producer, batches, sign_hash);
             }
         }
-        self.subjects.retain(|producer, _| *producer == author || heights.contains_key(producer));
-        if let Some(subject) = self.subjects.get_mut(&author).filter(|_| !heights.contains_key(&author)) {
-            subject.stated_height = subject.stated_height.max(ledger.get_height());
-        }
         let mut lists = Vec::new();
-        for (producer, (covered_height, verified_height)) in heights {
-            let subject = self.subjects.entry(producer).or_default();
-            subject.readings.remove_covered(covered_height);
-            subject.stated_height = subject.stated_height.max(covered_height);
+        for (&producer, subject) in &mut self.subjects {
+            if !uncovered.contains_key(&producer) {
+                subject.stated_height = ledger.get_height();
+            }
             subject.has_inquiry_ended |= subject.inquiry_end_time.is_some_and(|time| time <= now);
-            let last_clock = subject.readings.get_readings().last().map(|reading| reading.clock);
-            let last_clock = last_clock.unwrap_or_default();
-            let clock = WriterClock { round: round.max(last_clock.round), verified_height };
-            let is_new = verified_height > last_clock.verified_height
-                && subject.readings.insert_reading(sign_clock(producer, clock));
-            self.has_unsaved_clock |= is_new && producer == author;
-            if is_new || (subject.next_send_time <= now && subject.stated_height < verified_height) {
+            if subject.next_send_time <= now && subject.stated_height < subject.last_draw_height {
                 subject.next_send_time = now + RESEND_INTERVAL;
-                let mut readings = subject.readings.get_earliest_readings().to_vec();
-                // A writer that is behind the chain may hold replayed readings on later draws, which are covered by now.
-                readings
-                    .truncate(readings.partition_point(|it| it.clock.verified_height < verified_height) + 1);
-                lists.push(ReadingList { producer, covered_height, readings });
+                let (covered_height, readings) = (subject.covered_height, subject.readings.build_list());
+                lists.push(ReadingList { producer, covered_height, readings, published_round: None });
             }
         }
         lists
     }
 
-    /// `list` is what `operator` claims to have stored. One false signature voids it.
-    pub fn record_reply(&mut self, now: Duration, operator: OperatorIndex, list: ReadingList) {
+    /// `batches` are those of `producer`.
+    fn update_subject(
+        &mut self,
+        ledger: &BeaconLedger,
+        producer: ProducerId,
+        batches: &UncoveredBatches,
+        sign_hash: &dyn Fn(&Digest) -> Ed25519Signature,
+    ) {
+        let (author, round, is_own) = (self.producer, self.last_round, producer == self.producer);
+        let last_batch = batches.list_descending().find(|batch| is_own || batch.is_abandoned(round));
+        let Some((first_batch, last_batch)) = batches.list_from(Height(1)).next().zip(last_batch) else {
+            self.subjects.remove(&producer);
+            return;
+        };
+        let sign_clock = |CoveringClock { clock, block_hash, .. }| {
+            let anchor =
+                block_hash.map(|block_hash| ReadingAnchor { block_hash, process_nonce: self.process_nonce });
+            let signature = sign_hash(&SignedReading::hash_clock(&self.committee, producer, clock, anchor));
+            SignedReading { author, clock, anchor, signature }
+        };
+        let (subject, covered_height) =
+            (self.subjects.entry(producer).or_default(), Height(first_batch.height.0 - 1));
+        subject.readings.remove_covered(covered_height);
+        (subject.covered_height, subject.stated_height) =
+            (covered_height, subject.stated_height.max(covered_height));
+        let is_due = |waiting: &mut CoveringClock| {
+            is_own
+                && waiting.clock.verified_height <= ledger.get_height()
+                && waiting.required_covered_height <= covered_height
+        };
+        for waiting in self.waiting_clocks.extract_if(.., is_due) {
+            if batches.matches_reading(waiting.clock, waiting.block_hash) {
+                subject.readings.insert_reading(sign_clock(waiting));
+            }
+        }
+        subject.match_replies(&self.committee, ledger, producer);
+
+        let last_clock =
+            subject.readings.get_readings().last().map(|reading| reading.clock).unwrap_or_default();
+        subject.last_draw_height = last_batch.height;
+        if last_batch.height <= last_clock.verified_height
+            || (!is_own && subject.readings.get_readings().len() >= MAX_TAKEOVER_READING_COUNT)
+        {
+            return;
+        }
+        let new = CoveringClock {
+            clock: WriterClock { round, verified_height: last_batch.height },
+            block_hash: Some(last_batch.block_hash),
+            required_covered_height: last_clock.verified_height,
+        };
+        if round >= last_clock.round {
+            subject.readings.insert_reading(sign_clock(new));
+            subject.next_send_time = Duration::ZERO;
+        } else if is_own {
+            // It would replace `last_clock`, which a header that a leader holds may state.
+            self.waiting_clocks.pop_if(|waiting| {
+                waiting.clock.round == round && waiting.clock.verified_height <= last_batch.height
+            });
+            self.waiting_clocks.push(new);
+        }
+        self.has_unsaved_clock |= is_own;
+    }
+
+    /// `list` is what `operator` claims to have stored and published. It arrived at `unix_ms`.
+    pub fn record_reply(
+        &mut self,
+        now: Duration,
+        unix_ms: u64,
+        ledger: &BeaconLedger,
+        operator: OperatorIndex,
+        list: ReadingList,
+    ) {
+        let own_round = self.read_round(unix_ms, ledger).unwrap_or(Round(u64::MAX));
+        let early = list
+            .published_round
+            .filter(|published| published.round > own_round && self.verify_proof(operator, published));
+        let is_own = list.producer == self.producer;
         let Some(subject) = self.subjects.get_mut(&list.producer) else { return };
-        for &reading in &list.readings {
-            // An operator may replay any old reading, so each is verified at most once.
-            let is_known = reading.clock.verified_height <= subject.stated_height
-                || subject.readings.implies_clock(reading.clock);
-            if is_known {
-                continue;
-            }
-            if !reading.verify_signature(&self.committee, list.producer) {
-                return;
-            }
-            subject.readings.insert_reading(reading);
+        if let Some(PublishedRound { round, .. }) = early {
+            let round = round.max(subject.get_min_round());
+            subject.min_cutoff = WriterClock { round, verified_height: ledger.get_height() };
         }
-        subject.stored_clocks[operator.to_usize()] =
-            Some(list.readings.iter().map(|reading| reading.clock).collect());
-        let reply_count = subject.stored_clocks.iter().flatten().count();
-        if reply_count >= OPERATOR_QUORUM {
-            subject.inquiry_end_time.get_or_insert(now + INQUIRY_TIMEOUT);
+        subject.record_reply(now, &self.committee, ledger, operator, list);
+        subject.has_inquiry_ended |= subject.count_replies() == OPERATOR_COUNT && is_own;
+    }
+
+    fn verify_proof(&mut self, operator: OperatorIndex, published: &PublishedRound) -> bool {
+        let has_forged = &mut self.has_forged_proof[operator.to_usize()];
+        if published.round != self.proven_round && !*has_forged {
+            *has_forged =
+                !self.committee.get_scheme().verify_beacon_round(published.round, &published.group_signature);
         }
-        subject.has_inquiry_ended |= reply_count == OPERATOR_COUNT && list.producer == self.producer;
+        if !*has_forged {
+            self.proven_round = published.round;
+        }
+        !*has_forged
     }
 
     pub fn has_ready_cutoff(&self) -> bool {
@@ -181,9 +223,14 @@ impl DrawReadings {
     }
 
     /// The readings on this writer's draws, if they have changed. Its next process needs no operator for those.
-    pub fn take_covering_clocks(&mut self) -> Option<Vec<WriterClock>> {
+    pub fn take_covering_clocks(&mut self) -> Option<Vec<CoveringClock>> {
         let subject =
             self.subjects.get(&self.producer).filter(|_| std::mem::take(&mut self.has_unsaved_clock))?;
-        Some(subject.readings.get_earliest_readings().iter().map(|reading| reading.clock).collect())
+        let clocks = subject.readings.get_readings().iter().map(|reading| CoveringClock {
+            clock: reading.clock,
+            block_hash: reading.get_block_hash(),
+            required_covered_height: Height(0),
+        });
+        Some(clocks.chain(self.waiting_clocks.iter().copied()).collect())
     }
 }

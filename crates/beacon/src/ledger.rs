@@ -4,6 +4,7 @@
 //! batch header that is not stale. The candidate is the highest committed round up to that clock, and never
 //! decreases. The state is the candidate's value, or missing if the two are more than `MAX_AGE_PERIOD_COUNT` rounds apart.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -15,6 +16,7 @@ use wildgate_types::{
 
 use crate::cutoffs::DrawCutoffs;
 use crate::forcing::ForcedOutcomes;
+use crate::uncovered_batches::UncoveredBatch;
 use crate::{ChainClock, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
 
 /// The value that a height shows.
@@ -114,6 +116,7 @@ impl BeaconLedger {
         for header in block.list_headers() {
             self.cutoffs.append_header(header);
         }
+        let block_hash = LazyCell::new(|| block.compute_hash());
         for (position, header) in block.locate_headers() {
             self.forced.append_header(position, header);
             if header.draw_count == 0 || header.record_count == 0 {
@@ -121,7 +124,13 @@ impl BeaconLedger {
             }
             match header.clock.and_then(|clock| self.policy.get_stated_round(clock)) {
                 Some(round) => {
-                    self.cutoffs.push_uncovered_batch(position, self.height, header.producer, round)
+                    let batch = UncoveredBatch {
+                        first_position: position,
+                        height: self.height,
+                        block_hash: *block_hash,
+                        round,
+                    };
+                    self.cutoffs.push_uncovered_batch(header.producer, batch)
                 }
                 // On demand, only a round that an earlier block closed can be public. Version 1 has clock 0.
                 None => self.cutoffs.push_covered_batch(position, self.clock.get_round()),

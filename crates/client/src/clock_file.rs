@@ -8,16 +8,16 @@ use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
-use borsh::BorshDeserialize;
-use wildgate_types::{Digest, WriterClock, encode_value, hash_parts};
+use borsh::{BorshDeserialize, BorshSerialize};
+use wildgate_types::{CoveringClock, Digest, WriterClock, encode_value, hash_parts};
 
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 pub struct ClockFile {
     file: File,
     network_id: Digest,
     /// What the file held when it was opened.
-    pub(crate) clocks: Vec<WriterClock>,
+    pub(crate) clocks: Vec<CoveringClock>,
 }
 
 impl ClockFile {
@@ -26,21 +26,32 @@ impl ClockFile {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
         let (mut clock_file, mut bytes) = (Self { file, network_id, clocks: Vec::new() }, Vec::new());
         clock_file.file.read_to_end(&mut bytes)?;
-        let (_, clocks) = <(u32, Vec<WriterClock>)>::deserialize(&mut &bytes[..]).unwrap_or_default();
-        if bytes.starts_with(&clock_file.encode_clocks(&clocks)) {
-            clock_file.clocks = clocks;
-        }
+        let convert_clock = |clock| CoveringClock { clock, ..CoveringClock::default() };
+        clock_file.clocks = match clock_file.decode_clocks::<WriterClock>(1, &bytes) {
+            Some(clocks) => clocks.into_iter().map(convert_clock).collect(),
+            None => clock_file.decode_clocks(FORMAT_VERSION, &bytes).unwrap_or_default(),
+        };
         Ok(clock_file)
     }
 
-    fn encode_clocks(&self, clocks: &[WriterClock]) -> Vec<u8> {
-        let content = encode_value(&(FORMAT_VERSION, clocks));
+    /// `None` if `bytes` are damaged, of another network or not of `version`.
+    fn decode_clocks<Clock: BorshSerialize + BorshDeserialize>(
+        &self,
+        version: u32,
+        bytes: &[u8],
+    ) -> Option<Vec<Clock>> {
+        let (_, clocks) = <(u32, Vec<Clock>)>::deserialize(&mut &bytes[..]).ok()?;
+        bytes.starts_with(&self.encode_clocks(version, &clocks)).then_some(clocks)
+    }
+
+    fn encode_clocks(&self, version: u32, clocks: &[impl BorshSerialize]) -> Vec<u8> {
+        let content = encode_value(&(version, clocks));
         [&content[..], &hash_parts(&[&self.network_id.0, &content]).0].concat()
     }
 
     /// One system call, which a crash cannot divide. The rest of a longer list may follow.
-    pub(crate) fn write_clocks(&self, clocks: &[WriterClock]) -> io::Result<()> {
-        self.file.write_all_at(&self.encode_clocks(clocks), 0)
+    pub(crate) fn write_clocks(&self, clocks: &[CoveringClock]) -> io::Result<()> {
+        self.file.write_all_at(&self.encode_clocks(FORMAT_VERSION, clocks), 0)
     }
 }
 
@@ -58,6 +69,10 @@ mod tests {
         let clocks = [5, 6].map(|round| WriterClock { round: Round(round), verified_height: Height(9) });
         let file = open_file(1);
         assert_eq!(file.clocks, []);
+        file.file.write_all_at(&file.encode_clocks(1, &clocks), 0).unwrap();
+        let clocks = clocks.map(|clock| CoveringClock { clock, ..CoveringClock::default() });
+        assert_eq!(open_file(1).clocks, clocks);
+        let clocks = clocks.map(|clock| CoveringClock { block_hash: Some(ByteArray([7; 32])), ..clock });
         file.write_clocks(&clocks).unwrap();
         file.write_clocks(&clocks[1..]).unwrap();
         assert_eq!([open_file(1).clocks, open_file(2).clocks], [clocks[1..].to_vec(), Vec::new()]);

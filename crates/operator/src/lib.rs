@@ -2,7 +2,7 @@
 //!
 //! When a round is due, each operator sends its partial signature to the other two, combines any two
 //! into the group signature, and sends every validator its attestation of the value. An operator
-//! stores no round: it computes an old round again when a producer or an HTTP client asks for it.
+//! stores only its highest round: it computes an old round again when a producer or an HTTP client asks for it.
 //! On demand, a round is due once a producer has proved the commit of a header that closes it. Operators also store
 //! the clock readings that decide whether draws are late.
 //!
@@ -17,8 +17,10 @@ mod outbox;
 mod pacing;
 mod process;
 mod reading_store;
+mod round_file;
 mod selected_rounds;
 mod selection_route;
+mod state_file;
 mod threshold;
 
 pub use keys::{OperatorKeys, OperatorSigner};

@@ -5,7 +5,9 @@ use std::sync::Arc;
 
 use wildgate_beacon::{RoundPolicy, sign_attestation};
 use wildgate_node::{BeaconFaults, RequestFault};
-use wildgate_types::{BlsSignature, CommittedSegment, Committee, Message, OperatorIndex, Peer, Round};
+use wildgate_types::{
+    BlsSignature, CommittedSegment, Committee, Message, OperatorIndex, Peer, PublishedRound, Round,
+};
 
 use crate::OperatorSigner;
 use crate::clock::{convert_to_real_ms, read_clock};
@@ -38,6 +40,8 @@ pub struct Operator {
     backlog_round: Round,
     /// The last round that was started or skipped.
     last_round: Round,
+    /// The highest computed round that has been due by Unix time, which may have stepped back since.
+    pub(crate) highest_due_round: Option<PublishedRound>,
     last_retry_unix_ms: u64,
     messages: Vec<(Peer, Message)>,
     counters: BTreeMap<&'static str, u64>,
@@ -56,6 +60,7 @@ impl Operator {
             exchange: Exchange::new(committee.clone(), index, signer),
             last_round: Round(outbox.timetable.get_due_round(unix_ms).0.saturating_sub(1)),
             outbox,
+            highest_due_round: None,
             last_retry_unix_ms: unix_ms,
             committee,
             index,
@@ -94,6 +99,7 @@ impl Operator {
     }
 
     pub fn handle_timer(&mut self, unix_ms: u64) {
+        self.highest_due_round = self.find_highest_round(self.get_due_round(unix_ms));
         if self.faults.stall.is_some() {
             return self.skip_backlog(unix_ms);
         }
@@ -239,6 +245,19 @@ impl Operator {
         let leaked_round = self.outbox.get_selected_rounds().get_highest_leaked_round();
         let mut rounds = self.exchange.list_rounds(self.get_clock_round(unix_ms).max(leaked_round));
         rounds.find(|round| self.is_released_over_http(unix_ms, *round))
+    }
+
+    /// Shows a writer that its clock is behind. A round that only a drift made due counts until that drift ends.
+    pub fn get_published_round(&self, unix_ms: u64) -> Option<PublishedRound> {
+        self.find_highest_round(self.get_clock_round(unix_ms))
+    }
+
+    /// The highest computed round up to `last_round`, or `highest_due_round` if that is higher.
+    fn find_highest_round(&self, last_round: Round) -> Option<PublishedRound> {
+        let build_proof =
+            |round| Some(PublishedRound { round, group_signature: self.exchange.get_signature(round)? });
+        let latest = self.exchange.list_rounds(last_round).find_map(build_proof);
+        latest.into_iter().chain(self.highest_due_round).max_by_key(|published| published.round)
     }
 
     pub fn list_counters(&self) -> BTreeMap<String, u64> {

@@ -16,6 +16,7 @@ use wildgate_transport::{EventReceiver, Transport, TransportEvent};
 use wildgate_types::{BlsSignature, Message, Peer, ReadingList, Round};
 
 use crate::reading_store::{MAX_QUEUED_LIST_COUNT, ReadingStore};
+use crate::round_file::RoundFile;
 use crate::selection_route::build_selection_router;
 use crate::{Operator, OperatorKeys, Recipient};
 
@@ -24,6 +25,7 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 64;
 /// A waiting HTTP client's request is repeated, because a stall or a full queue drops it.
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 const READING_FILE_NAME: &str = "readings.json";
+const ROUND_FILE_NAME: &str = "round.json";
 
 /// What the event loop shares with the HTTP handlers.
 struct SharedState {
@@ -132,7 +134,10 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let keys = OperatorKeys::new(&config.keys)
         .with_context(|| format!("the bls key of operator {index} is not a valid threshold share"))?;
     lower_thread_priority(ThreadPriority::Read);
-    let operator = Operator::new(committee.clone(), index, Box::new(keys), get_unix_time_ms());
+    let mut operator = Operator::new(committee.clone(), index, Box::new(keys), get_unix_time_ms());
+    let round_file =
+        RoundFile { path: config.data_dir.join(ROUND_FILE_NAME), network_id: committee.get_network_id() };
+    operator.highest_due_round = round_file.read_round()?;
     let (transport, events) = Transport::start(
         committee.clone(),
         config.identity,
@@ -143,11 +148,14 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     )
     .context("cannot listen for peers")?;
     let (reading_lists, list_receiver) = mpsc::channel(MAX_QUEUED_LIST_COUNT);
-    let store = ReadingStore::open(config.data_dir.join(READING_FILE_NAME), committee.get_network_id());
-    tokio::spawn(store.serve_writers(list_receiver, transport.clone()));
+    let store = ReadingStore::open(config.data_dir.join(READING_FILE_NAME), committee.get_network_id())?;
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
+    let (store_state, file_state) = (state.clone(), state.clone());
+    let get_published_round = move || store_state.operator.lock().get_published_round(get_unix_time_ms());
+    tokio::spawn(store.serve_writers(list_receiver, transport.clone(), get_published_round));
+    tokio::spawn(round_file.write_rounds(move || file_state.operator.lock().highest_due_round));
     let (selection_state, control_token) = (state.clone(), config.http_access.control_token.as_deref());
     let router = observe_app_reads(
         build_drand_router(committee, state.clone()),

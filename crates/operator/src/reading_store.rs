@@ -6,11 +6,15 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
-use wildgate_beacon::ReadingSet;
-use wildgate_node::data_dir::{FORMAT_VERSION, read_versioned_json, write_json_durably};
+use wildgate_beacon::StoredReadings;
+use wildgate_node::data_dir::write_json_durably;
 use wildgate_transport::Transport;
-use wildgate_types::{Digest, Height, Message, Peer, ProducerId, ReadingList, SignedReading};
+use wildgate_types::limits::MAX_READING_COUNT;
+use wildgate_types::{Digest, Height, Message, Peer, ProducerId, PublishedRound, ReadingList, SignedReading};
 
+use crate::state_file::read_state_file;
+
+const FORMAT_VERSION: u32 = 2;
 /// Bounds the fsyncs under a stream of draws, each of which has 2 s until its round.
 const WRITE_INTERVAL: Duration = Duration::from_millis(500);
 /// A further list is dropped, and its writer sends it again.
@@ -28,28 +32,21 @@ struct ReadingFile {
 pub(crate) struct ReadingStore {
     path: PathBuf,
     network_id: Digest,
-    sets: BTreeMap<ProducerId, ReadingSet>,
+    sets: BTreeMap<ProducerId, StoredReadings>,
     has_unsaved_reading: bool,
 }
 
 impl ReadingStore {
     /// Starts empty if the file is absent, damaged or of another network: the other operators have the readings too.
-    pub fn open(path: PathBuf, network_id: Digest) -> Self {
-        let mut store = Self { path, network_id, sets: BTreeMap::new(), has_unsaved_reading: false };
-        match read_versioned_json::<ReadingFile>(&store.path) {
-            Ok(file) if file.network_id == network_id => {
-                for (producer, readings) in file.readings {
-                    store.insert_list(ReadingList {
-                        producer: ProducerId(producer),
-                        covered_height: Height(0),
-                        readings,
-                    });
-                }
-            }
-            Err(error) if store.path.exists() => tracing::warn!("ignoring the stored readings: {error:#}"),
-            _ => {}
+    pub fn open(path: PathBuf, network_id: Digest) -> anyhow::Result<Self> {
+        let file = read_state_file::<ReadingFile>(&path, FORMAT_VERSION)?
+            .filter(|file| file.network_id == network_id);
+        let mut sets = BTreeMap::<_, StoredReadings>::new();
+        for (producer, readings) in file.into_iter().flat_map(|file| file.readings) {
+            let set = sets.entry(ProducerId(producer)).or_default();
+            readings.into_iter().for_each(|reading| _ = set.insert_reading(reading));
         }
-        store
+        Ok(Self { path, network_id, sets, has_unsaved_reading: false })
     }
 
     /// `list` must be from a writer's connection. Writers are trusted, so its signatures are not checked.
@@ -62,8 +59,7 @@ impl ReadingStore {
     }
 
     async fn write_file(&mut self) -> anyhow::Result<()> {
-        let readings =
-            self.sets.iter().map(|(producer, set)| (producer.0, set.get_readings().to_vec())).collect();
+        let readings = self.sets.iter().map(|(producer, set)| (producer.0, set.list_readings())).collect();
         let file = ReadingFile { format_version: FORMAT_VERSION, network_id: self.network_id, readings };
         let path = self.path.clone();
         tokio::task::spawn_blocking(move || write_json_durably(&path, &file)).await??;
@@ -76,6 +72,7 @@ impl ReadingStore {
         mut self,
         mut lists: mpsc::Receiver<(Peer, ReadingList)>,
         transport: Transport,
+        get_published_round: impl Fn() -> Option<PublishedRound>,
     ) {
         let mut requests = Vec::new();
         while lists.recv_many(&mut requests, MAX_QUEUED_LIST_COUNT).await > 0 {
@@ -89,9 +86,11 @@ impl ReadingStore {
                 tracing::warn!("cannot store the writers' readings: {error:#}");
                 recipients.clear();
             }
+            let published_round = get_published_round();
             for (recipient, producer) in recipients {
-                let readings = self.sets[&producer].get_earliest_readings().to_vec();
-                let list = ReadingList { producer, covered_height: Height(0), readings };
+                let mut readings = self.sets[&producer].list_readings();
+                readings.truncate(MAX_READING_COUNT);
+                let list = ReadingList { producer, covered_height: Height(0), readings, published_round };
                 transport.send(recipient, &Message::Readings(list));
             }
             if needs_write {

@@ -10,8 +10,8 @@ use wildgate_beacon::BeaconLedger;
 use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::{
-    BatchHeader, Committee, Digest, Height, Message, Peer, ProducerId, Progress, Round, StoredPayload,
-    Timeout, ValidatorIndex, WriterClock,
+    BatchHeader, Committee, CoveringClock, Digest, Height, Message, Peer, ProducerId, Progress, Round,
+    StoredPayload, Timeout, ValidatorIndex,
 };
 
 use crate::batcher::{Batcher, SealConditions};
@@ -49,7 +49,7 @@ pub struct ProducerOutput<Reply> {
     /// The batches that are still queued for these would take bandwidth from the new leader's.
     pub former_leaders: Vec<ValidatorIndex>,
     /// To be stored before `messages` leave, for the `ProducerConfig` of this writer's next process.
-    pub covering_clocks: Option<Vec<WriterClock>>,
+    pub covering_clocks: Option<Vec<CoveringClock>>,
 }
 
 impl<Reply> Default for ProducerOutput<Reply> {
@@ -72,7 +72,7 @@ pub struct ProducerConfig {
     pub nonce: Digest,
     pub block_interval: Duration,
     /// The last `ProducerOutput::covering_clocks` of this writer's earlier process.
-    pub covering_clocks: Vec<WriterClock>,
+    pub covering_clocks: Vec<CoveringClock>,
 }
 
 pub struct Producer<Reply> {
@@ -104,7 +104,7 @@ impl<Reply> Producer<Reply> {
             batcher: Batcher::new(block_interval, spacing, committee.get_parameters().allow_forced_draws),
             delivery: Delivery::default(),
             monitor: LeaderMonitor::new(committee.clone(), block_interval, spacing),
-            beacon: BeaconDuties::new(committee.clone(), producer, covering_clocks),
+            beacon: BeaconDuties::new(committee.clone(), producer, nonce, covering_clocks),
             committee,
             producer,
             light_client,
@@ -264,7 +264,8 @@ impl<Reply> Producer<Reply> {
                 self.beacon.insert_attestation(now, attestation);
             }
             (Peer::Operator(sender), Message::Readings(list)) => {
-                self.beacon.readings.record_reply(now.elapsed, sender, list);
+                let ledger = self.light_client.get_chain().get_ledger();
+                self.beacon.readings.record_reply(now.elapsed, now.unix_ms, ledger, sender, list);
             }
             _ => {}
         }

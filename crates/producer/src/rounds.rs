@@ -10,8 +10,8 @@ use wildgate_beacon::{
 use wildgate_consensus::{Envelope, Now};
 use wildgate_types::limits::OPERATOR_COUNT;
 use wildgate_types::{
-    BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, DrawNotice, Message, OperatorIndex,
-    Peer, ProducerId, Reservation, Round, ValidatorIndex, WriterClock,
+    BatchHeader, BeaconAttestation, Block, CommittedSegment, Committee, CoveringClock, Digest, DrawNotice,
+    Message, OperatorIndex, Peer, ProducerId, Reservation, Round, ValidatorIndex,
 };
 
 use crate::HeaderSigner;
@@ -62,12 +62,17 @@ fn build_operator_envelope(message: Message) -> Envelope {
 }
 
 impl BeaconDuties {
-    pub fn new(committee: Arc<Committee>, producer: ProducerId, covering_clocks: Vec<WriterClock>) -> Self {
+    pub fn new(
+        committee: Arc<Committee>,
+        producer: ProducerId,
+        nonce: Digest,
+        covering_clocks: Vec<CoveringClock>,
+    ) -> Self {
         Self {
             policy: RoundPolicy::new(&committee),
             producer,
             clock: HeaderClock::new(&committee, producer),
-            readings: DrawReadings::new(committee.clone(), producer, covering_clocks),
+            readings: DrawReadings::new(committee.clone(), producer, nonce, covering_clocks),
             entries: EntryQueue::new(committee.clone(), producer),
             committee,
             draw_rounds: BTreeSet::new(),
@@ -292,7 +297,7 @@ impl BeaconDuties {
 
 #[cfg(test)]
 mod tests {
-    use wildgate_types::{Digest, Parameters, generate_genesis};
+    use wildgate_types::{Parameters, generate_genesis};
 
     use super::*;
 
@@ -300,7 +305,10 @@ mod tests {
     fn create_duties() -> (BeaconDuties, BeaconLedger) {
         let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
         let committee = Arc::new(Committee::new(genesis).unwrap());
-        (BeaconDuties::new(committee.clone(), ProducerId(0), Vec::new()), BeaconLedger::new(&committee))
+        (
+            BeaconDuties::new(committee.clone(), ProducerId(0), Digest::default(), Vec::new()),
+            BeaconLedger::new(&committee),
+        )
     }
 
     fn list_requests(duties: &mut BeaconDuties, ledger: &BeaconLedger, unix_ms: u64) -> Vec<u64> {

@@ -1,6 +1,7 @@
 //! The clock readings that decide whether a draw is late.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use proptest::prelude::*;
@@ -9,6 +10,7 @@ use wildgate_types::*;
 
 use crate::fixture::{
     SEED, build_block, build_proptest_config, create_committee, create_ledger, get_parameters, get_time_ms,
+    sign_round,
 };
 use crate::ledger::{build_draw_header, build_header};
 
@@ -17,8 +19,9 @@ const ALL_OPERATORS: &[u8] = &[0, 1, 2];
 /// A chain, and the readings that each operator stores.
 struct TestNetwork {
     ledger: BeaconLedger,
-    operators: [BTreeMap<ProducerId, ReadingSet>; 3],
+    operators: [BTreeMap<ProducerId, StoredReadings>; 3],
     now: Duration,
+    published_round: Option<PublishedRound>,
 }
 
 struct TestWriter {
@@ -26,9 +29,11 @@ struct TestWriter {
     readings: DrawReadings,
 }
 
-fn start_writer(index: u16, covering_clocks: Vec<WriterClock>) -> TestWriter {
+fn start_writer(index: u16, covering_clocks: Vec<CoveringClock>) -> TestWriter {
     let producer = ProducerId(index);
-    TestWriter { producer, readings: DrawReadings::new(create_committee(), producer, covering_clocks) }
+    static PROCESS_COUNT: AtomicU64 = AtomicU64::new(0);
+    let nonce = hash_parts(&[&PROCESS_COUNT.fetch_add(1, Ordering::Relaxed).to_le_bytes()]);
+    TestWriter { producer, readings: DrawReadings::new(create_committee(), producer, nonce, covering_clocks) }
 }
 
 impl TestNetwork {
@@ -37,6 +42,7 @@ impl TestNetwork {
             ledger: create_ledger(2, get_parameters()),
             operators: Default::default(),
             now: Duration::ZERO,
+            published_round: None,
         }
     }
 
@@ -56,8 +62,12 @@ impl TestNetwork {
                 let set = self.operators[usize::from(operator)].entry(list.producer).or_default();
                 set.remove_covered(list.covered_height);
                 list.readings.iter().for_each(|&reading| _ = set.insert_reading(reading));
-                let reply = ReadingList { readings: set.get_readings().to_vec(), ..list.clone() };
-                writer.readings.record_reply(self.now, OperatorIndex(operator), reply);
+                let reply = ReadingList {
+                    readings: set.list_readings().into_iter().take(limits::MAX_READING_COUNT).collect(),
+                    published_round: self.published_round,
+                    ..list.clone()
+                };
+                writer.readings.record_reply(self.now, unix_ms, &self.ledger, OperatorIndex(operator), reply);
             }
         }
     }
@@ -127,10 +137,10 @@ fn an_operator_can_neither_invent_a_reading_nor_move_one_to_another_writer() {
     network.append_header(build_draw_header(0, 4, 0));
     network.append_header(build_draw_header(1, 4, 0));
     network.exchange_readings(&mut start_writer(1, Vec::new()), get_time_ms(4), &[0]);
-    let moved = network.operators[0][&ProducerId(1)].get_readings()[0];
+    let moved = network.operators[0][&ProducerId(1)].list_readings()[0];
     for reading in [moved, SignedReading { author: ProducerId(9), ..moved }] {
         let mut writer = start_writer(0, Vec::new());
-        network.operators[0].insert(ProducerId(0), ReadingSet::default());
+        network.operators[0].insert(ProducerId(0), StoredReadings::default());
         network.operators[0].get_mut(&ProducerId(0)).unwrap().insert_reading(reading);
         (0..2).for_each(|_| network.exchange_readings(&mut writer, get_time_ms(9), ALL_OPERATORS));
         assert_eq!(
@@ -162,7 +172,7 @@ fn an_operator_cannot_displace_a_reading_with_those_of_covered_draws() {
     network.append_header(build_draw_header(0, 2_000, 0));
     let (height, mut successor) = (network.ledger.get_height(), start_writer(0, Vec::new()));
     network.exchange_readings(&mut successor, get_time_ms(2_000), &[1, 2]);
-    successor.readings.record_reply(network.now, OperatorIndex(0), list);
+    successor.readings.record_reply(network.now, 0, &network.ledger, OperatorIndex(0), list);
     network.cover_draws(&mut successor, 2_001, &[]);
     assert!(!network.is_late(2_001, height.0));
 }
@@ -186,10 +196,10 @@ fn collect_old_readings(network: &mut TestNetwork) -> ReadingList {
         network.append_header(build_draw_header(0, round, 0));
         network.exchange_readings(&mut writer, get_time_ms(round), ALL_OPERATORS);
         network.append_header(network.build_cutoff_header(&mut writer, round));
-        *network.operators[0][&ProducerId(0)].get_readings().last().unwrap()
+        *network.operators[0][&ProducerId(0)].list_readings().last().unwrap()
     };
     let readings = (1..=limits::MAX_READING_COUNT as u64).map(cover_draw).collect();
-    ReadingList { producer: ProducerId(0), covered_height: Height(0), readings }
+    ReadingList { producer: ProducerId(0), covered_height: Height(0), readings, published_round: None }
 }
 
 /// Operator 0 replies last, with the old readings. With `is_behind`, the successor has only the first block by then.
@@ -210,9 +220,15 @@ fn replayed_readings_do_not_evict_a_timely_one() {
         }
         for _ in 0..3 {
             run.exchange_readings(&mut successor, get_time_ms(2_040), &[1, 2]);
-            successor.readings.record_reply(run.now, OperatorIndex(0), old_list.clone());
+            successor.readings.record_reply(run.now, 0, &run.ledger, OperatorIndex(0), old_list.clone());
         }
-        assert!(run.operators[1][&ProducerId(0)].implies_clock(timely_clock), "is_behind is {is_behind}");
+        assert!(
+            run.operators[1][&ProducerId(0)]
+                .list_readings()
+                .iter()
+                .any(|reading| reading.clock == timely_clock),
+            "is_behind is {is_behind}"
+        );
         run.ledger = network.ledger.clone();
         run.exchange_readings(&mut successor, get_time_ms(2_040), &[]);
         let clocks = Vec::from_iter(successor.readings.take_cutoffs().iter().map(|cutoff| cutoff.clock));
@@ -227,13 +243,124 @@ fn readings_on_covered_draws_cost_no_signature_check() {
     let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
     network.append_header(build_draw_header(0, 4, 0));
     network.cover_draws(&mut start_writer(0, Vec::new()), 4, ALL_OPERATORS);
-    let old_reading = network.operators[0][&ProducerId(0)].get_readings()[0];
+    let old_reading = network.operators[0][&ProducerId(0)].list_readings()[0];
     network.append_header(build_draw_header(0, 9, 0));
     network.exchange_readings(&mut writer, get_time_ms(9), &[1, 2]);
     let readings = vec![SignedReading { signature: Default::default(), ..old_reading }];
-    let list = ReadingList { producer: ProducerId(0), covered_height: Height(0), readings };
-    writer.readings.record_reply(network.now, OperatorIndex(0), list);
+    let list =
+        ReadingList { producer: ProducerId(0), covered_height: Height(0), readings, published_round: None };
+    writer.readings.record_reply(network.now, 0, &network.ledger, OperatorIndex(0), list);
     assert!(writer.readings.has_ready_cutoff());
+}
+
+#[test]
+fn a_reading_from_another_chain_neither_covers_a_draw_nor_displaces_its_reading() {
+    for (foreign_height, is_file_kept) in
+        [1, 2, 3, 50].into_iter().flat_map(|height| [(height, false), (height, true)])
+    {
+        let (mut copy, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        (0..foreign_height).for_each(|_| copy.append_header(build_draw_header(0, 3, 0)));
+        copy.exchange_readings(&mut writer, get_time_ms(4), ALL_OPERATORS);
+        let clocks = writer.readings.take_covering_clocks().filter(|_| is_file_kept).unwrap_or_default();
+        let mut network = TestNetwork { operators: copy.operators, ..TestNetwork::new() };
+        (0..2).for_each(|_| network.append_header(build_draw_header(0, 4, 0)));
+        network.cover_draws(&mut start_writer(0, clocks), 9, ALL_OPERATORS);
+        assert!(network.is_late(9, 1) && !network.is_late(10, 1), "foreign_height is {foreign_height}");
+    }
+}
+
+#[test]
+fn a_reading_without_an_anchor_covers_only_a_batch_from_before_the_upgrade() {
+    let (author, clock) = (ProducerId(0), WriterClock { round: Round(4), verified_height: Height(1) });
+    let hash = create_committee().hash_message(Domain::Reading, &Cutoff { producer: author, clock });
+    let signature = Ed25519Signer::new(&NodeKeys::derive_from_seed(SEED, Peer::Producer(author)).ed25519)
+        .sign_digest(&hash);
+    for (batch_round, expected) in [(4, false), (5, true)] {
+        let mut network = TestNetwork::new();
+        network.operators[0].entry(author).or_default().insert_reading(SignedReading {
+            author,
+            clock,
+            anchor: None,
+            signature,
+        });
+        network.append_header(build_draw_header(0, batch_round, 0));
+        network.cover_draws(&mut start_writer(0, Vec::new()), 9, ALL_OPERATORS);
+        assert_eq!(network.is_late(5, 1), expected);
+    }
+}
+
+#[test]
+fn a_reading_of_a_clock_that_was_ahead_covers_only_its_own_draws() {
+    for (is_file_kept, is_restarted_again) in [(true, false), (true, true), (false, false)] {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        network.append_header(build_draw_header(0, 1_000, 0));
+        network.exchange_readings(&mut writer, get_time_ms(1_000), ALL_OPERATORS);
+        writer = start_writer(
+            0,
+            writer.readings.take_covering_clocks().filter(|_| is_file_kept).unwrap_or_default(),
+        );
+        network.append_header(build_draw_header(0, 4, 0));
+        network.exchange_readings(&mut writer, get_time_ms(4), ALL_OPERATORS);
+        if is_restarted_again {
+            writer = start_writer(0, writer.readings.take_covering_clocks().unwrap());
+        }
+        network.cover_draws(&mut writer, 9, ALL_OPERATORS);
+        assert_eq!([network.is_late(1_000, 1), network.is_late(5, 2)], [is_file_kept, false]);
+    }
+}
+
+#[test]
+fn a_published_round_above_the_writers_clock_raises_the_cutoff_only_with_its_signature() {
+    for (signed_round, expected) in [(8, true), (7, false)] {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        network.published_round =
+            Some(PublishedRound { round: Round(8), group_signature: sign_round(signed_round) });
+        network.append_header(build_draw_header(0, 4, 0));
+        network.cover_draws(&mut writer, 4, ALL_OPERATORS);
+        assert_eq!([network.is_late(8, 1), network.is_late(9, 1)], [expected, false]);
+        network.published_round = None;
+        network.append_header(build_draw_header(0, 4, 0));
+        let height = network.ledger.get_height().0;
+        network.cover_draws(&mut writer, 4, ALL_OPERATORS);
+        assert!(!network.is_late(5, height));
+    }
+}
+
+#[test]
+fn more_readings_than_one_list_holds_survive_a_restart_or_a_wipe() {
+    const ROUND_COUNT: u64 = limits::MAX_READING_COUNT as u64 + 20;
+    for (is_file_kept, operators) in [(true, &[][..]), (false, &[2])] {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        for round in 1..=ROUND_COUNT {
+            network.append_header(build_draw_header(0, round, 0));
+            network.exchange_readings(&mut writer, get_time_ms(round), operators);
+        }
+        writer = start_writer(
+            0,
+            writer.readings.take_covering_clocks().filter(|_| is_file_kept).unwrap_or_default(),
+        );
+        for _ in 0..ROUND_COUNT / 16 + 3 {
+            network.exchange_readings(&mut writer, get_time_ms(2_000), ALL_OPERATORS);
+            (0..16).for_each(|_| network.append_header(network.build_cutoff_header(&mut writer, 2_000)));
+        }
+        assert!(!network.ledger.has_uncovered_draw());
+        assert_eq!((1..=ROUND_COUNT).filter(|&round| network.is_late(round + 1, round)).count(), 0);
+    }
+}
+
+#[test]
+fn a_writer_that_is_behind_the_chain_waits_for_the_block_of_an_earlier_reading() {
+    let (mut network, mut successor) = (TestNetwork::new(), start_writer(1, Vec::new()));
+    network.append_header(build_draw_header(0, 4, 0));
+    let earlier_ledger = network.ledger.clone();
+    network.append_header(build_draw_header(0, 4, 0));
+    network.exchange_readings(&mut start_writer(0, Vec::new()), get_time_ms(4), ALL_OPERATORS);
+    let ledger = std::mem::replace(&mut network.ledger, earlier_ledger);
+    (0..3).for_each(|_| network.exchange_readings(&mut successor, get_time_ms(40), ALL_OPERATORS));
+    assert!(!successor.readings.has_ready_cutoff());
+    network.ledger = ledger;
+    network.cover_draws(&mut successor, 40, ALL_OPERATORS);
+    assert!(!network.is_late(5, 1));
 }
 
 proptest! {

@@ -58,3 +58,18 @@ fn stores_its_history_and_answers_as_a_ledger_in_memory() {
     let (byte_count, round_bytes) = (store.0.lock().unwrap().len(), encode_value(&round).len());
     assert!((1..3).contains(&(byte_count / (ROUND_COUNT as usize * round_bytes))), "{byte_count}");
 }
+
+#[test]
+fn stores_the_batches_that_wait_for_a_cutoff() {
+    const BATCH_COUNT: u64 = 2_000;
+    let store = Arc::new(ByteStore::default());
+    let mut ledger = BeaconLedger::with_store(&create_committee(), Some(store.clone()));
+    for _ in 0..BATCH_COUNT {
+        ledger.append_block(&build_block(&ledger, &[], vec![build_draw_header(0, 1, 0)]));
+    }
+    assert!(store.0.lock().unwrap().len() > BATCH_COUNT as usize * size_of::<Digest>());
+    ledger.append_block(&build_block(&ledger, &[], vec![build_draw_header(0, 7, BATCH_COUNT / 2)]));
+    let is_late =
+        |height: &u64| ledger.get_draw_state(Round(7), Position(100 * height), Height(*height)).is_late;
+    assert!((1..=BATCH_COUNT).filter(is_late).eq(1..=BATCH_COUNT / 2));
+}

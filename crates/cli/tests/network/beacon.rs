@@ -214,7 +214,11 @@ fn honest_leaders_commit_no_round_early_when_all_operators_are_an_hour_ahead() {
     let latest_url = network.read_descriptor().operators[0].url.clone() + "/public/latest";
     wait_for_counter(&network, 0, "attestations");
     assert!(get_json(&latest_url)["round"].as_u64().unwrap() > get_next_draw_round(&network) + 3_000);
-    assert_eq!(wait_for_draw(&network, &submit_timely_draw(&network))["late"], false);
+    let path = submit_timely_draw(&network);
+    let height = network.get_json("/v1/records")["records"][0]["height"].as_u64().unwrap();
+    let draw = wait_for_draw(&network, &path);
+    // The operators have published its round, but no leader has committed that before the draw.
+    assert!(draw["late"] == true && draw["beacon_height"].as_u64() > Some(height), "{draw}");
     network.run_successfully(&["heal"]);
     write_until_new_value(&network);
     check_history(&network);

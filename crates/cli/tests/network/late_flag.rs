@@ -8,7 +8,7 @@ use crate::draws::{
     PERIODIC_SCENARIO, audit_draws, build_draw, get_next_draw_round, post_draw, resolve_draw,
     wait_for_operator_round,
 };
-use crate::harness::{TestNetwork, send_signal, wait_until};
+use crate::harness::{TestNetwork, get_json, send_signal, wait_until};
 
 /// Saves a timely draw through `gateway_index`, and stops all validators and that gateway before the draw has a
 /// cutoff in the chain. Returns once its round is public, with the answer and the ids of the validators' faults.
@@ -78,4 +78,39 @@ fn draws_of_several_rounds_are_not_late_although_two_operators_were_stopped() {
     for path in &paths {
         assert_eq!(wait_for_draw(&network, path)["late"], false, "{path}");
     }
+}
+
+#[test]
+fn a_draw_is_late_while_two_drifting_operators_have_published_its_round() {
+    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+    let fault_id =
+        network.start_fault(json!({"type": "beacon_drift", "operators": [0, 1], "offset": "-600s"}));
+    wait_for_operator_round(&network, 500);
+    let (_, receipt) = post_draw(&network, 0, "", &build_draw("a", 500));
+    wait_until("the draw is late", || {
+        network.get_json(&format!("/v1/draws/{}", receipt["first_position"]))["late"] == true
+    });
+    network.end_fault(fault_id);
+    assert_eq!(wait_for_draw(&network, &submit_timely_draw(&network))["late"], false);
+}
+
+#[test]
+fn operators_remember_their_highest_round_across_a_restart_with_an_earlier_clock() {
+    let network = TestNetwork::start_scenario(PERIODIC_SCENARIO);
+    let fault_id =
+        network.start_fault(json!({"type": "beacon_drift", "operators": [0, 1], "offset": "-600s"}));
+    wait_for_operator_round(&network, 500);
+    let round = get_json(&format!("{}/public/500", network.read_descriptor().operators[0].url));
+    network.end_fault(fault_id);
+    let paths = [0, 1].map(|index| network.get_data_dir().join(format!("operators/{index}/round.json")));
+    wait_until("the operators have stored a round", || paths.iter().all(|path| path.exists()));
+    network.run_successfully(&["down"]);
+    // These are the files that a clock at round 500 would have left.
+    for path in paths {
+        let mut file: Value = serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+        file["published"] = json!({"round": 500, "group_signature": round["signature"]});
+        std::fs::write(path, file.to_string()).unwrap();
+    }
+    network.run_successfully(&["up", "--detach"]);
+    assert_eq!(wait_for_draw(&network, &submit_timely_draw(&network))["late"], true);
 }

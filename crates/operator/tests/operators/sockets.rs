@@ -24,6 +24,7 @@ struct Operators {
     committee: Arc<Committee>,
     addresses: AddressBook,
     faults: Vec<watch::Sender<NodeFaults>>,
+    _directories: [tempfile::TempDir; 3],
 }
 
 impl Operators {
@@ -38,12 +39,13 @@ impl Operators {
             .map(|[peer, http]| NodeAddresses { peer: format_address(peer), http: format_address(http) });
         let addresses = AddressBook { validators: Vec::new(), operators: operators.collect() };
         let faults: Vec<_> = (0..3).map(|_| watch::Sender::new(NodeFaults::default())).collect();
+        let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
         for (index, [peer_listener, http_listener]) in listeners.into_iter().enumerate() {
             let identity = Peer::Operator(OperatorIndex(index as u8));
             let config = NodeConfig {
                 identity,
                 keys: NodeKeys::derive_from_seed(SEED, identity),
-                data_dir: Default::default(),
+                data_dir: directories[index].path().to_owned(),
                 addresses: addresses.clone(),
                 tuning: Tuning::new(VALIDATOR_COUNT.into(), 1),
                 is_first_start: true,
@@ -65,7 +67,7 @@ impl Operators {
                 report,
             }));
         }
-        Self { committee, addresses, faults }
+        Self { committee, addresses, faults, _directories: directories }
     }
 
     async fn get_json(&self, operator: usize, path: &str) -> Value {
@@ -106,7 +108,7 @@ async fn an_equivocator_serves_a_false_value_over_http() {
 
 #[tokio::test]
 async fn a_producer_obtains_an_entry_for_a_round_from_before_the_start() {
-    let Operators { committee, addresses, faults } = Operators::start_all();
+    let Operators { committee, addresses, faults, _directories } = Operators::start_all();
     let keys = NodeKeys::derive_from_seed(SEED, PRODUCER);
     let (transport, mut events) =
         Transport::start(committee.clone(), PRODUCER, &keys, addresses, None, faults[0].subscribe()).unwrap();
