@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::future::join_all;
 use wildgate_api::timed_out_views::{TIMED_OUT_VIEWS_PATH, TimedOutViews};
+use wildgate_control::control_client::build_http_client;
 use wildgate_control::fault::{FaultRecord, FaultType};
 use wildgate_control::timeline::OutageCause;
 use wildgate_control::{NetworkState, Timeline};
@@ -28,7 +29,7 @@ pub(crate) async fn read_timed_out_views(
     state: &NetworkState,
     load_unix_ms: Range<u64>,
 ) -> Result<Option<ViewSpans>> {
-    let http = reqwest::Client::builder().no_proxy().timeout(READ_TIMEOUT).build()?;
+    let http = build_http_client().timeout(READ_TIMEOUT).build()?;
     let read_entries = async |url: &str| -> reqwest::Result<Vec<TimedOutViews>> {
         http.get(format!("{url}{TIMED_OUT_VIEWS_PATH}")).send().await?.json().await
     };

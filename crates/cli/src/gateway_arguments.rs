@@ -33,7 +33,13 @@ impl GatewayArguments {
             if self.target.get_control_url().is_some() {
                 locate_gateway(&mut descriptor, None).await?;
             }
-            return create_client(&descriptor.gateway_url, descriptor.write_token);
+            let client = create_client(&descriptor.gateway_url, descriptor.write_token)?;
+            // With every request, because the port can pass to another network while the command runs.
+            return Ok(if let Some(id) = &descriptor.instance_id {
+                client.with_instance_id(id)
+            } else {
+                client
+            });
         };
         let token = self.token.clone().or(read_token_variable(WRITE_TOKEN_VARIABLE)?);
         let client = create_client(url, token)?;

@@ -4,6 +4,7 @@
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
 mod arguments;
+mod blocking_stream;
 mod commands;
 mod gateway_arguments;
 mod init_process;

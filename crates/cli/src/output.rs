@@ -6,6 +6,8 @@ use std::process::ExitCode;
 use anyhow::Result;
 use serde::Serialize;
 
+use crate::blocking_stream::BlockingStream;
+
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct OutputArguments {
     /// Print JSON instead of text
@@ -35,13 +37,13 @@ impl OutputArguments {
 
 /// Unlike `print!`, this returns an error instead of panicking if standard output is closed.
 pub fn print_text(text: &str) -> Result<ExitCode> {
-    io::stdout().write_all(text.as_bytes())?;
+    BlockingStream(io::stdout()).write_all(text.as_bytes())?;
     Ok(ExitCode::SUCCESS)
 }
 
 /// Writes a line to standard error. Unlike `eprintln!`, this does not panic if that is closed or full.
 pub fn print_diagnostic(line: impl std::fmt::Display) {
-    let _ = io::stderr().write_all(format!("{line}\n").as_bytes());
+    let _ = BlockingStream(io::stderr()).write_all(format!("{line}\n").as_bytes());
 }
 
 /// Whether the reader of standard output has exited, as `head` does.

@@ -1,11 +1,15 @@
 //! A client of the supervisor's control API.
 
+use std::error::Error;
+use std::io;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use futures::StreamExt;
 use futures::future::join_all;
-use reqwest::{Method, Response, StatusCode};
+use futures::stream::FuturesUnordered;
+use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, ROUNDS_PATH, RoundReceipt};
@@ -20,12 +24,27 @@ use crate::timeline::Timeline;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a machine may leave a probe unanswered before the next machine is probed as well.
+const PROBE_DELAY: Duration = Duration::from_secs(1);
+/// Longer than a supervisor waits for its nodes to exit.
+const STOP_TIMEOUT: Duration = Duration::from_secs(25);
+
+/// For requests to a network's own processes. A redirect could turn a request into a successful `GET`.
+pub fn build_http_client() -> reqwest::ClientBuilder {
+    reqwest::Client::builder().user_agent(INTERNAL_USER_AGENT).no_proxy().redirect(redirect::Policy::none())
+}
 
 /// Connections are not reused: a new one detects a lost machine within `CONNECT_TIMEOUT`.
 pub fn create_http_client() -> Result<reqwest::Client> {
-    let builder =
-        reqwest::Client::builder().user_agent(INTERNAL_USER_AGENT).no_proxy().pool_max_idle_per_host(0);
+    let builder = build_http_client().pool_max_idle_per_host(0);
     Ok(builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build()?)
+}
+
+/// The only failure that shows that no process listens. A machine without a route or a name may still run.
+fn is_connection_refused(error: &reqwest::Error) -> bool {
+    std::iter::successors(error.source(), |&cause| cause.source())
+        .filter_map(|cause| cause.downcast_ref::<io::Error>())
+        .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
 }
 
 #[derive(Clone)]
@@ -119,33 +138,75 @@ impl ControlClient {
     /// Stops every machine that responds. Returns the URLs of those whose state is unknown.
     pub async fn stop_machines(&self) -> Vec<String> {
         let stop_machine = async |url: &String| {
-            let is_stopped = match self.send_request(url, Method::DELETE, "/v1/machine", None).await {
+            let request = self.build_request(url, Method::DELETE, "/v1/machine").timeout(STOP_TIMEOUT);
+            let is_stopped = match request.send().await {
                 // Another network may have taken the port.
                 Ok(response) => {
                     response.status().is_success() || response.status() == StatusCode::MISDIRECTED_REQUEST
                 }
-                Err(error) => error.is_connect() && !error.is_timeout(),
+                Err(error) => is_connection_refused(&error),
             };
             (!is_stopped).then(|| url.clone())
         };
         join_all(self.urls.iter().map(stop_machine)).await.into_iter().flatten().collect()
     }
 
+    fn build_request(&self, url: &str, method: Method, path: &str) -> RequestBuilder {
+        let request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
+        match &self.instance_id {
+            Some(instance_id) => request.header(INSTANCE_HEADER, instance_id),
+            None => request,
+        }
+    }
+
+    /// `None` if no connection was made.
     async fn send_request(
         &self,
         url: &str,
         method: Method,
         path: &str,
         body: Option<&Value>,
-    ) -> reqwest::Result<Response> {
-        let mut request = self.http.request(method, format!("{url}{path}")).bearer_auth(&self.token);
-        if let Some(instance_id) = &self.instance_id {
-            request = request.header(INSTANCE_HEADER, instance_id);
-        }
+    ) -> Result<Option<Response>> {
+        let mut request = self.build_request(url, method.clone(), path);
         if let Some(body) = body {
             request = request.json(body);
         }
-        request.send().await
+        let response = match request.send().await {
+            Err(error) if error.is_connect() => return Ok(None),
+            result => result?,
+        };
+        let status = response.status();
+        if status.is_success() {
+            return Ok(Some(response));
+        }
+        let problem: Value = response.json().await.unwrap_or_default();
+        match problem["detail"].as_str() {
+            Some(detail) => bail!("{detail}"),
+            None => bail!("{method} {url}{path} returned status {status}"),
+        }
+    }
+
+    /// The first of `urls` whose supervisor answers; `None` if no connection was made.
+    ///
+    /// The kernel of a paused machine accepts connections. A request that was sent there cannot be repeated
+    /// elsewhere, because it runs when the machine continues. A probe can.
+    async fn select_machine<'a>(&self, urls: &[&'a str]) -> Result<Option<&'a str>> {
+        if let [url] = urls {
+            return Ok(Some(url));
+        }
+        let probe_machine = |url: &'a str| async move {
+            anyhow::Ok(self.send_request(url, Method::GET, "/v1/descriptor", None).await?.map(|_| url))
+        };
+        let (mut urls, mut probes, mut failure) = (urls.iter().copied(), FuturesUnordered::new(), Ok(None));
+        loop {
+            probes.extend(urls.next().map(probe_machine));
+            match tokio::time::timeout(PROBE_DELAY, probes.next()).await {
+                Ok(Some(Ok(Some(url)))) => return Ok(Some(url)),
+                Ok(Some(result)) => failure = failure.and(result),
+                Ok(None) => return failure,
+                Err(_) => {}
+            }
+        }
     }
 
     async fn request_json<T: DeserializeOwned>(
@@ -154,20 +215,12 @@ impl ControlClient {
         path: &str,
         body: Option<Value>,
     ) -> Result<T> {
-        for url in &self.urls {
-            let response = match self.send_request(url, method.clone(), path, body.as_ref()).await {
-                Err(error) if error.is_connect() => continue,
-                result => result?,
-            };
-            let status = response.status();
-            if status.is_success() {
+        let mut urls: Vec<_> = self.urls.iter().map(String::as_str).collect();
+        while let Some(url) = self.select_machine(&urls).await? {
+            if let Some(response) = self.send_request(url, method.clone(), path, body.as_ref()).await? {
                 return Ok(response.json().await?);
             }
-            let problem: Value = response.json().await.unwrap_or_default();
-            match problem["detail"].as_str() {
-                Some(detail) => bail!("{detail}"),
-                None => bail!("{method} {url}{path} returned status {status}"),
-            }
+            urls.retain(|other| *other != url);
         }
         bail!(
             "the network is not running: no supervisor at {}; start it with `wildgate up`",

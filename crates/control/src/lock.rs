@@ -15,11 +15,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{FlockType, Pid, Signal, fcntl_getlk, kill_process};
-use wildgate_node::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found, recreate_file, remove_file};
+use wildgate_node::data_dir::{
+    DataDir, PRIVATE_FILE_MODE, ignore_not_found, read_versioned_json, recreate_file, remove_file,
+};
 
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
 use crate::open_file::OpenFile;
+use crate::settings::Settings;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Covers the exit of a supervisor that was just killed.
@@ -195,17 +198,33 @@ pub enum StopScope {
 /// Returns the control URLs of the machines that did not respond.
 pub async fn stop_network(path: &Path, scope: StopScope) -> Result<Vec<String>> {
     let data_dir = DataDir::new(path)?;
-    let is_spread = |descriptor: &NetworkDescriptor| {
-        descriptor.machines.len() > 1 || !data_dir.get_settings_path().exists()
-    };
-    // The local processes are stopped even if the descriptor is missing or unreadable.
-    let descriptor = NetworkDescriptor::read_from(path).ok().filter(is_spread);
-    let unreachable_urls = match descriptor.filter(|_| scope == StopScope::AllMachines) {
-        Some(descriptor) => ControlClient::new(&descriptor)?.stop_machines().await,
-        None => Vec::new(),
+    let was_running = is_running(&data_dir)?;
+    let unreachable_urls = match scope {
+        StopScope::AllMachines => request_machine_stops(&data_dir, was_running).await,
+        StopScope::ThisMachine => Ok(Vec::new()),
     };
     stop_local_processes(&data_dir).await?;
-    Ok(unreachable_urls)
+    unreachable_urls
+}
+
+/// With `is_local`, the machine of `data_dir` need not respond: signals stop it.
+async fn request_machine_stops(data_dir: &DataDir, is_local: bool) -> Result<Vec<String>> {
+    let settings_path = data_dir.get_settings_path();
+    let is_for_clients = !settings_path.exists() && data_dir.get_descriptor_path().exists();
+    let descriptor = NetworkDescriptor::read_from(data_dir.get_path());
+    let machine_count = match &descriptor {
+        Ok(descriptor) => descriptor.machines.len(),
+        Err(_) => {
+            read_versioned_json(&settings_path).map_or(1, |settings: Settings| settings.placement.hosts.len())
+        }
+    };
+    if machine_count == 1 && !is_for_clients {
+        return Ok(Vec::new());
+    }
+    let descriptor = descriptor.context("cannot stop the network's other machines")?;
+    let mut urls = ControlClient::new(&descriptor)?.stop_machines().await;
+    urls.retain(|url| !(is_local && *url == descriptor.control_url));
+    Ok(urls)
 }
 
 async fn stop_local_processes(data_dir: &DataDir) -> Result<()> {

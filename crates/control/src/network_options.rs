@@ -52,6 +52,24 @@ pub struct NetworkOptions {
     pub port: Option<u16>,
 }
 
+/// Releases up to 0.3.0 changed the last digit of some fractions each time that they stored them.
+fn is_same_setting(stored: &Value, requested: &Value) -> bool {
+    const MAX_RELATIVE_ERROR: f64 = 16.0 * f64::EPSILON;
+    match (stored, requested) {
+        (Value::Array(stored), Value::Array(requested)) => {
+            stored.len() == requested.len()
+                && stored.iter().zip(requested).all(|(left, right)| is_same_setting(left, right))
+        }
+        (Value::Object(left), Value::Object(right)) => {
+            left.keys().eq(right.keys()) && left.keys().all(|key| is_same_setting(&left[key], &right[key]))
+        }
+        _ => match stored.as_f64().zip(requested.as_f64()).filter(|_| stored.is_f64()) {
+            Some((left, right)) => (left - right).abs() <= MAX_RELATIVE_ERROR * left.abs(),
+            None => stored == requested,
+        },
+    }
+}
+
 impl NetworkOptions {
     /// The scenario of a new network. Options take precedence over the keys of a file.
     pub fn create_scenario(&self) -> Result<Scenario> {
@@ -75,7 +93,9 @@ impl NetworkOptions {
         let objects = [&stored, &requested].into_iter().filter_map(Value::as_object);
         let other_keys = objects.flat_map(|object| object.keys().map(String::as_str));
         let mut keys = ["validators", "seed", "hostile"].into_iter().chain(other_keys);
-        let Some(key) = keys.find(|key| stored[key] != requested[key]) else { return Ok(()) };
+        let Some(key) = keys.find(|key| !is_same_setting(&stored[key], &requested[key])) else {
+            return Ok(());
+        };
         bail!(
             "the network in {} has {key} = {}, but the options require {}; omit the options to resume it, \
              or use another --data-dir",

@@ -21,9 +21,21 @@ pub struct StopSignal {
 /// While this exists, SIGINT, SIGTERM and SIGHUP are queued instead of ending the process.
 pub struct StopSignals(SignalsInfo<WithRawSiginfo>);
 
+#[expect(unsafe_code)]
+fn is_signal_ignored(signal: Signal) -> bool {
+    // SAFETY: zeros are a valid `sigaction`, and without a new action the call only writes to `action`.
+    unsafe {
+        let mut action: libc::sigaction = std::mem::zeroed();
+        libc::sigaction(signal.as_raw(), std::ptr::null(), &raw mut action);
+        action.sa_sigaction == libc::SIG_IGN
+    }
+}
+
 impl StopSignals {
     pub fn new() -> io::Result<Self> {
-        SignalsInfo::new([Signal::INT, Signal::TERM, Signal::HUP].map(Signal::as_raw)).map(Self)
+        // `nohup` ignores SIGHUP on purpose. A shell ignores SIGINT in every background job, which `kill -INT` must stop.
+        let hangup = (!is_signal_ignored(Signal::HUP)).then_some(Signal::HUP);
+        SignalsInfo::new([Signal::INT, Signal::TERM].into_iter().chain(hangup).map(Signal::as_raw)).map(Self)
     }
 
     /// Cancel-safe.

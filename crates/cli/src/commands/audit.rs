@@ -11,6 +11,7 @@ use wildgate_audit::{AuditReport, audit_data_dir, audit_export};
 use wildgate_types::Digest;
 
 use crate::arguments::DataDirArguments;
+use crate::blocking_stream::BlockingStream;
 use crate::output::{OutputArguments, print_diagnostic};
 
 pub const UNCHECKED_EXIT_CODE: u8 = 2;
@@ -38,7 +39,7 @@ fn audit_file(path: &Path, network_id: Option<Digest>) -> Result<AuditReport> {
         } else {
             File::open(path)?
         };
-        audit_export(BufReader::with_capacity(READ_BUFFER_BYTES, file), network_id)
+        audit_export(BufReader::with_capacity(READ_BUFFER_BYTES, BlockingStream(file)), network_id)
     };
     audit().with_context(|| format!("cannot audit {}", path.display()))
 }

@@ -28,6 +28,12 @@ pub async fn run_down(Arguments { local, data_dir, output }: Arguments) -> Resul
             "warning: the machine at {url} did not confirm its stop; run `wildgate down --local` there"
         ));
     }
-    let text = format!("The network in {} is stopped.", data_dir.get_path().display());
-    output.print_result(&json!({"stopped": true, "unreachable_machines": unreachable_urls}), text)
+    let (is_stopped, directory) = (unreachable_urls.is_empty(), data_dir.get_path().display());
+    let text = match unreachable_urls.len() {
+        0 => format!("The network in {directory} is stopped."),
+        count => format!("The network in {directory} may still run on {count} of its machines."),
+    };
+    let result =
+        output.print_result(&json!({"stopped": is_stopped, "unreachable_machines": unreachable_urls}), text);
+    if is_stopped { result } else { Ok(ExitCode::FAILURE) }
 }

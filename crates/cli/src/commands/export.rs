@@ -11,6 +11,7 @@ use wildgate_control::DataDir;
 
 use super::audit::{UNCHECKED_EXIT_CODE, print_report};
 use crate::arguments::DataDirArguments;
+use crate::blocking_stream::BlockingStream;
 use crate::output::{OutputArguments, print_diagnostic};
 
 #[derive(clap::Args)]
@@ -63,7 +64,7 @@ fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
 
 /// The report goes to standard error.
 fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
-    let report = write_export(arguments.data_dir.get_path(), io::stdout().lock())?;
+    let report = write_export(arguments.data_dir.get_path(), BlockingStream(io::stdout().lock()))?;
     print_diagnostic(if arguments.output.json {
         serde_json::to_string(&report)?
     } else {

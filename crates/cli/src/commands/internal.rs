@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tracing_subscriber::filter::LevelFilter;
 use wildgate_types::Peer;
 
@@ -24,6 +24,19 @@ fn initialize_logging(arguments: &LogArguments) {
     // Reporting a failed write to standard error would panic when the log's disk is full.
     let builder = tracing_subscriber::fmt().log_internal_errors(false).with_ansi(false);
     builder.with_max_level(arguments.log_level).with_writer(std::io::stderr).init();
+}
+
+/// A network would otherwise keep the locks and pipes of its launcher's parent. Call it before a file is opened.
+#[expect(unsafe_code)]
+pub fn close_inherited_descriptors() -> Result<()> {
+    let entries = std::fs::read_dir("/proc/self/fd").context("cannot read /proc/self/fd")?;
+    let descriptors: Vec<libc::c_int> =
+        entries.map(|entry| Ok(entry?.file_name().to_string_lossy().parse()?)).collect::<Result<_>>()?;
+    for descriptor in descriptors.into_iter().filter(|descriptor| *descriptor > libc::STDERR_FILENO) {
+        // SAFETY: no value owns the descriptor. That of the listing is closed already, and its number is unused.
+        unsafe { libc::close(descriptor) };
+    }
+    Ok(())
 }
 
 pub async fn run_supervisor(arguments: LogArguments) -> Result<ExitCode> {

@@ -121,7 +121,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         Command::Schema => crate::output::print_text(&wildgate_control::generate_scenario_schema()),
         Command::Completions(arguments) => completions::print_completions(&arguments),
 
-        Command::Supervise(arguments) => block_on(internal::run_supervisor(arguments)),
+        Command::Supervise(arguments) => {
+            internal::close_inherited_descriptors()?;
+            block_on(internal::run_supervisor(arguments))
+        }
         Command::Node(arguments) => block_on(internal::run_node(arguments)),
     }
 }

@@ -14,6 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use wildgate_sdk::{Client, Height, Position, build_request_body, generate_idempotency_key};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
+use crate::blocking_stream::BlockingStream;
 use crate::gateway_arguments::GatewayArguments;
 use crate::json_lines::{NumberedRecord, RecordLines};
 use crate::output::OutputArguments;
@@ -59,7 +60,7 @@ impl fmt::Display for SubmitSummary {
 pub async fn run_submit(arguments: Arguments) -> Result<ExitCode> {
     let input: Box<dyn Read + Send> = match arguments.file.filter(|path| path.as_os_str() != "-") {
         Some(path) => Box::new(open_checked_file(&path).with_context(|| path.display().to_string())?),
-        None => Box::new(io::stdin()),
+        None => Box::new(BlockingStream(io::stdin())),
     };
     let client = arguments.gateway.connect_client().await?;
     let (sender, records) = mpsc::channel(MAX_QUEUED_RECORD_COUNT);

@@ -7,6 +7,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use wildgate_sdk::{Client, Position, RecordFilter, RecordStream, SavedRecord};
 
+use crate::blocking_stream::BlockingStream;
 use crate::gateway_arguments::GatewayArguments;
 
 const DEFAULT_BACKLOG_COUNT: u64 = 10;
@@ -43,7 +44,7 @@ pub async fn run_tail(arguments: Arguments) -> Result<ExitCode> {
     let is_filtered = arguments.key.is_some() || arguments.kind.is_some();
     let default_from = if is_filtered { 0 } else { record_count.saturating_sub(DEFAULT_BACKLOG_COUNT) };
     let (from, limit) = (arguments.from.unwrap_or(default_from), arguments.limit.unwrap_or(usize::MAX));
-    let mut output = BufWriter::new(io::stdout().lock());
+    let mut output = BufWriter::new(BlockingStream(io::stdout().lock()));
     if arguments.no_follow {
         print_pages(&client, from..record_count, limit, &mut output).await?;
     } else {

@@ -1,11 +1,13 @@
 //! `wildgate up`
 
+use std::io;
 use std::process::ExitCode;
 
 use anyhow::Result;
 use wildgate_control::{LaunchOptions, LaunchedNetwork, NetworkDescriptor, StopSignals};
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
+use crate::blocking_stream::BlockingStream;
 use crate::output::OutputArguments;
 
 #[derive(clap::Args)]
@@ -34,10 +36,10 @@ pub async fn run_up(arguments: Arguments) -> Result<ExitCode> {
     let Arguments { detach, host, exit_on_stdin_close, temporary, data_dir, output, launch } = arguments;
     let mut signals = StopSignals::new()?;
     let wait_for_stop = async {
-        let (mut input, mut sink) = (tokio::io::stdin(), tokio::io::sink());
+        let discard_input = || io::copy(&mut BlockingStream(io::stdin()), &mut io::sink());
         tokio::select! {
             _ = signals.receive_signal() => {}
-            _ = tokio::io::copy(&mut input, &mut sink), if exit_on_stdin_close => {}
+            _ = async { tokio::task::spawn_blocking(discard_input).await }, if exit_on_stdin_close => {}
         }
     };
     tokio::pin!(wait_for_stop);

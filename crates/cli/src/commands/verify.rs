@@ -14,6 +14,7 @@ use wildgate_sdk::{DrawProof, Genesis, Height, Position, ProofError, RecordProof
 use wildgate_types::Digest;
 
 use super::audit::UNCHECKED_EXIT_CODE;
+use crate::blocking_stream::BlockingStream;
 use crate::output::{OutputArguments, print_diagnostic};
 
 /// A genesis of 1,000 validators and a proof of the largest record take a few MiB.
@@ -60,7 +61,7 @@ impl std::fmt::Display for VerifiedRecord {
 fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read_file = || {
         let input: Box<dyn Read> =
-            if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+            if path == "-" { Box::new(BlockingStream(io::stdin())) } else { Box::new(File::open(path)?) };
         let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
         anyhow::Ok(BufReader::new(text.take(MAX_INPUT_BYTES)))
     };

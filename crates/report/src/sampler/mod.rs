@@ -17,9 +17,9 @@ use tokio::time::{Instant, MissedTickBehavior};
 use wildgate_api::HeightPage;
 use wildgate_api::activity::ACTIVITY_PATH;
 use wildgate_control::attribution::AttributionLog;
+use wildgate_control::control_client::build_http_client;
 use wildgate_control::timeline::{LeaderTurn, Outage};
 use wildgate_control::{NetworkState, ProcessState, Timeline};
-use wildgate_findings::INTERNAL_USER_AGENT;
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::Height;
 
@@ -58,7 +58,7 @@ pub struct Sampler(Arc<Shared>);
 impl Sampler {
     /// Call inside a Tokio runtime, when the network becomes ready.
     pub fn start(state: &NetworkState) -> Self {
-        let client = reqwest::Client::builder().no_proxy().user_agent(INTERNAL_USER_AGENT).build();
+        let client = build_http_client().build();
         // A gateway is ready once its own first batch is committed, which follows all earlier records.
         let ready_height = state.gateways.iter().map(|gateway| gateway.report.committed_height).max();
         let observations = Observations {
