@@ -6,7 +6,7 @@ use wildgate_beacon::verify_entries;
 use wildgate_types::limits::{
     MAX_BATCH_PAYLOAD_BYTES, MAX_IN_FLIGHT_BATCH_COUNT, MAX_IN_FLIGHT_PAYLOAD_BYTES,
 };
-use wildgate_types::{Batch, BatchNumber, ProducerId, ShardSet, SignedBatchHeader};
+use wildgate_types::{Batch, BatchNumber, Committee, ProducerId, ShardSet, SignedBatchHeader};
 
 use crate::chain::{Branch, ChainState, is_within_block_limits};
 use crate::interface::Violation;
@@ -67,20 +67,26 @@ impl BatchPool {
     }
 
     /// Fills a block on `branch`, taking producers in turn from an index that `rotation` selects.
-    pub fn select_batches(&self, branch: &mut Branch<'_>, rotation: usize) -> Vec<&PooledBatch> {
+    pub fn select_batches(
+        &self,
+        committee: &Committee,
+        branch: &mut Branch<'_>,
+        rotation: usize,
+    ) -> Vec<&PooledBatch> {
         let mut producers: Vec<_> = self.streams.keys().copied().collect();
         let first_index = rotation % producers.len().max(1);
         producers.rotate_left(first_index);
-        let (mut selected, mut payload_bytes) = (Vec::new(), 0);
+        let compute_size = |batch: &PooledBatch| batch.signed_header.header.compute_weighted_size(committee);
+        let (mut selected, mut block_size) = (Vec::new(), 0);
         while !producers.is_empty() {
             producers.retain(|&producer| {
                 let Some(batch) = self.find_next_batch(branch, producer).filter(|batch| {
-                    is_within_block_limits(selected.len() + 1, payload_bytes + batch.get_payload_size())
+                    is_within_block_limits(selected.len() + 1, block_size + compute_size(batch))
                 }) else {
                     return false;
                 };
                 branch.append_header(&batch.signed_header.header);
-                payload_bytes += batch.get_payload_size();
+                block_size += compute_size(batch);
                 selected.push(batch);
                 true
             });

@@ -38,7 +38,8 @@ impl Pools {
         let chain = certificates.get_chain();
         let ancestors = certificates.find_path(certificates.get_highest().vote.block)?;
         let mut branch = chain.create_branch(&ancestors);
-        let batches = self.batches.select_batches(&mut branch, chain.get_height().to_usize());
+        let batches =
+            self.batches.select_batches(&context.committee, &mut branch, chain.get_height().to_usize());
         let has_batch_entry =
             batches.iter().any(|batch| !batch.signed_header.header.beacon_entries.is_empty());
         let height = certificates.get_highest().vote.height.get_next();

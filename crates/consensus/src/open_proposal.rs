@@ -121,7 +121,7 @@ impl OpenProposal {
 
     /// Sends the proposal to each validator whose vote is missing, the next leaders first.
     pub fn broadcast_proposal(&self, context: &Context, effects: &mut Effects) {
-        let transfer_time = compute_transfer_time(self.block.sum_payload_bytes());
+        let transfer_time = compute_transfer_time(self.block.sum_weighted_sizes(&context.committee));
         effects
             .timers
             .set_timer(Timer::ProposalResend, context.now + RETRANSMISSION_INTERVAL + transfer_time);

@@ -41,14 +41,18 @@ pub(crate) fn read_segment(
     history.read_segment(&context.committee, first_height, SEGMENT_BLOCK_COUNT)
 }
 
-/// `committed` with the uncommitted blocks up to the one that `certificate` certifies.
+/// `committed` with the uncommitted blocks up to the one that `certificate` certifies, unless `committed` ends below them.
 pub(crate) fn build_sync_response(
     context: &Context,
     certificates: &Certificates,
     committed: Option<CommittedSegment>,
     certificate: &QuorumCertificate,
 ) -> Message {
-    let uncommitted = certificates.find_path(certificate.vote.block).into_iter().flatten().cloned().collect();
+    let height = certificates.get_chain().get_height();
+    let is_truncated =
+        committed.as_ref().is_some_and(|segment| segment.proof.get_committed_height() < height);
+    let path = certificates.find_path(certificate.vote.block).filter(|_| !is_truncated);
+    let uncommitted = path.into_iter().flatten().cloned().collect();
     let sync_info =
         SyncInfo { highest_certificate: certificate.clone(), ..certificates.build_sync_info(context.view) };
     Message::SyncResponse(SyncResponse { committed, uncommitted, sync_info })

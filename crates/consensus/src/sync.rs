@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Message, ValidatorIndex, VoteData};
 
 use crate::certificates::Certificates;
@@ -79,12 +78,12 @@ impl BlockSync {
 
     /// A response has committed `block_count` blocks. After one with none, the deadline paces the next request.
     /// Its sync info replaces the claim of `sender`, which may have lost that certificate in a power loss.
-    pub fn record_response(&mut self, sender: ValidatorIndex, block_count: u64) {
+    pub fn record_response(&mut self, sender: ValidatorIndex, block_count: u64, has_full_segment: bool) {
         self.claims.remove(&sender);
         if block_count > 0 {
             self.open_request = None;
             self.failure_count = 0;
-            self.has_full_segment = block_count >= SEGMENT_BLOCK_COUNT;
+            self.has_full_segment = has_full_segment;
             self.claims.values_mut().for_each(|claim| claim.is_requested = false);
         }
     }

@@ -4,7 +4,7 @@ use wildgate_beacon::AttestationPool;
 use wildgate_types::{Block, BlockData, LogRecord, Message, Proposal, Rank, Shard, Vote, VoteData};
 
 use crate::certificates::Certificates;
-use crate::chain::Shortcuts;
+use crate::chain::{BlockError, Shortcuts, is_within_block_limits};
 use crate::context::Context;
 use crate::effects::{Effects, Volatile};
 use crate::interface::{Violation, VoteRefusal};
@@ -161,6 +161,10 @@ fn check_contents(
     let (shard_count, batch_count) = (shards.len(), block.batches.len());
     if shard_count != batch_count {
         return Err(Violation::ShardCount { rank: block.rank, shard_count, batch_count });
+    }
+    // A rule for votes alone: the stored chains of earlier releases have larger blocks.
+    if !is_within_block_limits(batch_count, block.sum_weighted_sizes(&context.committee)) {
+        return Err(BlockError::Limit.into());
     }
     let shortcuts = Shortcuts { mac_keys: &context.mac_keys, shards, attestations: Some(attestations) };
     let branch = certificates.create_branch(block.get_parent());

@@ -104,10 +104,12 @@ impl Placement {
     }
 
     /// Off loopback this is the wildcard address: a machine's own name often resolves to loopback,
-    /// and its public address may belong to a NAT router.
+    /// and its public address may belong to a NAT router. A name may have addresses of either family, so it gets the
+    /// dual-stack wildcard unless the machine has no IPv6.
     pub fn get_bind_address(&self, machine: usize) -> IpAddr {
         let host = &self.hosts[machine];
-        let is_ipv6 = host.parse::<Ipv6Addr>().is_ok();
+        let has_ipv6 = |_| std::net::UdpSocket::bind((Ipv6Addr::UNSPECIFIED, 0)).is_ok();
+        let is_ipv6 = host.parse::<IpAddr>().map_or_else(has_ipv6, |address| address.is_ipv6());
         let wildcard = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
         parse_loopback_address(host).unwrap_or(wildcard)
     }

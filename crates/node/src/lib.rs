@@ -6,6 +6,7 @@
 mod app_recorder;
 pub mod data_dir;
 pub mod heap;
+mod host_resolver;
 pub mod node_process;
 mod priority;
 pub mod process_limits;
@@ -25,6 +26,7 @@ use wildgate_types::{
     Committee, Digest, Height, Hostility, NodeKeys, OperatorIndex, Peer, Tuning, ValidatorIndex, View,
 };
 
+pub use host_resolver::resolve_host;
 pub use node_process::{NODE_COMMAND, run_node};
 pub use priority::{
     ThreadPriority, lower_thread_priority, run_at_low_priority, run_at_priority, use_idle_time_only,

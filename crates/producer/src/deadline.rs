@@ -30,7 +30,7 @@ const MAX_SLACK: f64 = 3.0;
 pub struct PendingBatch {
     /// When its first record arrived.
     pub start_time: Duration,
-    /// The uncommitted payload bytes when it was sent to the current leader, its own included.
+    /// The weighted size of the uncommitted batches when it was sent to the current leader, its own included.
     pub backlog_bytes: usize,
 }
 

@@ -5,7 +5,6 @@
 
 use std::time::Duration;
 
-use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{Block, ProducerId, Progress, ValidatorIndex};
 
 /// The first two writers verify each report at once, and each further one waits this much longer.
@@ -73,6 +72,7 @@ impl DeferredReport {
         let (earlier, later) = (list_blocks(&self.progress), list_blocks(progress));
         let is_adjacent = (earlier.last().zip(later.first()))
             .is_none_or(|(last, first)| last.get_height().get_next() == first.get_height());
-        sender == self.sender && is_adjacent && earlier.len() + later.len() <= SEGMENT_BLOCK_COUNT as usize
+        let is_full = self.progress.committed.as_ref().is_some_and(|segment| segment.is_full());
+        sender == self.sender && is_adjacent && !is_full
     }
 }

@@ -100,8 +100,9 @@ impl<Attachment> BatchStream<Attachment> {
         self.phase == ProducerPhase::Fencing && self.in_flight.is_empty()
     }
 
+    /// See `BatchHeader::compute_weighted_size`.
     pub fn sum_in_flight_bytes(&self) -> usize {
-        self.in_flight.iter().map(|sent| sent.get_header().payload_size as usize).sum()
+        self.in_flight.iter().map(|sent| sent.get_header().compute_weighted_size(&self.committee)).sum()
     }
 
     pub fn get_oldest(&self) -> Option<PendingBatch> {
@@ -140,7 +141,8 @@ impl<Attachment> BatchStream<Attachment> {
             shards: sealed.shards.into_shards(),
             writer_macs: self.signer.mac_keys.iter().map(|key| key.compute_mac(&hash, &signature)).collect(),
         };
-        let backlog_bytes = self.sum_in_flight_bytes() + batch.signed_header.header.payload_size as usize;
+        let backlog_bytes =
+            self.sum_in_flight_bytes() + batch.signed_header.header.compute_weighted_size(&self.committee);
         self.in_flight.push_back(InFlightBatch {
             batch,
             pending: PendingBatch { start_time, backlog_bytes },

@@ -64,6 +64,10 @@ mod tests {
             self.0.send((peer, request.clone())).unwrap();
         }
 
+        fn is_receiving(&self, _peer: Peer) -> bool {
+            false
+        }
+
         fn is_connected(&self, _: Peer) -> bool {
             true
         }

@@ -49,7 +49,7 @@ const VALIDATORS_PER_TIMEOUT: usize = 200;
 /// The first pause after every validator was asked. A block that was just committed needs a short one.
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(10);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// A group fails after this long without a new shard.
+/// A group fails after this long without a new shard, and without bytes of a response.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -77,6 +77,7 @@ pub struct LocalShards {
 pub trait RequestTransport: Send + Sync + 'static {
     fn send_request(&self, peer: Peer, request: &Message);
     fn is_connected(&self, peer: Peer) -> bool;
+    fn is_receiving(&self, peer: Peer) -> bool;
 }
 
 impl RequestTransport for Transport {
@@ -86,6 +87,10 @@ impl RequestTransport for Transport {
 
     fn is_connected(&self, peer: Peer) -> bool {
         Transport::is_connected(self, peer)
+    }
+
+    fn is_receiving(&self, peer: Peer) -> bool {
+        Transport::is_receiving(self, peer)
     }
 }
 
@@ -230,8 +235,11 @@ impl GroupFetch {
     async fn fetch_payloads(mut self) -> Result<Vec<FetchedBlock>, FetchError> {
         self.collect_local_shards();
         let (mut progress_time, mut retry_delay) = (Instant::now(), MIN_RETRY_DELAY);
+        let local_shard_count = self.collector.count_shards();
         while let Some(shortage) = self.collector.find_shortage() {
-            if progress_time.elapsed() > PROGRESS_TIMEOUT {
+            if self.is_response_arriving() {
+                progress_time = Instant::now();
+            } else if progress_time.elapsed() > PROGRESS_TIMEOUT {
                 return Err(shortage);
             }
             self.send_requests(shortage.required_count - shortage.shard_count);
@@ -243,6 +251,15 @@ impl GroupFetch {
                         progress_time = Instant::now();
                     }
                 }
+                // All responses are slow, so this node's link probably is, and many more would only share it.
+                Err(_)
+                    if deadline.is_some()
+                        && self.collector.count_shards() == local_shard_count
+                        && self.is_response_arriving() =>
+                {
+                    self.response_timeout += self.response_timeout.min(PROGRESS_TIMEOUT / 2);
+                    self.spare_count += 1;
+                }
                 Err(_) if deadline.is_some() => self.expire_requests(),
                 Err(_) => {
                     self.asked.retain(|&peer| self.collector.list_needed_heights(peer).is_empty());
@@ -251,6 +268,12 @@ impl GroupFetch {
             }
         }
         Ok(self.collector.take_payloads())
+    }
+
+    /// Whether a validator whose response is missing is sending it, or an earlier message.
+    fn is_response_arriving(&self) -> bool {
+        let senders = &self.shared.state.lock().routes[&self.request_id].senders;
+        senders.iter().any(|&sender| self.shared.transport.is_receiving(sender.into()))
     }
 
     fn collect_local_shards(&mut self) {

@@ -53,7 +53,7 @@ impl<Response> ProducerRequests<Response> {
         self.state.lock().excluded_until.insert(producer, Instant::now() + EXCLUSION_DURATION);
     }
 
-    /// `build_request` gets the request id. Returns `None` after a timeout.
+    /// `build_request` gets the request id. Returns `None` after a timeout at which no message from `producer` is arriving.
     pub async fn send_request(
         &self,
         producer: ProducerId,
@@ -69,9 +69,12 @@ impl<Response> ProducerRequests<Response> {
             request_id
         };
         self.transport.send_request(Peer::Producer(producer), &build_request(request_id));
-        match timeout(RESPONSE_TIMEOUT, &mut response).await {
-            Ok(result) => result.ok(),
-            Err(_) => timeout(GRACE_PERIOD, response).await.ok()?.ok(),
+        loop {
+            match timeout(RESPONSE_TIMEOUT, &mut response).await {
+                Ok(result) => return result.ok(),
+                Err(_) if self.transport.is_receiving(Peer::Producer(producer)) => {}
+                Err(_) => return timeout(GRACE_PERIOD, response).await.ok()?.ok(),
+            }
         }
     }
 }

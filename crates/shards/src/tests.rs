@@ -20,6 +20,8 @@ enum Answer {
     Wiped,
     /// Lacks the shards on the first two requests.
     Lagging,
+    /// Each response is arriving for this long.
+    Slow(Duration),
 }
 
 struct TestNetwork {
@@ -29,13 +31,17 @@ struct TestNetwork {
     request_count: Arc<AtomicUsize>,
 }
 
-/// Each validator's request queue.
-struct MockTransport(Vec<mpsc::UnboundedSender<Message>>);
+/// Each validator's request queue and answer.
+struct MockTransport(Vec<mpsc::UnboundedSender<Message>>, Vec<Answer>);
 
 impl RequestTransport for MockTransport {
     fn send_request(&self, peer: Peer, request: &Message) {
         let Peer::Validator(peer) = peer else { panic!("peer is {peer}; expected a validator") };
         self.0[peer.to_usize()].send(request.clone()).unwrap();
+    }
+
+    fn is_receiving(&self, peer: Peer) -> bool {
+        matches!(peer, Peer::Validator(index) if matches!(self.1[index.to_usize()], Answer::Slow(_)))
     }
 
     fn is_connected(&self, _peer: Peer) -> bool {
@@ -97,6 +103,7 @@ async fn serve_shards(
             Answer::Corrupt => blocks[0].1[0].data = vec![0xff; blocks[0].1[0].data.len()].into(),
             Answer::Wiped => blocks.clear(),
             Answer::Lagging if own_request_count <= 2 => blocks.clear(),
+            Answer::Slow(duration) => tokio::time::sleep(duration).await,
             Answer::Lagging | Answer::Honest => {}
         }
         tokio::time::sleep(RESPONSE_DELAY).await;
@@ -117,7 +124,8 @@ fn start_network(block_count: u64, get_answer: impl Fn(u16) -> Answer) -> TestNe
         (1..=block_count).map(|height| create_block(&committee, height)).collect();
     let (senders, receivers): (_, Vec<_>) =
         committee.list_validators().map(|_| mpsc::unbounded_channel()).unzip();
-    let fetcher = ShardFetcher::new(committee.clone(), MockTransport(senders), None);
+    let answers = (0..VALIDATOR_COUNT).map(&get_answer).collect();
+    let fetcher = ShardFetcher::new(committee.clone(), MockTransport(senders, answers), None);
     let request_count = Arc::<AtomicUsize>::default();
     for (owner, requests) in committee.list_validators().zip(receivers) {
         let shards =
@@ -170,4 +178,22 @@ async fn too_few_shards_are_an_error_that_names_the_height() {
     let error = network.fetcher.fetch_payloads(&network.blocks).await.unwrap_err();
     assert!((PROGRESS_TIMEOUT..PROGRESS_TIMEOUT + 2 * MAX_RETRY_DELAY).contains(&start_time.elapsed()));
     assert_eq!(error, FetchError { height: Height(1), shard_count: 6, required_count: 7 });
+}
+
+#[tokio::test(start_paused = true)]
+async fn arriving_responses_are_awaited_without_asking_every_validator() {
+    let network = start_network(1, |_| Answer::Slow(PROGRESS_TIMEOUT * 6 / 5));
+    network.assert_fetch_succeeds().await;
+    assert!(network.request_count.load(Ordering::Relaxed) < VALIDATOR_COUNT.into());
+    start_network(1, |_| Answer::Slow(PROGRESS_TIMEOUT * 60)).assert_fetch_succeeds().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn validators_that_never_finish_their_responses_do_not_stop_a_fetch() {
+    let network = start_network(1, |index| {
+        if index < 2 * DATA_SHARD_COUNT { Answer::Slow(Duration::from_secs(86_400)) } else { Answer::Honest }
+    });
+    let start_time = Instant::now();
+    network.assert_fetch_succeeds().await;
+    assert!(start_time.elapsed() < Duration::from_secs(1), "{:?}", start_time.elapsed());
 }

@@ -11,9 +11,11 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use wildgate_types::Message;
 
+use crate::backlog::Backlog;
 use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::framing::Decoder;
+use crate::link::Link;
 
 /// Unacknowledged data closes the connection after this long. Otherwise the kernel's exponential
 /// retransmission backoff would make recovery from a partition as long as the partition.
@@ -55,6 +57,11 @@ pub(crate) struct ReadCounts {
 pub(crate) struct Reader {
     socket: Arc<mio::net::TcpStream>,
     decoder: Decoder,
+    pub backlog: Backlog,
+    /// Bytes have arrived since the decoder last had no complete message.
+    has_new_bytes: bool,
+    /// The latest argument of `Link::set_receiving`.
+    is_receiving: bool,
     /// Readiness is reported only on a change, so this stays set until a read has drained the socket.
     is_readable: bool,
     /// The end of the stream is pending, so a short read does not drain the socket.
@@ -65,7 +72,16 @@ pub(crate) struct Reader {
 
 impl Reader {
     pub fn new(socket: Arc<mio::net::TcpStream>, decoder: Decoder) -> Self {
-        Self { socket, decoder, is_readable: false, is_closing: false, is_watched: true }
+        Self {
+            socket,
+            decoder,
+            backlog: Backlog::default(),
+            has_new_bytes: false,
+            is_receiving: false,
+            is_readable: false,
+            is_closing: false,
+            is_watched: true,
+        }
     }
 
     pub fn mark_readable(&mut self, is_closing: bool) {
@@ -86,9 +102,20 @@ impl Reader {
         registry.reregister(&mut SourceFd(&self.socket.as_raw_fd()), token, interest)
     }
 
-    /// Returns `None` if the next frame is incomplete.
-    pub fn pop_message(&mut self) -> Result<Option<Message>, ConnectionError> {
-        self.decoder.pop_message()
+    pub fn raise_frame_limit(&mut self, frame_limit: usize) {
+        self.decoder.raise_frame_limit(frame_limit);
+    }
+
+    /// Returns `None` if the next frame is incomplete, and reports that frame's progress to `link`.
+    pub fn pop_message(&mut self, link: &Link) -> Result<Option<Message>, ConnectionError> {
+        let message = self.decoder.pop_message()?;
+        if message.is_some() || std::mem::take(&mut self.has_new_bytes) {
+            let is_receiving = message.is_none() && self.decoder.has_pending_bytes();
+            if std::mem::replace(&mut self.is_receiving, is_receiving) || is_receiving {
+                link.set_receiving(is_receiving);
+            }
+        }
+        Ok(message)
     }
 
     /// Reads once. `buffer` is scratch space.
@@ -97,6 +124,7 @@ impl Reader {
             Ok(0) => Err(ConnectionError::Closed),
             Ok(byte_count) => {
                 self.is_readable = byte_count == buffer.len() || self.is_closing;
+                self.has_new_bytes = true;
                 Ok(ReadCounts { byte_count, chunk_count: self.decoder.push_bytes(&buffer[..byte_count])? })
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => {

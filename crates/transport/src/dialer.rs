@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
-use wildgate_node::{AddressBook, NodeAddresses};
+use wildgate_node::{AddressBook, NodeAddresses, resolve_host};
 use wildgate_types::{Peer, ValidatorIndex};
 
 use crate::connection::configure_socket;
@@ -152,6 +152,23 @@ async fn dial_until_connected(endpoint: Arc<Endpoint>, peer: Peer, priority: Dia
     }
 }
 
+/// `CONNECT_TIMEOUT` applies to each of the host's addresses, and not to their lookup.
+async fn connect_socket(address: &str) -> Result<TcpStream, ConnectionError> {
+    let mut error = std::io::Error::other(format!("the address is {address:?}; expected HOST:PORT")).into();
+    let Some((host, Ok(port))) = address.rsplit_once(':').map(|(host, port)| (host, port.parse::<u16>()))
+    else {
+        return Err(error);
+    };
+    for ip_address in resolve_host(host).await? {
+        error = match timeout(CONNECT_TIMEOUT, TcpStream::connect((ip_address, port))).await {
+            Ok(Ok(stream)) => return Ok(stream),
+            Ok(Err(error)) => error.into(),
+            Err(_) => ConnectionError::Timeout(CONNECT_TIMEOUT),
+        };
+    }
+    Err(error)
+}
+
 /// Returns `None` if the peer's own dial has connected the link.
 async fn dial_peer(
     endpoint: &Endpoint,
@@ -161,8 +178,7 @@ async fn dial_peer(
     if link.is_connected() {
         return Ok(None);
     }
-    let connection = timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await;
-    let mut stream = connection.map_err(|_| ConnectionError::Timeout(CONNECT_TIMEOUT))??;
+    let mut stream = connect_socket(address).await?;
     configure_socket(endpoint, &stream);
     let expire_handshake = async {
         sleep(RESPONSE_TIMEOUT).await;

@@ -1,7 +1,8 @@
 //! The byte stream after the handshake.
 //!
 //! A frame is a little-endian `u32` length and a Borsh-encoded message. The concatenated frames are
-//! cut into chunks, each sent as a little-endian `u16` length and a Noise ciphertext.
+//! cut into chunks, each sent as a little-endian `u16` length and a Noise ciphertext. An empty chunk aborts the
+//! incomplete frame before it.
 
 use std::sync::Arc;
 
@@ -24,7 +25,7 @@ const MAX_OPERATOR_FRAME_BYTES: usize = 1 << 10;
 /// A full `ReadingList`.
 const MAX_READING_FRAME_BYTES: usize =
     wildgate_types::limits::MAX_READING_COUNT * size_of::<wildgate_types::SignedReading>();
-/// The largest shard, which is a whole payload under full replication, or a segment of full blocks.
+/// The largest shard, which is a whole payload under full replication, or a segment. `OversizedFrames` can raise it.
 const MAX_VALIDATOR_FRAME_BYTES: usize = 2 * MAX_BATCH_PAYLOAD_BYTES;
 /// A batch's header and the length prefixes of its shards.
 const MAX_BATCH_OVERHEAD_BYTES: usize = (1 << 16) + MAX_FORCED_OUTCOME_BYTES;
@@ -36,11 +37,11 @@ pub(crate) fn compute_frame_limit(committee: &Committee, sender: Peer, receiver:
             compute_shard_size(MAX_BATCH_PAYLOAD_BYTES, committee) * count_distinct_shards(committee)
                 + MAX_BATCH_OVERHEAD_BYTES
         }
-        // The producer forwards a segment that it has received from a validator.
+        // The producer forwards a segment that it has received from a validator, whatever its size.
         (Peer::Producer(_), Peer::Operator(_))
             if committee.get_parameters().beacon_mode == wildgate_types::BeaconMode::OnDemand =>
         {
-            MAX_VALIDATOR_FRAME_BYTES
+            u32::MAX as usize
         }
         (Peer::Producer(_), Peer::Operator(_)) | (Peer::Operator(_), Peer::Producer(_)) => {
             MAX_READING_FRAME_BYTES
@@ -100,9 +101,27 @@ impl Decoder {
         Self { cipher, nonce: FIRST_DATA_NONCE, frame_limit, partial_chunk, plaintext, plaintext_offset: 0 }
     }
 
+    pub fn raise_frame_limit(&mut self, frame_limit: usize) {
+        self.frame_limit = self.frame_limit.max(frame_limit);
+    }
+
+    /// Whether bytes have arrived that `pop_message` has not returned.
+    pub fn has_pending_bytes(&self) -> bool {
+        !self.partial_chunk.is_empty() || self.plaintext.len() > self.plaintext_offset
+    }
+
+    fn discard_incomplete_frame(&mut self) {
+        let mut remaining = &self.plaintext[self.plaintext_offset..];
+        while let Some(rest) = split_frame(remaining).and_then(|(byte_count, body)| body.get(byte_count..)) {
+            remaining = rest;
+        }
+        self.plaintext.truncate(self.plaintext.len() - remaining.len());
+        self.plaintext.shrink_to_fit();
+    }
+
     /// Returns the count of decrypted chunks.
     pub fn push_bytes(&mut self, bytes: &[u8]) -> Result<usize, ConnectionError> {
-        let first_nonce = self.nonce;
+        let (first_nonce, mut has_aborted) = (self.nonce, false);
         let mut joined = std::mem::take(&mut self.partial_chunk);
         let mut remaining = if joined.is_empty() {
             bytes
@@ -117,6 +136,11 @@ impl Decoder {
             let byte_count =
                 self.cipher.read_message(self.nonce, ciphertext, &mut self.plaintext[start..])?;
             self.plaintext.truncate(start + byte_count);
+            // An honest peer aborts only a frame of several chunks, so repeated aborts cause no search.
+            if byte_count == 0 && !std::mem::replace(&mut has_aborted, true) {
+                self.discard_incomplete_frame();
+            }
+            has_aborted &= byte_count < MAX_CHUNK_PLAINTEXT_BYTES;
             self.nonce += 1;
             remaining = rest;
         }
@@ -138,15 +162,19 @@ impl Decoder {
     }
 
     fn find_frame(&self) -> Result<Option<&[u8]>, ConnectionError> {
-        let Some((prefix, body)) = self.plaintext[self.plaintext_offset..].split_first_chunk() else {
+        let Some((byte_count, body)) = split_frame(&self.plaintext[self.plaintext_offset..]) else {
             return Ok(None);
         };
-        let byte_count = u32::from_le_bytes(*prefix) as usize;
         if byte_count > self.frame_limit {
             return Err(ConnectionError::FrameSize { byte_count, limit: self.frame_limit });
         }
         Ok(body.get(..byte_count))
     }
+}
+
+/// The declared length of the first frame, and the bytes after its prefix.
+fn split_frame(bytes: &[u8]) -> Option<(usize, &[u8])> {
+    bytes.split_first_chunk().map(|(prefix, body)| (u32::from_le_bytes(*prefix) as usize, body))
 }
 
 fn split_chunk(bytes: &[u8]) -> Option<(&[u8], &[u8])> {

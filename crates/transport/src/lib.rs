@@ -10,6 +10,8 @@
 //! frames are Tokio tasks.
 
 mod async_poller;
+mod backlog;
+mod block_requests;
 mod connection;
 mod dial_window;
 mod dialer;
@@ -24,6 +26,7 @@ mod link_table;
 mod listener;
 mod noise;
 mod outbox;
+mod oversized_frames;
 mod poller;
 mod rate_limit;
 mod read_buffer;
@@ -45,6 +48,7 @@ use wildgate_node::{AddressBook, NodeFaults};
 use wildgate_types::{Committee, Message, NodeKeys, Peer};
 
 pub use crate::async_poller::AsyncPoller;
+use crate::block_requests::BlockRequests;
 use crate::dial_window::DialWindow;
 use crate::dialer::DialPriority;
 use crate::endpoint::Endpoint;
@@ -65,6 +69,7 @@ pub use crate::traffic::TrafficCount;
 pub struct Transport {
     endpoint: Arc<Endpoint>,
     traffic: Arc<Mutex<Traffic>>,
+    block_requests: Arc<Mutex<BlockRequests>>,
     _shutdown_guard: Arc<DropGuard>,
 }
 
@@ -121,7 +126,15 @@ impl Transport {
         endpoint.spawn_task(link_faults::watch_fault_changes(endpoint.clone()));
         let guard = Arc::new(endpoint.shutdown.clone().drop_guard());
         let poller = Poller::new(endpoint.clone(), poll, notice_receiver);
-        Ok((Self { endpoint, traffic: Arc::default(), _shutdown_guard: guard }, poller))
+        Ok((
+            Self {
+                endpoint,
+                traffic: Arc::default(),
+                block_requests: Arc::default(),
+                _shutdown_guard: guard,
+            },
+            poller,
+        ))
     }
 
     /// Never blocks. If nothing is queued for `peer`, the message is written before this returns.
@@ -131,6 +144,19 @@ impl Transport {
 
     /// Like [`Self::send`], with one encoding for all `peers`. This node itself is skipped.
     pub fn multicast(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {
+        let (&Message::SyncRequest { first_height } | &Message::ProgressRequest { first_height }) = message
+        else {
+            return self.send_frames(peers, message);
+        };
+        let mut requests = self.block_requests.lock();
+        let (now, peers) = (self.endpoint.start_time.elapsed(), peers.into_iter().collect());
+        self.send_frames(
+            requests.select_recipients(now, first_height, peers, |peer| self.is_receiving(peer)),
+            message,
+        );
+    }
+
+    fn send_frames(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {
         let endpoint = &self.endpoint;
         let (frame, now) = (framing::encode_frame(message), Instant::now());
         let (mut message_count, mut dropped_count, mut unconnected) = (0, 0, Vec::new());
@@ -172,7 +198,7 @@ impl Transport {
         self.endpoint.wake_poller();
     }
 
-    /// Drops the messages of several kilobytes that are queued for `peer`, unless their transfer has begun.
+    /// Drops the messages of several kilobytes that are queued for `peer`, and aborts one whose transfer has begun.
     pub fn discard_large_messages(&self, peer: Peer) {
         if let Some(link) = self.endpoint.links.get(peer) {
             link.discard_large_frames();
@@ -186,6 +212,16 @@ impl Transport {
 
     pub fn is_connected(&self, peer: Peer) -> bool {
         self.endpoint.links.get(peer).is_some_and(Link::is_connected)
+    }
+
+    /// Whether a message from `peer` is incomplete and making progress.
+    pub fn is_receiving(&self, peer: Peer) -> bool {
+        self.endpoint.links.get(peer).is_some_and(Link::is_receiving)
+    }
+
+    /// The bytes for `peer` that have not left this machine. Costs a system call.
+    pub fn count_unsent_bytes(&self, peer: Peer) -> usize {
+        self.endpoint.links.get(peer).map_or(0, Link::count_unsent_bytes)
     }
 
     /// Whether a peer that is dialed at start is neither connected nor known to be down.

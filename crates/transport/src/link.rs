@@ -22,6 +22,8 @@ const MAX_QUEUED_BYTES: usize = 8 << 20;
 const MAX_PRODUCER_QUEUED_BYTES: usize = MAX_IN_FLIGHT_PAYLOAD_BYTES * MAX_EXPANSION_FACTOR;
 /// A third of the validators can be down for long, so their queues hold only a few small frames.
 const MAX_DOWN_PEER_QUEUED_BYTES: usize = 4 << 10;
+/// A message counts as arriving for this long after its latest bytes, which covers several retransmissions by TCP.
+const RECEIVE_IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -61,6 +63,8 @@ struct LinkState {
     has_release_timer: bool,
     is_down: bool,
     dial_error: Option<String>,
+    /// When the latest bytes of an incomplete message arrived.
+    partial_input_time: Option<Instant>,
     /// By direction.
     handshakes: [HandshakeBudget; 2],
 }
@@ -68,7 +72,7 @@ struct LinkState {
 impl LinkState {
     fn mark_down(&mut self, peer: Peer) -> Option<TransportEvent> {
         (self.connections.is_empty() && !self.is_down).then(|| {
-            self.is_down = true;
+            (self.is_down, self.partial_input_time) = (true, None);
             self.outbox = Outbox::default();
             TransportEvent::Disconnected(peer)
         })
@@ -102,6 +106,20 @@ impl Link {
 
     pub fn read_round_trip(&self) -> Option<Duration> {
         read_round_trip(self.state.lock().connections.last()?.writer.get_stream())
+    }
+
+    pub fn count_unsent_bytes(&self) -> usize {
+        let LinkState { outbox, connections, .. } = &*self.state.lock();
+        outbox.count_unsent_bytes()
+            + connections.last().map_or(0, |newest| newest.writer.count_unsent_bytes())
+    }
+
+    pub fn set_receiving(&self, is_receiving: bool) {
+        self.state.lock().partial_input_time = is_receiving.then(Instant::now);
+    }
+
+    pub fn is_receiving(&self) -> bool {
+        self.state.lock().partial_input_time.is_some_and(|time| time.elapsed() < RECEIVE_IDLE_TIMEOUT)
     }
 
     pub fn reserve_handshake(&self, direction: Direction, now: Duration) -> Option<Duration> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
-use wildgate_types::Peer;
+use wildgate_types::{Peer, TokenBucket};
 
 use crate::connection::configure_socket;
 use crate::endpoint::Endpoint;
@@ -20,6 +20,8 @@ use crate::poller::Notice;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pending handshakes beyond one per peer. The oldest is evicted, so idle sockets cannot lock peers out.
 const MAX_EXTRA_HANDSHAKE_COUNT: usize = 32;
+/// Bounds the work that clients cause before they authenticate. The burst is one connection per pending handshake.
+const ACCEPT_INTERVAL: Duration = Duration::from_millis(1);
 /// Keeps the loop from spinning while the process has no free file descriptors.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Unauthenticated clients must not be able to fill the disk with log lines.
@@ -28,7 +30,12 @@ const MAX_LOGGED_REFUSAL_COUNT: u32 = 32;
 pub(crate) async fn accept_connections(endpoint: Arc<Endpoint>, listener: TcpListener) {
     let mut handshakes: VecDeque<AbortHandle> = VecDeque::new();
     let refusal_count = Arc::new(AtomicU32::new(0));
+    let max_handshake_count = endpoint.links.len() + MAX_EXTRA_HANDSHAKE_COUNT;
+    let (mut accepts, burst) = (TokenBucket::default(), ACCEPT_INTERVAL * max_handshake_count as u32);
     loop {
+        while !accepts.reserve_cost(endpoint.start_time.elapsed(), ACCEPT_INTERVAL, burst) {
+            sleep(ACCEPT_INTERVAL).await;
+        }
         let (stream, address) = match listener.accept().await {
             Ok(accepted) => accepted,
             Err(error) => {
@@ -38,7 +45,7 @@ pub(crate) async fn accept_connections(endpoint: Arc<Endpoint>, listener: TcpLis
             }
         };
         handshakes.retain(|handshake| !handshake.is_finished());
-        if handshakes.len() >= endpoint.links.len() + MAX_EXTRA_HANDSHAKE_COUNT
+        if handshakes.len() >= max_handshake_count
             && let Some(oldest) = handshakes.pop_front()
         {
             oldest.abort();

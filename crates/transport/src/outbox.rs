@@ -9,6 +9,7 @@ use bytes::Bytes;
 use mio::net::TcpStream;
 
 use crate::framing::{Encryptor, MAX_CHUNK_PLAINTEXT_BYTES};
+use crate::round_trip::read_unsent_bytes;
 
 /// Frames are encrypted only as the socket drains, in writes of about this size.
 const WRITE_BYTES: usize = 128 << 10;
@@ -46,10 +47,14 @@ pub(crate) enum FlushOutcome {
 
 impl Outbox {
     /// Returns `false` if the queue is full. The first frame does not count toward `byte_limit`, so
-    /// that one frame of any size passes and does not displace the next.
+    /// that one frame of any size passes and does not displace the next. A large frame that is still queued is not
+    /// queued again: on a slow link, a retransmission timer can expire many times during one transfer.
     pub fn push_frame(&mut self, bytes: Bytes, now: Instant, delay: Duration, byte_limit: usize) -> bool {
         let front_bytes = self.frames.front().map_or(0, |frame| frame.bytes.len());
         if self.byte_count - front_bytes >= byte_limit || self.frames.len() >= MAX_QUEUED_FRAME_COUNT {
+            return false;
+        }
+        if bytes.len() >= LARGE_FRAME_BYTES && self.frames.iter().any(|frame| frame.bytes == bytes) {
             return false;
         }
         self.byte_count += bytes.len();
@@ -64,8 +69,11 @@ impl Outbox {
     }
 
     pub fn discard_large_frames(&mut self) {
-        let mut is_started = self.is_mid_frame();
-        self.frames.retain(|frame| std::mem::take(&mut is_started) || frame.bytes.len() < LARGE_FRAME_BYTES);
+        if std::mem::take(&mut self.front_offset) > 0 {
+            // It becomes the empty chunk that aborts the frame.
+            self.frames[0].bytes = Bytes::new();
+        }
+        self.frames.retain(|frame| frame.bytes.len() < LARGE_FRAME_BYTES);
         self.byte_count = self.frames.iter().map(|frame| frame.bytes.len()).sum();
     }
 
@@ -74,7 +82,11 @@ impl Outbox {
     }
 
     pub fn is_mid_frame(&self) -> bool {
-        self.front_offset > 0
+        self.front_offset > 0 || self.frames.front().is_some_and(|frame| frame.bytes.is_empty())
+    }
+
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.byte_count - self.front_offset
     }
 
     /// Prepares the queue for another connection, on which its first frame starts again.
@@ -126,6 +138,11 @@ impl Writer {
         &self.socket
     }
 
+    /// Includes the bytes that the kernel has not transmitted yet.
+    pub fn count_unsent_bytes(&self) -> usize {
+        self.unsent.len() - self.written_count + read_unsent_bytes(self.get_stream()).unwrap_or(0)
+    }
+
     pub fn is_idle(&self) -> bool {
         self.unsent.is_empty()
     }
@@ -159,8 +176,8 @@ mod tests {
     use super::*;
 
     #[test]
-    fn discarding_keeps_small_frames_and_the_started_one() {
-        for (front_offset, expected) in [(0, vec![10]), (1, vec![LARGE_FRAME_BYTES, 10])] {
+    fn discarding_keeps_small_frames_and_aborts_the_started_one() {
+        for (front_offset, expected) in [(0, vec![10]), (1, vec![0, 10])] {
             let mut outbox = Outbox::default();
             for length in [LARGE_FRAME_BYTES, 10, LARGE_FRAME_BYTES + 1] {
                 assert!(outbox.push_frame(

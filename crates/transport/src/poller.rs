@@ -16,6 +16,7 @@ use snow::StatelessTransportState;
 use tokio::sync::mpsc;
 use wildgate_types::{Message, Peer};
 
+use crate::backlog::Backlog;
 use crate::connection::{ReadCounts, Reader};
 use crate::dialer::{DialPriority, ensure_dialer};
 use crate::endpoint::Endpoint;
@@ -25,7 +26,8 @@ use crate::framing::{Decoder, Encryptor, compute_frame_limit};
 use crate::link::{Connection, Direction, Link, LinkNeed};
 use crate::link_faults::ensure_release_timer;
 use crate::outbox::Writer;
-use crate::rate_limit::{PeerBudget, RateLimits};
+use crate::oversized_frames::OversizedFrames;
+use crate::rate_limit::{PeerBudget, RateLimits, is_shard_transfer};
 use crate::read_buffer::ReadBuffer;
 
 pub(crate) const WAKER_TOKEN: Token = Token(usize::MAX);
@@ -91,6 +93,9 @@ pub struct Poller {
     turn: Turn,
     buffer: ReadBuffer,
     limits: RateLimits,
+    oversized_frames: OversizedFrames,
+    /// For validators' frames. Zero until `oversized_frames` has given one.
+    raised_frame_limit: usize,
     /// By link.
     budgets: Vec<PeerBudget>,
     /// The slots that wait until `retry_time` for their budget.
@@ -122,6 +127,8 @@ impl Poller {
         Self {
             limits: RateLimits::new(&endpoint.credentials.committee, endpoint.credentials.identity),
             budgets: vec![PeerBudget::default(); endpoint.links.len()],
+            oversized_frames: OversizedFrames::default(),
+            raised_frame_limit: 0,
             throttled: Vec::new(),
             retry_time: Duration::ZERO,
             now: Duration::ZERO,
@@ -242,30 +249,44 @@ impl Poller {
     fn continue_turn(&mut self, token: Token) -> Result<Option<Message>, ConnectionError> {
         let Some(reader) = &mut self.slots[token.0].reader else { return Ok(None) };
         let link_index = decode_token(token).0;
-        let (peer, budget) = (self.endpoint.links[link_index].peer, &mut self.budgets[link_index]);
+        let link = &self.endpoint.links[link_index];
+        let (peer, budget) = (link.peer, &mut self.budgets[link_index]);
         while self.turn.message_count < MAX_TURN_MESSAGE_COUNT {
-            if self.limits.is_exceeded(budget, self.now) {
-                self.turn.is_throttled = true;
-                reader.set_watched(self.poll.registry(), token, false)?;
+            let is_reading_ahead = self.limits.is_message_rate_exceeded(budget, self.now);
+            let is_blocked = self.limits.is_work_exceeded(budget, self.now)
+                || is_reading_ahead
+                    && (reader.backlog.is_full() || !self.limits.allows_read_ahead(budget, self.now));
+            self.turn.is_throttled = is_blocked || is_reading_ahead;
+            if is_blocked {
                 break;
             }
-            if let Some(message) = reader.pop_message()? {
+            let held = if is_reading_ahead { None } else { reader.backlog.pop_message() };
+            if let Some(message) = held.map_or_else(|| reader.pop_message(link), |held| Ok(Some(held)))? {
+                if is_reading_ahead && !is_shard_transfer(&message) {
+                    self.limits.charge_work(budget, peer, self.now, 1, 0);
+                    self.limits.charge_read_ahead(budget, self.now);
+                    reader.backlog.push_message(message, self.limits.compute_max_lossless_count());
+                    continue;
+                }
                 self.turn.message_count += 1;
                 self.limits.charge_message(budget, peer, self.now, &message);
                 return Ok(Some(message));
             }
-            if !reader.is_readable() {
+            if !reader.is_readable() && !is_reading_ahead {
+                reader.backlog = Backlog::default();
                 // The kernel reports the input that arrived while the socket was not watched.
                 reader.set_watched(self.poll.registry(), token, true)?;
-                break;
             }
-            if std::mem::replace(&mut self.turn.has_read, true) {
+            if !reader.is_readable() || std::mem::replace(&mut self.turn.has_read, true) {
                 break;
             }
             let ReadCounts { byte_count, chunk_count } =
                 reader.read_socket(self.buffer.get_bytes(self.now))?;
             self.buffer.record_read(self.now, byte_count);
             self.limits.charge_work(budget, peer, self.now, 1 + chunk_count, byte_count);
+        }
+        if self.turn.is_throttled {
+            reader.set_watched(self.poll.registry(), token, false)?;
         }
         Ok(None)
     }
@@ -319,8 +340,11 @@ impl Poller {
         for replaced in links[link_index].add_connection(Connection { direction, writer }) {
             self.slots[encode_token(link_index, replaced).0].reader = None;
         }
-        let decoder =
+        let mut decoder =
             Decoder::new(cipher, compute_frame_limit(&credentials.committee, peer, credentials.identity));
+        if matches!(peer, Peer::Validator(_)) {
+            decoder.raise_frame_limit(self.raised_frame_limit);
+        }
         self.slots[token.0].reader = Some(Box::new(Reader::new(socket, decoder)));
         match registration {
             Ok(()) => Some(TransportEvent::Connected(peer)),
@@ -328,9 +352,32 @@ impl Poller {
         }
     }
 
+    /// An operator receives no blocks from validators.
+    fn record_oversized_frame(&mut self, sender: Peer, byte_count: usize) {
+        let Endpoint { links, credentials, .. } = &*self.endpoint;
+        if let (Peer::Validator(sender), Peer::Validator(_) | Peer::Producer(_)) =
+            (sender, credentials.identity)
+            && let Some(limit) =
+                self.oversized_frames.record_frame(&credentials.committee, sender, byte_count)
+        {
+            self.raised_frame_limit = self.raised_frame_limit.max(limit);
+            for (link_index, slots) in self.slots.chunks_mut(DIRECTIONS.len()).enumerate() {
+                if matches!(links[link_index].peer, Peer::Validator(_)) {
+                    slots
+                        .iter_mut()
+                        .flat_map(|slot| &mut slot.reader)
+                        .for_each(|reader| reader.raise_frame_limit(limit));
+                }
+            }
+        }
+    }
+
     #[cold]
     fn remove_connection(&mut self, token: Token, error: &ConnectionError) -> Option<TransportEvent> {
         let (link_index, direction) = decode_token(token);
+        if let &ConnectionError::FrameSize { byte_count, .. } = error {
+            self.record_oversized_frame(self.endpoint.links[link_index].peer, byte_count);
+        }
         let link = &self.endpoint.links[link_index];
         if !error.is_outage() {
             tracing::warn!("dropped the connection to {}: {error}", link.peer);

@@ -1,7 +1,7 @@
 //! How fast a node takes each peer's input, on the caller's clock. See `docs/transport.md`.
 //!
 //! Each limit is a token bucket, and belongs to one peer. It
-//! outlives that peer's connections. A peer above a limit is not read, so it loses time and no message.
+//! outlives that peer's connections. A peer above a limit is not read, but for the messages that `Backlog` takes.
 
 use std::time::Duration;
 
@@ -27,6 +27,10 @@ const MIN_PRODUCER_MESSAGE_RATE: u32 = 70;
 const MESSAGES_PER_BLOCK: u32 = 4;
 /// The bursts of all hostile validators together must not make a new leader miss its deadline.
 const MESSAGE_BURST_COUNT: u32 = 16;
+/// The most messages that a peer can save for its backlog: more than a sender's queue and both socket buffers hold.
+const MAX_READ_AHEAD_COUNT: u32 = 1 << 17;
+/// A backlog that would take longer to deliver is coalesced.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_millis(1_500);
 
 const HANDSHAKE_INTERVAL: Duration = Duration::from_millis(250);
 const HANDSHAKE_BURST_COUNT: u32 = 8;
@@ -37,6 +41,8 @@ pub struct PeerBudget {
     work: TokenBucket,
     /// On a clock that blocks advance too.
     messages: TokenBucket,
+    /// On the same clock: the time up to which the budget for reading ahead is used. That budget starts empty.
+    read_ahead_time: Duration,
 }
 
 /// The limits that one node applies to its peers. Producers have none: the network serves them.
@@ -81,9 +87,31 @@ impl RateLimits {
     }
 
     pub fn is_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
-        let message_burst = self.message_interval * MESSAGE_BURST_COUNT;
+        self.is_work_exceeded(budget, now) || self.is_message_rate_exceeded(budget, now)
+    }
+
+    pub(crate) fn is_work_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
         !budget.work.compute_wait(now, WORK_BURST).is_zero()
-            || !budget.messages.compute_wait(now + self.block_credit, message_burst).is_zero()
+    }
+
+    pub(crate) fn is_message_rate_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
+        let message_burst = self.message_interval * MESSAGE_BURST_COUNT;
+        !budget.messages.compute_wait(now + self.block_credit, message_burst).is_zero()
+    }
+
+    pub(crate) fn compute_max_lossless_count(&self) -> usize {
+        let interval = self.message_interval.max(Self::RETRY_INTERVAL / MESSAGE_BURST_COUNT);
+        MAX_BACKLOG_DURATION.div_duration_f64(interval) as usize
+    }
+
+    /// Reading ahead has the rate of messages and a far larger burst, so it covers any backlog that was sent within the limit.
+    pub(crate) fn allows_read_ahead(&self, budget: &PeerBudget, now: Duration) -> bool {
+        budget.read_ahead_time <= now + self.block_credit
+    }
+
+    pub(crate) fn charge_read_ahead(&self, budget: &mut PeerBudget, now: Duration) {
+        let min_time = (now + self.block_credit).saturating_sub(self.message_interval * MAX_READ_AHEAD_COUNT);
+        budget.read_ahead_time = budget.read_ahead_time.max(min_time) + self.message_interval;
     }
 
     pub fn charge_work(
@@ -104,15 +132,17 @@ impl RateLimits {
         budget.work.charge_cost(now, cost);
     }
 
-    /// Shard transfers count only as work: consensus does not see them, and their rate does not follow the blocks.
     pub fn charge_message(&self, budget: &mut PeerBudget, peer: Peer, now: Duration, message: &Message) {
         self.charge_work(budget, peer, now, 1, 0);
-        let is_shard_transfer =
-            matches!(message, Message::ShardRequest { .. } | Message::ShardResponse { .. });
-        if matches!(peer, Peer::Validator(_)) && !is_shard_transfer {
+        if matches!(peer, Peer::Validator(_)) && !is_shard_transfer(message) {
             budget.messages.charge_cost(now + self.block_credit, self.message_interval);
         }
     }
+}
+
+/// Shard transfers count only as work: consensus does not see them, and their rate does not follow the blocks.
+pub(crate) fn is_shard_transfer(message: &Message) -> bool {
+    matches!(message, Message::ShardRequest { .. } | Message::ShardResponse { .. })
 }
 
 /// The key exchanges with one peer, in one direction.

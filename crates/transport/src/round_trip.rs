@@ -1,4 +1,4 @@
-//! Reads the network's round trip time from the kernel, whose samples exclude this process's delays.
+//! Reads the network's round trip time from the kernel, whose samples exclude this process's delays, and a socket's unsent bytes.
 
 use std::os::fd::AsRawFd;
 use std::time::Duration;
@@ -24,10 +24,9 @@ impl RoundTripSampler {
     }
 }
 
-/// The smallest round trip time of the connection's last few minutes; `None` before the first sample.
 #[cfg(target_os = "linux")]
 #[allow(unsafe_code, reason = "no safe wrapper offers TCP_INFO")]
-pub(crate) fn read_round_trip(stream: &impl AsRawFd) -> Option<Duration> {
+fn read_tcp_info(stream: &impl AsRawFd) -> Option<libc::tcp_info> {
     // SAFETY: `tcp_info` has only integer fields, for which zero is valid.
     let mut info: libc::tcp_info = unsafe { std::mem::zeroed() };
     let mut length = size_of_val(&info) as libc::socklen_t;
@@ -41,7 +40,24 @@ pub(crate) fn read_round_trip(stream: &impl AsRawFd) -> Option<Duration> {
             &mut length,
         )
     };
-    (status == 0 && info.tcpi_min_rtt != u32::MAX).then(|| Duration::from_micros(info.tcpi_min_rtt.into()))
+    (status == 0).then_some(info)
+}
+
+/// The smallest round trip time of the connection's last few minutes; `None` before the first sample.
+#[cfg(target_os = "linux")]
+pub(crate) fn read_round_trip(stream: &impl AsRawFd) -> Option<Duration> {
+    let time_us = read_tcp_info(stream)?.tcpi_min_rtt;
+    (time_us != u32::MAX).then(|| Duration::from_micros(time_us.into()))
+}
+
+#[cfg(target_os = "linux")]
+pub(crate) fn read_unsent_bytes(stream: &impl AsRawFd) -> Option<usize> {
+    Some(read_tcp_info(stream)?.tcpi_notsent_bytes as usize)
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn read_unsent_bytes(_stream: &impl AsRawFd) -> Option<usize> {
+    None
 }
 
 #[cfg(not(target_os = "linux"))]

@@ -194,7 +194,7 @@ async fn a_peer_with_wire_version_1_is_refused_with_both_versions() {
     stream.write_all(&preamble).await.unwrap();
     producer.wait_for_event(TransportEvent::Disconnected(FIRST)).await;
     let error = producer.transport.get_dial_error(FIRST).unwrap();
-    assert!(error.contains("the peer uses wire version 1; this node uses version 3"), "{error}");
+    assert!(error.contains("the peer uses wire version 1; this node uses version 4"), "{error}");
 }
 
 #[tokio::test]
@@ -237,8 +237,7 @@ async fn idle_and_malformed_clients_do_not_lock_peers_out() {
 #[tokio::test]
 async fn the_queue_for_a_peer_that_does_not_read_is_bounded() {
     let (first, _second) = Network::new().start_pair().await;
-    let message = create_large_message(0, 1 << 20);
-    (0..100).for_each(|_| first.transport.send(SECOND, &message));
+    (0..100).for_each(|request_id| first.transport.send(SECOND, &create_large_message(request_id, 1 << 20)));
     assert!(first.transport.get_dropped_count() > 50);
 }
 
@@ -382,4 +381,67 @@ async fn dials_wait_for_the_window_and_silent_peers_do_not_keep_it() {
     let mut first = network.start_node(FIRST);
     first.wait_for_event(TransportEvent::Connected(last_peer)).await;
     assert!(start_time.elapsed() >= Duration::from_millis(500));
+}
+
+#[tokio::test]
+async fn an_oversized_frame_passes_once_more_than_f_validators_have_sent_one() {
+    let (network, message) = (Network::new(), create_large_message(0, 35 << 20));
+    let (mut validators, mut producer) =
+        ([FIRST, SECOND].map(|peer| network.start_node(peer)), network.start_node(PRODUCER));
+    for (validator, peer) in validators.iter_mut().zip([FIRST, SECOND]) {
+        validator.wait_for_event(TransportEvent::Connected(PRODUCER)).await;
+        validator.transport.send(PRODUCER, &create_message(0));
+        assert_eq!(producer.receive_message().await, (peer, create_message(0)));
+        validator.transport.send(PRODUCER, &message);
+        producer.wait_for_event(TransportEvent::Disconnected(peer)).await;
+        validator.wait_for_event(TransportEvent::Connected(PRODUCER)).await;
+    }
+    validators[0].transport.send(PRODUCER, &message);
+    assert!(producer.receive_message().await.1 == message);
+}
+
+#[tokio::test]
+async fn a_started_message_is_not_queued_twice_and_can_be_aborted() {
+    let (first, mut second) = Network::new().start_pair().await;
+    // More than the socket buffers hold. No task reads before this one yields.
+    let message = create_large_message(0, 30 << 20);
+    (0..2).for_each(|_| first.transport.send(SECOND, &message));
+    assert!((1..30 << 20).contains(&first.transport.count_unsent_bytes(SECOND)));
+    first.transport.send(SECOND, &create_message(1));
+    first.transport.discard_large_messages(SECOND);
+    assert!(second.receive_message().await == (FIRST, create_message(1)));
+    assert!(!second.transport.is_receiving(FIRST));
+}
+
+#[tokio::test]
+async fn a_long_backlog_is_reduced_to_the_newest_message_of_each_kind() {
+    const MESSAGE_COUNT: u64 = 2_000;
+    let network = Network { committee: create_committee(0, 100), ..Network::new() };
+    let (first, mut second) = network.start_pair().await;
+    // Advances the clock of the limit on messages, as an outage of 250 s would.
+    second.transport.credit_blocks(MESSAGE_COUNT as u32 / 4);
+    let single_message = Message::Recovering { view: Default::default() };
+    for nonce in 1..=MESSAGE_COUNT {
+        first
+            .transport
+            .send(SECOND, &if nonce == 100 { single_message.clone() } else { create_message(nonce) });
+    }
+    let mut received = Vec::new();
+    while received.last() != Some(&create_message(MESSAGE_COUNT)) {
+        received.push(second.receive_message().await.1);
+        assert!(received.len() < 150, "the backlog is delivered in full");
+    }
+    assert!(received.contains(&single_message));
+}
+
+#[tokio::test]
+async fn accepts_are_slowed_before_authentication() {
+    let (network, start_time) = (Network::new(), Instant::now());
+    let _validator = network.start_node(FIRST);
+    for _ in 0..1_050 {
+        let mut client = TcpStream::connect(network.listeners[0].local_addr().unwrap()).await.unwrap();
+        client.write_all(&[0xff; 96]).await.unwrap();
+        timeout(TIMEOUT, client.read_to_end(&mut Vec::new())).await.unwrap().unwrap();
+    }
+    assert!(start_time.elapsed() >= Duration::from_secs(1));
 }

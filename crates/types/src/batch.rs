@@ -164,8 +164,7 @@ impl BatchHeader {
             || self.record_count > MAX_BATCH_RECORD_COUNT
             || self.beacon_entries.len() > MAX_BATCH_BEACON_ENTRY_COUNT
             || matches!(&self.notice, Some(DrawNotice::Cutoffs(cutoffs)) if cutoffs.len() > MAX_CUTOFF_COUNT)
-            || self.forced_outcomes.iter().map(ForcedOutcome::count_bytes).sum::<usize>()
-                > MAX_FORCED_OUTCOME_BYTES
+            || self.count_forced_bytes() > MAX_FORCED_OUTCOME_BYTES
         {
             return Err(BatchError::Limit { producer, number });
         }
@@ -173,6 +172,17 @@ impl BatchHeader {
             && (self.notice.is_none() || self.clock.is_some())
             && (self.forced_outcomes.is_empty() || committee.get_parameters().allow_forced_draws);
         has_expected_fields.then_some(()).ok_or(BatchError::Fields { producer, number })
+    }
+
+    fn count_forced_bytes(&self) -> usize {
+        self.forced_outcomes.iter().map(ForcedOutcome::count_bytes).sum()
+    }
+
+    /// The payload size that would give each validator as many bytes as this batch does. A validator receives one
+    /// shard of the payload, and all of the forced outcomes.
+    pub fn compute_weighted_size(&self, committee: &Committee) -> usize {
+        self.payload_size as usize
+            + self.count_forced_bytes() * usize::from(committee.get_parameters().data_shards)
     }
 
     pub fn get_reservation(&self) -> Option<Reservation> {

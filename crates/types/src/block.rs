@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::limits::{SEGMENT_BLOCK_COUNT, SEGMENT_BYTES};
 use crate::{
     BatchHeader, BeaconEntry, CertificateError, Committee, Digest, Domain, Height, Position,
     QuorumCertificate, Rank, Round, SignedBatchHeader, ValidatorIndex, VoteData, hash_value,
@@ -64,6 +65,15 @@ impl Block {
 
     pub fn sum_payload_bytes(&self) -> usize {
         self.list_headers().map(|header| header.payload_size as usize).sum()
+    }
+
+    /// See [`BatchHeader::compute_weighted_size`].
+    pub fn sum_weighted_sizes(&self, committee: &Committee) -> usize {
+        self.list_headers().map(|header| header.compute_weighted_size(committee)).sum()
+    }
+
+    pub fn count_encoded_bytes(&self) -> usize {
+        borsh::object_length(self).expect("no collection has 2^32 elements")
     }
 
     /// The position after the block's last record.
@@ -144,6 +154,12 @@ pub enum SegmentError {
 }
 
 impl CommittedSegment {
+    /// Whether the segment has reached a size at which a response ends, so that further committed blocks may exist.
+    pub fn is_full(&self) -> bool {
+        self.blocks.len() as u64 >= SEGMENT_BLOCK_COUNT
+            || self.blocks.iter().map(Block::count_encoded_bytes).sum::<usize>() >= SEGMENT_BYTES
+    }
+
     /// Each block with its certificate, which is the one that its child carries.
     pub fn list_certified_blocks(&self) -> impl Iterator<Item = (&Block, &QuorumCertificate)> {
         let children = self.blocks.iter().skip(1).chain([&self.proof.child]);

@@ -1,5 +1,6 @@
 //! Read access to a committed chain, wherever it is stored.
 
+use crate::limits::SEGMENT_BYTES;
 use crate::{Block, CommitProof, CommittedSegment, Committee, Height, QuorumCertificate};
 
 pub trait History {
@@ -20,8 +21,8 @@ pub trait History {
         Some(child.parent_certificate)
     }
 
-    /// The blocks from `first_height` up to the first valid commit proof that covers `block_count` of them,
-    /// or up to the latest proof.
+    /// The blocks from `first_height` up to the first valid commit proof that covers `block_count` of them or
+    /// `SEGMENT_BYTES`, or up to the latest proof.
     fn read_segment(
         &self,
         committee: &Committee,
@@ -30,9 +31,11 @@ pub trait History {
     ) -> Option<CommittedSegment> {
         let latest = self.get_latest_proof()?;
         let mut blocks: Vec<Block> = Vec::new();
+        // Without the last of `blocks`, which would be the proof's child.
+        let mut byte_count = 0;
         for height in first_height.0.max(1)..=latest.get_committed_height().0 {
             let block = self.read_block(Height(height))?;
-            let is_complete = blocks.len() as u64 > block_count.max(1);
+            let is_complete = blocks.len() as u64 > block_count.max(1) || byte_count >= SEGMENT_BYTES;
             if let Some(child) = blocks.last().filter(|_| is_complete) {
                 let proof =
                     CommitProof { child: child.clone(), certificate: block.parent_certificate.clone() };
@@ -41,6 +44,7 @@ pub trait History {
                     return Some(CommittedSegment { blocks, proof });
                 }
             }
+            byte_count += blocks.last().map_or(0, Block::count_encoded_bytes);
             blocks.push(block);
         }
         (!blocks.is_empty()).then_some(CommittedSegment { blocks, proof: latest })

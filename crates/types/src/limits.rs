@@ -21,7 +21,8 @@ pub const MAX_READING_COUNT: usize = 1_024;
 /// The encoded size of a header's forced outcomes, which every validator receives and stores.
 pub const MAX_FORCED_OUTCOME_BYTES: usize = 256 << 10;
 
-/// The total payload of a block with several batches. A single batch may be larger.
+/// The total payload of a block with several batches. A single batch may be larger. A new block is also within this limit by
+/// `BatchHeader::compute_weighted_size`.
 pub const MAX_BLOCK_PAYLOAD_BYTES: usize = 8 * MIB;
 pub const MAX_BLOCK_BATCH_COUNT: usize = 64;
 /// A leader adds only the newest round.
@@ -29,7 +30,7 @@ pub const MAX_BLOCK_BEACON_ENTRY_COUNT: usize = 1;
 
 /// The uncommitted batches that one producer may have sent; a leader drops any beyond that.
 pub const MAX_IN_FLIGHT_BATCH_COUNT: usize = 32;
-/// A producer sends no further batch while its uncommitted payloads total this much.
+/// A producer sends no further batch while the weighted sizes of its uncommitted ones total this much.
 pub const MAX_IN_FLIGHT_PAYLOAD_BYTES: usize = 16 * MIB;
 
 /// The heights that one shard request is answered for.
@@ -40,3 +41,5 @@ pub const MAX_EXPANSION_FACTOR: usize = 10;
 /// The block count at which a `CommittedSegment` ends at its next commit proof. Both sides verify that
 /// proof, which costs as much as transferring about 400 blocks.
 pub const SEGMENT_BLOCK_COUNT: u64 = 1_024;
+/// The encoded size of its blocks at which a `CommittedSegment` does so too.
+pub const SEGMENT_BYTES: usize = 4 * MIB;

@@ -18,7 +18,6 @@ use wildgate_node::{
 use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Poller, RoundTripSampler, TransportEvent};
-use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
 use wildgate_types::{
     Block, BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, ProducerId, SyncResponse,
     ValidatorIndex, VoteSigner, WriterMacKey,
@@ -62,7 +61,7 @@ fn read_clock(start_time: Instant) -> Now {
 
 fn has_full_segment(message: &Message) -> bool {
     matches!(message, Message::SyncResponse(SyncResponse { committed: Some(segment), .. })
-        if segment.blocks.len() as u64 >= SEGMENT_BLOCK_COUNT)
+        if segment.is_full())
 }
 
 pub(crate) fn create_participant(

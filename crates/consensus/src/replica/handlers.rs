@@ -249,7 +249,12 @@ impl Replica {
             self.certificates.accept_segment(segment, &mut self.effects)?;
         }
         self.certificates.accept_branch(uncommitted, &sync_info.highest_certificate, &mut self.effects)?;
-        self.sync.record_response(sender, self.get_chain().get_height().0 - previous_height.0);
+        let has_full_segment = committed.as_ref().is_some_and(|segment| segment.is_full());
+        self.sync.record_response(
+            sender,
+            self.get_chain().get_height().0 - previous_height.0,
+            has_full_segment,
+        );
         if let Some(proposer) = &mut self.proposer {
             proposer.record_refusal(sender, sync_info.highest_certificate.vote.rank);
         }

@@ -39,6 +39,10 @@ impl RequestTransport for MockTransport {
         self.requests.send((peer, request.clone())).unwrap();
     }
 
+    fn is_receiving(&self, _peer: Peer) -> bool {
+        false
+    }
+
     fn is_connected(&self, peer: Peer) -> bool {
         matches!(peer, Peer::Producer(producer) if self.answers[producer.to_usize()] != Answer::Disconnected)
     }
