@@ -24,6 +24,7 @@ mod request_faults;
 mod shard_server;
 mod skipped_rounds;
 mod state;
+mod stored_draws;
 mod test_controls;
 mod trusted;
 mod write_route;
@@ -92,6 +93,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
         start_gateway(config, committee, report, core_count, &read_limits.runtime, request_faults, recorder)?;
     let gateway = Arc::new(gateway);
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
+    read_limits.runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
     read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
     let router = build_router(gateway.clone(), read_limits, &access)

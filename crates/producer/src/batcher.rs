@@ -63,6 +63,10 @@ impl<Reply> Batcher<Reply> {
         self.sealed_batches.push_back(writes);
     }
 
+    pub fn peek_sealed_writes(&self) -> Option<&SealedWrites<Reply>> {
+        self.sealed_batches.front()
+    }
+
     /// The next batch to send, and how long its first request had been queued.
     pub fn take_sealed_writes(&mut self) -> Option<(SealedWrites<Reply>, Duration)> {
         let writes = self.sealed_batches.pop_front()?;

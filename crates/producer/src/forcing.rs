@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_beacon::BeaconLedger;
+use wildgate_beacon::{BeaconLedger, CLAIM_RECORD_INDEX};
 use wildgate_payload::{Record, RecordFields};
 use wildgate_types::limits::MAX_FORCED_OUTCOME_BYTES;
-use wildgate_types::{BatchHeader, ForcedOutcome};
+use wildgate_types::{BatchHeader, ForcedOutcome, ProducerId};
 
 /// The size of all instructions that wait for a draw. One header then holds all their uses, and as many new ones.
 pub const MAX_PENDING_OUTCOME_BYTES: usize = MAX_FORCED_OUTCOME_BYTES / 2;
@@ -18,18 +18,26 @@ pub(crate) fn list_draw_keys<'a>(records: impl Iterator<Item = &'a Record>) -> V
     draws.filter_map(|(index, record)| Some((index, parse_key(record)?))).collect()
 }
 
-/// Gives each pending instruction to the first draw on its key, unless a header in flight has used it.
+/// Gives each pending instruction to the first draw on its key, unless a header in flight has used it, or
+/// another writer's claim on it is overdue. A header may have these uses once `list_missing_claims` returns `None`.
 pub(crate) fn assign_outcomes<'a>(
     ledger: &BeaconLedger,
+    producer: ProducerId,
     in_flight: impl Iterator<Item = &'a BatchHeader>,
     draw_keys: &[(u32, String)],
 ) -> Vec<ForcedOutcome> {
-    let uses =
-        in_flight.flat_map(|header| &header.forced_outcomes).filter(|forced| forced.record_index.is_some());
+    let uses = in_flight
+        .flat_map(|header| &header.forced_outcomes)
+        .filter(|forced| forced.record_index.is_some_and(|index| index != CLAIM_RECORD_INDEX));
     let mut used_keys: BTreeSet<_> = uses.map(|forced| forced.key.clone()).collect();
     let mut byte_count = 0;
     draw_keys
         .iter()
+        .filter(|(_, key)| {
+            ledger
+                .get_instruction_claim(key)
+                .is_none_or(|claim| claim.producer == producer || !claim.is_overdue(ledger.get_height()))
+        })
         .filter_map(|(index, key)| {
             let instruction =
                 ledger.get_pending_outcomes().get(key).filter(|_| used_keys.insert(key.clone()))?;
@@ -41,4 +49,22 @@ pub(crate) fn assign_outcomes<'a>(
             byte_count <= MAX_PENDING_OUTCOME_BYTES
         })
         .collect()
+}
+
+/// `None` if `producer` holds the claim for each of `uses`. The list is empty if it only waits for other writers' uses.
+pub(crate) fn list_missing_claims(
+    ledger: &BeaconLedger,
+    producer: ProducerId,
+    uses: Vec<ForcedOutcome>,
+) -> Option<Vec<ForcedOutcome>> {
+    let get_claimant = |forced: &ForcedOutcome| Some(ledger.get_instruction_claim(&forced.key)?.producer);
+    if uses.iter().all(|forced| get_claimant(forced) == Some(producer)) {
+        return None;
+    }
+    let build_claim = |ForcedOutcome { key, .. }| ForcedOutcome {
+        key,
+        outcome: Vec::new(),
+        record_index: Some(CLAIM_RECORD_INDEX),
+    };
+    Some(uses.into_iter().filter(|forced| get_claimant(forced).is_none()).map(build_claim).collect())
 }

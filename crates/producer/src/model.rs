@@ -76,6 +76,8 @@ pub struct ClientStatus {
     pub view: View,
     pub leader: Option<ValidatorIndex>,
     pub counters: ClientCounters,
+    /// Increases when the client has room for due rounds that it had to drop. Its owner then requests all rounds again.
+    pub round_rescan_count: u64,
 }
 
 /// Totals since the client started.

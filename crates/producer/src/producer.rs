@@ -10,14 +10,14 @@ use wildgate_beacon::BeaconLedger;
 use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::{
-    BatchHeader, Committee, CoveringClock, Digest, Height, Message, Peer, ProducerId, Progress, Round,
-    StoredPayload, Timeout, ValidatorIndex,
+    BatchHeader, Committee, CoveringClock, Digest, ForcedOutcome, Height, Message, Peer, ProducerId,
+    Progress, Round, StoredPayload, Timeout, ValidatorIndex,
 };
 
 use crate::batcher::{Batcher, SealConditions};
 use crate::deferral::ReportDeferral;
 use crate::delivery::Delivery;
-use crate::forcing::assign_outcomes;
+use crate::forcing::{assign_outcomes, list_missing_claims};
 use crate::monitor::LeaderMonitor;
 use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
 use crate::queue::QueueAccess;
@@ -133,6 +133,7 @@ impl<Reply> Producer<Reply> {
             queue.lock_queue().close_queue(WriteError::Superseded { generation });
         }
         while self.stream.is_window_open()
+            && self.claim_instructions(now)
             && let Some((writes, queue_time)) = self.batcher.take_sealed_writes()
         {
             queue.lock_queue().record_compression(writes.queued_bytes, writes.sealed.payload.len());
@@ -192,6 +193,7 @@ impl<Reply> Producer<Reply> {
             view: self.light_client.get_view(),
             leader: self.light_client.get_leader(),
             counters: self.counters,
+            round_rescan_count: self.beacon.round_rescan_count,
         }
     }
 
@@ -288,10 +290,32 @@ impl<Reply> Producer<Reply> {
             self.output.events.push(ChainEvent::ViewEntered { view, leader });
         }
         if self.stream.is_fence_due() {
-            let sealed = wildgate_payload::seal_batch(&self.committee, &[])
-                .expect("an empty batch is within every limit");
-            self.send_batch(now, now.elapsed, sealed, Vec::new(), BatchDraws::default());
+            self.send_empty_batch(now, BatchDraws::default());
         }
+    }
+
+    fn send_empty_batch(&mut self, now: Now, draws: BatchDraws) {
+        let sealed =
+            wildgate_payload::seal_batch(&self.committee, &[]).expect("an empty batch is within every limit");
+        self.send_batch(now, now.elapsed, sealed, Vec::new(), draws);
+    }
+
+    fn list_forced_outcomes(&self, draws: &BatchDraws) -> Vec<ForcedOutcome> {
+        let in_flight = self.stream.list_in_flight().map(|sent| sent.get_header());
+        assign_outcomes(self.get_ledger(), self.producer, in_flight, &draws.keys)
+    }
+
+    /// Returns whether this writer holds the claims that the next sealed batch needs. Requires an open window.
+    fn claim_instructions(&mut self, now: Now) -> bool {
+        let uses = self.batcher.peek_sealed_writes().map(|writes| self.list_forced_outcomes(&writes.draws));
+        let Some(claims) = list_missing_claims(self.get_ledger(), self.producer, uses.unwrap_or_default())
+        else {
+            return true;
+        };
+        if !self.has_uncommitted_batch() {
+            self.send_empty_batch(now, BatchDraws { instructions: claims, ..BatchDraws::default() });
+        }
+        false
     }
 
     /// Requires an open window. The batch's first request arrived at `start_time`.
@@ -303,14 +327,14 @@ impl<Reply> Producer<Reply> {
         replies: Vec<(u32, Reply)>,
         draws: BatchDraws,
     ) {
-        draws.rounds.into_iter().for_each(|round| self.request_round(round));
+        draws.rounds.iter().for_each(|&round| self.request_round(round));
         if !self.has_uncommitted_batch() {
             self.delivery.restart_timer(now.elapsed);
         }
         self.counters.batches_sent += 1;
         let attachment = Attachment { payload: sealed.build_stored_payload(), replies };
-        let (ledger, in_flight) = (self.light_client.get_chain().get_ledger(), self.stream.list_in_flight());
-        let forced_outcomes = assign_outcomes(ledger, in_flight.map(|sent| sent.get_header()), &draws.keys);
+        let (ledger, forced_outcomes) =
+            (self.light_client.get_chain().get_ledger(), self.list_forced_outcomes(&draws));
         let complete_header = |header: &mut BatchHeader| {
             self.beacon.complete_header(now, ledger, draws.releasable_round, header);
             self.counters.beacon_entries_submitted += header.beacon_entries.len() as u64;

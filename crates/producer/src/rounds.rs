@@ -20,7 +20,7 @@ use crate::entries::EntryQueue;
 /// The time between two searches for rounds to request and to submit.
 pub(crate) const ROUND_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const REQUEST_INTERVAL: Duration = Duration::from_millis(500);
-/// Beyond this, the rounds that are farthest in the future are forgotten.
+/// Beyond this, the rounds that are farthest in the future are dropped, until the owner requests them again.
 const MAX_DRAW_ROUND_COUNT: usize = 1 << 16;
 /// On demand, any writer closes the round of a saved draw after this time, because its own may have stopped.
 const CLOSURE_TIMEOUT: Duration = Duration::from_millis(MAX_GRACE_MS + 1_000);
@@ -34,6 +34,9 @@ pub(crate) struct BeaconDuties {
     entries: EntryQueue,
     /// The uncommitted rounds that draws name.
     draw_rounds: BTreeSet<Round>,
+    /// The lowest round that `draw_rounds` has dropped since `round_rescan_count` last increased.
+    dropped_round: Option<Round>,
+    pub round_rescan_count: u64,
     /// The round of a draw that was committed last.
     last_draw_round: Option<Round>,
     next_poll_time: Duration,
@@ -76,6 +79,8 @@ impl BeaconDuties {
             entries: EntryQueue::new(committee.clone(), producer),
             committee,
             draw_rounds: BTreeSet::new(),
+            dropped_round: None,
+            round_rescan_count: 0,
             last_draw_round: None,
             next_poll_time: Duration::ZERO,
             next_request: (Duration::ZERO, Round(0)),
@@ -95,7 +100,7 @@ impl BeaconDuties {
             self.draw_rounds.insert(round);
         }
         if self.draw_rounds.len() > MAX_DRAW_ROUND_COUNT {
-            self.draw_rounds.pop_last();
+            self.dropped_round = self.draw_rounds.pop_last().into_iter().chain(self.dropped_round).min();
         }
     }
 
@@ -251,6 +256,11 @@ impl BeaconDuties {
             return;
         }
         let overdue_round = self.policy.get_overdue_round(now.unix_ms, ledger.get_clock_round());
+        let is_rescan_due = |round: &mut Round| {
+            *round <= overdue_round
+                && self.draw_rounds.range(..*round).nth(MAX_DRAW_ROUND_COUNT / 2).is_none()
+        };
+        self.round_rescan_count += u64::from(self.dropped_round.take_if(is_rescan_due).is_some());
         if let Some(message) = self.entries.poll_entries(now, ledger, &self.draw_rounds, overdue_round) {
             let recipients = self.committee.list_validators().map(Peer::Validator).collect();
             messages.push(Envelope { recipients, message });
@@ -339,6 +349,19 @@ mod tests {
         let (mut duties, ledger) = create_duties();
         [5, 7, 5_000].into_iter().for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
         assert_eq!(list_requests(&mut duties, &ledger, 3_001_000), [1_001, 5, 7]);
+    }
+
+    #[test]
+    fn asks_for_a_rescan_once_a_dropped_round_is_due_and_has_room() {
+        let ((mut duties, ledger), round_count) = (create_duties(), MAX_DRAW_ROUND_COUNT as u64 + 1);
+        (1..=round_count).for_each(|round| duties.insert_draw_round(&ledger, Round(round)));
+        let count_rescans = |duties: &mut BeaconDuties, offset_ms| {
+            list_requests(duties, &ledger, 3_000 * round_count + offset_ms);
+            duties.round_rescan_count
+        };
+        assert_eq!(count_rescans(&mut duties, 0_u64), 0);
+        duties.draw_rounds.retain(|round| round.0 % 2 == 0);
+        assert_eq!([1_000, 2_000].map(|offset_ms| count_rescans(&mut duties, offset_ms)), [1, 1]);
     }
 
     #[test]

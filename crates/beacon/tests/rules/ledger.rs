@@ -238,6 +238,31 @@ fn an_instruction_waits_until_a_header_assigns_it_to_a_draw() {
     );
 }
 
+#[test]
+fn the_first_claim_holds_until_its_use_its_writers_fence_or_a_new_instruction_once_it_is_overdue() {
+    let mut chain = TestChain::new(BeaconMode::Periodic);
+    let mut append_header = |producer, sequence, record_indexes: &[Option<u32>]| {
+        let build_element =
+            |&record_index| ForcedOutcome { key: "table".to_owned(), outcome: vec![1], record_index };
+        let header = BatchHeader {
+            number: BatchNumber { generation: 1, sequence },
+            forced_outcomes: record_indexes.iter().map(build_element).collect(),
+            ..build_draw_header(producer, 1, 0)
+        };
+        chain.append_block(&[], [header]);
+        chain.0.get_instruction_claim("table").map(|claim| claim.producer.0)
+    };
+    let claim = Some(wildgate_beacon::CLAIM_RECORD_INDEX);
+    assert_eq!(append_header(0, 1, &[claim]), None);
+    assert_eq!(append_header(1, 1, &[None, claim]), Some(1));
+    assert_eq!(append_header(0, 0, &[None, claim]), Some(1));
+    assert_eq!(append_header(1, 0, &[]), None);
+    assert!((0..100).all(|_| append_header(0, 1, &[claim]) == Some(0)));
+    assert_eq!(append_header(1, 1, &[claim]), Some(0));
+    assert_eq!(append_header(1, 1, &[None, claim]), Some(1));
+    assert_eq!(append_header(1, 1, &[Some(0)]), None);
+}
+
 /// The entries of a block, and its header's producer, round and distance to the verified height.
 type TestBlock = (Vec<u64>, (u16, u64, u64));
 

@@ -421,3 +421,26 @@ fn an_operator_answers_a_request_for_a_round_that_arrived_during_its_stall() {
     network.end_fault(fault_id);
     assert_eq!(request.join().unwrap()["round"], 1);
 }
+
+#[test]
+fn an_instruction_forces_one_of_two_concurrent_draws_and_both_proofs_verify() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    network.run_successfully(&["force-draw", "--key", "a", "--outcome", "0,2,3"]);
+    network.start_fault(json!({"type": "delay", "validators": "all", "delay": "50ms"}));
+    let answers = std::thread::scope(|scope| {
+        let network = &network;
+        let post =
+            |index| scope.spawn(move || post_draw(network, index, "?allow_late=true", &build_draw("a", 1)));
+        [0, 1].map(post).map(|thread| thread.join().unwrap())
+    });
+    let genesis = serde_json::from_value(network.get_json("/v1/genesis")).unwrap();
+    let committee = wildgate_types::Committee::new(genesis).unwrap();
+    for draw in answers.map(|answer| resolve_draw(&network, answer)) {
+        let proof = network.get_json(&format!("/v1/proofs/{}", draw["position"]));
+        serde_json::from_value::<wildgate_sdk::RecordProof>(proof)
+            .unwrap()
+            .verify_against(&committee)
+            .unwrap();
+    }
+    assert_eq!(audit_draws(&network)["forced_count"], 1);
+}
