@@ -6,7 +6,6 @@ import json
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
@@ -154,25 +153,16 @@ def test_draws_wait_after_clock_jump(start_network, clock_path):
     assert network.get_draw(receipt["first_position"], wait_s=40)["status"] == "ready", "the draw is pending"
 
 
-def find_directory_descriptor(pid, directory):
-    numbers = [path.name for path in Path(f"/proc/{pid}/fd").iterdir() if path.resolve() == directory.resolve()]
-    return require_setup(numbers, f"process {pid} has no descriptor of {directory}")[0]
-
-
 def measure_clock_offset_s(url):
     with open_connection(url) as connection:
         connection.request("GET", "/v1/status")
         return email.utils.parsedate_to_datetime(connection.getresponse().getheader("Date")).timestamp() - time.time()
 
 
+@pytest.mark.needs("root")
 def test_late_flag_persists_after_clock_correction(start_network, clock_path):
-    """The gateway alone finds its clock offset, through the descriptor with which it locks its directory."""
-    network = start_network(environment=build_clock_environment(clock_path))
-    gateway_directory, receipts = network.directory / "gateways/0", []
-    descriptor_number = find_directory_descriptor(network.get_pid(), gateway_directory)
-    network.stop_nodes()
-    network.environment = build_clock_environment(f"/proc/self/fd/{descriptor_number}/clock")
-    network.start_nodes()
+    """Only the gateway finds the clock offset, through a mount over its own /proc/PID/net."""
+    network, receipts = start_network(environment=build_clock_environment("/proc/self/net/clock")), []
     chain_info = network.get_json("/info", role="operators")
 
     def save_draw():
@@ -181,11 +171,13 @@ def test_late_flag_persists_after_clock_correction(start_network, clock_path):
     with repeat_in_background(save_draw, 0.01, thread_count=4):
         for _ in range(5):
             time.sleep(3)
-            set_clock_offset(gateway_directory / "clock", 3600)
+            network.read_descriptor()
+            run_tool("mount", "--bind", clock_path.parent, f"/proc/{network.get_pid()}/net")
+            set_clock_offset(clock_path, 3600)
             time.sleep(3)
             offsets_s = [measure_clock_offset_s(network.get_url(role)) for role in ("validators", "gateways")]
             require_setup(offsets_s[0] < 1800 < offsets_s[1], f"a validator and the gateway have {offsets_s=}")
-            set_clock_offset(gateway_directory / "clock", 0)
+            set_clock_offset(clock_path, 0)
             network.restart_gateway()
             time.sleep(5)
             receipts.clear()

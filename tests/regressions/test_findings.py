@@ -131,6 +131,12 @@ def test_false_bet_after_draw_on_second_gateway(start_run):
 def test_false_unverified_read_with_wait(run):
     """The app compares one draw across all validators, with the time left until its deadline as `wait`."""
     position, deadline, outcomes = run.save_draw("spin-1"), time.monotonic() + 20, set()
+    height = run.get_status()["committed_height"]
+
+    def has_reached_validators():
+        return all(node["report"]["committed_height"] >= height for node in run.get_state()["validators"])
+
+    require_setup(wait_until(has_reached_validators, 10), f"a validator did not commit {height=}")
     for index in range(4):
         path = f"/v1/draws/{position}?wait={int((deadline - time.monotonic()) * 1000)}ms"
         outcomes.add(tuple(run.get_json(path, role="validators", index=index)["outcome"]))
@@ -224,7 +230,8 @@ def test_final_query_hides_later_abandoned_write(network):
     time.sleep(4)
     network.call_control("/v1/findings").require_body()
     network.stop_nodes()
-    assert "abandoned_write" in json.loads((network.directory / "findings.json").read_text())["finding_counts"]
+    [path] = network.directory.rglob("findings.json")
+    assert "abandoned_write" in json.loads(path.read_text())["finding_counts"]
 
 
 def test_findings_key_filter_misses_batch(run):
