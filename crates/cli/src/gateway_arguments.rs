@@ -3,7 +3,7 @@
 use anyhow::Result;
 use wildgate_control::ControlClient;
 use wildgate_control::access::{WRITE_TOKEN_VARIABLE, read_token_variable};
-use wildgate_sdk::{Client, locate_gateway};
+use wildgate_sdk::{Client, Error, locate_gateway};
 
 use crate::arguments::TargetArguments;
 
@@ -29,7 +29,11 @@ impl GatewayArguments {
     pub async fn connect_client(&self) -> Result<Client> {
         let Some(url) = &self.url else {
             let mut descriptor = self.target.find_network().await?;
-            ControlClient::new(&descriptor)?.get_state().await?;
+            let state = ControlClient::new(&descriptor)?.get_state().await?;
+            // Another machine may have adopted the gateway, and no process updates a directory for clients.
+            if let Some(gateway) = state.gateways.first().filter(|_| descriptor.machines.len() > 1) {
+                descriptor.gateway_url.clone_from(&gateway.url);
+            }
             if self.target.get_control_url().is_some() {
                 locate_gateway(&mut descriptor, None).await?;
             }
@@ -43,7 +47,15 @@ impl GatewayArguments {
         };
         let token = self.token.clone().or(read_token_variable(WRITE_TOKEN_VARIABLE)?);
         let client = create_client(url, token)?;
-        client.clone().with_retry_timeout(std::time::Duration::from_secs(2)).get_status().await?;
-        Ok(client)
+        match client.clone().with_retry_timeout(std::time::Duration::from_secs(2)).get_status().await {
+            Err(error) if !is_gateway_unavailable(&error) => Err(error.into()),
+            _ => Ok(client),
+        }
     }
+}
+
+/// A gateway that is down under a fault, or refuses requests for now, still accepts connections.
+fn is_gateway_unavailable(error: &Error) -> bool {
+    let Error::RetryTimeout { source, .. } = error else { return false };
+    !matches!(&**source, Error::Transport(cause) if cause.is_connect())
 }

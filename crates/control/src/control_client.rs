@@ -194,8 +194,9 @@ impl ControlClient {
         if let [url] = urls {
             return Ok(Some(url));
         }
+        // This route answers during a launch too, and is not forwarded to the coordinator.
         let probe_machine = |url: &'a str| async move {
-            anyhow::Ok(self.send_request(url, Method::GET, "/v1/descriptor", None).await?.map(|_| url))
+            anyhow::Ok(self.send_request(url, Method::GET, "/openapi.json", None).await?.map(|_| url))
         };
         let (mut urls, mut probes, mut failure) = (urls.iter().copied(), FuturesUnordered::new(), Ok(None));
         loop {

@@ -8,6 +8,7 @@ use wildgate_node::data_dir::{DataDir, is_present, read_versioned_json};
 use wildgate_node::{AddressBook, NodeAddresses};
 use wildgate_types::{Behavior, Digest, Peer};
 
+use crate::machine_dir::is_client_dir;
 use crate::role::Role;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -85,8 +86,7 @@ impl NetworkDescriptor {
     /// As `read_from`, but fails if the file shows that its addresses are not those of a network in `data_dir`.
     pub fn read_running(data_dir: &Path) -> Result<Self> {
         let (descriptor, directory) = (Self::read_from(data_dir)?, DataDir::new(data_dir)?);
-        // A directory for clients has no supervisor of its own.
-        if descriptor.machines.len() > 1 || !directory.get_settings_path().exists() {
+        if descriptor.machines.len() > 1 || is_client_dir(&directory)? {
             return Ok(descriptor);
         }
         let problem = format!("the network in {} is not running", data_dir.display());

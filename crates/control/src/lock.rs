@@ -21,6 +21,7 @@ use wildgate_node::data_dir::{
 
 use crate::control_client::ControlClient;
 use crate::descriptor::NetworkDescriptor;
+use crate::machine_dir::{find_local_machine, is_client_dir};
 use crate::open_file::OpenFile;
 use crate::settings::Settings;
 
@@ -197,12 +198,12 @@ pub enum StopScope {
 ///
 /// Returns the control URLs of the machines that did not respond.
 pub async fn stop_network(path: &Path, scope: StopScope) -> Result<Vec<String>> {
+    if scope == StopScope::ThisMachine {
+        return stop_local_processes(&find_local_machine(path)?).await.map(|()| Vec::new());
+    }
     let data_dir = DataDir::new(path)?;
-    let was_running = is_running(&data_dir)?;
-    let unreachable_urls = match scope {
-        StopScope::AllMachines => request_machine_stops(&data_dir, was_running).await,
-        StopScope::ThisMachine => Ok(Vec::new()),
-    };
+    // The local processes are stopped even if the descriptor is missing or unreadable.
+    let unreachable_urls = request_machine_stops(&data_dir, is_running(&data_dir)?).await;
     stop_local_processes(&data_dir).await?;
     unreachable_urls
 }
@@ -210,7 +211,6 @@ pub async fn stop_network(path: &Path, scope: StopScope) -> Result<Vec<String>> 
 /// With `is_local`, the machine of `data_dir` need not respond: signals stop it.
 async fn request_machine_stops(data_dir: &DataDir, is_local: bool) -> Result<Vec<String>> {
     let settings_path = data_dir.get_settings_path();
-    let is_for_clients = !settings_path.exists() && data_dir.get_descriptor_path().exists();
     let descriptor = NetworkDescriptor::read_from(data_dir.get_path());
     let machine_count = match &descriptor {
         Ok(descriptor) => descriptor.machines.len(),
@@ -218,7 +218,7 @@ async fn request_machine_stops(data_dir: &DataDir, is_local: bool) -> Result<Vec
             read_versioned_json(&settings_path).map_or(1, |settings: Settings| settings.placement.hosts.len())
         }
     };
-    if machine_count == 1 && !is_for_clients {
+    if machine_count == 1 && !is_client_dir(data_dir)? {
         return Ok(Vec::new());
     }
     let descriptor = descriptor.context("cannot stop the network's other machines")?;

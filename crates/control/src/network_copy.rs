@@ -93,7 +93,12 @@ impl CopySource {
 
 /// The scenario of a copy of the network in `source`.
 pub(crate) fn select_copy_scenario(source: &DataDir, options: &NetworkOptions) -> Result<Scenario> {
-    let stored = CopySource::open_network(source)?;
+    let mut stored = CopySource::open_network(source)?;
+    // Release 0.1.0 had another default.
+    let epoch_length = source.read_genesis()?.parameters.epoch_length;
+    if stored.settings.scenario.get_parameters(0).epoch_length != epoch_length {
+        stored.settings.scenario.epoch_length = Some(epoch_length);
+    }
     let scenario = options.derive_scenario(&stored.settings.scenario, source.get_path())?;
     stored.derive_history(&scenario)?;
     Ok(scenario)

@@ -16,6 +16,7 @@ use crate::access::{AccessOptions, CONTROL_TOKEN_VARIABLE, WRITE_TOKEN_VARIABLE,
 use crate::descriptor::NetworkDescriptor;
 use crate::history::MachineHistory;
 use crate::lock::wait_for_killed_processes;
+use crate::machine_dir::select_host_dir;
 use crate::network_copy::check_replaceable;
 use crate::network_options::NetworkOptions;
 use crate::placement::{Placement, Ports};
@@ -253,8 +254,10 @@ pub fn select_scenario(
     host: Option<&str>,
 ) -> Result<(DataDir, Scenario)> {
     let host = host.map(str::to_lowercase);
-    let machine_path = host.as_ref().map(|host| path.join(host)).filter(|path| path.is_dir());
-    let data_dir = DataDir::new(machine_path.as_deref().unwrap_or(path))?;
+    let data_dir = match &host {
+        Some(host) => select_host_dir(path, host)?,
+        None => DataDir::new(path)?,
+    };
     let directory = data_dir.get_path().display();
     let mut stored = Settings::read_resumable(&data_dir)?;
     // The nodes of an interrupted launch can make it resumable until they have exited.

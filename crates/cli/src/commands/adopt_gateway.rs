@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use serde_json::json;
-use wildgate_control::{ControlClient, KeyFile};
+use wildgate_control::{ControlClient, KeyFile, find_local_machine};
 
 use crate::arguments::DataDirArguments;
 use crate::output::OutputArguments;
@@ -22,6 +22,7 @@ pub struct Arguments {
 
 pub async fn run_adopt_gateway(Arguments { key_file, data_dir, output }: Arguments) -> Result<ExitCode> {
     let key_file = KeyFile::read_from(&key_file)?;
+    let data_dir = find_local_machine(data_dir.get_path())?;
     let url = ControlClient::from_data_dir(data_dir.get_path())?.adopt_gateway(&key_file).await?;
     output.print_result(&json!({"url": url}), format!("The gateway has started at {url}."))
 }

@@ -79,3 +79,10 @@ fn a_draw_without_a_receipt_is_repeated_as_its_error_says() {
     assert!(output.contains(&format!("(position 0, round {}", retry_arguments[2])), "{output}");
     assert_eq!(network.run_successfully(&["draw", "--shuffle", "52", retry_arguments[0]]), output);
 }
+
+#[test]
+fn command_with_a_url_waits_for_a_restarting_gateway() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    network.run_successfully(&["fault", "gateway_crash", "--duration", "4s"]);
+    network.run_successfully(&["tail", "--no-follow", "--url", &network.read_descriptor().gateway_url]);
+}

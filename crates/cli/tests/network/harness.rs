@@ -38,7 +38,11 @@ impl Drop for NetworkPermit {
 
 /// The built binary with `arguments`, isolated from the caller's environment.
 pub fn create_command(arguments: &[&str]) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_wildgate"));
+    create_isolated_command(env!("CARGO_BIN_EXE_wildgate"), arguments)
+}
+
+fn create_isolated_command(program: &str, arguments: &[&str]) -> Command {
+    let mut command = Command::new(program);
     command.args(arguments);
     for name in ["DATA_DIR", "URL", "CONTROL_URL", "CONTROL_TOKEN", "WRITE_TOKEN"] {
         command.env_remove(format!("WILDGATE_{name}"));
@@ -153,6 +157,14 @@ impl TestNetwork {
         expect_success(self.run_command(arguments))
     }
 
+    /// Runs a shell script in the data directory, with the binary as `$0`, and returns its standard output.
+    #[track_caller]
+    pub fn run_script(&self, script: &str) -> String {
+        let mut command = create_isolated_command("sh", &["-ec", script, env!("CARGO_BIN_EXE_wildgate")]);
+        command.current_dir(self.get_data_dir()).env("WILDGATE_DATA_DIR", self.get_data_dir());
+        expect_success(command.output().unwrap())
+    }
+
     pub fn read_descriptor(&self) -> NetworkDescriptor {
         NetworkDescriptor::read_from(self.get_data_dir()).unwrap()
     }
@@ -222,6 +234,13 @@ pub fn read_process_state(pid: u32) -> Option<char> {
 pub fn read_stat_fields(pid: u32) -> Option<Vec<String>> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
     Some(stat.rsplit_once(") ")?.1.split(' ').map(String::from).collect())
+}
+
+/// Gives later child processes the default action for SIGHUP, even if the tests run under `nohup`.
+#[expect(unsafe_code)]
+pub fn reset_hangup_signal() {
+    // SAFETY: the default action runs no code of this process.
+    unsafe { libc::signal(libc::SIGHUP, libc::SIG_DFL) };
 }
 
 pub fn send_signal(pid: u32, signal: rustix::process::Signal) {

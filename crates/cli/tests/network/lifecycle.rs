@@ -65,6 +65,24 @@ fn resume_after_sigkill_keeps_receipts_and_the_hostile_set() {
 }
 
 #[test]
+fn resume_accepts_its_own_fraction_also_as_earlier_releases_stored_it() {
+    let network = TestNetwork::new();
+    let launch_network = |probability: &str| {
+        let path = network.get_data_dir().join("scenario.toml");
+        std::fs::write(&path, format!("[[faults]]\ntype = 'refuse_write'\nprobability = {probability}"))
+            .unwrap();
+        network.run_successfully(&["down"]);
+        network.run_command(&[&UP_SMALL[..], &["--scenario", path.to_str().unwrap()]].concat())
+    };
+    expect_success(launch_network("0.09090909090909091"));
+    network.run_script(
+        "grep 0.09090909090909091 settings.json; sed -i s/09090909091/09090909093/ settings.json",
+    );
+    expect_success(launch_network("0.09090909090909091"));
+    expect_failure(launch_network("0.0909090909"), "the options require");
+}
+
+#[test]
 fn down_stops_paused_processes_and_is_idempotent() {
     let network = TestNetwork::new();
     network.run_successfully(&["down"]);
@@ -89,6 +107,7 @@ fn removing_the_data_directory_stops_the_network() {
 
 #[test]
 fn signals_to_run_or_to_its_children_leave_nothing_behind() {
+    reset_hangup_signal();
     let _permit = acquire_permit();
     let script = r#""$0" fault pause --validators 0 >&2; sleep 600 & echo "$$ $! $WILDGATE_DATA_DIR"; wait"#;
     for signal in [Signal::INT, Signal::TERM, Signal::HUP, Signal::KILL] {

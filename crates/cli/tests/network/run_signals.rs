@@ -33,6 +33,7 @@ fn read_report(directory: &Path) -> Value {
 
 #[test]
 fn interrupted_run_writes_its_reports() {
+    reset_hangup_signal();
     let _permit = acquire_permit();
     for (signal, is_sent_to_tree) in [(Signal::INT, false), (Signal::HUP, false), (Signal::TERM, true)] {
         let directory = TempDir::new().unwrap();

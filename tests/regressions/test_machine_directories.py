@@ -1,0 +1,76 @@
+"""Which machine, and which of its directories, a command acts on."""
+
+import json
+import shutil
+import signal
+import socket
+import urllib.parse
+
+from harness.processes import is_running, start_process
+
+
+def test_repeated_setup_forks_intact_network(start_cluster):
+    cluster = start_cluster(2, validator_count=4)
+    cluster.save_records()
+    expected_values = cluster.read_values()
+    for machine in cluster.machines:
+        machine.kill_processes()
+        shutil.copytree(cluster.directory / machine.name, machine.directory / machine.name)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    assert cluster.read_values() == expected_values
+
+    machine.kill_processes()
+    shutil.copy(machine.directory / "history.json", machine.directory / machine.name)
+    assert "hold different machine directories" in machine.boot_machine()
+
+
+def test_local_commands_ignore_machine_directory(stack, create_cluster):
+    cluster = create_cluster(4, False)
+    cluster.init_network("validators = 4")
+    *others, local = cluster.machines
+    stack.callback(cluster.stop_nodes)
+    cluster.start_machines(others)
+    cluster.start_nodes("--host", local.name)
+    cluster.wait_for_ready()
+    others[0].kill_processes()
+
+    cluster.adopt_gateway(cluster)
+    assert urllib.parse.urlsplit(cluster.get_url()).hostname == local.name
+    cluster.assert_command("down", "--local")
+    assert not is_running(cluster.get_pid("validators", 3))
+    assert others[1].launcher.poll() is None
+
+
+def test_client_commands_use_old_gateway_url(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    cluster.machines[0].kill_processes()
+    cluster.adopt_gateway(cluster.machines[2])
+    cluster.assert_command("tail", "--from", 0, "--no-follow", timeout_s=50)
+
+
+def test_fault_starts_once_while_own_machine_is_paused(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    paused = cluster.machines[0]
+    paused.signal_processes(signal.SIGSTOP)
+    paused.assert_command("fault", "beacon_stall", timeout_s=50)
+    paused.signal_processes(signal.SIGCONT)
+    assert len(cluster.get_state()["faults"]) == 1
+
+
+def test_down_fails_if_another_machine_may_still_run(create_cluster):
+    cluster = create_cluster(2, False)
+    cluster.init_network("validators = 4")
+    url = urllib.parse.urlsplit(cluster.descriptor["control_url"])
+    with (
+        socket.create_server((url.hostname, url.port)) as listener,
+        start_process(*cluster.build_command("down", "--json")) as down,
+    ):
+        listener.settimeout(60)
+        listener.accept()[0].close()
+        assert json.loads(down.stdout.read()) == {"stopped": False, "unreachable_machines": [url.geturl()]}
+        assert down.wait() == 1
+    cluster.assert_command("down")
+
+    (cluster.machines[0].directory / "network.json").unlink()
+    assert "other machines" in cluster.machines[0].stop_nodes().stderr
