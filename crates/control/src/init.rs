@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use wildgate_node::data_dir::{DataDir, write_json, write_json_durably};
 use wildgate_types::limits::MAX_VALIDATOR_COUNT;
-use wildgate_types::{Digest, Tuning};
+use wildgate_types::{Digest, OperatorIndex, Peer, Tuning};
 
 use crate::access::parse_host;
 use crate::addresses::NetworkAddresses;
@@ -106,6 +106,18 @@ fn list_warnings(settings: &Settings, hostile_count: usize) -> Vec<String> {
     }
 }
 
+/// No placement of three shares on two machines keeps each below the threshold of two.
+fn describe_colocated_operators(placement: &Placement) -> Option<String> {
+    let [first, third] = [0, 2].map(|index| placement.get_machine(Peer::Operator(OperatorIndex(index))));
+    (first == third && placement.hosts.len() > 1).then(|| {
+        format!(
+            "machine {} runs two or more beacon operators, so it can compute every operator's share and all future \
+             beacon values, and its loss stops the beacon; use at least 3 machines for validators",
+            placement.hosts[first]
+        )
+    })
+}
+
 /// Every machine gets the block interval of the most crowded one, or that which one leader can sustain.
 fn compute_tuning(settings: &Settings, cores_per_machine: Option<u16>) -> Tuning {
     let validator_count = settings.scenario.get_node_count(Role::Validator);
@@ -165,6 +177,8 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
         directories.insert(host, data_dir.get_path().to_owned());
     }
     root.fsync_static_files()?;
+    let mut warnings = list_warnings(&addresses.settings, lasting.past_behaviors.len());
+    warnings.extend(describe_colocated_operators(&addresses.settings.placement));
     Ok(InitSummary {
         network_id,
         seed: descriptor.seed,
@@ -173,6 +187,6 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
         last_port,
         block_interval_ms: addresses.settings.compute_tuning().block_interval.as_millis(),
         directories,
-        warnings: list_warnings(&addresses.settings, lasting.past_behaviors.len()),
+        warnings,
     })
 }
