@@ -46,7 +46,10 @@ impl ChainClock {
     /// Whether the leader of the next block, at `height`, may add an entry of `round`. Each entry costs every voter
     /// a pairing check, so a leader gets only the rounds that heights could show: one per period.
     pub fn admits_leader_entry(&self, round: Round, height: Height) -> bool {
-        let Some(reading_height) = self.reading_height else { return true };
+        let Some(reading_height) = self.reading_height else {
+            // On demand, the operators sign a round above the clock only once it is closed.
+            return round.0.saturating_add(MAX_AGE_PERIOD_COUNT) >= self.round.0;
+        };
         let is_idle = height.0.saturating_sub(reading_height.0) > IDLE_HEIGHT_COUNT;
         round.0.abs_diff(self.round.0) <= MAX_AGE_PERIOD_COUNT || (is_idle && round > self.round)
     }

@@ -321,5 +321,5 @@ fn a_leader_adds_only_rounds_near_the_clock_and_later_ones_while_no_writer_is_at
     assert_eq!(list_admitted(&chain), Vec::from_iter(8..=20));
     let mut chain = TestChain::new(BeaconMode::OnDemand);
     chain.append_clock(&[], 10);
-    assert_eq!(list_admitted(&chain), Vec::from_iter(1..=20));
+    assert_eq!(list_admitted(&chain), Vec::from_iter(8..=20));
 }
