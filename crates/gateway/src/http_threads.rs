@@ -6,6 +6,7 @@ use std::io;
 use std::mem::ManuallyDrop;
 
 use tokio::runtime::{Builder, Handle};
+use wildgate_node::{BLOCKING_THREAD_KEEP_ALIVE, start_blocking_thread};
 
 const MAX_THREAD_COUNT: usize = 6;
 
@@ -16,6 +17,7 @@ pub(crate) fn start_http_threads(core_count: usize) -> io::Result<Vec<Handle>> {
             // Receipts and new connections arrive through the global queue, which by default gets one turn in 31.
             .global_queue_interval(8)
             .thread_name("gateway-parse")
+            .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
             .enable_all()
             .build()?;
         let handle = runtime.handle().clone();
@@ -23,6 +25,7 @@ pub(crate) fn start_http_threads(core_count: usize) -> io::Result<Vec<Handle>> {
         let runtime = ManuallyDrop::new(runtime);
         let thread = std::thread::Builder::new().name("gateway-http".to_owned());
         thread.spawn(move || runtime.block_on(std::future::pending::<()>()))?;
+        start_blocking_thread(&handle);
         Ok(handle)
     };
     (0..count_http_threads(core_count)).map(start_thread).collect()

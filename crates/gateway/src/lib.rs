@@ -48,7 +48,10 @@ use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::LightClient;
 use wildgate_findings::INTERNAL_USER_AGENT;
-use wildgate_node::{AppRecorder, HttpAccess, NodeConfig, NodeContext, NodeReport, get_unix_time_ms};
+use wildgate_node::{
+    AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
+    get_unix_time_ms, start_blocking_thread,
+};
 use wildgate_payload::seal_batch;
 use wildgate_server::{
     ChainIndex, ObservedNode, ReadLimits, Readiness, WriteRoute, build_read_router, observe_app_reads,
@@ -86,6 +89,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
     let validator_addresses =
         config.addresses.validators.iter().map(|address| address.http.clone()).collect();
+    start_blocking_thread(&Handle::current());
     let http_runtimes = start_http_threads(core_count)?;
     let read_limits = start_read_runtime(core_count)?;
     let request_faults = RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new())?;
@@ -109,6 +113,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
         let run_runtime = || {
             let runtime = tokio::runtime::Builder::new_current_thread()
                 .thread_name("gateway-disk")
+                .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
                 .enable_all()
                 .build()?;
             let result = runtime.block_on(run_tasks(

@@ -6,7 +6,9 @@
 use std::io;
 
 use tokio::runtime::Builder;
-use wildgate_node::{ThreadPriority, lower_thread_priority};
+use wildgate_node::{
+    BLOCKING_THREAD_KEEP_ALIVE, ThreadPriority, lower_thread_priority, start_blocking_thread,
+};
 use wildgate_server::ReadLimits;
 
 const MAX_RESPONSE_BYTES: usize = 192 << 20;
@@ -23,11 +25,13 @@ pub(crate) fn start_read_runtime(core_count: usize) -> io::Result<ReadLimits> {
     builder
         .worker_threads(thread_count)
         .thread_name("gateway-reads")
+        .thread_keep_alive(BLOCKING_THREAD_KEEP_ALIVE)
         .on_thread_start(|| lower_thread_priority(ThreadPriority::Read))
         .enable_all();
     // A build that fails drops its runtime, which panics on a thread of another runtime.
     let thread = std::thread::Builder::new().spawn(move || builder.build())?;
     let runtime = thread.join().expect("a panic ends the process")?;
+    start_blocking_thread(runtime.handle());
     Ok(ReadLimits {
         runtime: Box::leak(Box::new(runtime)).handle().clone(),
         concurrency: MIN_CONCURRENCY.max(thread_count / 2),

@@ -12,6 +12,7 @@ mod priority;
 pub mod process_limits;
 mod request_fault;
 pub mod role;
+mod wall_clock;
 pub mod working_directory;
 
 use std::collections::BTreeMap;
@@ -32,7 +33,8 @@ pub use priority::{
     ThreadPriority, lower_thread_priority, run_at_low_priority, run_at_priority, use_idle_time_only,
 };
 pub use process_limits::{
-    CLIENT_DESCRIPTOR_COUNT, pin_to_cores, raise_descriptor_limit, reserve_descriptor_table,
+    BLOCKING_THREAD_KEEP_ALIVE, CLIENT_DESCRIPTOR_COUNT, pin_to_cores, raise_descriptor_limit,
+    reserve_descriptor_table, start_blocking_thread,
 };
 
 pub use crate::app_recorder::AppRecorder;
@@ -41,11 +43,7 @@ pub use crate::request_fault::{
     RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit,
     RoundSelection, format_request_counter,
 };
-
-/// The wall clock; 0 if it is set before 1970.
-pub fn get_unix_time_ms() -> u64 {
-    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
-}
+pub use crate::wall_clock::get_unix_time_ms;
 
 pub struct NodeContext {
     pub config: NodeConfig,

@@ -1,10 +1,12 @@
 //! The cores, threads and file descriptors that a process, and the children that it starts, may use.
 
 use std::panic::PanicHookInfo;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::CpuSet;
+use tokio::runtime::Handle;
 
 /// Restricts the calling thread, and the threads and processes that it starts later.
 pub fn pin_to_cores(cores: &[usize]) -> Result<()> {
@@ -53,6 +55,15 @@ pub fn check_descriptor_limit(required_count: usize, validator_count: u16) -> Re
 pub fn count_free_descriptors(required_count: usize) -> usize {
     const MIN_FREE_COUNT: usize = 16;
     get_descriptor_limit().saturating_sub(required_count).max(MIN_FREE_COUNT)
+}
+
+/// The `thread_keep_alive` that `start_blocking_thread` requires.
+pub const BLOCKING_THREAD_KEEP_ALIVE: Duration = Duration::MAX;
+
+/// At the limit on threads, `spawn_blocking` queues its work if the runtime has a blocking thread, and panics otherwise.
+/// The thread inherits the caller's priority.
+pub fn start_blocking_thread(runtime: &Handle) {
+    runtime.spawn_blocking(|| {});
 }
 
 /// The text of `EAGAIN`, with which `fork` and `pthread_create` fail at the limit on processes and threads.

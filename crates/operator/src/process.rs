@@ -6,10 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use wildgate_node::{
     NodeContext, NodeFaults, NodeReport, RequestFault, ThreadPriority, get_unix_time_ms,
-    lower_thread_priority,
+    lower_thread_priority, start_blocking_thread,
 };
 use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
@@ -134,6 +135,7 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let keys = OperatorKeys::new(&config.keys)
         .with_context(|| format!("the bls key of operator {index} is not a valid threshold share"))?;
     lower_thread_priority(ThreadPriority::Read);
+    start_blocking_thread(&Handle::current());
     let mut operator = Operator::new(committee.clone(), index, Box::new(keys), get_unix_time_ms());
     let round_file =
         RoundFile { path: config.data_dir.join(ROUND_FILE_NAME), network_id: committee.get_network_id() };

@@ -135,9 +135,11 @@ impl Driver {
                 self.fsync_client = None;
                 result
             };
-            run_at_priority("voting", ThreadPriority::Follower, run_follower, || {
+            let result = run_at_priority("voting", ThreadPriority::Follower, run_follower, || {
                 server.serve_requests(&validator.log)
-            })??;
+            });
+            // At the limit on threads, this thread follows too.
+            result.unwrap_or_else(|_| self.run_role(false))?;
         }
     }
 

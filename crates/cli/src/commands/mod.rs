@@ -131,7 +131,10 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
 
 /// Runs `future` on the main thread. A command that needs worker threads builds its own runtime.
 fn block_on(future: impl Future<Output = Result<ExitCode>>) -> Result<ExitCode> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let runtime = tokio::runtime::Builder::new_current_thread()
+        .thread_keep_alive(wildgate_node::BLOCKING_THREAD_KEEP_ALIVE)
+        .enable_all()
+        .build()?;
     let result = runtime.block_on(future);
     // A pending read of standard input cannot be cancelled, and must not delay the exit.
     runtime.shutdown_background();

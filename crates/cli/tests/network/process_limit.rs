@@ -6,7 +6,8 @@ use std::process::{Command, Stdio};
 
 use tempfile::TempDir;
 
-use crate::harness::{acquire_permit, report_skip};
+use crate::beacon::{submit_timely_draw, wait_for_draw};
+use crate::harness::{TestNetwork, acquire_permit, expect_success, report_skip};
 
 #[test]
 fn every_process_limit_gives_a_network_or_an_error_that_names_the_limit() {
@@ -36,4 +37,37 @@ fn every_process_limit_gives_a_network_or_an_error_that_names_the_limit() {
         assert!(!error.contains("; see /"), "limit {limit}: {error}");
     }
     assert!(has_run && failure_count > 8, "{failure_count} launches failed; has_run is {has_run}");
+}
+
+#[test]
+fn a_ready_network_changes_leaders_and_resolves_draws_without_a_further_thread() {
+    if !rustix::process::geteuid().is_root() {
+        return report_skip("only root can run as another user");
+    }
+    let (network, directory, user_id) = (TestNetwork::new(), TempDir::new().unwrap(), 59_999);
+    let binary = directory.path().join("wildgate");
+    expect_success(Command::new("cp").arg(env!("CARGO_BIN_EXE_wildgate")).arg(&binary).output().unwrap());
+    for path in [directory.path(), network.get_data_dir()] {
+        chown(path, Some(user_id), None).unwrap();
+    }
+    let run_as_user = |command: &mut Command| {
+        expect_success(command.current_dir(directory.path()).uid(user_id).gid(user_id).output().unwrap())
+    };
+    run_as_user(
+        Command::new(&binary)
+            .args(["up", "--detach", "--validators=7", "--data-dir"])
+            .arg(network.get_data_dir()),
+    );
+    let descriptor = network.read_descriptor();
+    for node in descriptor.validators.iter().chain(&descriptor.gateways).chain(&descriptor.operators) {
+        run_as_user(
+            Command::new("prlimit").args([format!("--pid={}", node.pid.unwrap()), "--nproc=1".to_owned()]),
+        );
+    }
+    for index in 0..40 {
+        network.submit_bet(&index.to_string());
+    }
+    wait_for_draw(&network, &submit_timely_draw(&network));
+    assert_eq!(network.get_json("/v1/proofs/0")["position"], 0);
+    network.wait_until_settled();
 }
