@@ -13,6 +13,7 @@ mod export;
 mod export_audit;
 mod export_records;
 mod export_writer;
+mod hostile_validators;
 mod local_logs;
 mod log_chain;
 mod network_audit;

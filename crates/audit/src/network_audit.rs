@@ -10,13 +10,14 @@ use rayon::prelude::*;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
 use wildgate_findings::LogInspector;
 use wildgate_payload::{DecodedBatch, decode_batch};
-use wildgate_types::{Blob, Committee, Height, ValidatorIndex};
+use wildgate_types::{Blob, Committee, Height};
 
 use crate::app_findings::{inspect_batch, read_finding_settings};
 use crate::chain::{VerifiedChain, verify_genesis};
 use crate::confirmations::{check_confirmations, read_confirmations};
 use crate::export::ChainLine;
 use crate::export_writer::ExportWriter;
+use crate::hostile_validators::list_hostile_validators;
 use crate::local_logs::LocalLogs;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::records::{LocatedBatch, RecordTotals, locate_batches, split_windows};
@@ -76,13 +77,12 @@ fn audit_network(
         "genesis.json has network id {network_id}, but network.json has {}",
         descriptor.network_id
     );
-    let hostile = descriptor.validators.iter().filter(|validator| !validator.behaviors.is_empty());
-    let hostile: Vec<_> = hostile.map(|validator| ValidatorIndex(validator.index)).collect();
     let mut confirmations = read_confirmations(&data_dir)?;
     confirmations.extend(confirmed);
     AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
+        let hostile = list_hostile_validators(&descriptor, &mut report.notes);
         let logs: Box<dyn NetworkLogs> = if descriptor.validators.iter().all(|node| node.data_dir.is_some()) {
             Box::new(LocalLogs::open_logs(&committee, &data_dir, &descriptor, &hostile, &mut report.notes)?)
         } else {
