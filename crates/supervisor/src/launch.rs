@@ -35,6 +35,7 @@ use wildgate_types::Peer;
 
 use crate::findings::FindingState;
 use crate::limits::check_stored_validators;
+use crate::log_alignment::align_logs;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
@@ -182,6 +183,10 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     remove_file(&data_dir.get_findings_path())?;
     remove_empty_directory(&data_dir.get_observation_dir())?;
     check_stored_validators(data_dir, &settings, &history)?;
+    let previous = NetworkDescriptor::read_from(request.from_dir.as_ref().unwrap_or(data_dir).get_path());
+    if !settings.is_spread() && previous.is_ok_and(|descriptor| descriptor.supervisor_pid.is_some()) {
+        align_logs(data_dir, &history)?;
+    }
     let plan = FaultPlan::new(&settings.scenario, history.lasting.clone());
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses = NetworkAddresses {

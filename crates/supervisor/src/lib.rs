@@ -11,6 +11,7 @@ mod dashboard;
 mod findings;
 mod launch;
 mod limits;
+mod log_alignment;
 mod machines;
 mod node;
 mod openapi;
