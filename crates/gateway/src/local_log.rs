@@ -10,6 +10,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use wildgate_client::Commit;
+use wildgate_node::node_process::StorageDamage;
 use wildgate_storage::{LOG_FILE_NAME, Log, LogReader, StorageError};
 use wildgate_types::{
     Blob, Block, BlockData, CommitProof, Digest, Height, History, LogRecord, StoredPayload,
@@ -21,11 +22,6 @@ pub(crate) struct UnwrittenSize {
     pub block_count: usize,
     pub payload_bytes: usize,
 }
-
-/// Only a new process can continue from the file.
-#[derive(Debug, thiserror::Error)]
-#[error("{0}")]
-pub(crate) struct UnusableLog(pub String);
 
 pub(crate) struct LocalLog {
     directory: PathBuf,
@@ -121,7 +117,9 @@ impl LocalLog {
                 (log.get_committed_height(), self.get_reader().get_committed_height());
             anyhow::ensure!(
                 height >= previous_height,
-                UnusableLog(format!("the height of {LOG_FILE_NAME} fell from {previous_height} to {height}"))
+                StorageDamage(format!(
+                    "the height of {LOG_FILE_NAME} fell from {previous_height} to {height}"
+                ))
             );
             *self.reader.write() = log.get_reader();
             *self.writer.lock() = Some(log);

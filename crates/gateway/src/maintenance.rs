@@ -1,7 +1,7 @@
 //! The background tasks that keep the local log on disk and complete, and the gateway's state published.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::Context as _;
 use tokio::signal::unix::{SignalKind, signal};
@@ -9,16 +9,14 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 use wildgate_client::{ProducerPhase, WriteError};
 use wildgate_node::ConfirmedBlock;
+use wildgate_node::node_process::StorageDamage;
 use wildgate_server::{Readiness, Store};
 use wildgate_types::{CommitProof, Height, History};
 
-use crate::local_log::UnusableLog;
 use crate::state::Gateway;
 
+/// Each write has an fsync. No record depends on it, but an audit after a power loss needs the last commit proofs.
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
-/// Durability does not depend on it. It keeps the kernel from writing 30 s of data back in one burst,
-/// which would delay the fsyncs of validators on the same disk.
-const FSYNC_INTERVAL: Duration = Duration::from_secs(1);
 /// Each attempt replays the whole log.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
 /// Writes are refused while the disk is this far behind.
@@ -33,24 +31,17 @@ const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Writes verified commits to the disk, and refuses new writes while that fails.
 pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
-    let mut fsync_time = Instant::now();
     loop {
-        let (log, is_fsync_due) = (gateway.log.clone(), fsync_time <= Instant::now());
+        let log = gateway.log.clone();
         let result = spawn_blocking(move || {
             if let Some(damage) = log.get_reader().find_new_damage() {
-                anyhow::bail!(UnusableLog(damage.to_string()));
+                anyhow::bail!(StorageDamage(damage.to_string()));
             }
             log.reopen_failed_writer()?;
             log.write_records(&[])?;
-            if is_fsync_due {
-                log.fsync_file()?;
-            }
-            anyhow::Ok(())
+            anyhow::Ok(log.fsync_file()?)
         })
         .await?;
-        if is_fsync_due {
-            fsync_time = Instant::now() + FSYNC_INTERVAL;
-        }
         let unwritten = gateway.log.measure_unwritten();
         let Err(error) = result else {
             let is_behind = unwritten.payload_bytes > MAX_UNWRITTEN_PAYLOAD_BYTES;
@@ -59,7 +50,7 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
             sleep(WRITE_INTERVAL).await;
             continue;
         };
-        if error.is::<UnusableLog>() || unwritten.block_count > MAX_UNWRITTEN_BLOCK_COUNT {
+        if error.is::<StorageDamage>() || unwritten.block_count > MAX_UNWRITTEN_BLOCK_COUNT {
             return Err(error);
         }
         tracing::error!("writes are refused: {error:#}");

@@ -57,6 +57,18 @@ pub enum NodeEvent {
     Confirmation(ConfirmedBlock),
     /// The process is about to exit. This arrives even if the disk is too full for its log.
     Failure(String),
+    /// The process is about to exit with this [`StorageDamage`].
+    StorageDamage(String),
+}
+
+/// Damage to a running node's files that a new process recovers from. The supervisor starts one.
+#[derive(Debug)]
+pub struct StorageDamage(pub String);
+
+impl std::fmt::Display for StorageDamage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
 }
 
 pub fn encode_line(value: &impl Serialize) -> Vec<u8> {
@@ -112,9 +124,9 @@ fn receive_descriptors(socket: &UnixStream) -> Result<[OwnedFd; DESCRIPTOR_COUNT
     descriptors.try_into().map_err(|_| anyhow!("expected {DESCRIPTOR_COUNT} descriptors from the supervisor"))
 }
 
-fn report_failure(mut socket: &UnixStream, cause: String) {
+fn report_failure(mut socket: &UnixStream, create_event: fn(String) -> NodeEvent, cause: &str) {
     // Without a supervisor there is nobody to tell.
-    let _ = socket.write_all(&encode_line(&NodeEvent::Failure(expand_working_directory(&cause))));
+    let _ = socket.write_all(&encode_line(&create_event(expand_working_directory(cause))));
 }
 
 /// Runs `run_role` for the node that the supervisor describes, until it returns.
@@ -128,12 +140,17 @@ pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> 
     let socket = Arc::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
     let (print_panic, hook_socket) = (std::panic::take_hook(), Arc::clone(&socket));
     std::panic::set_hook(Box::new(move |panic| {
-        report_failure(&hook_socket, describe_thread_failure(panic).unwrap_or_else(|| panic.to_string()));
+        let cause = describe_thread_failure(panic).unwrap_or_else(|| panic.to_string());
+        report_failure(&hook_socket, NodeEvent::Failure, &cause);
         print_panic(panic);
         // Tokio would otherwise catch the panic and leave the node running without one of its tasks.
         std::process::exit(101);
     }));
-    serve_role(&socket, run_role).await.inspect_err(|error| report_failure(&socket, format!("{error:#}")))
+    serve_role(&socket, run_role).await.inspect_err(|error| {
+        let create_event =
+            if error.is::<StorageDamage>() { NodeEvent::StorageDamage } else { NodeEvent::Failure };
+        report_failure(&socket, create_event, &format!("{error:#}"));
+    })
 }
 
 async fn serve_role(

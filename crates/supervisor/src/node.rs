@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt as _;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 use std::sync::Arc;
@@ -32,6 +33,10 @@ use crate::sockets::{Listeners, close_connections};
 
 /// A CI runner waits only a few seconds for a stop.
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(2);
+
+const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Lets the `rm` or `cp` that has damaged a node's files finish.
+const DAMAGE_RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// Counters instead of events, so that a task that sees only the latest directive misses nothing.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -98,6 +103,8 @@ struct Process {
     survived_heal_count: u64,
     is_paused: bool,
     reported_failure: Option<String>,
+    /// Of the directory that the process was started in.
+    directory_inode: u64,
 }
 
 struct NodeTask {
@@ -138,6 +145,7 @@ pub(crate) fn spawn_node(
 
 impl NodeTask {
     async fn follow_directives(mut self, mut directives: watch::Receiver<Directive>) {
+        let mut directory_checks = tokio::time::interval(DIRECTORY_CHECK_INTERVAL);
         loop {
             let result = tokio::select! {
                 changed = directives.changed() => {
@@ -146,6 +154,7 @@ impl NodeTask {
                     self.accept_directive(directive).await
                 }
                 event = receive_event(&mut self.process, &self.listeners) => self.handle_event(event).await,
+                _ = directory_checks.tick() => self.check_directory().await,
             };
             if let Err(error) = result {
                 self.record_failure(&error).await;
@@ -201,6 +210,7 @@ impl NodeTask {
             Ok(NodeEvent::Confirmation(block)) => {
                 self.status.send_modify(|status| status.confirmed = Some(block))
             }
+            Ok(NodeEvent::StorageDamage(cause)) => self.restart_after_damage(cause).await,
             Ok(NodeEvent::Failure(cause)) => process.reported_failure = Some(cause),
             Err(_) => {
                 if let Some(cause) = process.reported_failure.take() {
@@ -214,6 +224,29 @@ impl NodeTask {
             }
         }
         Ok(())
+    }
+
+    /// A process follows its directory when that is moved, and cannot tell.
+    async fn check_directory(&mut self) -> Result<()> {
+        let path = &self.config.data_dir;
+        let is_moved = |process: &Process| match path.metadata() {
+            Ok(metadata) => metadata.ino() != process.directory_inode,
+            Err(error) => error.kind() == std::io::ErrorKind::NotFound,
+        };
+        if self.process.as_ref().is_some_and(is_moved) {
+            let cause = format!("{} was removed or replaced while the node was running", path.display());
+            self.restart_after_damage(expand_working_directory(&cause)).await;
+        }
+        Ok(())
+    }
+
+    /// `converge_process` then starts the new process.
+    async fn restart_after_damage(&mut self, cause: String) {
+        tracing::error!(node = %self.config.identity, "{cause}; the node is restarted");
+        self.kill_process().await;
+        self.status.send_modify(|status| (status.failure, status.is_state_lost) = (Some(cause), true));
+        self.publish_status();
+        tokio::time::sleep(DAMAGE_RESTART_DELAY).await;
     }
 
     /// One update is outstanding at a time, so an unresponsive process cannot fill its socket.
@@ -253,6 +286,7 @@ impl NodeTask {
         self.has_started = true;
         create_directories(&self.config.data_dir, PRIVATE_DIRECTORY_MODE)
             .with_context(|| format!("cannot create {}", self.config.data_dir.display()))?;
+        let directory_inode = self.config.data_dir.metadata()?.ino();
         let (socket, child_socket) = UnixStream::pair()?;
         send_descriptors(&socket, [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd()])?;
         let (role, index) = Role::split_identity(identity);
@@ -292,6 +326,7 @@ impl NodeTask {
             survived_heal_count: self.directive.heal_count,
             is_paused: false,
             reported_failure: None,
+            directory_inode,
         })
     }
 

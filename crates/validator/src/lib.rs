@@ -29,6 +29,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
+use wildgate_node::node_process::StorageDamage;
 use wildgate_node::{NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority};
 use wildgate_server::ChainIndex;
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
@@ -141,10 +142,12 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
     tokio::spawn(forward_faults(validator.clone(), faults));
     tokio::spawn(publish_reports(validator.clone(), report));
     let repair = tokio::spawn(repair::run_repair(validator.clone()));
+    let damage = tokio::spawn(wait_for_damage(validator.reader.clone()));
     let server = tokio::spawn(http::serve_routes(validator, http_listener, config.http_access, recorder));
     tokio::select! {
         result = driver_result => result?,
         result = repair => result?.context("cannot store repaired shards"),
+        damage = damage => Err(anyhow::anyhow!(damage?)),
         result = server => result?.context("cannot serve HTTP"),
     }
 }
@@ -160,6 +163,17 @@ fn spawn_driver(
         .spawn(run_driver)
         .context("cannot start a thread")?;
     Ok(receiver)
+}
+
+/// A vote in a deleted or damaged log would not survive a restart.
+async fn wait_for_damage(reader: LogReader) -> StorageDamage {
+    const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+    loop {
+        tokio::time::sleep(CHECK_INTERVAL).await;
+        if let Some(damage) = reader.find_new_damage() {
+            return StorageDamage(damage.to_string());
+        }
+    }
 }
 
 async fn forward_faults(validator: Arc<Validator>, mut faults: watch::Receiver<NodeFaults>) {

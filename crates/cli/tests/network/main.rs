@@ -33,6 +33,7 @@ mod run_signals;
 mod rust_sdk;
 mod sandboxes;
 mod shard_requests;
+mod stored_logs;
 mod suite_faults;
 mod validator_api;
 mod verify;
