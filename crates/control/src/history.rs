@@ -28,6 +28,9 @@ pub struct MachineHistory {
     pub incarnation: Incarnation,
     /// Whether an earlier incarnation of this machine may have run; `None` until that is known.
     pub is_replacement: Option<bool>,
+    /// Whether this is a replacement that has not yet learned what its predecessor had in `lasting`.
+    #[serde(default)]
+    pub lacks_lasting_state: bool,
     /// The first incarnation of each other machine that this one has heard of.
     pub first_incarnations: BTreeMap<usize, Incarnation>,
     /// Written before a node's process starts.
@@ -49,6 +52,11 @@ impl MachineHistory {
         if !self.was_ready && !self.has_committed {
             self.started_nodes.clear();
         }
+    }
+
+    /// Whether `lasting` has all that this machine ever stored there. Only then does it count toward a majority.
+    pub fn is_witness(&self) -> bool {
+        self.is_replacement.is_some() && !self.lacks_lasting_state
     }
 
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {

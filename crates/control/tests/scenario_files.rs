@@ -213,7 +213,7 @@ fn scenarios_that_cannot_become_ready_or_are_empty_are_refused() {
     for (text, expected) in [
         (
             "hostile = 17\nfaults = [{type = 'crash', validators = {count = 33}}]",
-            "stop or silence 34 validators",
+            "stop or silence 36 validators",
         ),
         ("faults = [{type = 'partition', validators = '0-49'}]", "at most 50 validators connected"),
         (

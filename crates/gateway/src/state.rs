@@ -9,7 +9,7 @@ use wildgate_api::Problem;
 use wildgate_client::Client;
 use wildgate_node::NodeReport;
 use wildgate_payload::{DecodedBatch, LabelFilter};
-use wildgate_server::{ChainIndex, LatencyHistogram, LogSource, Store};
+use wildgate_server::{ChainIndex, LatencyHistogram, LogSource, Readiness, Store};
 use wildgate_types::{
     BatchHeader, Block, BlsSignature, CommitProof, Height, History, Position, ProducerId, Round,
 };
@@ -119,6 +119,9 @@ impl LogSource for Gateway {
         let totals = self.client.get_status().counters.list_totals().into_iter();
         let totals = totals.chain([("blocks_fetched", self.payloads.count_fetched_blocks())]);
         let mut counters: BTreeMap<_, _> = totals.map(|(name, total)| (name.to_owned(), total)).collect();
+        if matches!(*self.chain_index.read_readiness(), Readiness::Superseded(_)) {
+            counters.insert("supersessions".to_owned(), 1);
+        }
         for (kind, count) in self.client.get_transport().get_sent_counts() {
             counters.insert(format!("messages_sent.{kind}"), count.message_count);
             counters.insert(format!("message_bytes_sent.{kind}"), count.byte_count);

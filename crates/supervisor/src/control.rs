@@ -181,8 +181,14 @@ async fn start_fault(State(supervisor): SupervisorExtractor, body: Bytes) -> Res
             plan.start_requested(&supervisor.get_settings().scenario, fault.clone(), now)
         })
         .await
+        .map_err(|error| create_problem(StatusCode::INTERNAL_SERVER_ERROR, &error))?
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
-    supervisor.apply_plan_everywhere().await?;
+    if let Err(problem) = supervisor.apply_plan_everywhere().await {
+        // The caller gets no id with which to end the fault.
+        supervisor.change_plan(|plan, _| plan.end_fault(id));
+        supervisor.spawn_replication();
+        return Err(problem);
+    }
     Ok(Json(json!({"id": id})))
 }
 
@@ -190,6 +196,7 @@ async fn end_fault(
     State(supervisor): SupervisorExtractor,
     Path(id): Path<FaultId>,
 ) -> Result<Json<Value>, Problem> {
+    supervisor.refresh_statuses().await;
     if !supervisor.change_plan(|plan, _| plan.end_fault(id)) {
         return Err(Problem::new(StatusCode::NOT_FOUND, format!("no fault has id {id}")));
     }
@@ -198,6 +205,7 @@ async fn end_fault(
 }
 
 async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<Value>, Problem> {
+    supervisor.refresh_statuses().await;
     supervisor.change_plan(|plan, _| plan.heal_all());
     supervisor.apply_plan_everywhere().await?;
     if let Some(node) =

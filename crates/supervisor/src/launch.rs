@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::Write;
 use std::net::TcpListener;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
@@ -19,7 +18,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage, NetworkSnapshot};
 use wildgate_control::lock::acquire_lock;
 use wildgate_control::network_copy::{copy_network, remove_interrupted_copy};
-use wildgate_control::plan::FaultPlan;
+use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
 use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals, signal_process_and_group};
 use wildgate_control::temporary_dir::TemporaryDataDir;
@@ -41,8 +40,6 @@ use crate::node::NodeEnvironment;
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control};
 
-/// Generous, because a resumed network replays its logs first.
-const READY_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_LISTED_PENDING_COUNT: usize = 5;
 
 /// The supervisor's end of the pipe from its launcher.
@@ -187,7 +184,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     if !settings.is_spread() && previous.is_ok_and(|descriptor| descriptor.supervisor_pid.is_some()) {
         align_logs(data_dir, &history)?;
     }
-    let plan = FaultPlan::new(&settings.scenario, history.lasting.clone());
+    let plan = FaultPlan::from_history(&settings.scenario, &history);
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
     let mut addresses = NetworkAddresses {
         settings,
@@ -198,7 +195,14 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     };
     let is_local =
         |identity: &Peer| addresses.get_machine(*identity, &plan.lasting) == addresses.settings.machine;
-    let identities: Vec<Peer> = addresses.settings.scenario.list_processes().filter(is_local).collect();
+    let mut identities = Vec::new();
+    for identity in addresses.settings.scenario.list_processes().filter(is_local) {
+        // A replacement lacks the key of a gateway that its predecessor had adopted.
+        let is_adopted = addresses.settings.placement.get_machine(identity) != addresses.settings.machine;
+        if !is_adopted || is_present(&data_dir.get_key_path(identity))? {
+            identities.push(identity);
+        }
+    }
     let (control_listener, listeners) = bind_ports(data_dir, &mut addresses, &identities)?;
     // Only now, so that a port that cannot be bound does not become the default of the next launch.
     if addresses.settings != stored_settings {
@@ -230,6 +234,8 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         http: create_http_client()?,
         state: Mutex::new(state),
         registration_responses: tokio::sync::Mutex::default(),
+        fault_start_lock: tokio::sync::Mutex::default(),
+        permit_requested: Notify::new(),
         sampler: OnceLock::new(),
         stop_requested: Notify::new(),
         phase: watch::Sender::new(LifecyclePhase::Launching),

@@ -9,6 +9,7 @@ mod attribution;
 mod control;
 mod dashboard;
 mod findings;
+mod gateway_permit;
 mod launch;
 mod limits;
 mod log_alignment;
@@ -51,6 +52,10 @@ struct Supervisor {
     state: Mutex<State>,
     /// By machine index, from all attempts so far. An attempt holds the lock.
     registration_responses: tokio::sync::Mutex<BTreeMap<usize, registration::RegistrationResponse>>,
+    /// Held during a change that may start faults. Without one, this machine reserves nothing.
+    fault_start_lock: tokio::sync::Mutex<()>,
+    /// Notified when a local gateway needs a `GatewayPermit`.
+    permit_requested: Notify,
     /// Starts when this machine first coordinates a ready network.
     sampler: OnceLock<wildgate_report::Sampler>,
     findings: findings::FindingState,
@@ -84,6 +89,10 @@ struct LocalNode {
     handle: NodeHandle,
     /// The crash faults that the directive accounts for.
     crash_ids: Vec<FaultId>,
+    /// The number of the last wipe or rollback that the directive accounts for.
+    loss_number: u64,
+    /// Only for a gateway on one of several machines.
+    permit: Option<gateway_permit::GatewayPermit>,
 }
 
 /// Milliseconds since launch. Machines copy it from the coordinator, so their wall clocks may differ.

@@ -3,11 +3,11 @@
 //! The plan checks the limits against what it knows. This module supplies that knowledge: the state of the
 //! local validators and, on several machines, the plans of a majority.
 
-use std::collections::BTreeSet;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use wildgate_control::history::MachineHistory;
-use wildgate_control::plan::{FaultPlan, Moment};
+use wildgate_control::plan::{FaultPlan, FaultStart, LastingState, Moment, StartStep};
 use wildgate_control::settings::Settings;
 use wildgate_node::data_dir::DataDir;
 use wildgate_node::role::Role;
@@ -16,6 +16,7 @@ use wildgate_types::Peer;
 use crate::{State, Supervisor};
 
 const MAX_LISTED_INDEX_COUNT: usize = 10;
+const MAX_CONFLICT_BACKOFF: Duration = Duration::from_millis(250);
 
 fn check_recoverable(settings: &Settings, lost_indexes: &[u16], cause: &str) -> Result<()> {
     let (lost_count, limit) = (lost_indexes.len(), settings.scenario.get_fault_limit());
@@ -50,15 +51,19 @@ pub(crate) fn check_stored_validators(
 }
 
 impl State {
-    /// Copies losses and recoveries into the plan. The nodes' directives must follow from the present plan,
+    /// Copies losses and recoveries into `lasting`. The nodes' directives must follow from the present plan,
     /// or a validator that is about to be wiped would count as recovered.
-    pub(crate) fn update_state_losses(&mut self) {
+    pub(crate) fn update_state_losses(&self, data_dir: &DataDir, lasting: &mut LastingState) {
         for (identity, node) in &self.nodes {
             let Some(index) = get_validator_index(*identity) else { continue };
-            let status = node.handle.status.borrow();
-            let is_current = status.revision == node.handle.directive.borrow().revision;
-            if status.is_state_lost || (is_current && status.report.is_settled()) {
-                self.plan.lasting.set_state_lost(index, status.is_state_lost);
+            let (status, directive) = (node.handle.status.borrow(), node.handle.directive.borrow());
+            // A validator that is down cannot report that its directory is gone.
+            let is_lost = status.is_state_lost
+                || (!directive.should_run
+                    && self.history.started_nodes.contains(identity)
+                    && matches!(data_dir.has_node_data(*identity), Ok(false)));
+            if is_lost || (status.revision == directive.revision && status.report.is_settled()) {
+                lasting.set_state_lost(index, is_lost);
             }
         }
     }
@@ -73,33 +78,31 @@ impl Supervisor {
         check_recoverable(self.get_settings(), &lost_indexes, "have lost their voting state")
     }
 
-    /// As `change_plan`, for a change that may start faults.
-    ///
-    /// A change that makes validators hostile first reserves them, and is made once a majority holds exactly
-    /// the reservations that this machine knows. Any two majorities share a machine, so of two such changes
-    /// one has seen all that the other has. A wipe or rollback needs only the current losses of a majority.
-    pub(crate) async fn start_faults<T>(&self, change: impl Fn(&mut FaultPlan, Moment) -> T) -> T {
+    /// As `change_plan`, for a change that may start faults. The plan stays as it is if the history cannot be stored.
+    pub(crate) async fn start_faults<T>(&self, change: impl Fn(&mut FaultPlan, Moment) -> T) -> Result<T> {
+        let _guard = self.fault_start_lock.lock().await;
         let leader = self.get_network_state().leader;
-        let mut replicated: Option<BTreeSet<u16>> = None;
-        let mut is_in_minority = false;
-        while self.get_settings().placement.hosts.len() > 1 && !is_in_minority {
-            let sent = {
+        let (mut start, mut is_in_minority) = (FaultStart::default(), false);
+        loop {
+            let backoff = {
                 let state = &mut *self.state.lock();
-                let mut changed = state.plan.clone();
-                change(&mut changed, state.get_moment(leader));
-                let hostile = changed.lasting.list_hostile();
-                if changed.lasting == state.plan.lasting || replicated.as_ref() == Some(&hostile) {
-                    break;
+                // The limits must see the latest losses.
+                self.update_directives(state)?;
+                let now = Moment { is_in_minority, ..self.get_moment(state, leader) };
+                let step = start.advance_start(&mut state.plan, now, &change);
+                if let StartStep::Finish(plan, result) = step {
+                    self.store_history(state, state.build_history(&plan))?;
+                    state.plan = *plan;
+                    state.plan.version.record_change(now.machine, state.links.majority_clock_ms);
+                    self.environment.status_changed.notify_one();
+                    // At once, because a short fault may have expired during the fsync.
+                    return self.update_directives(state).map(|()| result);
                 }
-                // The first exchange only finds a majority, so that a refused change reserves nothing.
-                if replicated.is_some() {
-                    state.plan.lasting.reserved_hostile = hostile;
-                }
-                state.plan.lasting.list_hostile()
+                self.store_history(state, state.build_history(&state.plan))?;
+                matches!(step, StartStep::Backoff).then(|| MAX_CONFLICT_BACKOFF.mul_f64(rand::random()))
             };
+            tokio::time::sleep(backoff.unwrap_or_default()).await;
             is_in_minority = !self.replicate_to_majority().await;
-            replicated = Some(sent);
         }
-        self.change_plan(|plan, now| change(plan, Moment { leader, is_in_minority, ..now }))
     }
 }

@@ -7,23 +7,24 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use axum::body::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
-use wildgate_control::plan::{Adoption, FaultPlan};
+use wildgate_control::history::MachineHistory;
+use wildgate_control::plan::{Adoption, FaultPlan, MajorityCount};
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{KeyFile, write_json_durably};
 use wildgate_node::role::Role;
-use wildgate_types::{Digest, Peer};
+use wildgate_types::{Digest, Height, Peer};
 
 use crate::node::NodeStatus;
 use crate::sockets::Listeners;
@@ -34,7 +35,6 @@ const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
-const MAJORITY_RETRY_DELAY: Duration = Duration::from_millis(200);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Added per rank, so that one machine takes over before the next one tries.
 const TAKEOVER_STAGGER: Duration = Duration::from_millis(200);
@@ -50,6 +50,7 @@ pub(crate) struct MachineMessage<T> {
 pub(crate) struct PlanUpdate {
     clock_ms: u64,
     plan: FaultPlan,
+    confirmed_height: Height,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -57,6 +58,7 @@ pub(crate) struct PlanResponse {
     /// Present if the machine's plan differs from the one that it was sent.
     update: Option<PlanUpdate>,
     statuses: Vec<(Peer, NodeStatus)>,
+    is_witness: bool,
 }
 
 #[derive(Default)]
@@ -69,7 +71,8 @@ pub(crate) struct MachineLinks {
     /// By machine index.
     ranks: Vec<usize>,
     own_rank: usize,
-    pub knows_adoptions: bool,
+    /// The highest height that another machine has reported as confirmed.
+    confirmed_height: Height,
     /// When this machine last sent a plan that machines with more than half of the validators answered.
     pub majority_clock_ms: u64,
     /// The last coordinator that was heard from, and when.
@@ -90,7 +93,7 @@ impl MachineLinks {
         Self {
             ranks,
             own_rank,
-            knows_adoptions: ranked_machines.len() == 1,
+            confirmed_height: Height(0),
             majority_clock_ms: 0,
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
@@ -126,17 +129,45 @@ impl MachineLinks {
     }
 }
 
+impl State {
+    /// The height of the last block with records that a gateway is known to have confirmed.
+    pub(crate) fn get_confirmed_height(&self) -> Height {
+        let get_height = |status: &NodeStatus| Some(status.confirmed.max(status.past_confirmed)?.height);
+        let local_heights = self.nodes.values().filter_map(|node| get_height(&node.handle.status.borrow()));
+        let heights = local_heights.chain(self.links.list_remote_statuses().filter_map(get_height));
+        heights.fold(self.links.confirmed_height, Height::max)
+    }
+
+    fn build_update(&self) -> PlanUpdate {
+        PlanUpdate {
+            clock_ms: self.clock.get_time_ms(),
+            plan: self.plan.clone(),
+            confirmed_height: self.get_confirmed_height(),
+        }
+    }
+
+    fn merge_update(
+        &mut self,
+        PlanUpdate { clock_ms, plan, confirmed_height }: PlanUpdate,
+        is_from_coordinator: bool,
+    ) {
+        let has_same_version = self.plan.version == plan.version;
+        if self.plan.merge_from(plan) || (is_from_coordinator && has_same_version) {
+            self.clock = NetworkClock::new(clock_ms);
+            // The clock of a later launch is behind.
+            self.links.majority_clock_ms = self.links.majority_clock_ms.min(clock_ms);
+        }
+        self.links.confirmed_height = self.links.confirmed_height.max(confirmed_height);
+    }
+}
+
 impl Supervisor {
     pub(crate) async fn exchange_with_machines(self: &Arc<Self>) -> Result<()> {
         if self.get_settings().placement.hosts.len() == 1 {
             return std::future::pending().await;
         }
-        tokio::try_join!(
-            self.repeat_exchange(),
-            self.repeat_registration(),
-            self.wait_for_adoptions().map(Ok)
-        )
-        .map(drop)
+        tokio::try_join!(self.repeat_exchange(), self.repeat_registration(), self.grant_permits().map(Ok))
+            .map(drop)
     }
 
     async fn repeat_exchange(self: &Arc<Self>) -> Result<()> {
@@ -153,19 +184,14 @@ impl Supervisor {
             tokio::time::sleep(EXCHANGE_INTERVAL).await;
             self.register_machine().await?;
         }
-        Ok(())
-    }
-
-    /// Holds this machine's gateways back until it knows whether another has adopted one. A gateway that
-    /// started here would take the writes away from the adopted one, and then be stopped.
-    async fn wait_for_adoptions(&self) {
-        let has_gateway =
-            self.state.lock().nodes.keys().any(|identity| matches!(identity, Peer::Producer(_)));
-        while has_gateway && !self.replicate_to_majority().await {
-            tokio::time::sleep(MAJORITY_RETRY_DELAY).await;
+        while self.state.lock().history.lacks_lasting_state && !self.replicate_to_majority().await {
+            tokio::time::sleep(EXCHANGE_INTERVAL).await;
         }
-        self.state.lock().links.knows_adoptions = true;
-        self.environment.status_changed.notify_one();
+        let state = &mut *self.state.lock();
+        self.store_history(
+            state,
+            MachineHistory { lacks_lasting_state: false, ..state.build_history(&state.plan) },
+        )
     }
 
     /// Starts after this machine's index, so that machines that call in this order have different targets.
@@ -233,41 +259,39 @@ impl Supervisor {
         *sender.borrow()
     }
 
-    /// Calls `on_majority` once the machines that have answered, and this one, have more than half of the validators.
+    /// Calls `on_majority` once the machines that have answered, and this one, are a majority.
     async fn exchange_plan(&self, on_majority: impl Fn()) {
         let Settings { scenario, placement, machine, .. } = self.get_settings();
         if placement.hosts.len() == 1 {
             return on_majority();
         }
         let (validator_count, start_time) = (scenario.get_node_count(Role::Validator), Instant::now());
-        let reached_count = AtomicUsize::new(0);
-        let count_machine = |state: &mut State, machine| {
-            let count = placement.count_validators(machine, validator_count);
-            if 2 * (reached_count.fetch_add(count, Ordering::Relaxed) + count) > validator_count.into() {
+        let majority = Mutex::new(MajorityCount::new(placement, validator_count));
+        let (own_machine, update) = (*machine, self.state.lock().build_update());
+        let sent_version = update.plan.version;
+        let count_machine = |state: &mut State, machine, is_witness| {
+            if majority.lock().add_machine(machine, is_witness) {
                 // A response may have set the clock since the plan was sent.
                 let elapsed_ms = start_time.elapsed().as_millis() as u64;
                 let send_ms = state.clock.get_time_ms().saturating_sub(elapsed_ms);
                 state.links.majority_clock_ms = state.links.majority_clock_ms.max(send_ms);
+                let coordinator = state.links.get_coordinator().is_none().then_some(own_machine);
+                state.plan.record_majority(sent_version, coordinator);
                 on_majority();
             }
         };
-        count_machine(&mut self.state.lock(), *machine);
-        let update = {
-            let state = self.state.lock();
-            PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() }
-        };
+        let is_witness = self.state.lock().history.is_witness();
+        count_machine(&mut self.state.lock(), own_machine, is_witness);
         let handle_response = |machine, response: Option<PlanResponse>| {
             let state = &mut *self.state.lock();
             let remote = state.links.remotes.entry(machine).or_default();
             remote.is_reachable = response.is_some();
-            let Some(PlanResponse { update, statuses }) = response else { return };
+            let Some(PlanResponse { update, statuses, is_witness }) = response else { return };
             remote.statuses = statuses.into_iter().collect();
-            if let Some(PlanUpdate { clock_ms, plan }) = update
-                && state.plan.merge_from(plan)
-            {
-                state.clock = NetworkClock::new(clock_ms);
+            if let Some(update) = update {
+                state.merge_update(update, false);
             }
-            count_machine(state, machine);
+            count_machine(state, machine, is_witness);
         };
         let message = self.encode_message(update);
         let calls = self.list_other_machines().into_iter().map(|machine| {
@@ -283,7 +307,8 @@ impl Supervisor {
         message: MachineMessage<PlanUpdate>,
     ) -> Result<PlanResponse> {
         self.check_sender(&message)?;
-        let MachineMessage { machine, body: PlanUpdate { clock_ms, plan }, .. } = message;
+        let MachineMessage { machine, body: update, .. } = message;
+        let plan = update.plan.clone();
         {
             let state = &mut *self.state.lock();
             let links = &mut state.links;
@@ -293,15 +318,16 @@ impl Supervisor {
             if is_coordinator {
                 links.coordinator = Some((machine, Instant::now()));
             }
-            if state.plan.merge_from(plan.clone()) || (is_coordinator && state.plan.version == plan.version) {
-                state.clock = NetworkClock::new(clock_ms);
-            }
+            state.merge_update(update, is_coordinator);
         }
         self.apply_plan().await?;
         let state = self.state.lock();
-        let update = (state.plan != plan)
-            .then(|| PlanUpdate { clock_ms: state.clock.get_time_ms(), plan: state.plan.clone() });
-        Ok(PlanResponse { update, statuses: state.list_local_statuses() })
+        let update = (state.plan != plan).then(|| state.build_update());
+        Ok(PlanResponse {
+            update,
+            statuses: self.list_local_statuses(&state),
+            is_witness: state.history.is_witness(),
+        })
     }
 
     /// Starts a gateway of another machine here. That machine stops it if it ever learns of the move.
@@ -317,6 +343,8 @@ impl Supervisor {
             "the key is not that of gateway {index} in network {}",
             self.addresses.network_id
         );
+        // The new adoption must outrank those that this machine has missed.
+        self.replicate_to_majority().await;
         if !self.state.lock().nodes.contains_key(&identity) {
             let listeners = Listeners::bind_for(settings, identity)?;
             self.environment.lock.check_held()?;

@@ -27,7 +27,7 @@ use wildgate_node::working_directory::expand_working_directory;
 use wildgate_node::{
     AddressBook, ConfirmedBlock, NodeConfig, NodeFaults, NodeReport, STATE_LOSS_COUNTER, run_at_low_priority,
 };
-use wildgate_types::Peer;
+use wildgate_types::{Height, Peer};
 
 use crate::sockets::{Listeners, close_connections};
 
@@ -64,12 +64,18 @@ pub(crate) struct Directive {
 pub(crate) struct NodeStatus {
     /// The latest directive that is in force.
     pub revision: u64,
+    /// That of the latest directive whose crash has been taken up.
+    pub crash_count: u64,
     pub pid: Option<u32>,
     pub process: ProcessState,
     pub failure: Option<String>,
     pub report: NodeReport,
     /// From a loss of the node's stored state until the node is ready and has nothing pending.
     pub is_state_lost: bool,
+    /// Whether the running process has been ready.
+    pub was_ready: bool,
+    /// The validator is pending below this height; see `NodeFaults::catch_up_height`.
+    pub catch_up_height: Height,
     /// The last block that the running gateway process has confirmed.
     pub confirmed: Option<ConfirmedBlock>,
     /// The same, of the last process that has ended.
@@ -169,8 +175,19 @@ impl NodeTask {
     async fn accept_directive(&mut self, directive: Directive) -> Result<()> {
         let previous = std::mem::replace(&mut self.directive, directive);
         let is_new_crash = previous.crash_count != self.directive.crash_count;
+        self.status.send_modify(|status| status.crash_count = self.directive.crash_count);
         if is_new_crash || previous.heal_count != self.directive.heal_count {
             self.has_failed = false;
+        }
+        // A process that another program has stopped must answer a heal too.
+        if previous.heal_count != self.directive.heal_count
+            && let Some(pid) = self
+                .process
+                .as_ref()
+                .filter(|process| !process.is_paused)
+                .and_then(|process| process.child.id())
+        {
+            signal_process_and_group(pid, Signal::CONT);
         }
         if self.directive.is_graceful_stop && !is_new_crash {
             self.terminate_gateway().await;
@@ -262,8 +279,6 @@ impl NodeTask {
         if (process.sent_faults != self.directive.faults || is_new_heal) && !stays_paused {
             process.sent_faults = self.directive.faults.clone();
             process.sent_heal_count = self.directive.heal_count;
-            // A process that another program has stopped must answer too.
-            process.is_paused |= is_new_heal;
             process.is_acknowledged = false;
             // If the process has exited, the next read reports that with its cause.
             let _ = process.channel.send_message(&process.sent_faults).await;
@@ -345,7 +360,7 @@ impl NodeTask {
             tracing::warn!(node = %self.config.identity, %error, "cannot kill the process");
         }
         self.status.send_modify(|status| {
-            (status.report.is_ready, status.report.pending) = (false, None);
+            (status.report.is_ready, status.was_ready, status.report.pending) = (false, false, None);
             status.past_confirmed = status.confirmed.take().or(status.past_confirmed);
             self.past_counters = status.report.counters.clone();
         });
@@ -370,6 +385,7 @@ impl NodeTask {
             let report = &status.report;
             let has_detected_loss =
                 report.counters.get(STATE_LOSS_COUNTER) > previous.counters.get(STATE_LOSS_COUNTER);
+            status.was_ready |= report.is_ready;
             let was_state_lost = status.is_state_lost;
             status.is_state_lost = (was_state_lost || has_detected_loss) && !report.is_settled();
             if previous.is_ready != status.report.is_ready

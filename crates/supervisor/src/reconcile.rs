@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, bail};
 use futures::future::join_all;
 use wildgate_control::descriptor::NetworkDescriptor;
-use wildgate_control::fault::FaultRecord;
+use wildgate_control::fault::{Disk, FaultRecord};
 use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::effects::{NodeEffects, compute_effects};
 use wildgate_control::plan::{FaultPlan, Moment};
@@ -17,6 +17,7 @@ use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
 use wildgate_types::{NodeKeys, Peer, ValidatorIndex};
 
+use crate::gateway_permit::GatewayPermit;
 use crate::node::{Directive, spawn_node};
 use crate::sockets::Listeners;
 use crate::{LifecyclePhase, LocalNode, State, Supervisor};
@@ -26,18 +27,21 @@ const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_secs(20);
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// Coalesces the status changes of many nodes that start together.
 const COALESCE_INTERVAL: Duration = Duration::from_millis(5);
+/// A scheduled fault stays due while the history cannot be stored.
+const STORE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_LOGGED_FAULT_COUNT: usize = 4_000;
 
 impl LocalNode {
-    fn update_directive(&mut self, effects: NodeEffects, is_enabled: bool, mut next: Directive) {
+    fn update_directive(&mut self, effects: NodeEffects, losses: Vec<(u64, Disk)>, mut next: Directive) {
         let new_crashes = effects.crashes.iter().filter(|(id, _)| !self.crash_ids.contains(id));
-        if let Some(disk) = new_crashes.map(|(_, disk)| *disk).max() {
-            let is_previous_applied = self.handle.status.borrow().revision == next.revision;
+        let new_losses = losses.iter().filter(|(number, _)| *number > self.loss_number);
+        if let Some(disk) = new_crashes.chain(new_losses).map(|(_, disk)| *disk).max() {
+            let is_previous_applied = self.handle.status.borrow().crash_count == next.crash_count;
             next.disk = if is_previous_applied { disk } else { disk.max(next.disk) };
             next.crash_count += 1;
         }
         self.crash_ids = effects.crashes.iter().map(|(id, _)| *id).collect();
-        next.should_run = is_enabled && effects.crashes.is_empty();
+        self.loss_number = losses.iter().map(|(number, _)| *number).fold(self.loss_number, u64::max);
         (next.is_paused, next.faults) = (effects.is_paused, effects.faults);
         self.handle.directive.send_if_modified(|directive| {
             let is_changed = *directive != next;
@@ -48,18 +52,14 @@ impl LocalNode {
 }
 
 impl State {
-    pub(crate) fn get_moment(&self, leader: Option<ValidatorIndex>) -> Moment {
-        Moment {
-            clock_ms: self.clock.get_time_ms(),
-            unix_ms: get_unix_time_ms(),
-            leader,
-            is_in_minority: false,
-        }
+    /// The history with the lasting state of `plan`.
+    pub(crate) fn build_history(&self, plan: &FaultPlan) -> MachineHistory {
+        MachineHistory { lasting: plan.lasting.clone(), ..self.history.clone() }
     }
 
     /// The history, with the last blocks of the gateway processes that have ended.
     fn collect_history(&self) -> MachineHistory {
-        let mut history = MachineHistory { lasting: self.plan.lasting.clone(), ..self.history.clone() };
+        let mut history = self.build_history(&self.plan);
         for status in self.nodes.values().map(|node| node.handle.status.borrow()) {
             history.has_committed |= status.report.committed_height.0 > 0;
             if let Some(block) = status.past_confirmed {
@@ -117,18 +117,24 @@ impl Supervisor {
             trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
         };
         let handle = spawn_node(Arc::clone(&self.environment), config, listeners);
-        self.state.lock().nodes.insert(identity, LocalNode { handle, crash_ids: Vec::new() });
+        let needs_permit =
+            matches!(identity, Peer::Producer(_)) && self.get_settings().placement.hosts.len() > 1;
+        let permit = needs_permit.then(GatewayPermit::default);
+        self.state
+            .lock()
+            .nodes
+            .insert(identity, LocalNode { handle, crash_ids: Vec::new(), loss_number: 0, permit });
     }
 
     /// Runs until a lock file is removed, alone or with the data directory.
     pub(crate) async fn follow_plan(self: &Arc<Self>) -> Result<()> {
         while !self.environment.lock.is_removed() {
-            self.advance_plan().await;
-            if let Err(error) = self.send_directives() {
+            if let Err(error) = self.advance_plan().await.and(self.send_directives()) {
                 if *self.phase.borrow() == LifecyclePhase::Launching {
                     return Err(error);
                 }
                 tracing::error!("{error:#}");
+                tokio::time::sleep(STORE_RETRY_DELAY).await;
             }
             self.check_startup_failures()?;
             self.update_timeline();
@@ -152,19 +158,23 @@ impl Supervisor {
     }
 
     /// The coordinator's duties: it declares the network ready and starts scheduled faults.
-    async fn advance_plan(self: &Arc<Self>) {
+    async fn advance_plan(self: &Arc<Self>) -> Result<()> {
         let (is_ready, is_due) = {
             let state = self.state.lock();
             if state.links.get_coordinator().is_some() {
-                return;
+                return Ok(());
             }
             let is_due =
                 state.plan.get_next_start_ms().is_some_and(|start_ms| start_ms <= state.clock.get_time_ms());
             (state.plan.ready_clock_ms.is_some(), is_due)
         };
         self.apply_app_counters();
+        if self.state.lock().plan.is_recovery_blocked(&self.get_settings().scenario) {
+            self.change_plan(|plan, _| plan.suspend_launch_faults());
+            self.spawn_replication();
+        }
         if !is_ready && !self.can_declare_ready() {
-            return;
+            return Ok(());
         }
         if is_due {
             tokio::join!(self.refresh_statuses(), self.flush_timeline());
@@ -174,59 +184,105 @@ impl Supervisor {
                 plan.ready_clock_ms.get_or_insert(now.clock_ms);
                 plan.fire_due(&self.get_settings().scenario, now);
             };
-            self.start_faults(start_due_faults).await;
+            self.start_faults(start_due_faults).await?;
             self.spawn_replication();
         }
         self.sampler.get_or_init(|| {
             tracing::info!("coordinating the network");
             wildgate_report::Sampler::start(&self.get_network_state())
         });
+        Ok(())
     }
 
+    pub(crate) fn get_moment(&self, state: &State, leader: Option<ValidatorIndex>) -> Moment {
+        let settings = self.get_settings();
+        Moment {
+            clock_ms: state.clock.get_time_ms(),
+            unix_ms: get_unix_time_ms(),
+            leader,
+            is_in_minority: false,
+            machine: settings.machine,
+            machine_count: settings.placement.hosts.len(),
+        }
+    }
+
+    /// For a change that starts no fault; see `start_faults`.
     pub(crate) fn change_plan<T>(&self, change: impl FnOnce(&mut FaultPlan, Moment) -> T) -> T {
-        let leader = self.get_network_state().leader;
         let mut state = self.state.lock();
-        let now = state.get_moment(leader);
+        let now = self.get_moment(&state, None);
         state.plan.remove_expired(now.clock_ms);
         let majority_clock_ms = state.links.majority_clock_ms;
-        state.plan.version.record_change(self.get_settings().machine, majority_clock_ms);
+        state.plan.version.record_change(now.machine, majority_clock_ms);
         self.environment.status_changed.notify_one();
         change(&mut state.plan, now)
     }
 
-    /// Gives each local node the directive that follows from the plan.
     fn send_directives(&self) -> Result<()> {
-        let (settings, state) = (self.get_settings(), &mut *self.state.lock());
+        let state = &mut *self.state.lock();
         state.plan.remove_expired(state.clock.get_time_ms());
+        if self.fault_start_lock.try_lock().is_ok() {
+            state.plan.lasting.release_reservation(self.get_settings().machine);
+        }
+        self.update_directives(state)
+    }
+
+    /// Gives each local node the directive that follows from the plan. After an error, none has changed.
+    pub(crate) fn update_directives(&self, state: &mut State) -> Result<()> {
+        let settings = self.get_settings();
         state.update_fault_log();
         state.update_request_counts();
         let records = state.list_active_faults();
         let may_start =
             state.history.is_replacement.is_some() && *self.phase.borrow() < LifecyclePhase::Stopping;
-        let mut history = state.collect_history();
+        let mut history = state.build_history(&state.plan);
         history.was_ready |= state.plan.ready_clock_ms.is_some();
-        let mut updates = Vec::new();
-        for (&identity, node) in &state.nodes {
+        let (plan, mut updates) = (&state.plan, Vec::new());
+        for (&identity, node) in &mut state.nodes {
+            let (role, index) = Role::split_identity(identity);
             let effects = compute_effects(&records, identity, &settings.scenario);
-            let is_enabled = may_start
-                && (state.links.knows_adoptions || !matches!(identity, Peer::Producer(_)))
-                && self.addresses.get_machine(identity, &state.plan.lasting) == settings.machine;
             let mut next =
-                Directive { heal_count: state.plan.heal_count, ..node.handle.directive.borrow().clone() };
-            if is_enabled && effects.crashes.is_empty() && history.started_nodes.insert(identity) {
-                next.is_first_start = history.is_replacement == Some(false);
-                next.was_network_ready = history.was_ready;
+                Directive { heal_count: plan.heal_count, ..node.handle.directive.borrow().clone() };
+            next.should_run = may_start
+                && effects.crashes.is_empty()
+                && self.addresses.get_machine(identity, &plan.lasting) == settings.machine;
+            if let Some(permit) = &mut node.permit {
+                let adoption = plan.lasting.gateway_adoptions.get(&index).copied();
+                next.should_run =
+                    permit.update_permit(next.should_run, &node.handle.status.borrow(), adoption);
+                if permit.is_requested() {
+                    self.permit_requested.notify_one();
+                }
             }
-            next.is_launch_complete =
-                matches!(identity, Peer::Producer(_)) && state.plan.ready_clock_ms.is_some();
-            updates.push((effects, is_enabled, next));
+            if next.should_run && history.started_nodes.insert(identity) {
+                next.is_first_start = history.is_replacement == Some(false);
+                // Gateways confirm writes before the network is ready, and those of other machines at any time.
+                next.was_network_ready =
+                    history.was_ready || history.has_committed || settings.placement.hosts.len() > 1;
+            }
+            next.is_launch_complete = role == Role::Gateway && plan.ready_clock_ms.is_some();
+            let mut losses = Vec::new();
+            if role == Role::Validator {
+                losses.extend(plan.list_due_losses(index));
+            }
+            updates.push((effects, losses, next));
         }
-        // A node's first start, and a validator's hostility, are durable before they take effect.
+        // A node's first start, and a validator's hostility or loss, are durable before they take effect.
         self.store_history(state, history)?;
-        for (node, (effects, is_enabled, next)) in state.nodes.values_mut().zip(updates) {
-            node.update_directive(effects, is_enabled, next);
+        for (node, (effects, losses, next)) in state.nodes.values_mut().zip(updates) {
+            node.update_directive(effects, losses, next);
         }
-        state.update_state_losses();
+        // The change is in force now, so its command must not fail. The next call tries again.
+        if let Err(error) = self.store_statuses(state) {
+            tracing::error!("{error:#}");
+        }
+        Ok(())
+    }
+
+    fn store_statuses(&self, state: &mut State) -> Result<()> {
+        let mut history = state.collect_history();
+        state.update_state_losses(&self.environment.data_dir, &mut history.lasting);
+        self.store_history(state, history)?;
+        state.plan.lasting.clone_from(&state.history.lasting);
         if *self.phase.borrow() != LifecyclePhase::Launching {
             self.store_descriptor(state)?;
         }

@@ -29,7 +29,6 @@ const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(50);
 pub(crate) struct RegistrationResponse {
     /// The caller's. A replacement, or a machine that joins a ready network, gets all that the responder knows.
     first_incarnations: BTreeMap<usize, Incarnation>,
-    /// The validators of a machine that joins a ready network must catch up before they answer.
     was_ready: bool,
 }
 
@@ -74,7 +73,7 @@ impl Supervisor {
         }
         if is_replacement || witness_count >= settings.get_quorum() {
             tracing::info!(is_replacement, witness_count, "registered with the other machines");
-            history.is_replacement.get_or_insert(is_replacement);
+            (history.is_replacement, history.lacks_lasting_state) = (Some(is_replacement), is_replacement);
             responses.clear();
             self.environment.status_changed.notify_one();
         }

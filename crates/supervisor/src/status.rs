@@ -31,19 +31,35 @@ fn explain_pending(node: &NodeState, faults: &[FaultRecord]) -> Option<String> {
     Some(format!("{} {}: {reason}", node.role, node.index))
 }
 
-impl State {
-    pub(crate) fn list_local_statuses(&self) -> Vec<(Peer, NodeStatus)> {
-        self.nodes.iter().map(|(identity, node)| (*identity, node.handle.status.borrow().clone())).collect()
-    }
-}
-
 impl Supervisor {
+    fn is_local(&self, state: &State, identity: Peer) -> bool {
+        self.addresses.get_machine(identity, &state.plan.lasting) == self.get_settings().machine
+    }
+
+    pub(crate) fn list_local_statuses(&self, state: &State) -> Vec<(Peer, NodeStatus)> {
+        let identities =
+            self.get_settings().scenario.list_processes().filter(|identity| self.is_local(state, *identity));
+        identities.map(|identity| (identity, self.get_node_status(state, identity))).collect()
+    }
+
     fn get_node_status(&self, state: &State, identity: Peer) -> NodeStatus {
         let machine = self.addresses.get_machine(identity, &state.plan.lasting);
-        match state.nodes.get(&identity).filter(|_| machine == self.get_settings().machine) {
-            Some(node) => node.handle.status.borrow().clone(),
-            None => state.links.get_node_status(machine, identity),
+        if !self.is_local(state, identity) {
+            return state.links.get_node_status(machine, identity);
         }
+        let Some(node) = state.nodes.get(&identity) else {
+            let (host, index) =
+                (&self.get_settings().placement.hosts[machine], Role::split_identity(identity).1);
+            let failure = format!(
+                "machine {host} has adopted it and lacks its key; run `wildgate adopt-gateway gateway-{index}.json` again"
+            );
+            return NodeStatus {
+                process: ProcessState::Failed,
+                failure: Some(failure),
+                ..NodeStatus::default()
+            };
+        };
+        node.handle.status.borrow().clone()
     }
 
     fn describe_node(&self, state: &State, faults: &[FaultRecord], identity: Peer) -> NodeState {
@@ -67,6 +83,13 @@ impl Supervisor {
         }
     }
 
+    /// A validator that was cut off does not know that it is behind.
+    fn explain_lag(&self, state: &State, node: &NodeState) -> Option<String> {
+        let height = self.get_node_status(state, node.role.to_identity(node.index)).catch_up_height;
+        (node.report.is_ready && node.report.committed_height < height)
+            .then(|| format!("{} {}: catching up to height {height}", node.role, node.index))
+    }
+
     pub(crate) fn get_network_state(&self) -> NetworkState {
         let (settings, state) = (self.get_settings(), self.state.lock());
         let faults = state.list_active_faults();
@@ -78,7 +101,8 @@ impl Supervisor {
         let describe_machine =
             |machine: usize| format!("machine {}: no response", settings.placement.hosts[machine]);
         let nodes = gateways.iter().chain(&validators).chain(&operators);
-        let pending_nodes = nodes.filter_map(|node| explain_pending(node, &faults));
+        let pending_nodes = nodes
+            .filter_map(|node| explain_pending(node, &faults).or_else(|| self.explain_lag(&state, node)));
         let running = || validators.iter().filter(|node| node.process == ProcessState::Running);
         // Reports arrive at different times, so the newest view has the present leader.
         let leader_by_view: BTreeMap<_, _> =
@@ -119,8 +143,13 @@ impl Supervisor {
         let is_overdue = state.clock.get_time_ms() > MISSING_MACHINE_TIMEOUT_MS;
 
         // A validator that recovers its voting state is pending, but it already answers reads.
-        let is_blocking =
-            |node: &NodeState| !node.report.is_ready && explain_pending(node, &network.faults).is_some();
+        let awaited = state.plan.list_awaited_validators(&network.scenario);
+        let is_blocking = |node: &NodeState| {
+            let is_awaited = node.role != Role::Validator
+                || node.process != ProcessState::Running
+                || awaited.contains(&node.index);
+            !node.report.is_ready && is_awaited && explain_pending(node, &network.faults).is_some()
+        };
         (is_overdue || state.links.list_unreachable().next().is_none())
             && !network.list_nodes().any(is_blocking)
             && network.gateways.iter().any(|gateway| gateway.report.is_ready)

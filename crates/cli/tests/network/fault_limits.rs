@@ -3,6 +3,7 @@
 use std::fs;
 use std::process::Output;
 
+use rustix::process::Signal;
 use serde_json::json;
 
 use crate::harness::*;
@@ -110,4 +111,54 @@ fn run_without_a_new_record_or_with_healed_hostility_is_inconclusive() {
         assert_eq!(output.status.code(), Some(3), "{script}");
         expect_failure(output, expected_text);
     }
+}
+
+#[test]
+fn resume_suspends_launch_faults_until_a_damaged_log_has_recovered() {
+    for fault in ["type = 'hostile', behaviors = ['silent']", "type = 'partition'"] {
+        let network =
+            TestNetwork::start_scenario(&format!("validators = 4\nfaults = [{{{fault}, validators = [0]}}]"));
+        let receipt = network.submit_bet("first");
+        network.run_successfully(&["down"]);
+        fs::write(network.get_data_dir().join("validators/1/chain.log"), "").unwrap();
+        network.run_successfully(&["up", "--detach"]);
+        wait_until("the fault is in force again", || network.get_state().faults.len() == 1);
+        assert!(network.get_state().lost_validators.is_empty());
+        assert_eq!(network.submit_bet("first"), receipt);
+    }
+}
+
+#[test]
+fn resume_does_not_wait_for_a_validator_that_launch_faults_cut_off() {
+    for fault in
+        ["type = 'partition', validators = [0, 1, 2]", "type = 'delay', delay = '1h', validators = [3]"]
+    {
+        let network = TestNetwork::start_scenario(&format!("validators = 4\nfaults = [{{{fault}}}]"));
+        let receipt = network.submit_bet("first");
+        network.run_successfully(&["down"]);
+        network.run_successfully(&["up", "--detach"]);
+        assert_eq!(network.submit_bet("first"), receipt);
+    }
+}
+
+#[test]
+fn deleted_directory_of_a_crashed_validator_counts_toward_the_limit() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    network.start_fault(json!({"type": "crash", "validators": [0]}));
+    fs::remove_dir_all(network.get_data_dir().join("validators/0")).unwrap();
+    let output = network.run_command(&["fault", "crash", "--validators", "1", "--disk", "wipe"]);
+    expect_failure(output, "Not yet recovered: [0]");
+}
+
+#[test]
+fn crash_of_an_unresponsive_validator_does_not_repeat_its_earlier_wipe() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    network.end_fault(network.start_fault(json!({"type": "crash", "validators": [0], "disk": "wipe"})));
+    wait_until("validator 0 has recovered", || network.get_state().lost_validators.is_empty());
+    // The stopped process cannot acknowledge the end of the delay.
+    network.start_fault(json!({"type": "delay", "validators": [0], "delay": "1ms", "duration": "1s"}));
+    send_signal(network.read_descriptor().validators[0].pid.unwrap(), Signal::STOP);
+    wait_until("the delay has ended", || network.get_state().faults.is_empty());
+    network.start_fault(json!({"type": "crash", "validators": [0], "disk": "keep"}));
+    assert!(network.get_data_dir().join("validators/0/chain.log").exists());
 }

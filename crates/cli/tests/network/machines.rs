@@ -259,3 +259,44 @@ fn former_coordinator_takes_no_observations_from_the_present_one() {
     assert_eq!(list["finding_counts"], json!({"abandoned_write": WRITE_COUNT}));
     assert_eq!(list["unchecked_request_count"], 0);
 }
+
+#[test]
+fn gateway_restarts_only_with_a_majority() {
+    let cluster = Cluster::initialize("validators = 4");
+    cluster.start_all();
+    let machine = &cluster.machines[0];
+    machine.start_fault(json!({"type": "gateway_crash"}));
+    cluster.kill_machine(2);
+    cluster.kill_machine(3);
+    // The machines that do not answer may have adopted the gateway.
+    machine.run_successfully(&["heal"]);
+    assert_eq!(machine.read_descriptor().gateways[0].pid, None);
+    cluster.start_machine(2);
+    wait_until("the gateway is ready", || machine.get_state().gateways[0].report.is_ready);
+    assert_eq!(machine.submit_bet("first")["first_position"], 0);
+}
+
+#[test]
+fn adopted_gateway_takes_its_writes_back_from_a_machine_that_was_paused_during_its_fence() {
+    let cluster = Cluster::initialize_with_gateway_hosts("validators = 4", 1);
+    cluster.start_all();
+    let (adopter, old_machine) = (&cluster.machines[0], &cluster.machines[MACHINE_COUNT]);
+    adopter.start_fault(json!({"type": "crash", "validators": "all"}));
+    adopter.end_fault(adopter.start_fault(json!({"type": "gateway_crash"})));
+    wait_until("the old gateway is fencing", || old_machine.read_descriptor().gateways[0].pid.is_some());
+    let [supervisor_pid, gateway_pid] = old_machine.read_descriptor().list_pids().try_into().unwrap();
+    send_signal(supervisor_pid, Signal::STOP);
+    send_signal(gateway_pid, Signal::STOP);
+
+    let key_path = cluster.get_original_dir(MACHINE_COUNT).join("keys/gateway-0.json");
+    adopter.run_successfully(&["adopt-gateway", key_path.to_str().unwrap()]);
+    adopter.run_successfully(&["heal"]);
+    let get_report = || adopter.get_state().gateways.swap_remove(0).report;
+    wait_until("the adopted gateway is ready", || get_report().is_ready);
+    send_signal(gateway_pid, Signal::CONT);
+    wait_until("the adopted gateway is superseded", || get_report().counters.contains_key("supersessions"));
+    send_signal(supervisor_pid, Signal::CONT);
+    wait_for_exit(&[gateway_pid]);
+    wait_until("the adopted gateway is ready again", || get_report().is_ready);
+    assert_eq!(adopter.submit_bet("first")["first_position"], 0);
+}

@@ -12,7 +12,7 @@ use crate::seeded::derive_number;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NodeEffects {
-    /// The node is down while there is one.
+    /// The node is down while there is one. For a validator's disk, see `FaultPlan::list_due_losses`.
     pub crashes: Vec<(FaultId, Disk)>,
     pub is_paused: bool,
     pub faults: NodeFaults,
@@ -83,7 +83,8 @@ impl NodeEffects {
                 let colluders = collect_targets(records, |effect| matches!(effect, Effect::Hostile { .. }));
                 hostility.colluders = colluders.map(ValidatorIndex).collect();
             }
-            Effect::Crash { disk } | Effect::GatewayCrash { disk } => self.crashes.push((record.id, *disk)),
+            Effect::Crash { .. } => self.crashes.push((record.id, Disk::Keep)),
+            Effect::GatewayCrash { disk } => self.crashes.push((record.id, *disk)),
             Effect::Pause => self.is_paused = true,
             // They also affect nodes that are not their targets; see `compute_effects`.
             Effect::Partition { .. } | Effect::Request { .. } => {}

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use wildgate_types::{Behavior, Peer};
 
-use crate::fault::{Fault, FaultType};
+use super::PlanVersion;
+use crate::fault::{Fault, FaultId, FaultType};
 use crate::input::{FieldError, check_field};
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -27,6 +28,17 @@ struct StateLosses {
     rollback_number: u64,
 }
 
+/// Faults with their targets.
+pub(super) type TargetedFaults = Vec<(Fault, Vec<u16>)>;
+
+/// The faults that one machine is about to start. Only that machine changes them.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Reservation {
+    /// The higher sequence wins.
+    sequence: u64,
+    faults: TargetedFaults,
+}
+
 /// The part of a plan that outlasts a launch. It only grows, so any two versions can be merged.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LastingState {
@@ -36,9 +48,18 @@ pub struct LastingState {
     /// Validators that were hostile in the network that this one is a copy of. Counts choose them first.
     #[serde(default)]
     inherited_hostile: BTreeSet<u16>,
-    /// Validators that a machine has announced to the others as about to become hostile.
+    /// Validators that format version 1 of `history.json` has as about to become hostile.
     #[serde(default)]
-    pub reserved_hostile: BTreeSet<u16>,
+    reserved_hostile: BTreeSet<u16>,
+    /// By machine index.
+    #[serde(default)]
+    reservations: BTreeMap<usize, Reservation>,
+    /// The highest version of the plan that a majority has held. A lower one is outdated, also after a restart.
+    #[serde(default)]
+    pub(super) majority_version: PlanVersion,
+    /// On several machines, the highest id of a fault that started after a launch.
+    #[serde(default)]
+    pub(super) last_fault_id: FaultId,
     /// The wipes, rollbacks and other losses of each validator's state.
     #[serde(default)]
     state_losses: BTreeMap<u16, StateLosses>,
@@ -51,12 +72,12 @@ impl LastingState {
         self.past_behaviors.get(&index.0).into_iter().flatten().copied().collect()
     }
 
-    /// The validators that have been hostile, or that a machine has reserved.
+    /// The validators that have been hostile, or may have been.
     pub fn list_hostile(&self) -> BTreeSet<u16> {
         self.past_behaviors.keys().chain(&self.reserved_hostile).copied().collect()
     }
 
-    /// The validators that have lost their state and do not vote again yet.
+    /// The validators that have lost their state and do not have their shards and vote again yet.
     pub fn list_lost(&self) -> BTreeSet<u16> {
         let losses = self.state_losses.iter();
         losses
@@ -73,7 +94,43 @@ impl LastingState {
         self.list_lost().into_iter().filter(is_rolled_back).collect()
     }
 
-    /// Only the validator's own machine can tell.
+    /// The number of the validator's latest loss.
+    pub(super) fn get_loss_number(&self, index: u16) -> u64 {
+        self.state_losses.get(&index).map_or(0, |losses| losses.loss_count)
+    }
+
+    pub(super) fn is_recovered_from(&self, index: u16, loss_number: u64) -> bool {
+        self.state_losses.get(&index).is_none_or(|losses| losses.recovered_count >= loss_number)
+    }
+
+    /// Returns the faults that `machine` had reserved.
+    pub(super) fn replace_reservation(&mut self, machine: usize, faults: TargetedFaults) -> TargetedFaults {
+        let previous = self.reservations.get(&machine).cloned().unwrap_or_default();
+        if previous.faults != faults {
+            self.reservations.insert(machine, Reservation { sequence: previous.sequence + 1, faults });
+        }
+        previous.faults
+    }
+
+    /// Call on `machine` while it is starting no fault.
+    pub fn release_reservation(&mut self, machine: usize) {
+        self.replace_reservation(machine, Vec::new());
+    }
+
+    pub(super) fn exclude_reservations(&self) -> Self {
+        Self { reservations: BTreeMap::new(), ..self.clone() }
+    }
+
+    /// The state once all reserved faults have started.
+    pub(super) fn include_reservations(&self) -> Self {
+        let mut state = self.exclude_reservations();
+        for (fault, targets) in self.reservations.values().flat_map(|reservation| &reservation.faults) {
+            state.record_fault(fault, targets);
+        }
+        state
+    }
+
+    /// Only the validator's own machine can tell. A recovery must be durable there before another machine learns of it.
     pub fn set_state_lost(&mut self, index: u16, is_lost: bool) {
         if is_lost {
             let losses = self.state_losses.entry(index).or_default();
@@ -170,6 +227,14 @@ impl LastingState {
             self.hostile_targets.entry(*index).or_insert_with(|| targets.clone());
         }
         self.reserved_hostile.extend(&other.reserved_hostile);
+        for (machine, other) in &other.reservations {
+            let reservation = self.reservations.entry(*machine).or_default();
+            if other.sequence > reservation.sequence {
+                reservation.clone_from(other);
+            }
+        }
+        self.majority_version = self.majority_version.max(other.majority_version);
+        self.last_fault_id = self.last_fault_id.max(other.last_fault_id);
         for (index, other) in &other.state_losses {
             let losses = self.state_losses.entry(*index).or_default();
             losses.loss_count = losses.loss_count.max(other.loss_count);

@@ -6,6 +6,9 @@
 mod app_activity;
 pub mod effects;
 mod lasting;
+mod launch_faults;
+mod majority;
+mod reservation;
 mod validation;
 
 use std::collections::BTreeSet;
@@ -15,9 +18,16 @@ use wildgate_types::ValidatorIndex;
 
 pub use self::app_activity::AppCounters;
 pub use self::lasting::{Adoption, LastingState};
+pub use self::launch_faults::READY_TIMEOUT;
+pub use self::majority::MajorityCount;
+pub use self::reservation::{FaultStart, StartStep};
 pub(crate) use self::validation::validate_scenario;
-use crate::fault::{DurationOrigin, Effect, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault};
+use crate::fault::{
+    Disk, DurationOrigin, Effect, Fault, FaultId, FaultRecord, FaultType, Selector, UnfiredFault,
+};
+use crate::history::MachineHistory;
 use crate::input::{FieldError, TimeSpan, check_field};
+use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::seeded::shuffle_items;
 use crate::timeline::UpcomingFault;
@@ -34,12 +44,20 @@ pub struct Moment {
     pub leader: Option<ValidatorIndex>,
     /// The machines that answer hold at most half of the validators, so others may be starting faults too.
     pub is_in_minority: bool,
+    /// The index of the machine that makes the change.
+    pub machine: usize,
+    /// 0 for the launch, which is the same on every machine.
+    pub machine_count: usize,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ActiveFault {
     pub record: FaultRecord,
     end_clock_ms: Option<u64>,
+    /// For a wipe or rollback of validators, the number of that loss for each target.
+    loss_numbers: Vec<u64>,
+    /// The index in the schedule of a fault on validators that starts at launch and outlasts it.
+    suspendable_index: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,11 +69,16 @@ struct ScheduledFault {
     retry_ms: u64,
     /// Why the fault has not started yet; `None` once it has.
     unfired_reason: Option<String>,
+    /// The fault is suspended until these validators have recovered.
+    awaited_validators: BTreeSet<u16>,
 }
 
 /// Compared field by field. The higher version replaces the lower.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PlanVersion {
+    /// Counts the launches that have reached a majority, because the clock restarts with each. It is 0 from the start
+    /// of a machine until it has a majority or the plan of one.
+    term: u64,
     /// The last time before a change at which its machine had reached a majority. It stands still in a minority,
     /// so no number of changes there outranks one change of the majority.
     majority_clock_ms: u64,
@@ -67,7 +90,7 @@ pub struct PlanVersion {
 impl PlanVersion {
     pub fn record_change(&mut self, machine: usize, majority_clock_ms: u64) {
         let majority_clock_ms = majority_clock_ms.max(self.majority_clock_ms);
-        *self = Self { majority_clock_ms, change_count: self.change_count + 1, machine };
+        *self = Self { term: self.term, majority_clock_ms, change_count: self.change_count + 1, machine };
     }
 }
 
@@ -84,11 +107,17 @@ pub struct FaultPlan {
     /// The count of faults from the control API, which seeds their choices.
     request_count: u64,
     schedule: Vec<ScheduledFault>,
+    is_resumed: bool,
 }
 
 impl ScheduledFault {
     fn get_due_ms(&self) -> Option<u64> {
         Some(self.next_start_ms?.max(self.retry_ms))
+    }
+
+    fn postpone_until_ready(&mut self) {
+        self.next_start_ms = Some(0);
+        self.unfired_reason = Some("it was postponed until the resumed network is ready".into());
     }
 
     fn explain_unfired(&mut self, reason: String) {
@@ -111,11 +140,24 @@ fn to_milliseconds(span: TimeSpan) -> u64 {
 
 impl FaultPlan {
     /// Starts the faults that have no `at`. Every machine computes the same plan.
-    pub fn new(scenario: &Scenario, mut lasting: LastingState) -> Self {
+    pub fn new(scenario: &Scenario, lasting: LastingState) -> Self {
+        Self::create_plan(scenario, lasting, false)
+    }
+
+    /// The plan with which a machine starts. After its first launch, the wipes and rollbacks wait until the network
+    /// is ready: only then are the logs open and the losses on other machines known.
+    pub fn from_history(scenario: &Scenario, history: &MachineHistory) -> Self {
+        let is_resumed =
+            history.was_ready || history.has_committed || history.lasting != LastingState::default();
+        Self::create_plan(scenario, history.lasting.clone(), is_resumed)
+    }
+
+    fn create_plan(scenario: &Scenario, mut lasting: LastingState, is_resumed: bool) -> Self {
         let create_entry = |fault: Fault| ScheduledFault {
             next_start_ms: fault.at.or(fault.every).map(to_milliseconds),
             retry_ms: 0,
             unfired_reason: Some("its start time was not reached".into()),
+            awaited_validators: BTreeSet::new(),
             fault,
         };
         let schedule: Vec<_> = scenario.list_faults().into_iter().map(create_entry).collect();
@@ -135,27 +177,57 @@ impl FaultPlan {
             let fault = &schedule[*index].fault;
             (fault.get_type() != FaultType::Hostile, matches!(fault.selector, Selector::Count(_)))
         });
-        let mut plan = Self { lasting, schedule, ..Self::default() };
+        let mut plan = Self { lasting, schedule, is_resumed, ..Self::default() };
         for index in launch_indexes {
-            plan.fire_entry(scenario, index, None, Moment::default());
+            if is_resumed && plan.schedule[index].fault.destroys_validator_state() {
+                plan.schedule[index].postpone_until_ready();
+            } else {
+                plan.fire_entry(scenario, index, None, Moment::default());
+            }
         }
         plan
     }
 
-    /// Fails if a fault that starts at launch was refused.
-    pub(crate) fn check_launch(&self) -> anyhow::Result<()> {
-        let unfired = self.list_unfired().into_iter().find(|unfired| unfired.fault.at.is_none());
-        unfired.map_or(Ok(()), |unfired| Err(anyhow::anyhow!("cannot start {unfired}")))
+    /// Fails if a fault that starts at launch was refused. A postponed one starts later.
+    pub(crate) fn check_launch(mut self) -> anyhow::Result<()> {
+        self.schedule.retain(|entry| entry.fault.at.is_none() && entry.next_start_ms != Some(0));
+        self.list_unfired().first().map_or(Ok(()), |unfired| Err(anyhow::anyhow!("cannot start {unfired}")))
     }
 
-    /// Takes over `other` if it is newer, and returns whether it was.
+    /// Takes over `other` if it is newer, and returns whether it was. The plan of a machine that has just started
+    /// is newer than one that a majority has replaced.
     pub fn merge_from(&mut self, mut other: Self) -> bool {
-        let is_newer = other.version > self.version;
+        let majority_version = self.lasting.majority_version.max(other.lasting.majority_version);
+        let rank_version = |version: PlanVersion| (version.term == 0 || version >= majority_version, version);
+        let is_newer = rank_version(other.version) > rank_version(self.version);
         if is_newer {
             std::mem::swap(self, &mut other);
         }
         self.lasting.merge_from(&other.lasting);
         is_newer
+    }
+
+    /// Call once a majority has answered the plan of `sent_version`, with this machine's index if it is the
+    /// `coordinator`. If none of them had the plan of a running network, this one starts the next term.
+    pub fn record_majority(&mut self, sent_version: PlanVersion, coordinator: Option<usize>) {
+        let majority_version = &mut self.lasting.majority_version;
+        if sent_version.term > 0 {
+            *majority_version = sent_version.max(*majority_version);
+        }
+        if let Some(machine) = coordinator.filter(|_| self.version.term == 0) {
+            self.version = PlanVersion { term: majority_version.term + 1, machine, ..self.version };
+        }
+    }
+
+    /// The wipes and rollbacks in force on validator `index`, each with its loss number. One from which the validator
+    /// has recovered no longer counts toward the limit, so it is left out even if a merged plan has it again.
+    pub fn list_due_losses(&self, index: u16) -> impl Iterator<Item = (u64, Disk)> {
+        self.active.iter().filter_map(move |ActiveFault { record, loss_numbers, .. }| {
+            let Effect::Crash { disk } = record.fault.effect else { return None };
+            let loss_number =
+                *loss_numbers.get(record.targets.iter().position(|target| *target == index)?)?;
+            (!self.lasting.is_recovered_from(index, loss_number)).then_some((loss_number, disk))
+        })
     }
 
     pub fn list_records(&self) -> impl Iterator<Item = &FaultRecord> {
@@ -209,7 +281,9 @@ impl FaultPlan {
             let compute_next =
                 |period_ms: u64| start_ms + ((elapsed_ms - start_ms) / period_ms + 1) * period_ms;
             entry.next_start_ms = entry.fault.every.map(to_milliseconds).map(compute_next);
-            self.fire_entry(scenario, index, Some(start_ms), now);
+            // A postponed start at launch selects the targets that it would have had.
+            let is_launch_start = entry.fault.at.is_none() && start_ms == 0;
+            self.fire_entry(scenario, index, (!is_launch_start).then_some(start_ms), now);
         }
     }
 
@@ -240,10 +314,10 @@ impl FaultPlan {
         Ok(id)
     }
 
-    /// Returns `false` if no fault ever had `id`. Ending a fault twice is not an error.
+    /// Returns `false` if `id` is outside the range of the ids so far. Ending a fault twice is not an error.
     pub fn end_fault(&mut self, id: FaultId) -> bool {
         self.end_early(|record| record.id == id);
-        (1..=self.last_id).contains(&id)
+        (1..=self.last_id.max(self.lasting.last_fault_id)).contains(&id)
     }
 
     pub fn heal_all(&mut self) {
@@ -274,8 +348,9 @@ impl FaultPlan {
             Some(targets) => Ok(targets.clone()),
             None => self.select_targets(scenario, &fault, &format!("entry {index} {scheduled_ms:?}"), now),
         };
-        let checked_targets = targets
-            .map_err(Refusal::Final)
+        let checked_targets = self
+            .check_suspension(index)
+            .and(targets.map_err(Refusal::Final))
             .and_then(|targets| self.check_limits(scenario, &fault, &targets, now).map(|()| targets));
         let entry = &mut self.schedule[index];
         match checked_targets {
@@ -284,7 +359,11 @@ impl FaultPlan {
                 if fault.get_type() == FaultType::Hostile {
                     self.lasting.hostile_targets.insert(index, targets.clone());
                 }
+                let is_suspendable = scheduled_ms.is_none()
+                    && fault.get_target_role() == Role::Validator
+                    && fault.outlasts_launch();
                 let started = self.start_fault(fault, targets, now);
+                started.suspendable_index = is_suspendable.then_some(index);
                 started.record.is_from_scenario = true;
                 started.record.scheduled_ms = scheduled_ms;
             }
@@ -300,6 +379,17 @@ impl FaultPlan {
                 entry.explain_unfired(format!("it was refused: {error}"));
             }
         }
+    }
+
+    fn check_suspension(&mut self, index: usize) -> Result<(), Refusal> {
+        let recovering = self.list_recovering();
+        let awaited = &mut self.schedule[index].awaited_validators;
+        awaited.retain(|validator| recovering.contains(validator));
+        if awaited.is_empty() {
+            return Ok(());
+        }
+        let problem = format!("{:?} need a quorum to recover their state first", Vec::from_iter(&*awaited));
+        Err(Refusal::Temporary(FieldError { field: "validators".into(), problem }))
     }
 
     fn select_targets(
@@ -359,16 +449,17 @@ impl FaultPlan {
         if !self.lasting.is_raised_by(fault, targets) {
             return Ok(());
         }
+        let lasting = self.lasting.include_reservations();
         if fault.destroys_validator_state() {
-            self.lasting.check_loss_limit(scenario, targets).map_err(Refusal::Temporary)?;
+            lasting.check_loss_limit(scenario, targets).map_err(Refusal::Temporary)?;
         } else {
             self.lasting.check_hostile_limit(scenario, targets).map_err(Refusal::Final)?;
         }
         if fault.get_type() == FaultType::Hostile || fault.is_rollback() {
-            let check_limit =
-                |rolled_back| self.lasting.check_byzantine_limit(scenario, targets, rolled_back);
-            check_limit(BTreeSet::new()).map_err(Refusal::Final)?;
-            check_limit(self.lasting.list_rolled_back()).map_err(Refusal::Temporary)?;
+            self.lasting.check_byzantine_limit(scenario, targets, BTreeSet::new()).map_err(Refusal::Final)?;
+            lasting
+                .check_byzantine_limit(scenario, targets, lasting.list_rolled_back())
+                .map_err(Refusal::Temporary)?;
         }
         if now.is_in_minority {
             let problem = "cannot be checked against the fault limit: the machines that answer hold at most \
@@ -383,13 +474,14 @@ impl FaultPlan {
 
     fn start_fault(&mut self, fault: Fault, targets: Vec<u16>, now: Moment) -> &mut ActiveFault {
         self.lasting.record_fault(&fault, &targets);
-        self.last_id += 1;
+        let lost_targets = targets.iter().filter(|_| fault.destroys_validator_state());
+        let loss_numbers = lost_targets.map(|index| self.lasting.get_loss_number(*index)).collect();
         let end_clock_ms = match fault.duration_from {
             DurationOrigin::Start => fault.duration.map(|duration| now.clock_ms + to_milliseconds(duration)),
             DurationOrigin::BeaconRequest => None,
         };
         let record = FaultRecord {
-            id: self.last_id,
+            id: self.allocate_id(now),
             request_count: matches!(fault.effect, Effect::Request { .. }).then_some(0),
             selected_requests: Vec::new(),
             is_from_scenario: false,
@@ -399,7 +491,20 @@ impl FaultPlan {
             start_unix_ms: now.unix_ms,
             end_unix_ms: None,
         };
-        self.active.push_mut(ActiveFault { record, end_clock_ms })
+        self.active.push_mut(ActiveFault { record, end_clock_ms, loss_numbers, suspendable_index: None })
+    }
+
+    /// Each of several machines has its own residue of the ids, so that the sides of a partition share none.
+    fn allocate_id(&mut self, now: Moment) -> FaultId {
+        if now.machine_count > 1 {
+            let first_unused_id = self.last_id.max(self.lasting.last_fault_id) + 1;
+            self.last_id =
+                first_unused_id.next_multiple_of(now.machine_count as FaultId) + now.machine as FaultId;
+            self.lasting.last_fault_id = self.last_id;
+        } else {
+            self.last_id += 1;
+        }
+        self.last_id
     }
 }
 

@@ -1,3 +1,5 @@
+mod machines;
+
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use wildgate_types::Behavior;
@@ -246,6 +248,79 @@ fn overlapping_link_faults_combine() {
         let links = compute_effects(&records, Role::Validator.to_identity(index), &scenario).faults.links;
         assert_eq!(links.blocked_validators, blocked.into_iter().map(ValidatorIndex).collect::<Vec<_>>());
         assert_eq!(links.delay.unwrap().delay.as_millis(), delay_ms);
+    }
+}
+
+fn resume_plan(scenario: &Scenario, lasting: LastingState) -> FaultPlan {
+    FaultPlan::from_history(scenario, &MachineHistory { was_ready: true, lasting, ..MachineHistory::new() })
+}
+
+#[test]
+fn resume_postpones_a_launch_wipe_until_ready_and_keeps_its_targets() {
+    let wipe =
+        json!({"type": "crash", "disk": "wipe", "validators": {"count": 5}, "duration": "1s", "every": "1m"});
+    let scenario = parse_scenario(json!({"seed": 1, "faults": [wipe]}));
+    let first = create_ready_plan(&scenario);
+    let mut resumed = resume_plan(&scenario, LastingState::default());
+    assert!(resumed.active.is_empty() && resumed.lasting.list_lost().is_empty());
+    resumed.ready_clock_ms = Some(0);
+    advance_clock(&mut resumed, &scenario, 0);
+    assert_eq!((&resumed.active, resumed.get_next_start_ms()), (&first.active, Some(60_000)));
+}
+
+#[test]
+fn copy_accepts_a_launch_fault_that_is_only_postponed() {
+    let mut lasting = LastingState::default();
+    lasting.set_state_lost(1, true);
+    let check_launch = |disk, lasting: &LastingState| {
+        let crash =
+            json!({"type": "crash", "disk": disk, "validators": [0], "duration": "1s", "every": "1m"});
+        FaultPlan::new(&parse_scenario(json!({"validators": 4, "faults": [crash]})), lasting.clone())
+            .check_launch()
+    };
+    check_launch("wipe", &lasting).unwrap();
+    check_launch("rollback", &lasting).unwrap();
+    lasting.set_state_lost(1, false);
+    lasting.past_behaviors.insert(2, [Behavior::Censor].into());
+    assert!(check_launch("rollback", &lasting).unwrap_err().to_string().contains("it was refused"));
+}
+
+#[test]
+fn launch_faults_are_suspended_only_while_they_could_block_a_recovery() {
+    let hostility = json!({"type": "hostile", "validators": [0], "behaviors": ["silent"]});
+    let partition = json!({"type": "partition", "validators": [1]});
+    let scenario =
+        parse_scenario(json!({"validators": 10, "faults": [hostility, partition, {"type": "beacon_stall"}]}));
+    let mut plan = resume_plan(&scenario, LastingState::default());
+    plan.lasting.set_state_lost(2, true);
+    assert!(!plan.is_recovery_blocked(&scenario));
+    plan.lasting.set_state_lost(3, true);
+    assert!(plan.is_recovery_blocked(&scenario));
+    plan.suspend_launch_faults();
+    plan.ready_clock_ms = Some(0);
+    advance_clock(&mut plan, &scenario, 1_000);
+    assert_eq!(plan.active.len(), 1);
+    recover_validators(&mut plan);
+    advance_clock(&mut plan, &scenario, 2_000);
+    assert_eq!((plan.active.len(), plan.list_unfired()), (3, Vec::new()));
+}
+
+#[test]
+fn launch_faults_that_outlast_the_ready_timeout_without_a_quorum_are_refused() {
+    let check_faults =
+        |faults| validate_scenario(&parse_scenario(json!({"validators": 4, "faults": faults})));
+    let add_crash = |behavior| json!([{"type": "hostile", "validators": [0], "behaviors": [behavior]}, {"type": "crash", "validators": [1]}]);
+    for (refused, accepted) in [
+        (add_crash("invalid_signatures"), add_crash("censor")),
+        (add_crash("hide_block"), add_crash("withhold_data")),
+        ["10m", "1m"]
+            .map(|duration| json!([{"type": "crash", "validators": "all", "duration": duration}]))
+            .into(),
+        ["10m", "1m"].map(|duration| json!([{"type": "gateway_crash", "duration": duration}])).into(),
+        ["1h", "5s"].map(|delay| json!([{"type": "delay", "validators": "all", "delay": delay}])).into(),
+    ] {
+        assert!(check_faults(refused).unwrap_err().problem.contains("could never become ready"));
+        check_faults(accepted).unwrap();
     }
 }
 

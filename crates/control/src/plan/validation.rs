@@ -1,11 +1,9 @@
 //! The check of a whole scenario, which includes the plan that it gives at launch.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use wildgate_types::Behavior;
-
-use super::{FaultPlan, LastingState, Moment};
-use crate::fault::{Fault, FaultType};
+use super::{FaultPlan, LastingState, Moment, READY_TIMEOUT};
+use crate::fault::FaultType;
 use crate::input::{FieldError, check_field};
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -31,18 +29,10 @@ fn validate_rollbacks(scenario: &Scenario, plan: &FaultPlan) -> Result<(), Field
 
 /// Refuses faults that last from launch on and would keep the network from ever becoming ready.
 fn validate_launch_faults(scenario: &Scenario, plan: &FaultPlan) -> Result<(), FieldError> {
-    let list_lasting = |is_selected: fn(&Fault) -> bool| {
-        plan.list_records()
-            .filter(move |record| record.fault.duration.is_none() && is_selected(&record.fault))
-    };
-    let list_targets = |is_selected| -> BTreeSet<u16> {
-        list_lasting(is_selected).flat_map(|record| record.targets.iter().copied()).collect()
-    };
-    let remedy = "from launch on, so the network could never become ready; add `at` or `duration`";
-    let stopped = list_targets(|fault| {
-        matches!(fault.get_type(), FaultType::Crash | FaultType::Pause)
-            || fault.list_behaviors().contains(&Behavior::Silent)
-    });
+    let remedy = format!(
+        "from launch on, so the network could never become ready; add `at` or `duration` (below {READY_TIMEOUT:?})"
+    );
+    let stopped = plan.list_nonvoting();
     let (validator_count, fault_limit) =
         (scenario.get_node_count(Role::Validator), scenario.get_fault_limit());
     let stopped_count = stopped.len();
@@ -52,23 +42,17 @@ fn validate_launch_faults(scenario: &Scenario, plan: &FaultPlan) -> Result<(), F
         "stop or silence {stopped_count} validators {remedy}"
     );
 
-    // Two validators reach each other in both directions only if the same partitions select them.
-    let mut group_sizes = BTreeMap::<Vec<bool>, u16>::new();
-    for index in (0..validator_count).filter(|index| !stopped.contains(index)) {
-        let partitions = list_lasting(|fault| fault.get_type() == FaultType::Partition);
-        *group_sizes
-            .entry(partitions.map(|record| record.has_target(Role::Validator, index)).collect())
-            .or_default() += 1;
-    }
     let (connected_count, quorum) =
-        (group_sizes.into_values().max().unwrap_or(0), validator_count - fault_limit);
+        (plan.list_connected(scenario, &stopped).len(), usize::from(validator_count - fault_limit));
     check_field!(
         connected_count >= quorum,
         "faults",
         "leave at most {connected_count} validators connected, below the quorum of {quorum}, {remedy}"
     );
 
-    let crashed_count = list_targets(|fault| fault.get_type() == FaultType::GatewayCrash).len();
+    let crashes =
+        plan.list_long_records().filter(|record| record.fault.get_type() == FaultType::GatewayCrash);
+    let crashed_count = BTreeSet::from_iter(crashes.flat_map(|record| &record.targets)).len();
     check_field!(
         crashed_count < scenario.get_node_count(Role::Gateway).into(),
         "faults",

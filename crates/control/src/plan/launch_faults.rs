@@ -1,0 +1,100 @@
+//! Keeps the faults that start at launch from blocking readiness.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use wildgate_types::Behavior;
+
+use super::FaultPlan;
+use crate::fault::{Effect, Fault, FaultRecord, FaultType};
+use crate::role::Role;
+use crate::scenario::Scenario;
+
+/// Generous, because a resumed network replays its logs first.
+pub const READY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The messages in sequence from a leader's proposal to its commit proof.
+const COMMIT_MESSAGE_COUNT: u32 = 5;
+
+impl Fault {
+    pub(super) fn outlasts_launch(&self) -> bool {
+        self.duration.is_none_or(|duration| duration.to_duration() >= READY_TIMEOUT)
+    }
+
+    fn withholds_votes(&self) -> bool {
+        use Behavior::{HideBlock, InvalidSignatures, Silent, SplitViews};
+        matches!(self.get_type(), FaultType::Crash | FaultType::Pause)
+            || (self.list_behaviors().iter())
+                .any(|behavior| matches!(behavior, Silent | InvalidSignatures | HideBlock | SplitViews))
+    }
+}
+
+impl FaultPlan {
+    pub(super) fn list_long_records(&self) -> impl Iterator<Item = &FaultRecord> {
+        self.list_records().filter(|record| record.fault.outlasts_launch())
+    }
+
+    /// The validators from which an honest leader gets no valid vote in time for `READY_TIMEOUT`.
+    pub(super) fn list_nonvoting(&self) -> BTreeSet<u16> {
+        let (mut nonvoting, mut delays) = (BTreeSet::new(), BTreeMap::<u16, Duration>::new());
+        for FaultRecord { fault, targets, .. } in self.list_long_records() {
+            if let Effect::Delay(delay) = fault.effect {
+                targets.iter().for_each(|index| *delays.entry(*index).or_default() += delay.delay);
+            } else if fault.withholds_votes() {
+                nonvoting.extend(targets);
+            }
+        }
+        delays.retain(|_, delay| *delay >= READY_TIMEOUT / COMMIT_MESSAGE_COUNT);
+        nonvoting.extend(delays.keys());
+        nonvoting
+    }
+
+    /// The largest group of validators, apart from `excluded`, that reach each other within `READY_TIMEOUT`.
+    pub(super) fn list_connected(&self, scenario: &Scenario, excluded: &BTreeSet<u16>) -> BTreeSet<u16> {
+        // Two validators reach each other in both directions only if the same partitions select them.
+        let mut groups = BTreeMap::<Vec<bool>, BTreeSet<u16>>::new();
+        for index in (0..scenario.get_node_count(Role::Validator)).filter(|index| !excluded.contains(index)) {
+            let partitions =
+                self.list_long_records().filter(|record| record.fault.get_type() == FaultType::Partition);
+            let selections = partitions.map(|record| record.has_target(Role::Validator, index)).collect();
+            groups.entry(selections).or_default().insert(index);
+        }
+        groups.into_values().max_by_key(BTreeSet::len).unwrap_or_default()
+    }
+
+    /// The validators for which a launch waits. The faults keep the others from catching up.
+    pub fn list_awaited_validators(&self, scenario: &Scenario) -> BTreeSet<u16> {
+        self.list_connected(scenario, &self.list_nonvoting())
+    }
+
+    /// The lost validators that no fault keeps down.
+    pub(super) fn list_recovering(&self) -> BTreeSet<u16> {
+        let crashes = self.list_long_records().filter(|record| record.fault.get_type() == FaultType::Crash);
+        &self.lasting.list_lost() - &crashes.flat_map(|record| record.targets.iter().copied()).collect()
+    }
+
+    /// Whether lost validators and the launch's faults together may leave a resumed network without a quorum. It
+    /// would then never become ready, and so never take a `heal`.
+    pub fn is_recovery_blocked(&self, scenario: &Scenario) -> bool {
+        if !self.is_resumed || self.ready_clock_ms.is_some() {
+            return false;
+        }
+        let mut excluded = self.list_recovering();
+        if excluded.is_empty() || self.active.iter().all(|active| active.suspendable_index.is_none()) {
+            return false;
+        }
+        let hostility =
+            self.list_long_records().filter(|record| record.fault.get_type() == FaultType::Hostile);
+        excluded.extend(hostility.flat_map(|record| &record.targets).chain(&self.list_nonvoting()));
+        let quorum = scenario.get_node_count(Role::Validator) - scenario.get_fault_limit();
+        self.list_connected(scenario, &excluded).len() < quorum.into()
+    }
+
+    /// Ends the launch's lasting faults on validators. They start again once the lost validators have recovered.
+    pub fn suspend_launch_faults(&mut self) {
+        let ended = self.active.extract_if(.., |active| active.suspendable_index.is_some());
+        for index in ended.filter_map(|active| active.suspendable_index) {
+            self.schedule[index].postpone_until_ready();
+            self.schedule[index].awaited_validators = self.lasting.list_lost();
+        }
+    }
+}

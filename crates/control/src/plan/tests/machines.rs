@@ -1,0 +1,236 @@
+//! The plans of several machines, under partitions, restarts and concurrent changes.
+
+use rand::rngs::StdRng;
+use rand::{Rng as _, SeedableRng};
+
+use super::*;
+use crate::placement::Placement;
+
+const VALIDATOR_COUNT: u16 = 10;
+
+/// A change that may start a fault, between two of its steps.
+struct PendingStart {
+    fault: Fault,
+    progress: FaultStart,
+    sent_plan: FaultPlan,
+    /// The machines that have not received `sent_plan` yet.
+    recipients: Vec<usize>,
+    responses: Vec<(usize, FaultPlan)>,
+}
+
+struct Machine {
+    plan: FaultPlan,
+    start: Option<PendingStart>,
+}
+
+/// Validator `i` is on machine `i % machines.len()`. Only a plan's `lasting` survives a restart.
+struct Model {
+    scenario: Scenario,
+    placement: Placement,
+    machines: Vec<Machine>,
+    /// Pairs of sender and recipient.
+    cut_links: BTreeSet<(usize, usize)>,
+    /// The validators whose disks have been changed, until they recover.
+    lost_disks: std::collections::BTreeMap<u16, Disk>,
+    fault_ids: BTreeSet<FaultId>,
+}
+
+impl Model {
+    fn new(machine_count: usize) -> Self {
+        let wipe = json!({"type": "crash", "disk": "wipe", "validators": [0, 1], "duration": "1s"});
+        let scenario = parse_scenario(json!({"validators": VALIDATOR_COUNT, "faults": [wipe]}));
+        let plan = FaultPlan::from_history(&scenario, &MachineHistory::new());
+        Self {
+            placement: Placement { hosts: vec![String::new(); machine_count], ..Placement::create_local() },
+            machines: (0..machine_count).map(|_| Machine { plan: plan.clone(), start: None }).collect(),
+            cut_links: BTreeSet::new(),
+            lost_disks: Default::default(),
+            fault_ids: BTreeSet::new(),
+            scenario,
+        }
+    }
+
+    fn list_validators(&self, machine: usize) -> Vec<u16> {
+        (machine as u16..VALIDATOR_COUNT).step_by(self.machines.len()).collect()
+    }
+
+    fn change_disks(&mut self, machine: usize) {
+        for index in self.list_validators(machine) {
+            let losses = self.machines[machine].plan.list_due_losses(index);
+            self.lost_disks.extend(losses.map(|(_, disk)| (index, disk)));
+        }
+    }
+
+    fn recover_validators(&mut self, machine: usize) {
+        for index in self.list_validators(machine) {
+            let plan = &mut self.machines[machine].plan;
+            if plan.list_due_losses(index).next().is_none() {
+                plan.lasting.set_state_lost(index, false);
+                self.lost_disks.remove(&index);
+            }
+        }
+    }
+
+    fn restart_machine(&mut self, machine: usize) {
+        let mut plan = resume_plan(&self.scenario, self.machines[machine].plan.lasting.clone());
+        plan.lasting.release_reservation(machine);
+        self.machines[machine] = Machine { plan, start: None };
+    }
+
+    fn heal_faults(&mut self, machine: usize) {
+        self.machines[machine].plan.heal_all();
+        self.machines[machine].plan.version.record_change(machine, 0);
+    }
+
+    /// Delivers one message of the machine's pending start, or takes its next step. Without one, starts `fault`.
+    fn advance_start(&mut self, machine: usize, fault: Fault) {
+        let machine_count = self.machines.len();
+        let (fault, mut progress, has_majority) = match self.machines[machine].start.take() {
+            None => (fault, FaultStart::default(), true),
+            Some(mut start) => {
+                if let Some(recipient) = start.recipients.pop() {
+                    if !self.cut_links.contains(&(machine, recipient)) {
+                        self.machines[recipient].plan.merge_from(start.sent_plan.clone());
+                        start.responses.push((recipient, self.machines[recipient].plan.clone()));
+                    }
+                    self.machines[machine].start = Some(start);
+                    return;
+                }
+                let has_majority = self.merge_responses(machine, start.sent_plan.version, start.responses);
+                (start.fault, start.progress, has_majority)
+            }
+        };
+        let now = Moment { is_in_minority: !has_majority, machine, machine_count, ..Moment::default() };
+        let Machine { plan, start } = &mut self.machines[machine];
+        match progress
+            .advance_start(plan, now, |plan, now| plan.start_requested(&self.scenario, fault.clone(), now))
+        {
+            StartStep::Finish(changed, result) => {
+                *plan = *changed;
+                plan.version.record_change(machine, 0);
+                let is_unique = result.ok().is_none_or(|id| self.fault_ids.insert(id));
+                // A single machine numbers the faults of each launch from 1.
+                assert!(is_unique || machine_count == 1, "two faults have one id");
+            }
+            StartStep::Exchange | StartStep::Backoff => {
+                let recipients = (0..machine_count).filter(|other| *other != machine).collect();
+                *start = Some(PendingStart {
+                    fault,
+                    progress,
+                    sent_plan: plan.clone(),
+                    recipients,
+                    responses: Vec::new(),
+                });
+            }
+        }
+    }
+
+    /// Returns whether they are from a majority.
+    fn merge_responses(
+        &mut self,
+        machine: usize,
+        sent_version: PlanVersion,
+        responses: Vec<(usize, FaultPlan)>,
+    ) -> bool {
+        let mut majority = MajorityCount::new(&self.placement, VALIDATOR_COUNT);
+        let mut has_majority = majority.add_machine(machine, true);
+        for (responder, plan) in responses {
+            self.machines[machine].plan.merge_from(plan);
+            has_majority = majority.add_machine(responder, true);
+        }
+        if has_majority {
+            self.machines[machine].plan.record_majority(sent_version, Some(machine));
+        }
+        has_majority
+    }
+
+    fn is_within_limits(&self) -> bool {
+        let hostile = self.machines.iter().flat_map(|machine| machine.plan.lasting.past_behaviors.keys());
+        let rolled_back =
+            self.lost_disks.iter().filter(|(_, disk)| **disk == Disk::Rollback).map(|(index, _)| index);
+        self.lost_disks.len().max(BTreeSet::from_iter(hostile.chain(rolled_back)).len())
+            <= self.scenario.get_fault_limit().into()
+    }
+}
+
+fn generate_fault(generator: &mut StdRng) -> Fault {
+    let targets: Vec<_> =
+        (0..generator.random_range(1..=3)).map(|_| generator.random_range(0..VALIDATOR_COUNT)).collect();
+    let fault = match generator.random_range(0..8) {
+        0 => json!({"type": "hostile", "behaviors": ["equivocate"], "validators": targets}),
+        1 | 2 => json!({"type": "crash", "disk": "rollback", "validators": targets}),
+        _ => json!({"type": "crash", "disk": "wipe", "validators": targets}),
+    };
+    serde_json::from_value(fault).unwrap()
+}
+
+#[test]
+fn random_faults_restarts_and_partitions_stay_within_the_limits() {
+    let mut accepted_counts = [0; 5];
+    for seed in 0..400 {
+        let (mut generator, machine_count) =
+            (StdRng::seed_from_u64(seed), seed as usize % accepted_counts.len() + 1);
+        let mut model = Model::new(machine_count);
+        for step in 0..1_000 {
+            let [machine, other] = [(); 2].map(|()| generator.random_range(0..machine_count));
+            match generator.random_range(0..100) {
+                0 => model.restart_machine(machine),
+                1 => model.cut_links.clear(),
+                2..8 => _ = model.cut_links.insert((machine, other)),
+                8..12 => model.heal_faults(machine),
+                12..24 => model.recover_validators(machine),
+                _ => model.advance_start(machine, generate_fault(&mut generator)),
+            }
+            (0..machine_count).for_each(|machine| model.change_disks(machine));
+            assert!(model.is_within_limits(), "seed {seed}, step {step}: {:?}", model.lost_disks);
+        }
+        accepted_counts[machine_count - 1] += model.fault_ids.len();
+    }
+    assert!(accepted_counts.iter().all(|count| *count >= 80), "{accepted_counts:?}");
+}
+
+/// A plan that a majority has held, with one fault.
+fn create_running_plan(scenario: &Scenario) -> FaultPlan {
+    let mut plan = create_ready_plan(scenario);
+    plan.record_majority(plan.version, Some(0));
+    request_fault(&mut plan, scenario, json!({"type": "pause", "validators": [0]})).unwrap();
+    plan.version.record_change(0, 30_000);
+    plan.record_majority(plan.version, Some(0));
+    plan
+}
+
+#[test]
+fn restarted_machine_takes_the_running_plan_even_after_its_own_changes_in_a_minority() {
+    let scenario = parse_scenario(json!({"validators": 7}));
+    let mut running = create_running_plan(&scenario);
+    let mut restarted = resume_plan(&scenario, running.lasting.clone());
+    (0..10).for_each(|_| restarted.version.record_change(1, 0));
+    assert!(!running.merge_from(restarted.clone()) && restarted.merge_from(running));
+}
+
+#[test]
+fn fault_that_the_majority_healed_before_its_restart_does_not_return() {
+    let scenario = parse_scenario(json!({"validators": 7}));
+    for has_next_term in [false, true] {
+        let mut minority = create_running_plan(&scenario);
+        let mut majority = minority.clone();
+        majority.heal_all();
+        majority.version.record_change(0, 31_000);
+        majority.record_majority(majority.version, Some(0));
+        let mut majority = resume_plan(&scenario, majority.lasting);
+        majority.record_majority(majority.version, has_next_term.then_some(0));
+        assert!(!majority.merge_from(minority.clone()) && minority.merge_from(majority));
+        assert_eq!(minority.active, []);
+    }
+}
+
+#[test]
+fn replacement_counts_toward_a_majority_only_with_all_other_machines() {
+    let placement = Placement { hosts: vec![String::new(); 3], ..Placement::create_local() };
+    let count_machines = |witnesses: &[bool]| {
+        let mut majority = MajorityCount::new(&placement, 9);
+        (0..).zip(witnesses).any(|(machine, is_witness)| majority.add_machine(machine, *is_witness))
+    };
+    assert!(count_machines(&[true, true]) && !count_machines(&[false, true]));
+    assert!(count_machines(&[false, false, true]));
+}
