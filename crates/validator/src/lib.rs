@@ -30,7 +30,9 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_adversary::{BehaviorCounters, ResponseForger};
 use wildgate_node::node_process::StorageDamage;
-use wildgate_node::{NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority};
+use wildgate_node::{
+    NodeConfig, NodeContext, NodeFaults, ThreadPriority, lower_thread_priority, start_blocking_thread,
+};
 use wildgate_server::ChainIndex;
 use wildgate_shards::{CopyFetcher, LocalShards, OwnShardFetcher, ShardFetcher};
 use wildgate_storage::{Log, LogReader};
@@ -139,6 +141,7 @@ pub async fn run_validator(context: NodeContext) -> anyhow::Result<()> {
         Driver::new(validator.clone(), participant, start_time, poller.into_poller(), faults.clone());
     let driver_result = spawn_driver(driver, early_events)?;
     lower_thread_priority(ThreadPriority::Service);
+    start_blocking_thread(&tokio::runtime::Handle::current());
     tokio::spawn(forward_faults(validator.clone(), faults));
     tokio::spawn(publish_reports(validator.clone(), report));
     let repair = tokio::spawn(repair::run_repair(validator.clone()));
