@@ -79,7 +79,8 @@ export class Gateway {
       const events = (buffer + chunk).split("\n\n");
       buffer = events.pop() ?? "";
       for (const event of events) {
-        const data = event.match(/(?<=^data: ).*/gm)?.join("\n");
+        // Only LF ends a line. `.` and the `m` flag would also end one at U+2028, which JSON strings may hold.
+        const data = event.match(/(?<=(?:^|\n)data: )[^\n]*/g)?.join("\n");
         if (data) yield JSON.parse(data) as SavedRecord;
       }
     }

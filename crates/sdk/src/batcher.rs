@@ -7,7 +7,7 @@ use wildgate_api::Receipt;
 use wildgate_types::Position;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
-use crate::{Client, Error, Record, build_request_body, generate_idempotency_key};
+use crate::{Client, Error, Record, generate_idempotency_key};
 
 /// The records that are queued or in flight. Half a request, so that any subset fits in one.
 const MAX_PENDING_BYTES: usize = MAX_REQUEST_BYTES / 2;
@@ -20,7 +20,10 @@ struct QueuedRecord {
 
 /// Saves records in the order in which they are queued.
 ///
-/// One request is in flight at a time, and the records that are queued meanwhile form the next one.
+/// One request is in flight at a time, and the records that are queued meanwhile form the next one. A request
+/// that may have been admitted is resent beyond the retry timeout, for as long as the gateway accepts connections.
+/// If it stays unresolved, the batcher stops, since later records could overtake it: see
+/// [`Error::get_unresolved_records`].
 #[derive(Clone)]
 pub struct Batcher {
     /// Bounded by `capacity`.
@@ -65,16 +68,47 @@ async fn run_batcher(client: Client, mut queue: mpsc::UnboundedReceiver<QueuedRe
     while queue.recv_many(&mut entries, usize::MAX).await > 0 {
         let mut requests = vec![std::mem::take(&mut entries)];
         while let Some(mut entries) = requests.pop() {
-            let body = build_request_body(entries.iter().map(|entry| &entry.record));
-            match client.submit_body(&generate_idempotency_key(), body.into()).await {
+            match submit_entries(&client, &entries).await {
                 // A draw whose round is due refuses its whole request; bisection lets the others pass.
                 Err(error) if error.get_status() == Some(422) && entries.len() > 1 => {
                     let second_half = entries.split_off(entries.len() / 2);
                     requests.extend([second_half, entries]);
                 }
+                Err(error) if error.get_unresolved_write().is_some() => {
+                    let parse_record = |entry: &QueuedRecord| {
+                        serde_json::from_slice(entry.record.as_bytes())
+                            .expect("it is the encoding of a `Record`")
+                    };
+                    let error = Error::UnresolvedBatch {
+                        records: entries.iter().map(parse_record).collect(),
+                        source: error.into(),
+                    };
+                    return send_replies(entries, Err(error.into()));
+                }
                 result => send_replies(entries, result.map_err(Arc::new)),
             }
         }
+    }
+}
+
+async fn submit_entries(client: &Client, entries: &[QueuedRecord]) -> Result<Receipt, Error> {
+    let (key, records) =
+        (generate_idempotency_key(), Vec::from_iter(entries.iter().map(|entry| &entry.record)));
+    loop {
+        let mut result = client.submit_encoded_records(&key, &records, false).await;
+        if let Err(Error::RetryTimeout { write, source, .. }) = &mut result {
+            if !client.unresolved_rounds.lock().contains_key(&key) {
+                // No attempt was admitted.
+                *write = None;
+            } else if !source.is_connect_error() {
+                tracing::warn!(
+                    "a request of {} records has no receipt yet, and is resent: {source}",
+                    records.len()
+                );
+                continue;
+            }
+        }
+        return result;
     }
 }
 

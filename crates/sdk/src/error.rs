@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use wildgate_api::Problem;
+use wildgate_api::{Problem, Receipt};
 use wildgate_types::{Position, Round};
 
-use crate::WriteIdentity;
+use crate::{Record, WriteIdentity};
 
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -25,8 +25,17 @@ pub enum Error {
     #[error("the idempotency key {0:?} has a control character, or a leading or trailing space")]
     IdempotencyKey(String),
     /// If the request was a write, it may still be saved; repeating the call with `write` saves it at most once.
-    #[error("no answer from {url} within the retry timeout of {timeout:?}{}", describe_write(write))]
+    #[error("no answer from {url} within the retry timeout of {timeout:?}{}", describe_write(write.as_ref()))]
     RetryTimeout { url: String, timeout: Duration, write: Option<WriteIdentity>, source: Box<Error> },
+    /// The write failed before its timeout, but an attempt may be saved; repeating the call with `write` saves it at most once.
+    #[error("no receipt from {url}{}", describe_write(Some(write)))]
+    UnknownOutcome { url: String, write: WriteIdentity, source: Box<Error> },
+    /// `submit_in_batches` saved its first `saved_count` records. See [`Error::get_unresolved_write`] for the others.
+    #[error("only the first {saved_count} records have a receipt")]
+    PartialWrite { receipts: Vec<Receipt>, saved_count: usize, source: Box<Error> },
+    /// The `source` of an `UnknownOutcome`.
+    #[error("the receipt has record_count {0}, which is not that of the request")]
+    ReceiptCount(u32),
     /// The `source` of a `RetryTimeout`.
     #[error("no response within {0:?}")]
     AttemptTimeout(Duration),
@@ -39,6 +48,9 @@ pub enum Error {
     /// The failure of the request that a `Batcher` put this record in.
     #[error(transparent)]
     Batch(std::sync::Arc<Error>),
+    /// In a `Batch`: the request's outcome is unknown, and the batcher has stopped.
+    #[error("the batcher has stopped at a request of {} records, which must be resent together", records.len())]
+    UnresolvedBatch { records: Vec<Record>, source: Box<Error> },
     #[error("the batcher's task has ended")]
     BatcherClosed,
     /// Starting, finding, faulting or stopping a network failed.
@@ -46,7 +58,7 @@ pub enum Error {
     Network(#[from] anyhow::Error),
 }
 
-fn describe_write(write: &Option<WriteIdentity>) -> String {
+fn describe_write(write: Option<&WriteIdentity>) -> String {
     let Some(WriteIdentity { idempotency_key, round }) = write else { return String::new() };
     let round = round.map(|round| format!(" and round {round}")).unwrap_or_default();
     format!(
@@ -54,21 +66,64 @@ fn describe_write(write: &Option<WriteIdentity>) -> String {
     )
 }
 
+/// The index of the record that the gateway refused, and the rest of the `detail`.
+fn split_record_index(problem: &Problem) -> Option<(usize, &str)> {
+    let (index, cause) = problem.detail.strip_prefix("records[")?.split_once(']')?;
+    Some((index.parse().ok()?, cause))
+}
+
 impl Error {
-    /// The write that timed out and may still be saved.
+    /// The write that got no receipt and may still be saved.
     pub fn get_unresolved_write(&self) -> Option<&WriteIdentity> {
         match self {
             Self::RetryTimeout { write, .. } => write.as_ref(),
+            Self::UnknownOutcome { write, .. } => Some(write),
+            Self::PartialWrite { source, .. } | Self::UnresolvedBatch { source, .. } => {
+                source.get_unresolved_write()
+            }
             Self::Batch(error) => error.get_unresolved_write(),
             _ => None,
         }
     }
 
-    pub(crate) fn with_write(mut self, idempotency_key: &str, round: Option<Round>) -> Self {
-        if let Self::RetryTimeout { write, .. } = &mut self {
-            *write = Some(WriteIdentity { idempotency_key: idempotency_key.to_owned(), round });
+    /// All records of a `Batcher`'s unresolved write, for [`crate::Client::resend_records`].
+    pub fn get_unresolved_records(&self) -> Option<&[Record]> {
+        match self {
+            Self::UnresolvedBatch { records, .. } => Some(records),
+            Self::Batch(error) => error.get_unresolved_records(),
+            _ => None,
+        }
+    }
+
+    /// Makes this the error of a write that may still be saved.
+    pub(crate) fn with_write(self, url: &str, idempotency_key: &str, round: Option<Round>) -> Self {
+        let write = WriteIdentity { idempotency_key: idempotency_key.to_owned(), round };
+        match self {
+            Self::RetryTimeout { url, timeout, source, .. } => {
+                Self::RetryTimeout { url, timeout, write: Some(write), source }
+            }
+            Self::UnknownOutcome { url, source, .. } => Self::UnknownOutcome { url, write, source },
+            error => Self::UnknownOutcome { url: url.to_owned(), write, source: error.into() },
+        }
+    }
+
+    /// Whether the gateway refused the records themselves, so that it has saved no earlier attempt either.
+    pub(crate) fn is_content_refused(&self) -> bool {
+        matches!(self, Self::Problem(problem) if problem.code.is_some() || split_record_index(problem).is_some())
+    }
+
+    /// Makes the record index in a request's error relative to the whole input.
+    pub(crate) fn offset_record_index(mut self, offset: usize) -> Self {
+        if let Self::Problem(problem) = &mut self
+            && let Some((index, cause)) = split_record_index(problem)
+        {
+            problem.detail = format!("records[{}]{cause}", offset.saturating_add(index));
         }
         self
+    }
+
+    pub(crate) fn is_connect_error(&self) -> bool {
+        matches!(self, Self::Transport(error) if error.is_connect())
     }
 
     /// Whether a write may have been admitted although its attempt ended with this error.

@@ -2,16 +2,46 @@
 
 use std::time::Duration;
 
-use reqwest::Method;
+use anyhow::anyhow;
+use reqwest::{Method, RequestBuilder};
 use wildgate_control::NetworkDescriptor;
-use wildgate_types::Genesis;
+use wildgate_types::Digest;
 
-use crate::Error;
-use crate::endpoint::{HttpEndpoint, fetch_json};
+use crate::endpoint::{HttpEndpoint, fetch_json, send_request};
 use crate::network::read_variable;
+use crate::{Client, Error, Status};
 
 /// Above the timeout of a connection, so that an address which drops packets is an error.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(6);
+
+fn build_probe(endpoint: &HttpEndpoint, path: &str) -> RequestBuilder {
+    endpoint.build_request(Method::GET, path).timeout(PROBE_TIMEOUT)
+}
+
+async fn probe_status(endpoint: &HttpEndpoint) -> Result<Status, Error> {
+    // Unlike `/v1/status`, no request fault selects this route.
+    fetch_json(build_probe(endpoint, "/readyz")).await
+}
+
+async fn probe_gateway(gateway: &HttpEndpoint, network_id: Digest) -> Result<(), Error> {
+    if probe_status(gateway).await?.network_id != network_id {
+        return Err(anyhow!("the server does not report network_id {network_id}").into());
+    }
+    match send_request(build_probe(gateway, "/v1/evidence")).await {
+        Ok(_) => Err(anyhow!("the server is a validator").into()),
+        Err(_) => Ok(()),
+    }
+}
+
+impl Client {
+    /// Fails at once if no node serves the URL. One that is restarting or overloaded passes.
+    pub async fn check_address(&self) -> Result<(), Error> {
+        match probe_status(&self.endpoint).await {
+            Err(error) if !error.is_retryable() || error.is_connect_error() => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
 
 /// Replaces the descriptor's `gateway_url` with the given one or with `WILDGATE_URL`, and fails unless this network's
 /// gateway is at that address. A gateway that is down under a fault still accepts connections, and passes.
@@ -25,16 +55,12 @@ pub async fn locate_gateway(
     if let Some(url) = gateway_url.map(String::from).or_else(default_url) {
         descriptor.gateway_url = url.trim_end_matches('/').into();
     }
-    // One of several machines may be down.
-    if descriptor.machines.len() > 1 {
-        return Ok(());
-    }
     let mut gateway = HttpEndpoint::new(&descriptor.gateway_url)?;
     gateway.instance_id = descriptor.instance_id.as_deref().map(Into::into);
-    let request = gateway.build_request(Method::GET, "/v1/genesis").timeout(PROBE_TIMEOUT);
-    match fetch_json::<Genesis>(request).await {
+    match probe_gateway(&gateway, descriptor.network_id).await {
+        // One of several machines may be down.
         Err(error)
-            if !error.is_retryable() || matches!(&error, Error::Transport(cause) if cause.is_connect()) =>
+            if !error.is_retryable() || (error.is_connect_error() && descriptor.machines.len() == 1) =>
         {
             let message = format!(
                 "the network's gateway is not at {}; if its port is published under another number, \

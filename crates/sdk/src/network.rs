@@ -31,6 +31,13 @@ fn get_default_executable() -> PathBuf {
     env::var_os("WILDGATE_BINARY").filter(|path| !path.is_empty()).unwrap_or("wildgate".into()).into()
 }
 
+/// The caller's runtime cannot be blocked on from inside, hence the thread.
+fn block_on_thread<T: Send>(future: impl Future<Output = anyhow::Result<T>> + Send) -> anyhow::Result<T> {
+    let run_future = || tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(future);
+    std::thread::scope(|scope| scope.spawn(run_future).join())
+        .map_err(|_| anyhow!("the control request panicked"))?
+}
+
 impl Network {
     fn new(descriptor: NetworkDescriptor, data_dir: Option<PathBuf>) -> Result<Self, Error> {
         let mut client = Client::new(&descriptor.gateway_url)?;
@@ -61,12 +68,19 @@ impl Network {
     pub async fn launch(mut options: LaunchOptions) -> Result<Self, Error> {
         let executable = options.executable.get_or_insert_with(get_default_executable).clone();
         let started = wildgate_control::LaunchedNetwork::start(options).await?;
-        let attached = Self::attach(started.get_data_dir())?;
+        let attached = Self::from_data_dir(started.get_data_dir())?;
         Ok(Self { executable, started: Some(started), ..attached })
     }
 
     /// Uses the network that runs in `data_dir`, and leaves it running.
     pub fn attach(data_dir: &Path) -> Result<Self, Error> {
+        let network = Self::from_data_dir(data_dir)?;
+        // A supervisor that was killed, or that runs on another machine, has not marked the file as stopped.
+        block_on_thread(network.control.get_state())?;
+        Ok(network)
+    }
+
+    fn from_data_dir(data_dir: &Path) -> Result<Self, Error> {
         Self::new(NetworkDescriptor::read_running(data_dir)?, Some(data_dir.to_owned()))
     }
 
@@ -232,18 +246,10 @@ impl FaultGuard {
 }
 
 impl Drop for FaultGuard {
-    /// Blocks, so that a failed test leaves no fault for the next one. The caller's runtime cannot be
-    /// blocked on from inside, hence the thread.
+    /// Blocks, so that a failed test leaves no fault for the next one.
     fn drop(&mut self) {
         let Some(id) = self.id.take() else { return };
-        let control = self.control.clone();
-        let thread = std::thread::spawn(move || {
-            tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()?
-                .block_on(control.end_fault(id))
-        });
-        if let Ok(Err(error)) = thread.join() {
+        if let Err(error) = block_on_thread(self.control.end_fault(id)) {
             tracing::warn!("cannot end fault {id}: {error:#}");
         }
     }

@@ -4,12 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use reqwest::{Method, header};
+use reqwest::{Method, StatusCode, header};
 use serde::Serialize;
-use wildgate_api::{IDEMPOTENCY_KEY_HEADER, ProblemCode, Receipt, Status};
+use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt, Status};
 use wildgate_beacon::{DrawKind, DrawRequest};
+use wildgate_types::limits::MAX_REQUEST_BYTES;
 use wildgate_types::{Position, Round};
 
 use crate::client::RecordPage;
@@ -22,7 +24,7 @@ const MAX_BATCH_BYTES: usize = 4 << 20;
 /// The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
 pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, Option<Round>>>>;
 
-/// What makes a repeated call the same write. [`Error::get_unresolved_write`] returns it after a timeout.
+/// What makes a repeated call the same write. [`Error::get_unresolved_write`] returns it after an unknown outcome.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteIdentity {
     pub idempotency_key: String,
@@ -52,8 +54,33 @@ pub fn generate_idempotency_key() -> String {
 struct Write<'a> {
     key: &'a str,
     body: Bytes,
+    /// `None` if the caller has encoded the body.
+    record_count: Option<usize>,
     allow_late: bool,
     draw_round: Option<Round>,
+}
+
+impl<'a> Write<'a> {
+    fn from_body(key: &'a str, body: Bytes) -> Result<Self, Error> {
+        // HTTP would remove the spaces, and two different keys would become one.
+        if key.bytes().any(|byte| byte.is_ascii_control()) || key.trim_matches(' ') != key {
+            return Err(Error::IdempotencyKey(key.to_owned()));
+        }
+        if body.len() > MAX_REQUEST_BYTES {
+            let detail =
+                format!("the request body has {} bytes; the limit is {MAX_REQUEST_BYTES}", body.len());
+            return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail).into());
+        }
+        Ok(Self { key, body, record_count: None, allow_late: false, draw_round: None })
+    }
+
+    fn from_records(key: &'a str, records: &[Record], allow_late: bool) -> Result<Self, Error> {
+        Ok(Self {
+            record_count: Some(records.len()),
+            allow_late,
+            ..Self::from_body(key, encode_records(records)?)?
+        })
+    }
 }
 
 fn encode_records(records: &[Record]) -> Result<Bytes, Error> {
@@ -64,6 +91,13 @@ fn encode_records(records: &[Record]) -> Result<Bytes, Error> {
     Ok(serde_json::to_vec(&Body { records })?.into())
 }
 
+fn check_receipt(receipt: Receipt, record_count: Option<usize>) -> Result<Receipt, Error> {
+    if receipt.record_count == 0 || record_count.is_some_and(|count| count != receipt.record_count as usize) {
+        return Err(Error::ReceiptCount(receipt.record_count));
+    }
+    Ok(receipt)
+}
+
 impl Client {
     /// Saves `records` exactly once, at consecutive positions.
     pub async fn submit_records(&self, records: &[Record]) -> Result<Receipt, Error> {
@@ -72,14 +106,13 @@ impl Client {
 
     /// The same `key` and `records` give the same receipt, also in a later run of the app.
     pub async fn submit_records_with_key(&self, key: &str, records: &[Record]) -> Result<Receipt, Error> {
-        self.submit_body(key, encode_records(records)?).await
+        self.submit_write(&Write::from_records(key, records, false)?, self.endpoint.create_deadline()).await
     }
 
     /// For `records` that another client has already sent with `key`, and got no result for. A draw among
     /// them whose round is due is saved as `late`.
     pub async fn resend_records(&self, key: &str, records: &[Record]) -> Result<Receipt, Error> {
-        let write = Write { key, body: encode_records(records)?, allow_late: true, draw_round: None };
-        self.submit_write(&write, self.endpoint.create_deadline()).await
+        self.submit_write(&Write::from_records(key, records, true)?, self.endpoint.create_deadline()).await
     }
 
     /// Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts.
@@ -87,30 +120,72 @@ impl Client {
         &self,
         records: impl IntoIterator<Item = Record>,
     ) -> Result<Vec<Receipt>, Error> {
-        let (mut receipts, mut batch, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        let mut encoded_records = records.into_iter().map(|record| serde_json::to_vec(&record)).peekable();
-        while let Some(encoded) = encoded_records.next().transpose()? {
-            byte_count += encoded.len();
-            batch.push(encoded);
-            if !matches!(encoded_records.peek(), Some(Ok(next)) if byte_count + next.len() <= MAX_BATCH_BYTES)
-            {
-                let body = build_request_body(batch.drain(..));
-                receipts.push(self.submit_body(&generate_idempotency_key(), body.into()).await?);
-                byte_count = 0;
+        self.submit_in_batches_with_key(&generate_idempotency_key(), records).await
+    }
+
+    /// A repeated call with the same `key` and all the same `records` saves only the remaining ones.
+    /// A failure after the first request is an [`Error::PartialWrite`].
+    pub async fn submit_in_batches_with_key(
+        &self,
+        key: &str,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Result<Vec<Receipt>, Error> {
+        let (mut receipts, mut saved_keys, mut saved_count) = (Vec::new(), Vec::new(), 0);
+        let submit_batches = async {
+            let (mut batch, mut byte_count) = (Vec::new(), 0);
+            let mut encoded_records =
+                records.into_iter().map(|record| serde_json::to_vec(&record)).peekable();
+            while let Some(encoded) = encoded_records.next().transpose()? {
+                byte_count += encoded.len();
+                batch.push(encoded);
+                if !matches!(encoded_records.peek(), Some(Ok(next)) if byte_count + next.len() <= MAX_BATCH_BYTES)
+                {
+                    let request_key =
+                        if saved_count == 0 { key.to_owned() } else { format!("{key}#{saved_count}") };
+                    receipts.push(self.submit_encoded_records(&request_key, &batch, false).await?);
+                    saved_keys.push(request_key);
+                    saved_count += std::mem::take(&mut batch).len();
+                    byte_count = 0;
+                }
             }
-        }
-        Ok(receipts)
+            Ok::<_, Error>(())
+        };
+        let error = match submit_batches.await {
+            Ok(()) => return Ok(receipts),
+            Err(error) if error.get_unresolved_write().is_some() => {
+                // The repeated call resends the saved requests, and a refusal must not report them as unsaved.
+                self.unresolved_rounds.lock().extend(saved_keys.into_iter().map(|key| (key, None)));
+                error.with_write(self.get_url(), key, None)
+            }
+            Err(error) => error.offset_record_index(saved_count),
+        };
+        Err(if saved_count == 0 {
+            error
+        } else {
+            Error::PartialWrite { receipts, saved_count, source: error.into() }
+        })
+    }
+
+    /// Saves `records`, each of which is the JSON text of one record. `is_resend` has the effect of [`Self::resend_records`].
+    pub async fn submit_encoded_records(
+        &self,
+        key: &str,
+        records: &[impl AsRef<[u8]>],
+        is_resend: bool,
+    ) -> Result<Receipt, Error> {
+        let write = Write::from_body(key, build_request_body(records).into())?;
+        let write = Write { record_count: Some(records.len()), allow_late: is_resend, ..write };
+        self.submit_write(&write, self.endpoint.create_deadline()).await
     }
 
     /// Submits a body from [`crate::build_request_body`].
     pub async fn submit_body(&self, key: &str, body: Bytes) -> Result<Receipt, Error> {
-        let write = Write { key, body, allow_late: false, draw_round: None };
-        self.submit_write(&write, self.endpoint.create_deadline()).await
+        self.submit_write(&Write::from_body(key, body)?, self.endpoint.create_deadline()).await
     }
 
     /// One attempt, for a caller with its own retry policy; see [`Error::is_retryable`].
     pub async fn submit_body_once(&self, key: &str, body: Bytes) -> Result<Receipt, Error> {
-        self.send_attempt(&Write { key, body, allow_late: false, draw_round: None }).await
+        self.send_attempt(&Write::from_body(key, body)?).await
     }
 
     /// Saves `record` as a draw on the next beacon round that is not due, and returns its position.
@@ -125,25 +200,47 @@ impl Client {
         count: u32,
         identity: &WriteIdentity,
     ) -> Result<Position, Error> {
+        self.submit_draw_with_callback(record, id, kind, count, identity, |_| std::future::ready(Ok(())))
+            .await
+    }
+
+    /// As [`Self::submit_draw`]. `on_round` gets each round that the call selects, before it is sent: store it,
+    /// and pass it in `identity` after a crash. Its error ends the call.
+    pub async fn submit_draw_with_callback<F: Future<Output = anyhow::Result<()>>>(
+        &self,
+        record: Record,
+        id: &str,
+        kind: DrawKind,
+        count: u32,
+        identity: &WriteIdentity,
+        mut on_round: impl FnMut(Round) -> F,
+    ) -> Result<Position, Error> {
         let (key, deadline) = (identity.idempotency_key.as_str(), self.endpoint.create_deadline());
         let mut earlier_round = identity.round.or_else(|| *self.unresolved_rounds.lock().get(key)?);
         let mut records =
             [Record { draw: Some(DrawRequest { id: id.into(), round: Round(0), kind, count }), ..record }];
-        let (mut refused_round, mut previous_duration) = (None, Duration::ZERO);
+        let (mut refused_round, mut previous_duration, mut is_key_used) = (None, Duration::ZERO, false);
+        // The key may be that of a saved draw, so a failed read leaves the outcome unknown.
+        let add_write = |error: Error| error.with_write(self.get_url(), key, None);
         loop {
             let start_time = std::time::Instant::now();
             let round = match earlier_round {
                 Some(round) => round,
-                None => self.endpoint.get_json::<Status>("/v1/status", deadline).await?.next_draw_round,
+                None => {
+                    let status: Status =
+                        self.endpoint.get_json("/v1/status", deadline).await.map_err(add_write)?;
+                    on_round(status.next_draw_round).await?;
+                    status.next_draw_round
+                }
             };
             if let Some(draw) = &mut records[0].draw {
                 draw.round = round;
             }
-            let (body, allow_late) = (encode_records(&records)?, earlier_round.is_some());
-            let problem = match self
-                .submit_write(&Write { key, body, allow_late, draw_round: Some(round) }, deadline)
-                .await
-            {
+            let write = Write {
+                draw_round: Some(round),
+                ..Write::from_records(key, &records, earlier_round.is_some())?
+            };
+            let problem = match self.submit_write(&write, deadline).await {
                 // After `round_due` no attempt is saved, so a later round does not repeat a draw.
                 Err(Error::Problem(problem))
                     if matches!(
@@ -153,23 +250,29 @@ impl Client {
                 {
                     problem
                 }
+                Err(error @ Error::Problem(_)) if is_key_used => return Err(add_write(error)),
                 result => return Ok(result?.first_position),
             };
+            is_key_used = problem.code == Some(ProblemCode::IdempotencyKeyReused);
             // The shorter of the last two attempts, because a single one may have waited through an outage.
             let duration = start_time.elapsed();
             let expected_duration = duration.min(std::mem::replace(&mut previous_duration, duration));
             if let Some(receipt) = problem.receipt {
                 // An earlier call saved a request with this key. If it differs only in its round,
                 // the gateway answers the next attempt with its receipt.
-                earlier_round = self.read_draw_round(receipt.first_position, deadline).await?;
+                earlier_round =
+                    self.read_draw_round(receipt.first_position, deadline).await.map_err(add_write)?;
                 if earlier_round.is_none_or(|saved_round| saved_round == round) {
                     return Err(problem.into());
                 }
             } else if deadline.get_remaining() <= 2 * FIRST_RETRY_DELAY.max(expected_duration) {
                 // A further attempt could reach the deadline in flight, with an unknown outcome.
-                let is_unsaved = problem.code == Some(ProblemCode::RoundDue);
                 let error = deadline.create_error(self.get_url(), problem.into());
-                return Err(if is_unsaved { error } else { error.with_write(key, earlier_round) });
+                return Err(if is_key_used {
+                    error.with_write(self.get_url(), key, earlier_round)
+                } else {
+                    error
+                });
             } else if refused_round.replace(round) == Some(round) {
                 tokio::time::sleep(FIRST_RETRY_DELAY).await;
             }
@@ -190,22 +293,25 @@ impl Client {
     async fn read_draw_round(&self, position: Position, deadline: Deadline) -> Result<Option<Round>, Error> {
         let page: RecordPage =
             self.endpoint.get_json(&format!("/v1/records?from={position}&limit=1"), deadline).await?;
-        Ok(page.records.first().and_then(|record| record.draw.as_ref()).map(|draw| draw.round))
+        let record = page
+            .records
+            .first()
+            .with_context(|| format!("the gateway returned no record at position {position}"))?;
+        Ok(record.draw.as_ref().map(|draw| draw.round))
     }
 
     async fn submit_write(&self, write: &Write<'_>, deadline: Deadline) -> Result<Receipt, Error> {
         retry_request(self.get_url(), deadline, || self.send_attempt(write)).await.map_err(|error| {
             let is_resend = write.allow_late || self.unresolved_rounds.lock().contains_key(write.key);
-            error.with_write(write.key, write.draw_round.filter(|_| is_resend))
+            if matches!(error, Error::RetryTimeout { .. }) || (is_resend && !error.is_content_refused()) {
+                return error.with_write(self.get_url(), write.key, write.draw_round.filter(|_| is_resend));
+            }
+            error
         })
     }
 
     async fn send_attempt(&self, write: &Write<'_>) -> Result<Receipt, Error> {
         let &Write { key, allow_late, draw_round, .. } = write;
-        // HTTP would remove the spaces, and two different keys would become one.
-        if key.bytes().any(|byte| byte.is_ascii_control()) || key.trim_matches(' ') != key {
-            return Err(Error::IdempotencyKey(key.to_owned()));
-        }
         // Recorded first, because the attempt may be cancelled.
         let was_unresolved = self.unresolved_rounds.lock().insert(key.to_owned(), draw_round).is_some();
         let path = if allow_late || was_unresolved { "/v1/records?allow_late=true" } else { "/v1/records" };
@@ -213,7 +319,8 @@ impl Client {
             self.endpoint.build_request(Method::POST, path).header(IDEMPOTENCY_KEY_HEADER, key.as_bytes());
         let result =
             fetch_json(request.header(header::CONTENT_TYPE, "application/json").body(write.body.clone()))
-                .await;
+                .await
+                .and_then(|receipt| check_receipt(receipt, write.record_count));
         if !result.as_ref().is_err_and(|error| was_unresolved || error.is_outcome_unknown()) {
             self.unresolved_rounds.lock().remove(key);
         }

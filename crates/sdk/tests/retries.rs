@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpListener;
 use tokio::task::JoinHandle;
-use wildgate_sdk::{Client, DrawKind, Error, Position, Record, WriteIdentity};
+use wildgate_sdk::{Batcher, Client, DrawKind, Error, Position, Record, WriteIdentity};
 
 const RECEIPT: &str = "200 OK\r\n\r\n{\"first_position\": 5, \"record_count\": 1, \"height\": 2}";
 const ROUND_DUE: &str =
@@ -145,4 +145,70 @@ async fn a_stream_with_crlf_resumes_after_a_partial_event() {
         assert_eq!(stream.read_record().await.unwrap().position, Position(position));
     }
     assert!(requests.await.unwrap()[1].starts_with("GET /v1/records/stream?from=1 "));
+}
+
+const UNAUTHORIZED: &str = "401 Unauthorized\r\n\r\n";
+
+#[tokio::test]
+async fn a_refusal_after_a_response_cut_at_any_byte_is_an_unknown_outcome() {
+    let response = RECEIPT.replace("OK", "OK\r\nContent-Length: 53");
+    for offset in 0..=response.len() {
+        let (client, _) = serve_responses(&[&response[..offset], UNAUTHORIZED]).await;
+        let result = client.submit_records_with_key("bet", &[create_bet()]).await;
+        let expected = (offset < response.len()).then(|| Some(WriteIdentity::new("bet")));
+        assert_eq!(result.err().map(|error| error.get_unresolved_write().cloned()), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_failed_status_read_leaves_a_draw_unresolved() {
+    let (client, _) = serve_responses(&[]).await;
+    let (client, identity) = (client.with_retry_timeout(Duration::from_millis(100)), WriteIdentity::new("1"));
+    let result = client.submit_draw(create_bet(), "1", DrawKind::Shuffle { size: 2 }, 1, &identity).await;
+    assert_eq!(result.unwrap_err().get_unresolved_write(), Some(&identity));
+}
+
+#[tokio::test]
+async fn the_callback_gets_each_selected_round() {
+    let (client, requests) =
+        serve_responses(&[&create_status(3), ROUND_DUE, &create_status(4), RECEIPT]).await;
+    let (kind, identity, mut rounds) = (DrawKind::Shuffle { size: 2 }, WriteIdentity::default(), Vec::new());
+    let store_round = |round: wildgate_sdk::Round| {
+        rounds.push(round.0);
+        async { Ok(()) }
+    };
+    client.submit_draw_with_callback(create_bet(), "1", kind, 1, &identity, store_round).await.unwrap();
+    assert_eq!(rounds, [3, 4]);
+    assert!(!requests.await.unwrap().concat().contains("allow_late"));
+}
+
+#[tokio::test]
+async fn batches_report_their_saved_records_and_are_repeated_with_one_key() {
+    let records = vec![Record::new("bet", &"x".repeat(3 << 20)).unwrap(); 2];
+    let refusal = "400 Bad\r\n\r\n{\"title\": \"\", \"status\": 400, \"detail\": \"records[0]: invalid\"}";
+    let (client, requests) = serve_responses(&[RECEIPT, "500 Error\r\n\r\n", RECEIPT, refusal]).await;
+    let error = client.submit_in_batches(records.clone()).await.unwrap_err();
+    let key = &error.get_unresolved_write().unwrap().idempotency_key;
+    let error = client.submit_in_batches_with_key(key, records).await.unwrap_err();
+    let Error::PartialWrite { saved_count: 1, source, .. } = error else { panic!("{error:?}") };
+    assert!(source.to_string().ends_with("records[1]: invalid"), "{source}");
+    let requests = requests.await.unwrap();
+    let find_key = |index: usize| requests[index].lines().find(|line| line.starts_with("idempotency-key"));
+    assert_ne!(find_key(0), find_key(1));
+    assert_eq!([0, 1].map(find_key), [2, 3].map(find_key));
+}
+
+#[tokio::test]
+async fn a_batcher_stops_at_an_unresolved_request_and_returns_all_its_records() {
+    // After the last response, the port refuses connections.
+    for responses in [&[CLOSE, UNAUTHORIZED][..], &[CLOSE]] {
+        let (client, _) = serve_responses(responses).await;
+        let batcher = Batcher::new(client.with_retry_timeout(Duration::from_secs(2)));
+        let first = batcher.queue_record(&create_bet()).await.unwrap();
+        batcher.queue_record(&create_bet()).await.unwrap();
+        let error = first.wait_until_saved().await.unwrap_err();
+        assert!(error.get_unresolved_write().is_some());
+        assert_eq!(error.get_unresolved_records().unwrap().len(), 2);
+        assert!(matches!(batcher.submit_record(&create_bet()).await, Err(Error::BatcherClosed)));
+    }
 }

@@ -15,12 +15,12 @@ from typing import Any, NamedTuple
 
 import pytest
 
-from wildgate import ApiError, Client, Record, UnknownOutcomeError, WildgateError
+from wildgate import ApiError, Client, PartialWriteError, Record, UnknownOutcomeError, WildgateError
 from wildgate._events import read_event_data
 from wildgate._json import encode_json, parse_json
 
 BET: Record = {"kind": "bet", "data": 1}
-RECEIPT = '200 OK\r\n\r\n{"first_position": 5}'
+RECEIPT = '200 OK\r\n\r\n{"first_position": 5, "record_count": 1, "height": 2}'
 ROUND_DUE = '422 Unprocessable Entity\r\n\r\n{"detail": "due", "code": "round_due"}'
 CLOSE, HANG = "close", "hang"
 
@@ -134,6 +134,61 @@ def test_draw_with_only_refused_attempts_is_not_an_unknown_result() -> None:
     assert not isinstance(raised.value, UnknownOutcomeError)
 
 
+KEY_REUSED = '422 Unprocessable Entity\r\n\r\n{"detail": "", "code": "idempotency_key_reused", "receipt": %s}'
+UNAUTHORIZED = "401 Unauthorized\r\n\r\n"
+# Each fills a request of `submit_in_batches`.
+LARGE_BET: Record = {"kind": "bet", "data": "x" * (3 << 20)}
+
+
+@pytest.mark.parametrize(
+    "responses",
+    [
+        [KEY_REUSED % '{"first_position": 5}', UNAUTHORIZED],
+        [KEY_REUSED % '{"first_position": 5}', '200 OK\r\n\r\n{"records": []}'],
+        [KEY_REUSED % "null", create_status(4), UNAUTHORIZED],
+        ["422 Unproces", UNAUTHORIZED],
+    ],
+)
+def test_failure_of_a_draw_with_a_used_key_is_an_unknown_outcome(responses: list[str]) -> None:
+    with serve_responses(create_status(3), *responses) as (client, _), pytest.raises(UnknownOutcomeError):
+        client.submit_draw(BET, "hand-1", {"type": "shuffle", "size": 2, "count": 1}, idempotency_key="hand-1")
+
+
+def test_on_round_gets_each_round_before_it_is_sent_without_allow_late() -> None:
+    calls: list[tuple[int, int]] = []
+    with serve_responses(create_status(3), ROUND_DUE, create_status(4), RECEIPT) as (client, requests):
+        client.submit_draw(
+            BET,
+            "hand-1",
+            {"type": "shuffle", "size": 2, "count": 1},
+            on_round=lambda round: calls.append((round, len(requests))),
+        )
+    assert calls == [(3, 1), (4, 3)]
+    assert not any("allow_late" in request.path for request in requests)
+
+
+def test_partial_write_has_the_saved_count_and_the_index_in_the_whole_input() -> None:
+    refusal = '400 Bad Request\r\n\r\n{"detail": "records[0]: invalid"}'
+    with serve_responses(RECEIPT, refusal, RECEIPT) as (client, _):
+        with pytest.raises(PartialWriteError, match=r"first 1 records.*records\[1\]: invalid"):
+            client.submit_in_batches([LARGE_BET] * 2)
+        with pytest.raises(PartialWriteError, match=r"first 1 records.*float"):
+            client.submit_in_batches([LARGE_BET, LARGE_BET, {"kind": "bet", "data": float("nan")}])
+
+
+def test_batches_are_repeated_with_the_key_of_their_unknown_outcome() -> None:
+    with serve_responses(RECEIPT, "500 Error\r\n\r\n", UNAUTHORIZED, RECEIPT, RECEIPT) as (client, requests):
+        with pytest.raises(UnknownOutcomeError) as raised:
+            client.submit_in_batches([LARGE_BET] * 2)
+        assert len(raised.value.receipts) == 1
+        with pytest.raises(UnknownOutcomeError):
+            client.submit_in_batches([LARGE_BET] * 2, idempotency_key=raised.value.idempotency_key)
+        client.submit_in_batches([LARGE_BET] * 2, idempotency_key=raised.value.idempotency_key)
+    keys = [request.headers["Idempotency-Key"] for request in requests]
+    assert keys[0] != keys[1]
+    assert keys[:2] == keys[3:]
+
+
 def test_refused_connection_is_not_an_unknown_result() -> None:
     with socket.socket() as unlistened:
         unlistened.bind(("127.0.0.1", 0))
@@ -177,6 +232,20 @@ def test_invalid_arguments_are_refused_at_once() -> None:
 
 
 def test_errors_survive_pickling() -> None:
-    for error in [ApiError(422, "due", "round_due"), UnknownOutcomeError("key", TimeoutError("late"), 7)]:
+    for error in [
+        ApiError(422, "due", "round_due"),
+        UnknownOutcomeError("key", TimeoutError("late"), 7),
+        PartialWriteError([], ValueError("NaN")),
+    ]:
         copy = pickle.loads(pickle.dumps(error))
         assert (type(copy), str(copy)) == (type(error), str(error))
+
+
+@pytest.mark.parametrize("name", ["records", "draws", "heights"])
+def test_read_stops_at_the_end_that_the_log_had_at_its_start(name: str) -> None:
+    def create_page(*indexes: int) -> str:
+        return "200 OK\r\n\r\n" + json.dumps({name: [{"position": index, "height": index} for index in indexes]})
+
+    status = '200 OK\r\n\r\n{"record_count": 3, "committed_height": 2}'
+    with serve_responses(create_page(0), status, create_page(1, 2, 3)) as (client, _):
+        assert [entry["position"] for entry in getattr(client, f"read_{name}")()] == [0, 1, 2]

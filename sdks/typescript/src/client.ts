@@ -26,7 +26,7 @@ import type {
 } from "./model.js";
 import { Deadline, DEFAULT_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, retryRequest } from "./retry.js";
 import { noteKey } from "./test-keys.js";
-import { type DrawOptions, encodeRecord, splitBatches, type WriteOptions, Writer } from "./writer.js";
+import { type DrawOptions, encodeRecord, type WriteOptions, Writer } from "./writer.js";
 
 const PAGE_LIMIT = 10_000;
 /** Below the timeout of an attempt. */
@@ -101,12 +101,16 @@ export class Client {
     return this.#writer.submitRequest(records.map(encodeRecord), options, new Deadline(this.timeoutMs));
   }
 
-  /** Saves any number of records in order, in requests of up to 4 MiB. */
-  async submitInBatches(records: Iterable<LogRecord>): Promise<Receipt[]> {
-    const receipts = [];
-    for (const batch of splitBatches(records))
-      receipts.push(await this.#writer.submitRequest(batch, {}, new Deadline(this.timeoutMs)));
-    return receipts;
+  /**
+   * Saves any number of records in order, in requests of up to 4 MiB. A repeated call with the same
+   * `idempotencyKey` and all the same `records` saves only the remaining ones. A definite failure after the
+   * first request throws `PartialWriteError`.
+   */
+  submitInBatches(
+    records: Iterable<LogRecord>,
+    { idempotencyKey }: Pick<WriteOptions, "idempotencyKey"> = {},
+  ): Promise<Receipt[]> {
+    return this.#writer.submitBatches(records, idempotencyKey, this.timeoutMs);
   }
 
   /** Saves `record` as a draw on the next beacon round that is not due. Returns its position. */
@@ -125,15 +129,20 @@ export class Client {
     getIndex: (item: T) => number,
     filter: RecordFilter = {},
   ): AsyncGenerator<T, void> {
-    for (;;) {
+    let end = Infinity;
+    do {
       const path = `/v1/${name}?from=${from}&limit=${PAGE_LIMIT}${formatFilter(filter)}`;
       const page = await this.#getJson<Record<Name, T[]> & { next_position?: number }>(path);
       const items: T[] = page[name];
       const lastItem = items.at(-1);
       if (lastItem === undefined) return;
       from = page.next_position ?? getIndex(lastItem) + 1;
-      yield* items;
-    }
+      if (end === Infinity) {
+        const status = await this.getStatus();
+        end = Math.max(from, name === "heights" ? status.committed_height + 1 : status.record_count);
+      }
+      yield* items.filter((item) => getIndex(item) < end);
+    } while (from < end);
   }
 
   /** Yields the records from `fromPosition` to the present end of the log. */

@@ -36,10 +36,13 @@ export class ConnectionError extends WildgateError {
 export class TimeoutError extends WildgateError {}
 
 /**
- * A write got no receipt before its timeout, and may still be saved.
+ * A write got no receipt, and may still be saved.
  * Repeating the call with `idempotencyKey`, and for `submitDraw` with `round`, saves it at most once.
  */
 export class UnknownOutcomeError extends TimeoutError {
+  /** After `submitInBatches`, the receipts of the requests before the unresolved one. */
+  receipts: Receipt[] = [];
+
   constructor(
     readonly idempotencyKey: string,
     cause: Error,
@@ -48,5 +51,16 @@ export class UnknownOutcomeError extends TimeoutError {
   ) {
     const options = JSON.stringify({ idempotencyKey, round });
     super(`${cause.message}; the write may still be saved, so repeat the call with ${options}`, { cause });
+  }
+}
+
+/** `submitInBatches` saved its first `savedCount` records, with `receipts`, and then failed with `cause`. */
+export class PartialWriteError extends WildgateError {
+  constructor(
+    readonly receipts: Receipt[],
+    readonly savedCount: number,
+    cause: unknown,
+  ) {
+    super(`only the first ${savedCount} records were saved: ${String(cause)}`, { cause });
   }
 }

@@ -83,6 +83,8 @@ export class Endpoint {
     const response = await new Promise<IncomingMessage>((resolve, reject) => {
       let wasConnected = false;
       request.on("socket", (socket) => {
+        // After a complete response, the rest of the upload can fail on a socket that has left its request.
+        if (!request.reusedSocket) socket.on("error", () => socket.destroy());
         wasConnected = !socket.connecting;
         if (!wasConnected) socket.once("connect", () => (wasConnected = true));
       });

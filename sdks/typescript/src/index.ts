@@ -2,7 +2,7 @@
 
 export { Client, type ClientOptions, type RecordFilter } from "./client.js";
 export type { NetworkDescriptor } from "./descriptor.js";
-export { ApiError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
+export { ApiError, PartialWriteError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
 export type * from "./faults.js";
 export type * from "./findings.js";
 export type * from "./model.js";

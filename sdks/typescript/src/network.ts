@@ -1,15 +1,16 @@
 /** Starts, attaches or connects to a network, and controls its faults. */
 
+import { existsSync } from "node:fs";
 import { resolve } from "node:path";
 
 import { Client } from "./client.js";
+import { ControlClient } from "./control.js";
 import { type NetworkDescriptor, readDescriptor, readRunningDescriptor } from "./descriptor.js";
 import { ApiError, WildgateError } from "./errors.js";
 import type { Fault, FaultRecord } from "./faults.js";
 import type { Finding } from "./findings.js";
 import { checkGatewayAddress } from "./gateway-address.js";
-import { Endpoint, type RequestOptions } from "./http.js";
-import { encodeJson } from "./json.js";
+import { Endpoint } from "./http.js";
 import type { Integer } from "./model.js";
 import { runCommand, Supervisor } from "./process.js";
 import { Deadline, DEFAULT_TIMEOUT_MS } from "./retry.js";
@@ -51,7 +52,7 @@ function formatArguments(options: NetworkOptions): string[] {
 
 export class Network {
   readonly client: Client;
-  readonly #control: Endpoint;
+  readonly #control: ControlClient;
   readonly #descriptor: NetworkDescriptor;
   readonly #dataDir: string | undefined;
   readonly #supervisor: Supervisor | undefined;
@@ -59,7 +60,7 @@ export class Network {
   private constructor(descriptor: NetworkDescriptor, dataDir?: string, supervisor?: Supervisor) {
     const token = descriptor.write_token ?? process.env.WILDGATE_WRITE_TOKEN;
     this.client = new Client(descriptor.gateway_url, { token, instanceId: descriptor.instance_id });
-    this.#control = new Endpoint(descriptor.control_url, descriptor.control_token, descriptor.instance_id);
+    this.#control = new ControlClient(descriptor);
     this.#descriptor = descriptor;
     this.#dataDir = dataDir && resolve(dataDir);
     this.#supervisor = supervisor;
@@ -79,7 +80,11 @@ export class Network {
 
   /** Attaches to the network in `dataDir`, `WILDGATE_DATA_DIR` or `.wildgate`, and never stops it. */
   static attach(dataDir = process.env.WILDGATE_DATA_DIR || ".wildgate"): Network {
-    return new Network(readRunningDescriptor(resolve(dataDir)), resolve(dataDir));
+    const network = new Network(readRunningDescriptor(resolve(dataDir)), resolve(dataDir));
+    // A supervisor that was killed, or that runs on another machine, has not marked the file as stopped.
+    if (existsSync(resolve(dataDir, "settings.json")) || network.#descriptor.machines.length > 1)
+      network.#control.checkRunning();
+    return network;
   }
 
   /**
@@ -117,7 +122,6 @@ export class Network {
   /** Stops a network that `start` created, and leaves any other running. It may be passed as a callback. */
   readonly close = async (): Promise<void> => {
     this.client.close();
-    this.#control.close();
     await this.#supervisor?.stop();
   };
 
@@ -132,20 +136,15 @@ export class Network {
     return this.#dataDir === undefined ? this.#descriptor : readDescriptor(this.#dataDir);
   }
 
-  /** Not retried, because starting a fault is not idempotent. */
-  #callControl<T>(method: RequestOptions["method"], path: string, body?: object): Promise<T> {
-    return this.#control.requestJson(path, DEFAULT_TIMEOUT_MS, { method, body: body && encodeJson(body) });
-  }
-
   /** Returns the fault's id once it is in force. */
   async startFault(fault: Fault): Promise<number> {
-    return (await this.#callControl<{ id: number }>("POST", "/v1/faults", fault)).id;
+    return (await this.#control.requestJson<{ id: number }>("POST", "/v1/faults", fault)).id;
   }
 
   /** Does nothing if the fault has already ended. */
   async endFault(faultId: number): Promise<void> {
     try {
-      await this.#callControl("DELETE", `/v1/faults/${faultId}`);
+      await this.#control.requestJson("DELETE", `/v1/faults/${faultId}`);
     } catch (error) {
       if (!(error instanceof ApiError && error.status === 404)) throw error;
     }
@@ -153,7 +152,7 @@ export class Network {
 
   /** Ends all faults and cancels the scheduled ones. */
   async healFaults(): Promise<void> {
-    await this.#callControl("DELETE", "/v1/faults");
+    await this.#control.requestJson("DELETE", "/v1/faults");
   }
 
   /** Keeps `fault` in force while `callback` runs. */
@@ -169,14 +168,14 @@ export class Network {
   /** The faults in force, and those that ended at or after `sinceUnixMs`. */
   async listFaults(sinceUnixMs = Infinity): Promise<FaultRecord[]> {
     const path = sinceUnixMs === Infinity ? "/v1/faults" : "/v1/timeline";
-    const { faults } = await this.#callControl<{ faults: FaultRecord[] }>("GET", path);
+    const { faults } = await this.#control.requestJson<{ faults: FaultRecord[] }>("GET", path);
     return faults.filter((record) => (record.end_unix_ms ?? Infinity) >= sinceUnixMs);
   }
 
   /** The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix. */
   async listFindings({ key }: { key?: string } = {}): Promise<Finding[]> {
     const query = key === undefined ? "" : `?${new URLSearchParams({ key }).toString()}`;
-    return (await this.#callControl<{ findings: Finding[] }>("GET", `/v1/findings${query}`)).findings;
+    return (await this.#control.requestJson<{ findings: Finding[] }>("GET", `/v1/findings${query}`)).findings;
   }
 
   /**
@@ -190,17 +189,18 @@ export class Network {
     { isFailed = false } = {},
   ): Promise<string | null> {
     const body = { name, keys, duration_ms: Math.round(durationMs), is_failed: isFailed };
-    return (await this.#callControl<{ diagnostics: string | null }>("POST", "/v1/tests", body)).diagnostics;
+    return (await this.#control.requestJson<{ diagnostics: string | null }>("POST", "/v1/tests", body))
+      .diagnostics;
   }
 
   /** Releases the next round of a network with `beaconMode: "on_demand"`, and returns it. */
   async advanceRound(): Promise<number> {
-    return (await this.#callControl<{ round: number }>("POST", "/v1/rounds")).round;
+    return (await this.#control.requestJson<{ round: number }>("POST", "/v1/rounds")).round;
   }
 
   /** Gives `outcome` to the next draw on `key`, if its parameters permit it. Needs `allowForcedDraws`. */
   async forceDraw(key: string, outcome: readonly Integer[]): Promise<void> {
-    await this.#callControl("POST", "/v1/forced-draws", { key, outcome });
+    await this.#control.requestJson("POST", "/v1/forced-draws", { key, outcome });
   }
 
   async exportLog(path: string): Promise<void> {

@@ -2,15 +2,19 @@
 
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
 
-import { ApiError, TimeoutError, UnknownOutcomeError } from "./errors.js";
+import { ApiError, PartialWriteError, TimeoutError, UnknownOutcomeError, WildgateError } from "./errors.js";
 import type { Endpoint } from "./http.js";
 import { encodeJson } from "./json.js";
 import type { DrawParameters, LogRecord, Receipt, SavedRecord, Status } from "./model.js";
-import { type Deadline, FIRST_RETRY_DELAY_MS, isOutcomeUnknown, retryRequest } from "./retry.js";
+import { Deadline, FIRST_RETRY_DELAY_MS, isOutcomeUnknown, retryRequest } from "./retry.js";
 import { noteKey } from "./test-keys.js";
 
 const MAX_BATCH_BYTES = 4 << 20;
+const MAX_REQUEST_BYTES = 16 << 20;
+/** The index at the start of the `detail` with which the gateway refuses one record of a request. */
+const RECORD_INDEX_PATTERN = /(?<=^records\[)\d+/;
 
 export interface WriteOptions {
   /** Pass it if the call itself may be repeated, such as after a crash of the caller. */
@@ -19,7 +23,7 @@ export interface WriteOptions {
   allowLate?: boolean;
 }
 
-/** An `UnknownOutcomeError` has both fields, so it can be passed as the options of the repeated call. */
+/** An `UnknownOutcomeError` has the key and the round, so it can be passed as the options of the repeated call. */
 export interface DrawOptions {
   /** A repeated call with the same key returns the position of the first draw. */
   idempotencyKey?: string;
@@ -28,6 +32,8 @@ export interface DrawOptions {
    * attempt was lost, and is saved as `late` if the round is due.
    */
   round?: number;
+  /** Gets each round that the call selects, before it is sent: store it, and pass it as `round` after a crash. */
+  onRound?: (round: number) => unknown;
 }
 
 export function encodeRecord(record: LogRecord): string {
@@ -35,7 +41,7 @@ export function encodeRecord(record: LogRecord): string {
   return encodeJson(record);
 }
 
-export function* splitBatches(records: Iterable<LogRecord>): Generator<string[]> {
+function* splitBatches(records: Iterable<LogRecord>): Generator<string[]> {
   let batch: string[] = [];
   let byteCount = 0;
   for (const record of records) {
@@ -61,6 +67,39 @@ function selectIdempotencyKey(key: string = randomUUID()): string {
   return key;
 }
 
+function checkReceipt(response: Partial<Receipt> | null, recordCount: number): Receipt {
+  const isIndex = (value = -1) => Number.isInteger(value) && value >= 0;
+  if (response?.record_count === recordCount && isIndex(response.first_position) && isIndex(response.height))
+    return response as Receipt;
+  const excerpt = inspect(response).slice(0, 80);
+  throw new WildgateError(`the response is ${excerpt}; expected a receipt with record_count ${recordCount}`);
+}
+
+/** Whether the gateway refused the records themselves, so that it has saved no earlier attempt either. */
+function isContentRefused(error: unknown): boolean {
+  if (!(error instanceof ApiError)) return false;
+  return (
+    error.code === "round_due" ||
+    error.code === "idempotency_key_reused" ||
+    RECORD_INDEX_PATTERN.test(error.detail)
+  );
+}
+
+/** Makes the record index in a request's error relative to the whole input. */
+function offsetRecordIndex(error: unknown, offset: number): unknown {
+  if (!(error instanceof ApiError && RECORD_INDEX_PATTERN.test(error.detail))) return error;
+  const detail = error.detail.replace(RECORD_INDEX_PATTERN, (index) => String(offset + Number(index)));
+  return new ApiError(error.status, detail, error.code, error.receipt);
+}
+
+/** Encodes the arguments now, so that the caller may mutate them while the call is pending. */
+function createDrawEncoder(record: LogRecord, drawId: string, parameters: DrawParameters) {
+  noteKey(record.key);
+  const roundMarker = randomUUID();
+  const template = encodeJson({ ...record, draw: { id: drawId, round: roundMarker, ...parameters } });
+  return (round: number) => template.replace(`"${roundMarker}"`, String(round));
+}
+
 export class Writer {
   readonly #endpoint: Endpoint;
   /** The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round. */
@@ -78,12 +117,18 @@ export class Writer {
   ): Promise<Receipt> {
     const key = selectIdempotencyKey(options.idempotencyKey);
     const body = `{"records":[${records.join(",")}]}`;
+    const byteCount = Buffer.byteLength(body);
+    if (byteCount > MAX_REQUEST_BYTES)
+      throw new ApiError(413, `the request body has ${byteCount} bytes; the limit is ${MAX_REQUEST_BYTES}`);
     const request = { method: "POST", body, headers: { "idempotency-key": key } } as const;
     const isResend = () => options.allowLate || this.#unresolvedRounds.has(key);
     const sendAttempt = async (timeoutMs: number) => {
       try {
         const path = isResend() ? "/v1/records?allow_late=true" : "/v1/records";
-        const receipt = await this.#endpoint.requestJson<Receipt>(path, timeoutMs, request);
+        const receipt = checkReceipt(
+          await this.#endpoint.requestJson(path, timeoutMs, request),
+          records.length,
+        );
         this.#unresolvedRounds.delete(key);
         return receipt;
       } catch (error) {
@@ -94,9 +139,40 @@ export class Writer {
     try {
       return await retryRequest(sendAttempt, deadline, `POST ${this.#endpoint.url}/v1/records`);
     } catch (error) {
-      if (!(error instanceof TimeoutError)) throw error;
-      throw new UnknownOutcomeError(key, error, isResend() ? drawRound : undefined);
+      if (error instanceof TimeoutError || (isResend() && !isContentRefused(error)))
+        throw new UnknownOutcomeError(key, error as Error, isResend() ? drawRound : undefined);
+      throw error;
     }
+  }
+
+  async submitBatches(
+    records: Iterable<LogRecord>,
+    callerKey: string | undefined,
+    timeoutMs: number,
+  ): Promise<Receipt[]> {
+    const key = selectIdempotencyKey(callerKey);
+    const receiptsByKey = new Map<string, Receipt>();
+    let savedCount = 0;
+    try {
+      for (const batch of splitBatches(records)) {
+        const idempotencyKey = savedCount > 0 ? `${key}#${savedCount}` : key;
+        receiptsByKey.set(
+          idempotencyKey,
+          await this.submitRequest(batch, { idempotencyKey }, new Deadline(timeoutMs)),
+        );
+        savedCount += batch.length;
+      }
+    } catch (error) {
+      const receipts = [...receiptsByKey.values()];
+      if (error instanceof UnknownOutcomeError) {
+        // The repeated call resends the saved requests, and a refusal must not report them as unsaved.
+        for (const savedKey of receiptsByKey.keys()) this.#unresolvedRounds.set(savedKey, undefined);
+        throw Object.assign(new UnknownOutcomeError(key, error.cause as Error), { receipts });
+      }
+      if (savedCount === 0) throw error;
+      throw new PartialWriteError(receipts, savedCount, offsetRecordIndex(error, savedCount));
+    }
+    return [...receiptsByKey.values()];
   }
 
   async submitDraw(
@@ -110,18 +186,33 @@ export class Writer {
     let earlierRound = options.round ?? this.#unresolvedRounds.get(idempotencyKey);
     let refusedRound: number | undefined;
     let previousDurationMs = 0;
+    let isKeyUsed = false;
+    const { idempotencyKey: callerKey, onRound } = options;
+    const encodeDraw = createDrawEncoder(record, drawId, parameters);
+    const throwUnknownOutcome = (cause: Error): never => {
+      throw new UnknownOutcomeError(idempotencyKey, cause, earlierRound);
+    };
+    const selectRound = async () => {
+      const request = this.#endpoint.getJson<Status>("/v1/status", deadline);
+      // The caller's key may be that of a saved draw.
+      const status = await (callerKey === undefined ? request : request.catch(throwUnknownOutcome));
+      await onRound?.(status.next_draw_round);
+      return status.next_draw_round;
+    };
     for (;;) {
       const startMs = performance.now();
-      const round =
-        earlierRound ?? (await this.#endpoint.getJson<Status>("/v1/status", deadline)).next_draw_round;
-      const encoded = encodeRecord({ ...record, draw: { id: drawId, round, ...parameters } });
+      const round = earlierRound ?? (await selectRound());
       try {
         const writeOptions = { idempotencyKey, allowLate: earlierRound !== undefined };
-        return (await this.submitRequest([encoded], writeOptions, deadline, round)).first_position;
+        return (await this.submitRequest([encodeDraw(round)], writeOptions, deadline, round)).first_position;
       } catch (error) {
         // After `round_due` no attempt is saved, so a later round does not repeat a draw.
         if (!(error instanceof ApiError)) throw error;
-        if (error.code !== "round_due" && error.code !== "idempotency_key_reused") throw error;
+        if (error.code !== "round_due" && error.code !== "idempotency_key_reused") {
+          if (isKeyUsed) throwUnknownOutcome(error);
+          throw error;
+        }
+        isKeyUsed = error.code === "idempotency_key_reused";
         // The shorter of the last two attempts, because a single one may have waited through an outage.
         const durationMs = performance.now() - startMs;
         const expectedDurationMs = Math.min(durationMs, previousDurationMs);
@@ -129,11 +220,13 @@ export class Writer {
         if (error.receipt) {
           // An earlier call saved a request with this key. If it differs only in its round,
           // the gateway answers the next attempt with its receipt.
-          earlierRound = await this.#readDrawRound(error.receipt.first_position, deadline);
+          earlierRound = await this.#readDrawRound(error.receipt.first_position, deadline).catch(
+            throwUnknownOutcome,
+          );
           if (earlierRound === undefined || earlierRound === round) throw error;
         } else if (deadline.getRemainingMs() <= 2 * Math.max(FIRST_RETRY_DELAY_MS, expectedDurationMs)) {
           // A further attempt could reach the deadline in flight, with an unknown outcome.
-          if (error.code !== "round_due") throw new UnknownOutcomeError(idempotencyKey, error, earlierRound);
+          if (isKeyUsed) throwUnknownOutcome(error);
           const message = `draw "${drawId}" was not saved, as each attempt was refused: ${error.message}`;
           throw new TimeoutError(message, { cause: error });
         } else if (round === refusedRound) {
@@ -146,6 +239,8 @@ export class Writer {
 
   async #readDrawRound(position: number, deadline: Deadline): Promise<number | undefined> {
     const path = `/v1/records?from=${position}&limit=1`;
-    return (await this.#endpoint.getJson<{ records: SavedRecord[] }>(path, deadline)).records[0]?.draw?.round;
+    const [record] = (await this.#endpoint.getJson<{ records: SavedRecord[] }>(path, deadline)).records;
+    if (!record) throw new WildgateError(`the gateway returned no record at position ${position}`);
+    return record.draw?.round;
   }
 }

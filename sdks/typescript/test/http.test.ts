@@ -7,11 +7,11 @@ import type { AddressInfo } from "node:net";
 import { text as readText } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 
-import { Client, type LogRecord } from "wildgate";
+import { Client, type LogRecord, UnknownOutcomeError } from "wildgate";
 
 const BET = { kind: "bet", data: 1 };
 const STATUS = '200 OK\r\n\r\n{"next_draw_round": 3}';
-const RECEIPT = '200 OK\r\n\r\n{"first_position": 5}';
+const RECEIPT = '200 OK\r\n\r\n{"first_position": 5, "record_count": 1, "height": 2}';
 const ROUND_DUE = '422 Unprocessable Entity\r\n\r\n{"detail": "due", "code": "round_due"}';
 const [CLOSE, HANG, SLOW_ROUND_DUE] = ["close", "hang", "slow round_due"];
 
@@ -119,4 +119,81 @@ test("invalid arguments are refused at once", async (context) => {
     await assert.rejects(client.submitRecords([BET], { idempotencyKey }), /TypeError: idempotencyKey/);
   await assert.rejects(client.submitRecords([{ kind: "bet", data: { cents: NaN } }]), /"cents" is NaN/);
   assert.deepEqual(requests, []);
+});
+
+const UNAUTHORIZED = "401 Unauthorized\r\n\r\n";
+const COIN = { type: "shuffle", size: 2, count: 1 } as const;
+/** Each fills a request of `submitInBatches`. */
+const LARGE_BETS = Array<LogRecord>(2).fill({ kind: "bet", data: "x".repeat(3 << 20) });
+
+test("the failure of a draw with a used key is an unknown outcome", async (context) => {
+  const createReuse = (receipt?: object) =>
+    `422 Reused\r\n\r\n${JSON.stringify({ detail: "", code: "idempotency_key_reused", receipt })}`;
+  for (const responses of [
+    [createReuse({ first_position: 5 }), UNAUTHORIZED],
+    [createReuse({ first_position: 5 }), '200 OK\r\n\r\n{"records": []}'],
+    [createReuse(), STATUS, UNAUTHORIZED],
+  ]) {
+    const { client } = await serveResponses(context, [STATUS, ...responses]);
+    await assert.rejects(client.submitDraw(BET, "1", COIN, { idempotencyKey: "1" }), UnknownOutcomeError);
+  }
+});
+
+test("a draw saves its arguments as they were at the call", async (context) => {
+  const { client, requests } = await serveResponses(context, [STATUS, RECEIPT]);
+  const [data, weights] = [{ hand: 1 }, [1, 2]];
+  const draw = client.submitDraw({ kind: "deal", data }, "1", { type: "weighted", weights, count: 1 });
+  data.hand = weights[0] = 7;
+  await draw;
+  const expected = {
+    kind: "deal",
+    data: { hand: 1 },
+    draw: { id: "1", round: 3, type: "weighted", weights: [1, 2], count: 1 },
+  };
+  assert.equal(requests[1]?.body, JSON.stringify({ records: [expected] }));
+});
+
+test("onRound gets each round before it is sent without allow_late", async (context) => {
+  const { client, requests } = await serveResponses(context, [STATUS, ROUND_DUE, STATUS, RECEIPT]);
+  const calls: string[] = [];
+  await client.submitDraw(BET, "1", COIN, {
+    onRound: (round) => calls.push(`${round} after ${requests.length}`),
+  });
+  assert.deepEqual(calls, ["3 after 1", "3 after 3"]);
+  assert(!requests.some(({ path }) => path?.includes("allow_late")));
+});
+
+test("a partial write has the saved count and the index in the whole input", async (context) => {
+  const { client } = await serveResponses(context, [
+    RECEIPT,
+    '400 Bad\r\n\r\n{"detail": "records[0]: invalid"}',
+  ]);
+  await assert.rejects(client.submitInBatches(LARGE_BETS), {
+    name: "PartialWriteError",
+    savedCount: 1,
+    message: /records\[1\]: invalid/,
+  });
+});
+
+test("batches are repeated with the key of their unknown outcome", async (context) => {
+  const { client, requests } = await serveResponses(context, [
+    RECEIPT,
+    "500 Error\r\n\r\n",
+    UNAUTHORIZED,
+    RECEIPT,
+    RECEIPT,
+  ]);
+  const error = await client.submitInBatches(LARGE_BETS).catch((error: unknown) => error);
+  assert(error instanceof UnknownOutcomeError && error.receipts.length === 1);
+  await assert.rejects(client.submitInBatches(LARGE_BETS, error), UnknownOutcomeError);
+  await client.submitInBatches(LARGE_BETS, error);
+  const keys = requests.map(({ headers }) => headers["idempotency-key"]);
+  assert.notEqual(keys[0], keys[1]);
+  assert.deepEqual(keys.slice(0, 2), keys.slice(3));
+});
+
+test("an oversized write is refused without a request", async (context) => {
+  const { client, requests } = await serveResponses(context, [RECEIPT]);
+  await assert.rejects(client.submitRecords([...LARGE_BETS, ...LARGE_BETS, ...LARGE_BETS]), { status: 413 });
+  assert.equal(requests.length, 0);
 });

@@ -1,17 +1,17 @@
 //! `wildgate submit`.
 
-use std::fmt;
 use std::fs::File;
 use std::io::{self, Read, Seek};
+use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
-use wildgate_sdk::{Client, Height, Position, build_request_body, generate_idempotency_key};
+use wildgate_sdk::{Client, Height, Position, generate_idempotency_key};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::blocking_stream::BlockingStream;
@@ -30,10 +30,21 @@ const ASSEMBLY_TIMEOUT: Duration = Duration::from_millis(100);
 pub struct Arguments {
     /// JSON Lines, such as {"kind": "bet", "key": "table/7", "data": {}} [default: standard input]
     file: Option<PathBuf>,
+    /// Repeating the command with this key and the same input saves each record once [default: random]
+    #[arg(long, value_name = "KEY")]
+    idempotency_key: Option<String>,
+    /// The lines of an earlier command's request that got no receipt; the lines before them are skipped
+    #[arg(long, requires = "idempotency_key", value_name = "FIRST-LAST", value_parser = parse_line_range)]
+    resume: Option<RangeInclusive<u64>>,
     #[command(flatten)]
     gateway: GatewayArguments,
     #[command(flatten)]
     output: OutputArguments,
+}
+
+fn parse_line_range(text: &str) -> Result<RangeInclusive<u64>> {
+    let range = text.split_once('-').and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
+    range.filter(|range| !range.is_empty()).context("expected two line numbers in order, such as 5-9")
 }
 
 /// The positions are not consecutive if another writer was active.
@@ -45,14 +56,12 @@ struct SubmitSummary {
     height: Option<Height>,
 }
 
-impl fmt::Display for SubmitSummary {
-    fn fmt(&self, output: &mut fmt::Formatter<'_>) -> fmt::Result {
+impl SubmitSummary {
+    fn describe_records(&self) -> String {
         match (self.record_count, self.first_position.zip(self.last_position)) {
-            (_, None) => write!(output, "saved no records"),
-            (1, Some((position, _))) => write!(output, "saved 1 record at position {position}"),
-            (count, Some((first, last))) => {
-                write!(output, "saved {count} records at positions {first} to {last}")
-            }
+            (_, None) => "no records".to_owned(),
+            (1, Some((position, _))) => format!("1 record at position {position}"),
+            (count, Some((first, last))) => format!("{count} records at positions {first} to {last}"),
         }
     }
 }
@@ -70,11 +79,11 @@ pub async fn run_submit(arguments: Arguments) -> Result<ExitCode> {
     });
     let mut summary = SubmitSummary::default();
     let result = async {
-        submit_records(&client, records, &mut summary).await?;
+        submit_records(&client, records, arguments.idempotency_key, arguments.resume, &mut summary).await?;
         reader.await?
     };
-    result.await.with_context(|| format!("{summary}, and then stopped"))?;
-    arguments.output.print_result(&summary, &summary)
+    result.await.with_context(|| format!("confirmed {}, and then stopped", summary.describe_records()))?;
+    arguments.output.print_result(&summary, format!("saved {}", summary.describe_records()))
 }
 
 /// A regular file is validated as a whole first, so that a malformed line leaves nothing saved.
@@ -87,30 +96,88 @@ fn open_checked_file(path: &Path) -> Result<File> {
     Ok(file)
 }
 
+/// Returns no records at the end of the input. Without a `timeout`, only the input decides where a request ends.
+async fn assemble_request(
+    records: &mut mpsc::Receiver<NumberedRecord>,
+    timeout: Option<Duration>,
+) -> Vec<NumberedRecord> {
+    let (mut request, mut byte_count, mut next) = (Vec::new(), 0, records.recv().await);
+    let deadline = timeout.map(|timeout| Instant::now() + timeout);
+    while let Some(line) = next {
+        byte_count += line.record.as_bytes().len();
+        request.push(line);
+        next = match deadline {
+            _ if byte_count >= REQUEST_BYTES => None,
+            Some(deadline) => timeout_at(deadline, records.recv()).await.ok().flatten(),
+            None => records.recv().await,
+        };
+    }
+    request
+}
+
+/// Skips the records before `lines`, and returns those on them.
+async fn assemble_resent_request(
+    records: &mut mpsc::Receiver<NumberedRecord>,
+    lines: RangeInclusive<u64>,
+) -> Result<Vec<NumberedRecord>> {
+    let ((first_line, last_line), mut request, mut line_number) = (lines.into_inner(), Vec::new(), 0);
+    while line_number < last_line
+        && let Some(line) = records.recv().await
+    {
+        line_number = line.line_number;
+        if line_number >= first_line {
+            request.push(line);
+        }
+    }
+    ensure!(
+        line_number == last_line && request.first().is_some_and(|line| line.line_number == first_line),
+        "--resume needs the earlier command's input, with records on lines {first_line} and {last_line}"
+    );
+    Ok(request)
+}
+
+fn describe_failure(error: wildgate_sdk::Error, key: &str, first_line: u64, last_line: u64) -> anyhow::Error {
+    let lines = format!("lines {first_line} to {last_line}");
+    match error {
+        // The SDK's own message has the key of the request, not that of the command.
+        wildgate_sdk::Error::RetryTimeout { source, .. }
+        | wildgate_sdk::Error::UnknownOutcome { source, .. } => {
+            let key = shlex::try_quote(key).unwrap_or_default();
+            anyhow!(source).context(format!(
+                "{lines} got no receipt and may still be saved; repeat the command with the same input and \
+                 `--idempotency-key={key} --resume={first_line}-{last_line}`"
+            ))
+        }
+        error => anyhow!(error).context(lines),
+    }
+}
+
 /// One request is in flight at a time, which keeps the records in input order.
 async fn submit_records(
     client: &Client,
     mut records: mpsc::Receiver<NumberedRecord>,
+    idempotency_key: Option<String>,
+    mut resent_lines: Option<RangeInclusive<u64>>,
     summary: &mut SubmitSummary,
 ) -> Result<()> {
-    while let Some(first) = records.recv().await {
-        let (first_line, mut last_line) = (first.line_number, first.line_number);
-        let (mut byte_count, mut request) = (first.record.as_bytes().len(), vec![first.record]);
-        let deadline = Instant::now() + ASSEMBLY_TIMEOUT;
-        while byte_count < REQUEST_BYTES
-            && let Ok(Some(next)) = timeout_at(deadline, records.recv()).await
-        {
-            (last_line, byte_count) = (next.line_number, byte_count + next.record.as_bytes().len());
-            request.push(next.record);
-        }
+    let assembly_timeout = idempotency_key.is_none().then_some(ASSEMBLY_TIMEOUT);
+    let key = idempotency_key.unwrap_or_else(generate_idempotency_key);
+    loop {
+        let is_resend = resent_lines.is_some();
+        let request = match resent_lines.take() {
+            Some(lines) => assemble_resent_request(&mut records, lines).await?,
+            None => assemble_request(&mut records, assembly_timeout).await,
+        };
+        let Some((first, last)) = request.first().zip(request.last()) else { return Ok(()) };
+        let texts = Vec::from_iter(request.iter().map(|line| &line.record));
         let receipt =
-            client.submit_body(&generate_idempotency_key(), build_request_body(request).into()).await;
-        let receipt = receipt.with_context(|| format!("lines {first_line} to {last_line}"))?;
+            client.submit_encoded_records(&format!("{key}#{}", first.line_number), &texts, is_resend).await;
+        let receipt =
+            receipt.map_err(|error| describe_failure(error, &key, first.line_number, last.line_number))?;
         summary.record_count += u64::from(receipt.record_count);
         summary.first_position.get_or_insert(receipt.first_position);
         summary.last_position =
             Some(Position(receipt.first_position.0 + u64::from(receipt.record_count) - 1));
         summary.height = Some(receipt.height);
     }
-    Ok(())
 }

@@ -9,7 +9,7 @@ use wildgate_sdk::{
     Position, Record, RecordFilter, Round, WriteIdentity, verify_proof,
 };
 
-use crate::harness::{TIMEOUT, acquire_permit};
+use crate::harness::{TIMEOUT, TestNetwork, acquire_permit, send_signal, wait_for_exit};
 
 async fn start_network() -> Network {
     let network = NetworkOptions { validators: Some(4), ..NetworkOptions::default() };
@@ -177,8 +177,10 @@ async fn a_connected_network_writes_and_injects_faults() {
     assert_eq!(refusal.get_status(), Some(401));
     let connect =
         |url| Network::connect_with_gateway(&descriptor.control_url, &descriptor.control_token, Some(url));
-    let error = connect(&descriptor.control_url).await.err().unwrap();
-    assert!(error.to_string().contains("WILDGATE_URL"), "{error}");
+    for url in [&descriptor.control_url, &descriptor.validators[0].url] {
+        let error = connect(url).await.err().unwrap();
+        assert!(error.to_string().contains("WILDGATE_URL"), "{error}");
+    }
     let published_url = descriptor.gateway_url.replace("127.0.0.1", "localhost");
     assert_eq!(connect(&published_url).await.unwrap().get_descriptor().gateway_url, published_url);
     let network = Network::connect(&descriptor.control_url, &descriptor.control_token).await.unwrap();
@@ -314,4 +316,35 @@ async fn findings_are_listed_by_key() {
             Vec::from_iter(network.list_findings(key).await.unwrap().into_iter().map(|finding| finding.name));
         assert_eq!(names, vec![wildgate_sdk::FindingName::UnverifiedRead; count]);
     }
+}
+
+#[tokio::test]
+async fn rust_batcher_timeout_breaks_order_and_retry() {
+    let _permit = acquire_permit();
+    let network = start_network().await;
+    network
+        .start_fault(&parse_fault(json!({"type": "hold_write", "count": 1, "delay": "5s"})))
+        .await
+        .unwrap();
+    let batcher = Batcher::new(network.get_client().clone().with_retry_timeout(Duration::from_secs(3)));
+    let queue_record =
+        async |value: u64| batcher.queue_record(&Record::new("bet", &value).unwrap()).await.unwrap();
+    let mut receipts = vec![queue_record(0).await, queue_record(1).await];
+    // Lets the batcher form its first request.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    receipts.push(queue_record(2).await);
+    for (index, receipt) in (0..).zip(receipts) {
+        assert_eq!(receipt.wait_until_saved().await.unwrap().first_position, Position(index));
+    }
+    network.stop().await.unwrap();
+}
+
+#[test]
+fn attach_refuses_a_killed_network() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let pids = Network::attach(network.get_data_dir()).unwrap().get_descriptor().list_pids();
+    send_signal(pids[0], rustix::process::Signal::KILL);
+    wait_for_exit(&pids);
+    let error = Network::attach(network.get_data_dir()).err().unwrap();
+    assert!(error.to_string().contains("not running"), "{error}");
 }

@@ -2,7 +2,7 @@
 
 from wildgate.client import Client
 from wildgate.descriptor import NetworkDescriptor
-from wildgate.errors import ApiError, UnknownOutcomeError, WildgateError
+from wildgate.errors import ApiError, PartialWriteError, UnknownOutcomeError, WildgateError
 from wildgate.faults import Behavior, FaultOptions, FaultRecord, FaultType, SelectedRequest
 from wildgate.findings import Finding, FindingName
 from wildgate.model import (
@@ -43,6 +43,7 @@ __all__ = [
     "Network",
     "NetworkDescriptor",
     "NetworkOptions",
+    "PartialWriteError",
     "Proof",
     "ReadyDraw",
     "Receipt",

@@ -5,6 +5,7 @@ from __future__ import annotations
 import os
 from collections.abc import Mapping
 from contextlib import suppress
+from http import HTTPStatus
 from typing import Any
 
 import urllib3
@@ -16,8 +17,21 @@ from wildgate.errors import ApiError, WildgateError
 MAX_IDLE_CONNECTION_COUNT = 512
 
 
+def check_truncation(response: urllib3.BaseHTTPResponse) -> None:
+    """For a response that must be JSON. `http.client` takes a lost connection as the end of the headers or the body."""
+    is_framed = response.length_remaining is not None or response.chunked
+    if not is_framed and response.data[:1] in (b"", b"{"):
+        try:
+            parse_json(response.data)
+        except ValueError:
+            raise urllib3.exceptions.ProtocolError("the connection closed before the end of the response") from None
+
+
 def read_problem(response: urllib3.BaseHTTPResponse) -> ApiError:
     """A proxy answers with its own kind of body, and may give `Retry-After` as a date."""
+    # Only the body of a 422 tells whether the key's write is saved.
+    if response.status == HTTPStatus.UNPROCESSABLE_ENTITY:
+        check_truncation(response)
     error = ApiError(response.status, " ".join(filter(None, [response.reason, response.headers.get("Location")])))
     with suppress(ValueError, KeyError, TypeError):
         problem = parse_json(response.data)
@@ -67,7 +81,13 @@ class Endpoint:
             name: value.encode().decode("latin-1") for name, value in {**self._headers, **(headers or {})}.items()
         }
         response = self._get_pool().request(
-            method, self.url + path, body=body, headers=utf8_headers, timeout=timeout_s, preload_content=not is_stream
+            method,
+            self.url + path,
+            body=body,
+            headers=utf8_headers,
+            timeout=timeout_s,
+            preload_content=not is_stream,
+            redirect=False,
         )
         if not 200 <= response.status < 300:
             raise read_problem(response)
@@ -82,7 +102,9 @@ class Endpoint:
         headers: Mapping[str, str] | None = None,
     ) -> Any:
         """One attempt."""
-        text = self.send_request(method, path, timeout_s, body, headers).data
+        response = self.send_request(method, path, timeout_s, body, headers)
+        check_truncation(response)
+        text = response.data
         try:
             return parse_json(text)
         except ValueError:

@@ -38,6 +38,12 @@ def is_outcome_unknown(error: BaseException) -> bool:
     return not isinstance(error, urllib3.exceptions.ConnectTimeoutError)  # Includes a refused connection.
 
 
+def is_attempt_timeout(error: Exception) -> bool:
+    """urllib3 reports the timeout of an upload as a `ProtocolError` around the socket's error."""
+    is_upload_timeout = any(isinstance(argument, TimeoutError) for argument in error.args)
+    return is_upload_timeout or isinstance(error, urllib3.exceptions.ReadTimeoutError)
+
+
 def retry_request(send_attempt: Callable[[float], Result], deadline: Deadline, description: str) -> Result:
     """Repeats `send_attempt(attempt_timeout_s)` until it succeeds, is refused, or `deadline` has passed."""
     backoff_s, attempt_timeout_s = FIRST_RETRY_DELAY_S, FIRST_ATTEMPT_TIMEOUT_S
@@ -52,7 +58,7 @@ def retry_request(send_attempt: Callable[[float], Result], deadline: Deadline, d
             cause, delay_s = error, max(delay_s, error.retry_after_s)
         except urllib3.exceptions.HTTPError as error:
             cause = error
-            if isinstance(error, urllib3.exceptions.ReadTimeoutError):
+            if is_attempt_timeout(error):
                 attempt_timeout_s *= 2
         time.sleep(min(delay_s, deadline.get_remaining_s()))
         backoff_s = min(2 * backoff_s, MAX_RETRY_DELAY_S)

@@ -3,16 +3,21 @@
 import re
 import secrets
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import contextmanager, nullcontext
+from http import HTTPStatus
 from typing import cast
 
 from wildgate._http import Endpoint
 from wildgate._json import encode_json
 from wildgate._retry import FIRST_RETRY_DELAY_S, Deadline, is_outcome_unknown, retry_request
-from wildgate.errors import ApiError, UnknownOutcomeError
+from wildgate.errors import ApiError, PartialWriteError, UnknownOutcomeError, WildgateError
 from wildgate.model import DrawParameters, Receipt, Record
 
 MAX_BATCH_BYTES = 4 << 20
+MAX_REQUEST_BYTES = 16 << 20
+# The start of the `detail` with which the gateway refuses one record of a request.
+RECORD_INDEX_PATTERN = re.compile(r"\Arecords\[(\d+)\]")
 
 
 def split_batches(records: Iterable[Record]) -> Iterator[list[bytes]]:
@@ -37,6 +42,32 @@ def select_idempotency_key(idempotency_key: str | None) -> str:
     return idempotency_key
 
 
+def check_receipt(response: object, record_count: int) -> Receipt:
+    if (
+        not isinstance(response, dict)
+        or not all(type(response.get(name)) is int and response[name] >= 0 for name in Receipt.__annotations__)
+        or response["record_count"] != record_count
+    ):
+        raise WildgateError(f"the response is {response!r:.80}; expected a receipt with {record_count=}")
+    return cast(Receipt, response)
+
+
+def is_content_refused(error: Exception) -> bool:
+    """Whether the gateway refused the records themselves, so that it has saved no earlier attempt either."""
+    return isinstance(error, ApiError) and (
+        error.code in ("round_due", "idempotency_key_reused") or bool(RECORD_INDEX_PATTERN.match(str(error.detail)))
+    )
+
+
+@contextmanager
+def report_unknown_outcome(key: str) -> Iterator[None]:
+    """For a read whose failure leaves it unknown whether the write with `key` is saved."""
+    try:
+        yield
+    except (TimeoutError, WildgateError) as error:
+        raise UnknownOutcomeError(key, error) from error
+
+
 class Writer:
     def __init__(self, endpoint: Endpoint) -> None:
         self._endpoint = endpoint
@@ -47,38 +78,73 @@ class Writer:
         self, records: Sequence[bytes], key: str, deadline: Deadline, allow_late: bool, draw_round: int | None = None
     ) -> Receipt:
         body = b'{"records":[' + b",".join(records) + b"]}"
+        if len(body) > MAX_REQUEST_BYTES:
+            detail = f"the request body has {len(body)} bytes; the limit is {MAX_REQUEST_BYTES}"
+            raise ApiError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE.value, detail)
 
         def send_attempt(timeout_s: float) -> Receipt:
             path = "/v1/records?allow_late=true" if allow_late or key in self._unresolved_rounds else "/v1/records"
             try:
-                receipt = self._endpoint.request_json("POST", path, timeout_s, body, {"Idempotency-Key": key})
+                response = self._endpoint.request_json("POST", path, timeout_s, body, {"Idempotency-Key": key})
+                receipt = check_receipt(response, len(records))
             except BaseException as error:
                 if is_outcome_unknown(error):
                     self._unresolved_rounds[key] = draw_round
                 raise
             self._unresolved_rounds.pop(key, None)
-            return cast(Receipt, receipt)
+            return receipt
 
         try:
             return retry_request(send_attempt, deadline, f"POST {self._endpoint.url}/v1/records")
-        except TimeoutError as error:
-            unresolved_round = draw_round if allow_late or key in self._unresolved_rounds else None
-            raise UnknownOutcomeError(key, error, unresolved_round) from error
+        except (TimeoutError, WildgateError) as error:
+            is_resend = allow_late or key in self._unresolved_rounds
+            if isinstance(error, TimeoutError) or (is_resend and not is_content_refused(error)):
+                raise UnknownOutcomeError(key, error, draw_round if is_resend else None) from error
+            raise
+
+    def submit_batches(self, records: Iterable[Record], key: str, timeout_s: float) -> list[Receipt]:
+        receipts_by_key: dict[str, Receipt] = {}
+        saved_count = 0
+        try:
+            for batch in split_batches(records):
+                request_key = f"{key}#{saved_count}" if saved_count else key
+                receipts_by_key[request_key] = self.submit_request(batch, request_key, Deadline(timeout_s), False)
+                saved_count += len(batch)
+        except UnknownOutcomeError as request_error:
+            # The repeated call resends the saved requests, and a refusal must not report them as unsaved.
+            self._unresolved_rounds.update(dict.fromkeys(receipts_by_key))
+            call_error = UnknownOutcomeError(key, request_error.cause)
+            call_error.receipts = list(receipts_by_key.values())
+            raise call_error from request_error.cause
+        except Exception as error:
+            if not saved_count:
+                raise
+            if isinstance(error, ApiError) and (match := RECORD_INDEX_PATTERN.match(str(error.detail))):
+                error.detail = f"records[{saved_count + int(match[1])}]{error.detail[match.end() :]}"
+                error.args = (error.status, error.detail)
+            raise PartialWriteError(list(receipts_by_key.values()), error) from error
+        return list(receipts_by_key.values())
 
     def submit_draw(
         self,
         record: Record,
         draw_id: str,
         parameters: DrawParameters,
-        key: str,
+        idempotency_key: str | None,
         earlier_round: int | None,
+        on_round: Callable[[int], object] | None,
         deadline: Deadline,
     ) -> int:
+        key = select_idempotency_key(idempotency_key)
         earlier_round = earlier_round or self._unresolved_rounds.get(key)
-        refused_round, previous_duration_s = None, 0.0
+        refused_round, previous_duration_s, is_key_used = None, 0.0, False
         while True:
             start_time = time.monotonic()
-            draw_round = earlier_round or self._endpoint.get_json("/v1/status", deadline)["next_draw_round"]
+            # The caller's key may be that of a saved draw.
+            with nullcontext() if idempotency_key is None else report_unknown_outcome(key):
+                draw_round = earlier_round or self._endpoint.get_json("/v1/status", deadline)["next_draw_round"]
+            if on_round and not earlier_round:
+                on_round(draw_round)
             encoded = encode_json({**record, "draw": {"id": draw_id, "round": draw_round, **parameters}})
             try:
                 receipt = self.submit_request([encoded], key, deadline, earlier_round is not None, draw_round)
@@ -86,19 +152,23 @@ class Writer:
             except ApiError as error:
                 # After `round_due` no attempt is saved, so a later round does not repeat a draw.
                 if error.code not in ("round_due", "idempotency_key_reused"):
+                    if is_key_used:
+                        raise UnknownOutcomeError(key, error, earlier_round) from error
                     raise
+                is_key_used = error.code == "idempotency_key_reused"
                 # The shorter of the last two attempts, because a single one may have waited through an outage.
                 duration_s = time.monotonic() - start_time
                 expected_duration_s, previous_duration_s = min(duration_s, previous_duration_s), duration_s
                 if error.receipt:
                     # An earlier call saved a request with this key. If it differs only in its round,
                     # the gateway answers the next attempt with its receipt.
-                    earlier_round = self._read_draw_round(error.receipt["first_position"], deadline)
+                    with report_unknown_outcome(key):
+                        earlier_round = self._read_draw_round(error.receipt["first_position"], deadline)
                     if earlier_round in (None, draw_round):
                         raise
                 elif deadline.get_remaining_s() <= 2 * max(FIRST_RETRY_DELAY_S, expected_duration_s):
                     # A further attempt could reach the deadline in flight, with an unknown outcome.
-                    if error.code != "round_due":
+                    if is_key_used:
                         raise UnknownOutcomeError(key, error, earlier_round) from error
                     message = f"draw {draw_id!r} was not saved, as each attempt was refused: {error}"
                     raise TimeoutError(message) from error
@@ -107,5 +177,7 @@ class Writer:
                 refused_round = draw_round
 
     def _read_draw_round(self, position: int, deadline: Deadline) -> int | None:
-        [record] = self._endpoint.get_json(f"/v1/records?from={position}&limit=1", deadline)["records"]
-        return int(record["draw"]["round"]) if record.get("draw") else None
+        records = self._endpoint.get_json(f"/v1/records?from={position}&limit=1", deadline)["records"]
+        if not records:
+            raise WildgateError(f"the gateway returned no record at {position=}")
+        return int(records[0]["draw"]["round"]) if records[0].get("draw") else None

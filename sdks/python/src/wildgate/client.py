@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from typing import Any, BinaryIO, cast
 from urllib.parse import urlencode
@@ -15,7 +15,7 @@ from wildgate._http import Endpoint
 from wildgate._json import encode_json, parse_json
 from wildgate._retry import DEFAULT_TIMEOUT_S, FIRST_RETRY_DELAY_S, Deadline, retry_request
 from wildgate._test_keys import note_key, note_record_keys
-from wildgate._writer import Writer, select_idempotency_key, split_batches
+from wildgate._writer import Writer, select_idempotency_key
 from wildgate.model import (
     BeaconRound,
     Draw,
@@ -83,12 +83,14 @@ class Client:
         encoded = list(map(encode_json, note_record_keys(records)))
         return self._writer.submit_request(encoded, key, Deadline(self.timeout_s), allow_late)
 
-    def submit_in_batches(self, records: Iterable[Record]) -> list[Receipt]:
-        """Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts."""
-        return [
-            self._writer.submit_request(batch, select_idempotency_key(None), Deadline(self.timeout_s), False)
-            for batch in split_batches(note_record_keys(records))
-        ]
+    def submit_in_batches(self, records: Iterable[Record], *, idempotency_key: str | None = None) -> list[Receipt]:
+        """Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts.
+
+        A repeated call with the same `idempotency_key` and all the same `records` saves only the remaining ones.
+        A definite failure after the first request raises `PartialWriteError`.
+        """
+        key = select_idempotency_key(idempotency_key)
+        return self._writer.submit_batches(note_record_keys(records), key, self.timeout_s)
 
     def submit_draw(
         self,
@@ -98,22 +100,32 @@ class Client:
         *,
         idempotency_key: str | None = None,
         round: int | None = None,
+        on_round: Callable[[int], object] | None = None,
     ) -> int:
         """Saves `record` as a draw on the next beacon round that is not due. Returns its position.
 
         A repeated call with the same `idempotency_key` returns the position of the first draw. After an
         `UnknownOutcomeError`, also pass its `round`: the draw then keeps its outcome even if the first attempt
-        was lost, and is saved as `late` if that round is due.
+        was lost, and is saved as `late` if that round is due. `on_round` gets each round that the call selects,
+        before it is sent: store it, and pass it as `round` after a crash.
         """
-        key = select_idempotency_key(idempotency_key)
         note_key(record.get("key"))
-        return self._writer.submit_draw(record, draw_id, parameters, key, round, Deadline(self.timeout_s))
+        return self._writer.submit_draw(
+            record, draw_id, parameters, idempotency_key, round, on_round, Deadline(self.timeout_s)
+        )
 
     def _read_pages(self, name: str, index_field: str, start: int, **filters: str | None) -> Iterator[Any]:
         note_key(filters.get("key"))
-        while (page := self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters)))[name]:
+        end: int | None = None
+        while end is None or start < end:
+            page = self._get_json(format_path(f"/v1/{name}", from_=start, limit=PAGE_LIMIT, **filters))
+            if not page[name]:
+                return
             start = page.get("next_position", page[name][-1][index_field] + 1)
-            yield from page[name]
+            if end is None:
+                status = self.get_status()
+                end = max(start, status["committed_height"] + 1 if name == "heights" else status["record_count"])
+            yield from (entry for entry in page[name] if entry[index_field] < end)
 
     def read_records(
         self, from_position: int = 0, *, key: str | None = None, kind: str | None = None

@@ -27,10 +27,11 @@ class ApiError(WildgateError):
 
 
 class UnknownOutcomeError(WildgateError, TimeoutError):
-    """A write got no receipt before its timeout, and may still be saved.
+    """A write got no receipt, and may still be saved.
 
     Repeating the call with `idempotency_key`, and for `submit_draw` with `round`, saves it at most once.
-    `round` is `None` unless an attempt of `submit_draw` may have been admitted.
+    `round` is `None` unless an attempt of `submit_draw` may have been admitted. After `submit_in_batches`,
+    `receipts` are those of the requests before the unresolved one.
     """
 
     def __init__(self, idempotency_key: str, cause: Exception, round: int | None = None) -> None:
@@ -38,8 +39,22 @@ class UnknownOutcomeError(WildgateError, TimeoutError):
         super().__init__(f"{cause}; the write may still be saved, so repeat the call with {arguments}")
         self.idempotency_key = idempotency_key
         self.round = round
-        self._cause = cause
+        self.receipts: list[Receipt] = []
+        self.cause = cause
 
-    def __reduce__(self) -> tuple[type, tuple[object, ...]]:
+    def __reduce__(self) -> tuple[type, tuple[object, ...], object]:
         """Lets a process pool return the error."""
-        return type(self), (self.idempotency_key, self._cause, self.round)
+        return type(self), (self.idempotency_key, self.cause, self.round), vars(self)
+
+
+class PartialWriteError(WildgateError):
+    """`submit_in_batches` saved its first `saved_count` records, with `receipts`, and then failed with `cause`."""
+
+    def __init__(self, receipts: list[Receipt], cause: Exception) -> None:
+        super().__init__(receipts, cause)
+        self.receipts = receipts
+        self.saved_count = sum(receipt["record_count"] for receipt in receipts)
+        self.cause = cause
+
+    def __str__(self) -> str:
+        return f"only the first {self.saved_count} records were saved: {self.cause}"

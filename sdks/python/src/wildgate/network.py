@@ -5,14 +5,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, Literal, Self, TypedDict, Unpack, cast
+from typing import Literal, Self, TypedDict, Unpack, cast
 from urllib.parse import urlencode
 
-import urllib3
-
+from wildgate._control import ControlClient
 from wildgate._gateway_address import check_gateway_address
 from wildgate._http import Endpoint
-from wildgate._json import encode_json
 from wildgate._process import Supervisor, run_command
 from wildgate._retry import DEFAULT_TIMEOUT_S, Deadline
 from wildgate.client import Client
@@ -63,7 +61,7 @@ class Network:
         instance_id = descriptor.get("instance_id")
         write_token = descriptor.get("write_token") or os.environ.get("WILDGATE_WRITE_TOKEN")
         self.client = Client(descriptor["gateway_url"], token=write_token, instance_id=instance_id)
-        self._control = Endpoint(descriptor["control_url"], descriptor["control_token"], instance_id)
+        self._control = ControlClient(descriptor)
         self._resources = ExitStack()
 
     @classmethod
@@ -92,7 +90,11 @@ class Network:
     def attach(cls, data_dir: str | Path | None = None) -> Self:
         """Attaches to the network in `data_dir`, `WILDGATE_DATA_DIR` or `.wildgate`, and never stops it."""
         path = Path(data_dir or os.environ.get("WILDGATE_DATA_DIR") or ".wildgate").absolute()
-        return cls(read_running_descriptor(path), path)
+        network = cls(read_running_descriptor(path), path)
+        # A supervisor that was killed, or that runs on another machine, has not marked the file as stopped.
+        if (path / "settings.json").exists() or len(network.read_descriptor()["machines"]) > 1:
+            network._control.select_machine()
+        return network
 
     @classmethod
     def connect(
@@ -135,7 +137,6 @@ class Network:
 
     def close(self) -> None:
         self.client.close()
-        self._control.close()
         self._resources.close()
 
     @property
@@ -147,34 +148,26 @@ class Network:
     def read_descriptor(self) -> NetworkDescriptor:
         if self._data_dir is None:
             return cast(
-                NetworkDescriptor, self._call_control("GET", "/v1/descriptor") | {"gateway_url": self._gateway_url}
+                NetworkDescriptor,
+                self._control.request_json("GET", "/v1/descriptor") | {"gateway_url": self._gateway_url},
             )
         return read_descriptor(self._data_dir)
 
-    def _call_control(self, method: str, path: str, body: object = None) -> Any:
-        """Not retried, because starting a fault is not idempotent."""
-        try:
-            return self._control.request_json(
-                method, path, DEFAULT_TIMEOUT_S, None if body is None else encode_json(body)
-            )
-        except urllib3.exceptions.HTTPError as error:
-            raise WildgateError(f"{method} {self._control.url}{path} got no response: {error}") from error
-
     def start_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> int:
         """Returns the fault's id once it is in force."""
-        return int(self._call_control("POST", "/v1/faults", {"type": fault_type, **options})["id"])
+        return int(self._control.request_json("POST", "/v1/faults", {"type": fault_type, **options})["id"])
 
     def end_fault(self, fault_id: int) -> None:
         """Does nothing if the fault has already ended."""
         try:
-            self._call_control("DELETE", f"/v1/faults/{fault_id}")
+            self._control.request_json("DELETE", f"/v1/faults/{fault_id}")
         except ApiError as error:
             if error.status != HTTPStatus.NOT_FOUND:
                 raise
 
     def heal_faults(self) -> None:
         """Ends all faults and cancels the scheduled ones."""
-        self._call_control("DELETE", "/v1/faults")
+        self._control.request_json("DELETE", "/v1/faults")
 
     @contextmanager
     def inject_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> Iterator[None]:
@@ -188,14 +181,14 @@ class Network:
     def list_faults(self, since_unix_ms: float | None = None) -> list[FaultRecord]:
         """The faults in force, and those that ended at or after `since_unix_ms`."""
         if since_unix_ms is None:
-            return list(self._call_control("GET", "/v1/faults")["faults"])
-        records = self._call_control("GET", "/v1/timeline")["faults"]
+            return list(self._control.request_json("GET", "/v1/faults")["faults"])
+        records = self._control.request_json("GET", "/v1/timeline")["faults"]
         return [record for record in records if (record["end_unix_ms"] or since_unix_ms) >= since_unix_ms]
 
     def list_findings(self, key: str | None = None) -> list[Finding]:
         """The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix."""
         query = "" if key is None else "?" + urlencode({"key": key})
-        return list(self._call_control("GET", f"/v1/findings{query}")["findings"])
+        return list(self._control.request_json("GET", f"/v1/findings{query}")["findings"])
 
     def report_test(self, name: str, keys: Iterable[str], duration_s: float, *, is_failed: bool = False) -> str | None:
         """Names a test that has ended beside the requests and findings on its `keys`, where `*` ends a prefix.
@@ -203,15 +196,15 @@ class Network:
         For a failed test, returns the seed and its faults and findings. The pytest plugin calls this.
         """
         body = {"name": name, "keys": list(keys), "duration_ms": round(duration_s * 1000), "is_failed": is_failed}
-        return cast(str | None, self._call_control("POST", "/v1/tests", body)["diagnostics"])
+        return cast(str | None, self._control.request_json("POST", "/v1/tests", body)["diagnostics"])
 
     def advance_round(self) -> int:
         """Releases the next round of a network with `beacon_mode="on_demand"`, and returns it."""
-        return int(self._call_control("POST", "/v1/rounds")["round"])
+        return int(self._control.request_json("POST", "/v1/rounds")["round"])
 
     def force_draw(self, key: str, outcome: Sequence[int]) -> None:
         """Gives `outcome` to the next draw on `key`, if its parameters permit it. Needs `allow_forced_draws`."""
-        self._call_control("POST", "/v1/forced-draws", {"key": key, "outcome": list(outcome)})
+        self._control.request_json("POST", "/v1/forced-draws", {"key": key, "outcome": list(outcome)})
 
     def export_log(self, path: str | Path) -> None:
         run_command("export", Path(path).absolute(), "--data-dir", self.data_dir)

@@ -16,7 +16,6 @@ import pytest
 
 from wildgate._test_keys import KeySet, active_key_sets, note_key
 from wildgate.client import Client
-from wildgate.errors import WildgateError
 from wildgate.network import Network, has_enclosing_network, is_inside_run
 
 NETWORK_OPTIONS: dict[str, dict[str, Any]] = {
@@ -98,7 +97,8 @@ def report_to_network(network: Network | None, item: pytest.Item, is_failed: boo
         with nullcontext(network) if network else Network.attach() as target:
             duration_s = time.monotonic() - vars(item)["_wildgate_start_time"]
             return target.report_test(item.nodeid[:MAX_NODE_ID_LENGTH], keys, duration_s, is_failed=is_failed)
-    except (WildgateError, ValueError) as error:
+    # The test's mocks are still active, and may raise anything. An exception from a hook aborts the session.
+    except (Exception, pytest.fail.Exception, pytest.skip.Exception) as error:
         return f"the faults are unknown: {error}"
 
 

@@ -1,0 +1,51 @@
+"""Requests to the control API, through any machine that answers."""
+
+from contextlib import closing
+from typing import Any
+
+import urllib3
+
+from wildgate._http import Endpoint
+from wildgate._json import encode_json
+from wildgate._retry import DEFAULT_TIMEOUT_S, is_attempt_timeout
+from wildgate.descriptor import NetworkDescriptor
+from wildgate.errors import WildgateError
+
+# The second pass is for machines that accept connections but are overloaded.
+PROBE_TIMEOUTS_S = (2.0, 30.0)
+
+
+class ControlClient:
+    def __init__(self, descriptor: NetworkDescriptor) -> None:
+        self.url = descriptor["control_url"]
+        self._descriptor = descriptor
+
+    def _send_request(self, url: str, method: str, path: str, timeout_s: float, body: bytes | None = None) -> Any:
+        # A new connection, because the server may have closed an idle one, and a request is sent only once.
+        with closing(Endpoint(url, self._descriptor["control_token"], self._descriptor.get("instance_id"))) as endpoint:
+            return endpoint.request_json(method, path, timeout_s, body)
+
+    def select_machine(self) -> str:
+        """Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere."""
+        urls = list(dict.fromkeys([self.url, *(machine["control_url"] for machine in self._descriptor["machines"])]))
+        errors_by_url: dict[str, Exception] = {}
+        for timeout_s in PROBE_TIMEOUTS_S:
+            for url in urls:
+                try:
+                    self._send_request(url, "GET", "/v1/descriptor", timeout_s)
+                except (WildgateError, urllib3.exceptions.HTTPError) as error:
+                    errors_by_url[url] = error
+                else:
+                    self.url = url
+                    return url
+            urls = [url for url in urls if is_attempt_timeout(errors_by_url[url])]
+        causes = "; ".join(f"{url}: {error}" for url, error in errors_by_url.items())
+        raise WildgateError(f"the network is stopped or unreachable; start it with `wildgate up` ({causes})")
+
+    def request_json(self, method: str, path: str, body: object = None) -> Any:
+        """Not retried, because starting a fault is not idempotent."""
+        url = self.select_machine() if len(self._descriptor["machines"]) > 1 else self.url
+        try:
+            return self._send_request(url, method, path, DEFAULT_TIMEOUT_S, None if body is None else encode_json(body))
+        except urllib3.exceptions.HTTPError as error:
+            raise WildgateError(f"{method} {url}{path} got no response: {error}") from error

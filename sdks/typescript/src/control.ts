@@ -1,0 +1,95 @@
+/** Requests to the control API, through any machine that answers. */
+
+import { spawnSync } from "node:child_process";
+
+import type { NetworkDescriptor } from "./descriptor.js";
+import { ConnectionError, TimeoutError, WildgateError } from "./errors.js";
+import { Endpoint, type RequestOptions } from "./http.js";
+import { encodeJson } from "./json.js";
+import { DEFAULT_TIMEOUT_MS } from "./retry.js";
+
+const PROBE_PATH = "/v1/descriptor";
+/** The second pass is for machines that accept connections but are overloaded. */
+const PROBE_TIMEOUTS_MS = [2000, 30_000];
+/** Exits with 0 at the first response with status 200, and otherwise prints each failure. */
+const PROBE_PROGRAM = `
+  const { urls, options } = JSON.parse(require("node:fs").readFileSync(0, "utf8"));
+  process.exitCode = 1;
+  for (const url of urls) {
+    const request = require(url.startsWith("https:") ? "node:https" : "node:http").get(url, options);
+    const fail = (cause) => request.destroy(new Error(cause));
+    request.on("response", ({ statusCode }) => (statusCode === 200 ? process.exit(0) : fail("HTTP " + statusCode)));
+    request.on("timeout", () => fail("no response"));
+    request.on("error", (error) => console.error(url + ": " + (error.message || error.code)));
+  }`;
+
+function createStoppedError(causes: string): WildgateError {
+  return new WildgateError(
+    `the network is stopped or unreachable; start it with \`wildgate up\` (${causes})`,
+  );
+}
+
+export class ControlClient {
+  url: string;
+  readonly #descriptor: NetworkDescriptor;
+
+  constructor(descriptor: NetworkDescriptor) {
+    this.url = descriptor.control_url;
+    this.#descriptor = descriptor;
+  }
+
+  #listUrls(): string[] {
+    return [...new Set([this.url, ...this.#descriptor.machines.map((machine) => machine.control_url)])];
+  }
+
+  #sendRequest<T>(url: string, path: string, timeoutMs: number, options?: RequestOptions): Promise<T> {
+    // A new connection, because the server may have closed an idle one, and a request is sent only once.
+    const endpoint = new Endpoint(url, this.#descriptor.control_token, this.#descriptor.instance_id);
+    return endpoint.requestJson<T>(path, timeoutMs, options).finally(() => endpoint.close());
+  }
+
+  /** Throws unless a supervisor answers. Node.js has no synchronous socket, hence the child process. */
+  checkRunning(): void {
+    const { control_token: token, instance_id: instanceId } = this.#descriptor;
+    const headers = {
+      authorization: `Bearer ${token}`,
+      ...(instanceId && { "wildgate-instance": instanceId }),
+    };
+    const options = { headers, agent: false, timeout: PROBE_TIMEOUTS_MS.at(-1) };
+    const { status, stderr, error } = spawnSync(process.execPath, ["--eval", PROBE_PROGRAM], {
+      input: JSON.stringify({ urls: this.#listUrls().map((url) => url + PROBE_PATH), options }),
+      encoding: "utf8",
+      // The app's loaders and debugger must not start in the child.
+      env: { ...process.env, NODE_OPTIONS: "" },
+    });
+    if (error) throw error;
+    if (status !== 0) throw createStoppedError(stderr.trim());
+  }
+
+  /** Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere. */
+  async #selectMachine(): Promise<string> {
+    const urls = new Set(this.#listUrls());
+    const causes = [];
+    for (const timeoutMs of PROBE_TIMEOUTS_MS) {
+      for (const url of urls) {
+        try {
+          await this.#sendRequest(url, PROBE_PATH, timeoutMs);
+          return (this.url = url);
+        } catch (error) {
+          causes.push(`${url}: ${String(error)}`);
+          const isSlow =
+            error instanceof ConnectionError && error.wasConnected && error.cause instanceof TimeoutError;
+          if (!isSlow) urls.delete(url);
+        }
+      }
+    }
+    throw createStoppedError(causes.join("; "));
+  }
+
+  /** Not retried, because starting a fault is not idempotent. */
+  async requestJson<T>(method: RequestOptions["method"], path: string, body?: object): Promise<T> {
+    const options = { method, body: body && encodeJson(body) };
+    const url = this.#descriptor.machines.length > 1 ? await this.#selectMachine() : this.url;
+    return this.#sendRequest(url, path, DEFAULT_TIMEOUT_MS, options);
+  }
+}

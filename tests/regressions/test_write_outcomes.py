@@ -1,0 +1,141 @@
+"""One rule for all clients: success has a checked receipt, a definite error means that no attempt is saved, and
+any other result is an unknown outcome that can be repeated. `submit` stands for the Rust SDK, on which it is built.
+"""
+
+import collections
+import json
+import re
+import socket
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+import wildgate
+from harness.connections import build_response, forward_request, parse_address, run_proxy
+from harness.processes import BINARY, run_process, run_typescript
+
+# Above the length of each client's request, and of the gateway's response.
+MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES = 320, 200
+
+
+def submit_with_python(url, record):
+    try:
+        wildgate.Client(url).submit_records([record])
+    except wildgate.UnknownOutcomeError as error:
+        wildgate.Client(url).submit_records([record], idempotency_key=error.idempotency_key)
+        return "unknown"
+    except wildgate.ApiError:
+        return "refused"
+    return "saved"
+
+
+def submit_with_command(url, record):
+    def run_submit(*options):
+        return run_process(BINARY, "submit", "--url", url, *options, input_text=json.dumps(record))
+
+    result = run_submit()
+    if match := re.search("may still be saved.*`(.*)`", result.stderr):
+        assert run_submit(*match[1].split()).returncode == 0
+        return "unknown"
+    return "refused" if result.returncode else "saved"
+
+
+@pytest.fixture(params=["python", "typescript", "submit"])
+def submit_values(request):
+    """Writes the values below `count` separately, and repeats an unknown outcome. Returns the first outcomes."""
+
+    def submit_values(url, count):
+        records = [{"kind": "bet", "data": value} for value in range(count)]
+        if request.param == "typescript":
+            source = """
+                const submit = (record, options) => new sdk.Client(argv[0]).submitRecords([record], options);
+                const records = JSON.parse(argv[1]), outcomes = [];
+                while (records.length > 0) {
+                  outcomes.push(...await Promise.all(records.splice(0, 4).map((record) => submit(record).then(
+                    () => "saved",
+                    (error) => error.idempotencyKey ? submit(record, error).then(() => "unknown") : "refused"))));
+                }
+                return outcomes;"""
+            return run_typescript(source, url, json.dumps(records), timeout_s=400)
+        submit_record = submit_with_python if request.param == "python" else submit_with_command
+        with ThreadPoolExecutor(4) as executor:
+            return list(executor.map(lambda record: submit_record(url, record), records))
+
+    return submit_values
+
+
+def run_write_proxy(network, *handlers):
+    """The nth attempt to write each value goes to the nth `handler(request, value)`, and all else to the gateway."""
+    remaining_handlers = collections.defaultdict(lambda: iter(handlers))
+
+    def handle_request(request):
+        match = re.search(rb'"data": ?(\d+)', request)
+        if match and (handler := next(remaining_handlers[match[1]], None)):
+            return handler(request, int(match[1])), True
+        return forward_request(network.get_url(), request), False
+
+    return run_proxy(handle_request)
+
+
+def refuse_attempt(*_):
+    return build_response(401, "Connection: close\r\n")
+
+
+def read_values(network):
+    return sorted(record["data"] for record in wildgate.Client(network.get_url()).read_records())
+
+
+@pytest.mark.parametrize(("later_handlers", "expected_outcome"), [([], "saved"), ([refuse_attempt], "unknown")])
+def test_connection_cut_at_every_byte(network, submit_values, later_handlers, expected_outcome):
+    def cut_connection(request, offset):
+        if offset >= MAX_REQUEST_BYTES:
+            response = forward_request(network.get_url(), request)
+            lengths.append((len(request), len(response)))
+            return response[:-1][: offset - MAX_REQUEST_BYTES]
+        with socket.create_connection(parse_address(network.get_url())) as upstream:
+            upstream.sendall(request[:offset])
+        return b""
+
+    count, lengths = MAX_REQUEST_BYTES + MAX_RESPONSE_BYTES, []
+    with run_write_proxy(network, cut_connection, *later_handlers) as url:
+        assert submit_values(url, count) == [expected_outcome] * count
+    assert read_values(network) == list(range(count))
+    assert all(sent <= MAX_REQUEST_BYTES and received <= MAX_RESPONSE_BYTES for sent, received in lengths)
+
+
+def test_replaced_response_is_an_unknown_outcome(network, submit_values):
+    receipt = {"first_position": 0, "record_count": 1, "height": 1}
+    bodies = [None, [], {"status": "ok"}, receipt | {"record_count": 2}, receipt | {"first_position": "0"}]
+    responses = [(500, ""), (200, ""), (200, "<html>"), *((200, json.dumps(body)) for body in bodies)]
+
+    def replace_response(request, index):
+        forward_request(network.get_url(), request)
+        status, body = responses[index]
+        return build_response(status, body=body)
+
+    with run_write_proxy(network, replace_response) as url:
+        assert submit_values(url, len(responses)) == ["unknown"] * len(responses)
+    assert read_values(network) == list(range(len(responses)))
+
+
+def test_refusal_after_unsaved_attempts_is_definite(network, submit_values):
+    with run_write_proxy(network, lambda *_: build_response(503, "Connection: close\r\n"), refuse_attempt) as url:
+        assert submit_values(url, 1) == ["refused"]
+    assert read_values(network) == []
+
+
+def test_submit_resumes_a_long_input_at_its_unresolved_request(network):
+    def lose_later_receipt(request, value):
+        response = forward_request(network.get_url(), request)
+        return build_response(500) if value > 0 else response
+
+    text = "".join(json.dumps({"kind": "bet", "key": "x" * 1000, "data": value}) + "\n\n" for value in range(9_000))
+    options, failure_count = [], 0
+    with run_write_proxy(network, lose_later_receipt) as url:
+        while (result := run_process(BINARY, "submit", "--url", url, *options, input_text=text)).returncode:
+            options, failure_count = result.stderr.split("`")[1].split(), failure_count + 1
+            assert failure_count < 10, result.stderr
+    assert failure_count > 0
+    network.require_command("submit", *options, input_text=text)
+    assert read_values(network) == list(range(9_000))
+    assert "--resume needs" in network.run_command("submit", *options, input_text=text.split("\n")[0]).stderr
