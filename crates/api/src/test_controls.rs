@@ -4,12 +4,15 @@
 
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+use wildgate_beacon::MAX_DRAW_COUNT;
 use wildgate_types::{Height, Round};
 
 /// `Authorization` is taken by the write token.
 pub const CONTROL_TOKEN_HEADER: &str = "wildgate-control-token";
 pub const ROUNDS_PATH: &str = "/v1/rounds";
 pub const FORCED_DRAWS_PATH: &str = "/v1/forced-draws";
+/// A value has at most 20 characters. The rest of its share is for indentation and an escaped `key`.
+pub const MAX_FORCED_DRAW_BODY_BYTES: usize = 64 * MAX_DRAW_COUNT as usize;
 
 /// States that the closure of an on-demand round is saved, so that the operators release the round.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use serde_json::{Value, json};
-use wildgate_api::Problem;
+use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultFields, FaultId};
 use wildgate_control::{ProcessState, Timeline, translate_type_names};
@@ -100,10 +100,12 @@ async fn forward_to_coordinator(
     next: Next,
 ) -> Result<Response, Problem> {
     let (parts, body) = request.into_parts();
-    let body = axum::body::to_bytes(body, MAX_FAULT_BYTES).await.map_err(|_| {
+    let max_bytes =
+        if parts.uri.path() == FORCED_DRAWS_PATH { MAX_FORCED_DRAW_BODY_BYTES } else { MAX_FAULT_BYTES };
+    let body = axum::body::to_bytes(body, max_bytes).await.map_err(|_| {
         Problem::new(
             StatusCode::PAYLOAD_TOO_LARGE,
-            format!("the body is incomplete or exceeds {MAX_FAULT_BYTES} bytes"),
+            format!("the body is incomplete or exceeds {max_bytes} bytes"),
         )
     })?;
     let coordinator = supervisor.state.lock().links.get_coordinator();

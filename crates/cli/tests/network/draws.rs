@@ -444,3 +444,13 @@ fn an_instruction_forces_one_of_two_concurrent_draws_and_both_proofs_verify() {
     }
     assert_eq!(audit_draws(&network)["forced_count"], 1);
 }
+
+#[test]
+fn the_control_api_accepts_the_largest_instruction() {
+    let network = TestNetwork::start_scenario(ON_DEMAND_SCENARIO);
+    let descriptor = network.read_descriptor();
+    let body = json!({"key": "\u{1}".repeat(1_024), "outcome": vec![i64::MIN; 10_000]});
+    let (status, receipt) =
+        post_json(&(descriptor.control_url + "/v1/forced-draws"), &descriptor.control_token, &body);
+    assert_eq!(status, 200, "{receipt}");
+}

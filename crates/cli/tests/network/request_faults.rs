@@ -254,7 +254,9 @@ fn leaked_round_is_public_once_its_draw_is_saved() {
         let (draw, operator_url) =
             (create_draw(&network, "a", "1"), network.read_descriptor().operators[2].url.clone());
         let round = &draw["draw"]["round"];
-        let selection = create_http_client().post(format!("{operator_url}/v1/selected-rounds"));
+        let selection = create_http_client()
+            .post(format!("{operator_url}/v1/selected-rounds"))
+            .header("wildgate-control-token", network.read_descriptor().control_token);
         assert_eq!(selection.json(&json!({"fault_id": 1, "rounds": [round]})).send().unwrap().status(), 409);
         network.start_fault(json!({"type": "leak_round", "count": 1}));
         let position = save_record(&network, "a", &draw);
