@@ -82,9 +82,15 @@ impl ClientDriver {
             if let Some(round_trip) = round_trip_sampler.poll_sample(now.elapsed, &self.transport) {
                 self.producer.set_round_trip(round_trip);
             }
+            self.producer.sample_upload(now, |leader| self.transport.count_unsent_bytes(leader));
             self.producer.handle_timer(now);
             let output = self.producer.poll_output(now, &mut &*queue);
+            let has_batch =
+                output.messages.iter().any(|envelope| matches!(envelope.message, Message::Batch(_)));
             self.apply_output(output);
+            if has_batch {
+                self.producer.sample_upload(now, |leader| self.transport.count_unsent_bytes(leader));
+            }
             if matches!(self.status.borrow().phase, ProducerPhase::Superseded { .. }) {
                 // A validator keeps one connection per writer, so each redial would displace the successor's.
                 return self.transport.shut_down();

@@ -273,6 +273,11 @@ impl Certificates {
         }
     }
 
+    /// Of the stored blocks with batches at the height after the highest certificate.
+    pub fn count_uncertified_copies(&self) -> usize {
+        self.tree.count_batch_blocks(self.get_highest().vote.height.get_next())
+    }
+
     /// Adds a block to the tree and to the log, if it is new and its parent is known.
     pub fn store_block(&mut self, hash: Digest, block: &Block, effects: &mut Effects) {
         if self.tree.insert_block(&self.chain, hash, block) {

@@ -9,6 +9,10 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::round_checks::RoundChecks;
 
+/// Each proposal appends its shards to its voters' logs again. So after this many failed views whose batches it has stored, a
+/// leader first proposes an empty block, whose certificate shows that it reaches a quorum.
+pub const MAX_UNCERTIFIED_COPY_COUNT: u32 = 4;
+
 /// What producers and operators have sent for the next blocks.
 pub(crate) struct Pools {
     pub batches: BatchPool,
@@ -20,7 +24,7 @@ pub(crate) struct Draft<'a> {
     pub first_position: Position,
     pub beacon_entry: Option<BeaconEntry>,
     pub batches: Vec<&'a PooledBatch>,
-    /// Whether an ancestor has input that needs more blocks to commit.
+    /// Whether an ancestor has input that needs more blocks to commit, or batches wait for this block's certificate.
     pub has_uncommitted_input: bool,
 }
 
@@ -38,8 +42,14 @@ impl Pools {
         let chain = certificates.get_chain();
         let ancestors = certificates.find_path(certificates.get_highest().vote.block)?;
         let mut branch = chain.create_branch(&ancestors);
-        let batches =
-            self.batches.select_batches(&context.committee, &mut branch, chain.get_height().to_usize());
+        let has_failed_copies = context.view.attempt >= MAX_UNCERTIFIED_COPY_COUNT
+            && certificates.get_highest().vote.rank.view < context.view
+            && certificates.count_uncertified_copies() >= MAX_UNCERTIFIED_COPY_COUNT as usize;
+        let batches = if has_failed_copies {
+            Vec::new()
+        } else {
+            self.batches.select_batches(&context.committee, &mut branch, chain.get_height().to_usize())
+        };
         let has_batch_entry =
             batches.iter().any(|batch| !batch.signed_header.header.beacon_entries.is_empty());
         let height = certificates.get_highest().vote.height.get_next();
@@ -52,9 +62,10 @@ impl Pools {
             first_position: branch.get_next_position(),
             beacon_entry,
             batches,
-            has_uncommitted_input: ancestors
-                .iter()
-                .any(|block| !block.batches.is_empty() || !block.beacon_entries.is_empty()),
+            has_uncommitted_input: has_failed_copies
+                || ancestors
+                    .iter()
+                    .any(|block| !block.batches.is_empty() || !block.beacon_entries.is_empty()),
         })
     }
 }

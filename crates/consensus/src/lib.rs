@@ -41,6 +41,7 @@ mod voter;
 
 pub use chain::{BlockError, ChainState, ProducerCursor};
 pub use collector::ShareCollector;
+pub use draft::MAX_UNCERTIFIED_COPY_COUNT;
 pub use group_commit::GroupCommit;
 pub use interface::*;
 pub use light_client::{LightClient, LightClientError};

@@ -49,6 +49,10 @@ impl Pacemaker {
         (self.has_proposal, self.own_signature) = (true, None);
     }
 
+    pub fn has_proposal(&self) -> bool {
+        self.has_proposal
+    }
+
     /// A certificate of this view has committed a block.
     pub fn record_commit(&mut self, now: Duration) {
         (self.progress_time, self.has_proposal) = (now, true);

@@ -1,6 +1,6 @@
 //! Builds the replies that carry blocks, and keeps producers informed.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use wildgate_types::limits::SEGMENT_BLOCK_COUNT;
@@ -97,7 +97,8 @@ pub(crate) fn send_progress(
 /// The reports that a validator sends to all producers unasked.
 #[derive(Default)]
 pub(crate) struct ProgressPublisher {
-    producers: BTreeSet<ProducerId>,
+    /// The connected ones, each with its latest `BacklogNotice`.
+    producers: BTreeMap<ProducerId, u32>,
     commits: Vec<CommittedSegment>,
     is_report_due: bool,
 }
@@ -105,11 +106,21 @@ pub(crate) struct ProgressPublisher {
 impl ProgressPublisher {
     pub fn set_connected(&mut self, producer: ProducerId, is_connected: bool) {
         if is_connected {
-            self.producers.insert(producer);
+            self.producers.insert(producer, 0);
             self.request_report();
         } else {
             self.producers.remove(&producer);
         }
+    }
+
+    pub fn set_backlog(&mut self, producer: ProducerId, backlog_bytes: u32) {
+        self.producers.entry(producer).and_modify(|stored| *stored = backlog_bytes);
+    }
+
+    /// Of all producers but `producer`.
+    pub fn sum_foreign_backlogs(&self, producer: ProducerId) -> u32 {
+        let others = self.producers.iter().filter(|(other, _)| **other != producer);
+        others.fold(0, |sum, (_, &backlog_bytes)| backlog_bytes.saturating_add(sum))
     }
 
     /// The view or the time of the next proposal has changed.
@@ -124,11 +135,11 @@ impl ProgressPublisher {
     }
 
     pub fn get_first_producer(&self) -> Option<ProducerId> {
-        self.producers.first().copied()
+        self.producers.keys().next().copied()
     }
 
     pub fn list_producers(&self) -> Vec<Peer> {
-        self.producers.iter().copied().map(Peer::Producer).collect()
+        self.producers.keys().copied().map(Peer::Producer).collect()
     }
 
     /// Call last, so that the reports have the resulting view.

@@ -21,21 +21,48 @@ const GRACE_FACTOR: f64 = 0.25;
 /// A producer repeats its base timeout once a second while its batches are slow.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 const REPORT_LIFETIME_FACTOR: u32 = 4;
+/// In its timeouts: how long a `TransferNotice` lasts.
+const TRANSFER_LIFETIME_FACTOR: f64 = 1.5;
+
+/// The `TransferNotice` that lasts longest.
+#[derive(Default)]
+struct Transfer {
+    timeout: Duration,
+    /// At this block interval an epoch lasts `timeout`.
+    block_interval: Duration,
+    end_time: Duration,
+}
 
 pub(crate) struct Timing {
     min_block_interval: Duration,
     round_trip: Duration,
     /// A producer's base timeout, and when it expires.
     report: Option<(Duration, Duration)>,
+    transfer: Transfer,
 }
 
 impl Timing {
     pub fn new(min_block_interval: Duration) -> Self {
-        Self { min_block_interval, round_trip: Duration::ZERO, report: None }
+        Self { min_block_interval, round_trip: Duration::ZERO, report: None, transfer: Transfer::default() }
     }
 
     pub fn advance_time(&mut self, now: Duration) {
         self.report.take_if(|(_, end_time)| *end_time <= now);
+        if self.transfer.end_time <= now {
+            self.transfer = Transfer::default();
+        }
+    }
+
+    /// Keeps the end of an epoch and the no-commit timeout from interrupting a transfer that takes `timeout`.
+    pub fn extend_turns(&mut self, now: Duration, timeout: Duration, epoch_length: u32) {
+        let end_time = now + timeout.mul_f64(TRANSFER_LIFETIME_FACTOR);
+        if end_time > self.transfer.end_time {
+            self.transfer = Transfer { timeout, block_interval: timeout / epoch_length, end_time };
+        }
+    }
+
+    pub fn get_transfer_interval(&self) -> Duration {
+        self.transfer.block_interval
     }
 
     /// Of several producers, the latest counts. One that needs a shorter interval finds its batch late, and probes.
@@ -53,12 +80,14 @@ impl Timing {
 
     /// No honest leader is faster under sustained load.
     pub fn get_min_block_interval(&self) -> Duration {
-        self.min_block_interval
+        self.min_block_interval.max(self.transfer.block_interval)
     }
 
     /// The longest block interval that meets the producers' deadlines.
     pub fn get_base_timeout(&self) -> Duration {
-        self.report.map_or(Duration::ZERO, |(base_timeout, _)| base_timeout).max(self.min_block_interval)
+        self.report
+            .map_or(Duration::ZERO, |(base_timeout, _)| base_timeout)
+            .max(self.get_min_block_interval())
     }
 
     pub fn get_grace_period(&self) -> Duration {
@@ -67,6 +96,9 @@ impl Timing {
 
     /// Each failed view of an epoch adds a second, without a bound.
     pub fn compute_no_commit_timeout(&self, attempt: u32) -> Duration {
-        MIN_NO_COMMIT_TIMEOUT + self.get_base_timeout() * NO_COMMIT_FACTOR + RETRANSMISSION_INTERVAL * attempt
+        MIN_NO_COMMIT_TIMEOUT
+            + self.transfer.timeout
+            + self.get_base_timeout() * NO_COMMIT_FACTOR
+            + RETRANSMISSION_INTERVAL * attempt
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_types::{Block, Digest};
+use wildgate_types::{Block, Digest, Height};
 
 use crate::chain::{Branch, BranchState, ChainState};
 
@@ -26,6 +26,14 @@ impl BlockTree {
     /// Whether `hash` is the last committed block or one of its known descendants.
     pub fn contains_block(&self, chain: &ChainState, hash: &Digest) -> bool {
         *hash == chain.get_hash() || self.nodes.contains_key(hash)
+    }
+
+    /// Of the blocks at `height` that have batches.
+    pub fn count_batch_blocks(&self, height: Height) -> usize {
+        self.nodes
+            .values()
+            .filter(|node| node.block.get_height() == height && !node.block.batches.is_empty())
+            .count()
     }
 
     pub fn get_node(&self, hash: &Digest) -> Option<&TreeNode> {

@@ -26,6 +26,8 @@ const REPLY_BACKOFF_FACTOR: u32 = 8;
 const MAX_SINGLE_REPLY: Duration = Duration::from_millis(150);
 /// The step from there on. It keeps the growth unbounded, for delays that no reply shows.
 const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
+/// The growth of the vote backoff per failed turn, and its limit as a multiple of the slowest reply.
+const VOTE_BACKOFF_FACTOR: f64 = 1.5;
 /// Of that count with each commit, and of the backoff with each early one.
 const DECAY_PER_COMMIT: f64 = 0.9;
 
@@ -42,6 +44,10 @@ pub(crate) struct BaseTimeout {
     backoff: Duration,
     /// The part of `backoff` that failed turns have added. The rest is from the probe at a failure.
     step_sum: Duration,
+    /// Like `backoff`, but only for the turns whose proposal may have reached a quorum. It grows geometrically.
+    vote_backoff: Duration,
+    /// The block interval that leaders keep for some producer's transfer.
+    transfer_interval: Duration,
 }
 
 impl BaseTimeout {
@@ -56,7 +62,11 @@ impl BaseTimeout {
 
     /// Without the backoff. It is the longest block interval that the producer expects.
     pub fn get_measured_value(&self) -> Duration {
-        self.convert_probe_time(self.latest_probe.max(self.peak_probes[1]))
+        self.convert_probe_time(self.latest_probe.max(self.peak_probes[1])).max(self.transfer_interval)
+    }
+
+    pub fn set_transfer_interval(&mut self, transfer_interval: Duration) {
+        self.transfer_interval = transfer_interval;
     }
 
     pub fn is_set_by_latest_probe(&self) -> bool {
@@ -105,14 +115,30 @@ impl BaseTimeout {
         }
     }
 
+    pub fn get_vote_backoff(&self) -> Duration {
+        self.vote_backoff
+    }
+
+    /// Call after `record_failure` if at most `f` validators lacked the leader's proposal.
+    pub fn record_vote_failure(&mut self, slowest_reply: Duration) {
+        if self.failure_count > FREE_FAILURE_COUNT {
+            self.vote_backoff = self.vote_backoff.max(self.get_value()).mul_f64(VOTE_BACKOFF_FACTOR);
+            self.limit_vote_backoff(slowest_reply);
+        }
+    }
+
+    pub fn limit_vote_backoff(&mut self, slowest_reply: Duration) {
+        self.vote_backoff = self.vote_backoff.min(slowest_reply.mul_f64(VOTE_BACKOFF_FACTOR));
+    }
+
     /// A commit `is_early` if it would also have been on time with a lower backoff.
     /// It shows that the latest probe's delay has ended, but for `open_probe_age`, which a later probe has already taken.
     pub fn record_commit(&mut self, is_early: bool, open_probe_age: Duration) {
         (self.latest_probe, self.slowest_reply) = (self.latest_probe.min(open_probe_age), Duration::ZERO);
         self.failure_count *= DECAY_PER_COMMIT;
         if is_early {
-            [self.backoff, self.step_sum] =
-                [self.backoff, self.step_sum].map(|it| it.mul_f64(DECAY_PER_COMMIT));
+            [self.backoff, self.step_sum, self.vote_backoff] =
+                [self.backoff, self.step_sum, self.vote_backoff].map(|it| it.mul_f64(DECAY_PER_COMMIT));
         }
     }
 }

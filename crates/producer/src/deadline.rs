@@ -76,9 +76,9 @@ impl CommitDeadline {
         self.slack.is_some()
     }
 
-    /// A block of this turn has a verified certificate.
+    /// A block of this turn has a verified certificate, from which the time for the first commit counts.
     pub fn record_certificate(&mut self, now: Duration) {
-        self.first_certificate_time.get_or_insert(now.max(self.turn_start_time));
+        self.first_certificate_time = Some(now.max(self.turn_start_time));
     }
 
     /// When `batch` starts to use up the leader's slack.

@@ -7,6 +7,10 @@ use wildgate_types::{Batch, BatchHeader, Block, Message, SyncInfo, ValidatorInde
 
 /// A second copy of a large backlog would only queue behind the first, so it waits for this many transfer times.
 const RESEND_TRANSFER_FACTOR: f64 = 2.5;
+/// A backlog above this size is announced, so that the other producers allow for it,
+const MIN_ANNOUNCED_BYTES: usize = 1 << 20;
+/// until it is below this size.
+const MAX_WITHDRAWN_BYTES: usize = MIN_ANNOUNCED_BYTES / 4;
 
 /// The leader's successor, while it has been sent every uncommitted batch.
 #[derive(Clone, Copy)]
@@ -20,6 +24,9 @@ pub(crate) struct Delivery {
     /// The batches of the latest commit proof's uncommitted block.
     certified_headers: Vec<BatchHeader>,
     resend_start_time: Duration,
+    /// For the leader, at the latest sample.
+    unsent_bytes: usize,
+    announced_bytes: usize,
     pub standby: Option<Standby>,
 }
 
@@ -31,6 +38,23 @@ impl Delivery {
     /// Call when the oldest uncommitted batch changes.
     pub fn restart_timer(&mut self, now: Duration) {
         self.resend_start_time = now;
+    }
+
+    /// No batch is repeated while bytes are leaving for the leader.
+    pub fn record_unsent_bytes(&mut self, now: Duration, unsent_bytes: usize) {
+        if unsent_bytes < std::mem::replace(&mut self.unsent_bytes, unsent_bytes) {
+            self.restart_timer(now);
+        }
+    }
+
+    /// The notice that is due, if any. It is rounded up, so that a growing backlog causes few.
+    pub fn poll_backlog_notice(&mut self, backlog_bytes: usize) -> Option<Message> {
+        if backlog_bytes > self.announced_bytes.max(MIN_ANNOUNCED_BYTES) {
+            self.announced_bytes = backlog_bytes.next_power_of_two();
+        } else if backlog_bytes >= MAX_WITHDRAWN_BYTES || std::mem::take(&mut self.announced_bytes) == 0 {
+            return None;
+        }
+        Some(Message::BacklogNotice { backlog_bytes: self.announced_bytes as u32 })
     }
 
     pub fn compute_resend_time(&self, backlog_bytes: usize, block_interval: Duration) -> Duration {

@@ -23,11 +23,13 @@ mod poller;
 mod preview;
 mod prober;
 mod producer;
+mod proposal_reach;
 mod queue;
 mod rounds;
 mod sealing;
 mod share;
 mod stream;
+mod transfer;
 
 pub use congestion::Congestion;
 pub use deadline::{CommitDeadline, PendingBatch};

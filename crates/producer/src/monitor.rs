@@ -9,16 +9,18 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_consensus::{LightClient, RETRANSMISSION_INTERVAL, ShareCollector};
+use wildgate_consensus::{LightClient, MAX_UNCERTIFIED_COPY_COUNT, RETRANSMISSION_INTERVAL, ShareCollector};
 use wildgate_types::{
-    BlsSignature, CertificateError, Committee, Height, Message, Probe, QuorumCertificate, TimeoutCertificate,
-    ValidatorIndex, Verified, View,
+    BlsSignature, CertificateError, Committee, Height, Message, Probe, ProbeStatus, QuorumCertificate,
+    TimeoutCertificate, ValidatorIndex, Verified, View,
 };
 
 use crate::base_timeout::BaseTimeout;
 use crate::congestion::Congestion;
 use crate::deadline::{CommitDeadline, PendingBatch};
 use crate::prober::{ProbeResult, Prober};
+use crate::proposal_reach::{ProposalReach, ProposalReports, set_membership};
+use crate::transfer::{TransferTimer, UPLOAD_IDLE_TIMEOUT};
 
 /// In base timeouts before the deadline: the latest time for a probe.
 const PROBE_LEAD_FACTOR: f64 = 0.4;
@@ -34,6 +36,11 @@ const SLOW_START_ROUND_TRIP_COUNT: u32 = 4;
 const COMMIT_ROUND_TRIP_COUNT: u32 = 3;
 /// The share of a launch's probe time by which the leader may start later than a quorum.
 const START_SPREAD_FACTOR: f64 = 0.125;
+/// In base timeouts without the backoff: the most that a leader gets while its proposal's reach is unproven.
+const UNPROVEN_LEADER_FACTOR: u32 = 2;
+/// Probes report at least this part of the vote backoff. A validator waits for eight reported base timeouts, which must
+/// cover the three votes of a first commit after an empty block.
+const REPORTED_BACKOFF_DIVISOR: u32 = 3;
 
 /// One leader's time in one view.
 struct Turn {
@@ -45,6 +52,10 @@ struct Turn {
     timeouts: ShareCollector,
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
+    reports: ProposalReports,
+    /// The certificates that have restarted the deadline, and the height of the last one.
+    certificate_count: u32,
+    certified_height: Height,
     /// When the leader failed. A later commit does not cancel that.
     failure_time: Option<Duration>,
 }
@@ -58,6 +69,13 @@ pub(crate) struct LeaderMonitor {
     round_trip: Duration,
     prober: Prober,
     congestion: Congestion,
+    pub transfer: TransferTimer,
+    /// By validator: from its latest reply.
+    statuses: Vec<ProbeStatus>,
+    /// The other producers' batches, which share the leader's time, as of the latest probe since the last commit.
+    foreign_backlog_bytes: usize,
+    /// The leaders whose latest failed turn had `ProposalReach::Unproven`, since the last early commit.
+    unproven_leaders: BTreeSet<ValidatorIndex>,
     /// Until the first commit or probe result.
     is_starting: bool,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
@@ -75,6 +93,10 @@ impl LeaderMonitor {
             round_trip: Duration::ZERO,
             prober: Prober::new(&committee),
             congestion: Congestion::default(),
+            transfer: TransferTimer::default(),
+            foreign_backlog_bytes: 0,
+            statuses: vec![ProbeStatus::default(); committee.get_validator_count()],
+            unproven_leaders: BTreeSet::new(),
             is_starting: true,
             suspects: BTreeSet::new(),
             turn: None,
@@ -92,10 +114,27 @@ impl LeaderMonitor {
     /// most a probe interval and its delay apart, which the growing backoff exceeds in the end.
     fn get_base_timeout(&self) -> Duration {
         let value = self.base_timeout.get_value();
+        let value = match self.compute_reach() {
+            // Then honest leaders remain whose proposals arrive in time, and they get the backoff.
+            ProposalReach::Unproven if self.unproven_leaders.len() <= self.committee.get_fault_limit() => {
+                value.min(self.get_block_interval() * UNPROVEN_LEADER_FACTOR)
+            }
+            ProposalReach::Unproven | ProposalReach::Partial => value,
+            ProposalReach::PossibleQuorum => value.max(self.base_timeout.get_vote_backoff()),
+        };
         let max_reply_age = self.compute_probe_interval() + value;
         let is_silent =
             self.turn.as_ref().is_some_and(|turn| self.prober.get_reply_age(turn.leader) > max_reply_age);
         if is_silent { self.base_timeout.get_measured_value() } else { value }
+    }
+
+    fn compute_reach(&self) -> ProposalReach {
+        match &self.turn {
+            Some(turn) if !turn.deadline.has_certificate() && !turn.deadline.has_commit() => {
+                turn.reports.compute_reach(self.committee.get_fault_limit())
+            }
+            _ => ProposalReach::PossibleQuorum,
+        }
     }
 
     /// Between the probes that follow the load.
@@ -145,6 +184,7 @@ impl LeaderMonitor {
             (now + allowance).max(delivery_time + self.compute_slow_start_time()) + self.spacing,
         );
         let timeouts = ShareCollector::new(TimeoutCertificate::hash_message(&self.committee, view));
+        self.transfer.start_turn(now);
         self.turn = Some(Turn {
             view,
             leader,
@@ -152,6 +192,9 @@ impl LeaderMonitor {
             allowance,
             timeouts,
             timed_out: BTreeSet::new(),
+            reports: ProposalReports::default(),
+            certificate_count: 0,
+            certified_height: Height(0),
             failure_time: None,
         });
     }
@@ -163,6 +206,8 @@ impl LeaderMonitor {
             now.saturating_sub(oldest.start_time + self.spacing + self.round_trip * COMMIT_ROUND_TRIP_COUNT);
         self.congestion.record_commit(latency, self.base_timeout.get_minimum());
         let (base_timeout, oldest) = (self.get_base_timeout(), self.add_allowance(oldest));
+        self.transfer.record_commit(now);
+        self.foreign_backlog_bytes = 0;
         let Some(Turn { deadline, .. }) = &mut self.turn else { return };
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
         deadline.record_commit(
@@ -173,29 +218,61 @@ impl LeaderMonitor {
         );
         // The next honest leader needs as long to start as this one did.
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
-        self.base_timeout.record_commit(now <= early_time && was_start_early, self.prober.get_open_age(now));
+        let is_early = now <= early_time && was_start_early;
+        self.base_timeout.record_commit(is_early, self.prober.get_open_age(now));
+        if is_early {
+            self.unproven_leaders.clear();
+        }
     }
 
-    /// Verifies `certificate` if it would be the turn's first.
+    /// Verifies `certificate` if it would be the turn's first, or its second in a view that may start with an empty block.
     pub fn check_certificate(
         &mut self,
         now: Duration,
         certificate: &QuorumCertificate,
     ) -> Result<(), CertificateError> {
-        if let Some(Turn { view, deadline, .. }) = &mut self.turn
+        if let Some(Turn { view, deadline, certificate_count, certified_height, .. }) = &mut self.turn
             && certificate.vote.rank.view == *view
-            && certificate.vote.height > Height(0)
-            && !deadline.has_certificate()
+            && certificate.vote.height > *certified_height
+            && *certificate_count
+                <= u32::from(view.attempt >= MAX_UNCERTIFIED_COPY_COUNT && !deadline.has_commit())
         {
             certificate.verify_quorum(&self.committee)?;
             deadline.record_certificate(now);
+            (*certificate_count, *certified_height) = (*certificate_count + 1, certificate.vote.height);
         }
         Ok(())
     }
 
     fn add_allowance(&self, batch: PendingBatch) -> PendingBatch {
         let allowance = self.turn.as_ref().map_or(Duration::ZERO, |turn| turn.allowance);
-        PendingBatch { start_time: batch.start_time + self.spacing + allowance, ..batch }
+        let batch = self.transfer.postpone_batch(batch);
+        PendingBatch {
+            start_time: batch.start_time + self.spacing + allowance,
+            backlog_bytes: batch.backlog_bytes + self.foreign_backlog_bytes,
+        }
+    }
+
+    /// Call before `record_probe_reply`.
+    pub fn record_probe_status(
+        &mut self,
+        sender: ValidatorIndex,
+        probe_id: u64,
+        view: View,
+        status: ProbeStatus,
+    ) {
+        self.statuses[sender.to_usize()] = status;
+        if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view)
+            && !self.prober.is_outdated(Duration::from_nanos(probe_id))
+        {
+            turn.reports.record_status(sender, status);
+        }
+    }
+
+    /// The highest value that more than `f` validators report.
+    fn find_proven_value(&self, get_value: impl Fn(&ProbeStatus) -> u32) -> u32 {
+        let mut values: Vec<_> = self.statuses.iter().map(get_value).collect();
+        *values.select_nth_unstable(self.committee.get_quorum() - 1).1
     }
 
     pub fn record_probe_reply(&mut self, now: Duration, sender: ValidatorIndex, probe_id: u64) {
@@ -205,8 +282,16 @@ impl LeaderMonitor {
         else {
             return;
         };
+        let fault_limit = self.committee.get_fault_limit();
+        self.foreign_backlog_bytes = self.find_proven_value(|status| status.foreign_backlog_bytes) as usize;
+        let interval_ms = self.find_proven_value(|status| status.transfer_interval_ms);
+        self.base_timeout.set_transfer_interval(Duration::from_millis(interval_ms.into()));
+        if self.turn.as_ref().is_some_and(|turn| turn.reports.is_transfer_running(fault_limit)) {
+            self.transfer.record_progress(now, self.compute_probe_interval() + UPLOAD_IDLE_TIMEOUT);
+        }
         if !std::mem::take(&mut self.is_starting) {
             self.base_timeout.record_probe(now, duration, is_repeated);
+            self.base_timeout.limit_vote_backoff(self.prober.find_slowest_reply());
         } else if let Some(turn) = &mut self.turn {
             // The probe has measured the start of the validators, which does not recur.
             turn.deadline.restart_turn(now + self.spacing + duration.mul_f64(START_SPREAD_FACTOR));
@@ -247,7 +332,7 @@ impl LeaderMonitor {
     ) -> Option<Message> {
         let oldest = oldest.map(|batch| self.add_allowance(batch));
         if self.compute_failure_time(oldest).is_some_and(|time| time <= now) {
-            self.base_timeout.record_failure();
+            self.record_failure();
             self.depose_leader(now);
         }
         self.next_deadline = None;
@@ -270,6 +355,16 @@ impl LeaderMonitor {
         probe
     }
 
+    fn record_failure(&mut self) {
+        let Some((_, leader)) = self.get_turn() else { return };
+        let reach = self.compute_reach();
+        set_membership(&mut self.unproven_leaders, leader, reach == ProposalReach::Unproven);
+        self.base_timeout.record_failure();
+        if reach == ProposalReach::PossibleQuorum {
+            self.base_timeout.record_vote_failure(self.prober.find_slowest_reply());
+        }
+    }
+
     fn form_certificate(&mut self, now: Duration) -> Option<Verified<TimeoutCertificate>> {
         let Turn { view, timeouts, .. } = self.turn.as_mut()?;
         let aggregate = timeouts.build_aggregate_with_reserve(
@@ -283,9 +378,11 @@ impl LeaderMonitor {
 
     fn build_probe(&mut self, now: Duration, light_client: &LightClient) -> Message {
         self.prober.start_probe(now);
+        let base_timeout =
+            self.get_block_interval().max(self.base_timeout.get_vote_backoff() / REPORTED_BACKOFF_DIVISOR);
         Message::Probe(Probe {
             probe_id: now.as_nanos() as u64,
-            base_timeout_us: self.get_block_interval().as_micros().try_into().unwrap_or(u32::MAX),
+            base_timeout_us: base_timeout.as_micros().try_into().unwrap_or(u32::MAX),
             view: light_client.get_view(),
             sync_info: light_client.get_sync_info().clone(),
         })
@@ -316,7 +413,10 @@ impl LeaderMonitor {
         let (late_time, final_time) = match *failure_time {
             Some(time) => (time, time),
             None => (
-                deadline.compute_due_time(oldest?, self.base_timeout.get_minimum()),
+                // Only probes show whether the leader's transfer goes on.
+                deadline
+                    .compute_due_time(oldest?, self.base_timeout.get_minimum())
+                    .saturating_sub(self.transfer.get_timeout()),
                 deadline.compute_deadline(oldest?, base_timeout) - base_timeout.mul_f64(PROBE_LEAD_FACTOR),
             ),
         };

@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use wildgate_types::{Committee, ValidatorIndex};
 
+/// Above this count, every second open probe is forgotten. The oldest never is, so replies of any delay give a result.
+const MAX_OPEN_PROBE_COUNT: usize = 1_024;
+
 /// A probe that a quorum has answered.
 pub(crate) struct ProbeResult {
     pub duration: Duration,
@@ -20,6 +23,8 @@ pub(crate) struct Prober {
     answers: Vec<Option<Duration>>,
     /// By validator: when its latest reply arrived.
     reply_times: Vec<Duration>,
+    /// By validator: the highest send time that it has answered, and the time that its first reply to it took.
+    latest_replies: Vec<(Duration, Duration)>,
     /// The validators that have answered a probe after `answered_time`.
     newer_count: usize,
     send_time: Option<Duration>,
@@ -36,6 +41,7 @@ impl Prober {
             quorum: committee.get_quorum(),
             answers: vec![None; committee.get_validator_count()],
             reply_times: vec![Duration::ZERO; committee.get_validator_count()],
+            latest_replies: vec![Default::default(); committee.get_validator_count()],
             newer_count: 0,
             send_time: None,
             open_times: BTreeSet::new(),
@@ -46,6 +52,9 @@ impl Prober {
 
     pub fn start_probe(&mut self, now: Duration) {
         self.send_time = Some(now);
+        if self.open_times.len() >= MAX_OPEN_PROBE_COUNT {
+            self.open_times = self.open_times.iter().copied().step_by(2).collect();
+        }
         self.open_times.insert(now);
     }
 
@@ -56,6 +65,16 @@ impl Prober {
     /// The send time and the duration of the latest probe that a quorum has answered.
     pub fn get_last_result(&self) -> Option<(Duration, Duration)> {
         self.answered_time.map(|time| (time, self.result_time - time))
+    }
+
+    /// The longest of the validators' latest reply times.
+    pub fn find_slowest_reply(&self) -> Duration {
+        self.latest_replies.iter().map(|&(_, duration)| duration).max().unwrap_or_default()
+    }
+
+    /// Whether a quorum has answered a later probe than that of `send_time`.
+    pub fn is_outdated(&self, send_time: Duration) -> bool {
+        Some(send_time) < self.answered_time
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -81,6 +100,10 @@ impl Prober {
         send_time: Duration,
     ) -> Option<ProbeResult> {
         self.reply_times[sender.to_usize()] = now;
+        let latest = &mut self.latest_replies[sender.to_usize()];
+        if latest.0 < send_time && send_time <= now {
+            *latest = (send_time, now - send_time);
+        }
         let (time, answer) = (Some(send_time), &mut self.answers[sender.to_usize()]);
         if !self.open_times.contains(&send_time) || time <= *answer {
             return None;
@@ -95,5 +118,25 @@ impl Prober {
         self.newer_count = self.answers.iter().filter(|&&answer| answer > self.answered_time).count();
         let (send_time, previous_time) = (self.answered_time?, std::mem::replace(&mut self.result_time, now));
         Some(ProbeResult { duration: now - send_time, is_repeated: send_time < previous_time })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::{Digest, Parameters, generate_genesis};
+
+    use super::*;
+
+    #[test]
+    fn open_probes_are_bounded_and_the_oldest_and_newest_give_results() {
+        let genesis = generate_genesis(1, Digest::default(), Parameters::new(4, 0), 4, 1);
+        let (mut prober, now) = (Prober::new(&Committee::new(genesis).unwrap()), Duration::from_secs(10_000));
+        (1..=now.as_secs()).for_each(|second| prober.start_probe(Duration::from_secs(second)));
+        assert!(prober.open_times.len() <= MAX_OPEN_PROBE_COUNT);
+        for send_time in [Duration::from_secs(1), now] {
+            let [.., result] =
+                [0, 1, 2].map(|index| prober.record_reply(now, ValidatorIndex(index), send_time));
+            assert_eq!(result.map(|result| result.duration), Some(now - send_time));
+        }
     }
 }

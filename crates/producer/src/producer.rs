@@ -141,6 +141,9 @@ impl<Reply> Producer<Reply> {
             let start_time = now.elapsed.saturating_sub(queue_time.min(self.monitor.get_block_interval()));
             self.send_batch(now, start_time, writes.sealed, writes.replies, writes.draws);
         }
+        if let Some(notice) = self.delivery.poll_backlog_notice(self.stream.sum_in_flight_bytes()) {
+            self.broadcast_message(notice);
+        }
         self.advance_monitor(now);
         self.update_standby(now);
         let conditions = self.stream.is_window_open().then(|| SealConditions {
@@ -242,7 +245,8 @@ impl<Reply> Producer<Reply> {
             (Peer::Validator(sender), Message::Recovering { .. }) => {
                 self.poller.penalize_validator(now.elapsed, sender);
             }
-            (Peer::Validator(sender), Message::ProbeReply { probe_id, view, signature }) => {
+            (Peer::Validator(sender), Message::ProbeReply { probe_id, view, signature, status }) => {
+                self.monitor.record_probe_status(sender, probe_id, view, status);
                 self.monitor.insert_share(sender, view, signature);
                 self.monitor.record_probe_reply(now.elapsed, sender, probe_id);
             }
@@ -280,12 +284,14 @@ impl<Reply> Producer<Reply> {
             self.output
                 .former_leaders
                 .extend(self.monitor.get_turn().map(|(_, former_leader)| former_leader));
-            let standby = self.delivery.standby.take().filter(|standby| standby.validator == leader);
+            let standby = self.delivery.standby.take_if(|standby| standby.validator == leader);
+            self.output.former_leaders.extend(self.delivery.standby.take().map(|unused| unused.validator));
             let delivery_time = standby.map_or(now.elapsed, |standby| standby.start_time);
             self.monitor.start_turn(now.elapsed, view, leader, delivery_time);
             self.batcher.record_progress();
             self.poller.record_progress(now.elapsed);
             self.stream.record_handover();
+            self.announce_transfer(leader);
             self.send_handover(now, standby.is_some());
             self.output.events.push(ChainEvent::ViewEntered { view, leader });
         }
@@ -391,6 +397,11 @@ impl<Reply> Producer<Reply> {
         }
     }
 
+    fn broadcast_message(&mut self, message: Message) {
+        let recipients = self.committee.list_validators().map(Peer::Validator).collect();
+        self.output.messages.push(Envelope { recipients, message });
+    }
+
     fn advance_monitor(&mut self, now: Now) {
         while let Some(turn @ (view, leader)) = self.monitor.get_turn() {
             // Skipping more than `f` leaders in an epoch could skip every honest one forever.
@@ -404,8 +415,7 @@ impl<Reply> Producer<Reply> {
                 self.monitor.advance_turn(now.elapsed, self.stream.get_oldest(), &mut self.light_client);
             self.follow_leader(now);
             if let Some(message) = message {
-                let recipients = self.committee.list_validators().map(Peer::Validator).collect();
-                self.output.messages.push(Envelope { recipients, message });
+                self.broadcast_message(message);
             }
             if self.monitor.get_turn() == Some(turn) {
                 return;

@@ -37,6 +37,7 @@ impl HeaderSigner {
 pub(crate) struct InFlightBatch<Attachment> {
     pub batch: Batch,
     pub pending: PendingBatch,
+    pub encoded_bytes: usize,
     hash: Digest,
     attachment: Attachment,
 }
@@ -144,6 +145,7 @@ impl<Attachment> BatchStream<Attachment> {
         let backlog_bytes =
             self.sum_in_flight_bytes() + batch.signed_header.header.compute_weighted_size(&self.committee);
         self.in_flight.push_back(InFlightBatch {
+            encoded_bytes: borsh::object_length(&batch).expect("no collection has 2^32 elements"),
             batch,
             pending: PendingBatch { start_time, backlog_bytes },
             hash,

@@ -55,6 +55,7 @@ pub enum Message {
         probe_id: u64,
         view: View,
         signature: BlsSignature,
+        status: ProbeStatus,
     },
 
     // Between a validator and another validator or a producer, in either direction.
@@ -107,6 +108,14 @@ pub enum Message {
     },
     /// From a producer to the operators, each of which stores them and replies with all that it has.
     Readings(ReadingList),
+    /// From a producer to the validators: a turn has ended during a transfer, so the next ones must last `timeout_ms`.
+    TransferNotice {
+        timeout_ms: u32,
+    },
+    /// From a producer to the validators: a bound on the weighted size of its uncommitted batches, or 0 once that is small.
+    BacklogNotice {
+        backlog_bytes: u32,
+    },
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {
@@ -193,11 +202,23 @@ pub struct SyncResponse {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Probe {
     pub probe_id: u64,
-    /// The producer's base timeout without its backoff, which bounds a leader's block interval.
+    /// The producer's base timeout without its backoff, or a share of its vote backoff. It bounds a leader's block interval.
     pub base_timeout_us: u32,
     pub view: View,
     /// Proves `view`.
     pub sync_info: SyncInfo,
+}
+
+/// What a validator claims about its view, for the producer's deadline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ProbeStatus {
+    pub is_proposal_missing: bool,
+    /// A message from the leader is incomplete and making progress. The driver sets this, since it owns the connections.
+    pub is_receiving: bool,
+    /// The least block interval that `TransferNotice`s require at present.
+    pub transfer_interval_ms: u32,
+    /// The sum of the other connected producers' latest `BacklogNotice`s.
+    pub foreign_backlog_bytes: u32,
 }
 
 /// A validator's report to a producer.

@@ -51,7 +51,10 @@ impl Attack for DiscardParent {
             self.attempt.take_if(|attempt| attempt.fork.inject_certificate(context));
             return None;
         }
-        if let Input::Message(sender, Message::SyncInfo(_) | Message::DeferredCertificate(_)) = &input
+        if let Input::Message(
+            sender,
+            Message::SyncInfo(_) | Message::SyncResponse(_) | Message::DeferredCertificate(_),
+        ) = &input
             && let Some((recipients, message)) = attempt.held_proposals.remove_entry(&vec![*sender])
         {
             context.send_envelope(Envelope { recipients, message });

@@ -131,6 +131,11 @@ impl Replica {
                     [spread_ms, timeout_ms].map(|ms| std::time::Duration::from_millis(ms.into()));
                 self.pools.round_checks.insert_preview(&self.context, producer, entries, spread, timeout)
             }
+            Message::BacklogNotice { backlog_bytes } => self.publisher.set_backlog(producer, backlog_bytes),
+            Message::TransferNotice { timeout_ms } => {
+                let epoch_length = self.context.committee.get_parameters().epoch_length;
+                self.context.timing.extend_turns(now, Duration::from_millis(timeout_ms.into()), epoch_length)
+            }
             Message::ProgressRequest { first_height } => {
                 self.answer_progress_request(producer, first_height, history)
             }

@@ -1,6 +1,8 @@
 //! Answers the requests of validators and producers, within their budgets.
 
-use wildgate_types::{Height, History, LogRecord, Message, Peer, ProducerId, Recovery, ValidatorIndex, View};
+use wildgate_types::{
+    Height, History, LogRecord, Message, Peer, ProbeStatus, ProducerId, Recovery, ValidatorIndex, View,
+};
 
 use super::Replica;
 use crate::serving::{self};
@@ -14,11 +16,17 @@ impl Replica {
             serving::send_progress(context, certificates, vec![producer.into()], None, time, effects);
         }
         if self.startup.can_vote(certificates) {
+            let status = ProbeStatus {
+                is_proposal_missing: !self.pacemaker.has_proposal(),
+                is_receiving: false,
+                transfer_interval_ms: context.timing.get_transfer_interval().as_millis() as u32,
+                foreign_backlog_bytes: self.publisher.sum_foreign_backlogs(producer),
+            };
             let signature = self.pacemaker.sign_timeout(context, certificates, effects);
             effects.append_record(LogRecord::VotingState(certificates.get_voting_state().clone()));
             effects.send_after_fsync(
                 [producer],
-                signature.map(|signature| Message::ProbeReply { probe_id, view, signature }),
+                signature.map(|signature| Message::ProbeReply { probe_id, view, signature, status }),
             );
         } else {
             self.startup.hold_probe(producer, probe_id);

@@ -1,16 +1,41 @@
 //! Sends the uncommitted batches to a new leader, or to its successor ahead of time.
 
 use wildgate_consensus::{Envelope, Now};
-use wildgate_types::{Message, Peer};
+use wildgate_types::{Message, Peer, ValidatorIndex};
 
 use super::Producer;
 use crate::delivery::Standby;
+use crate::transfer::UPLOAD_IDLE_TIMEOUT;
 
 impl<Reply> Producer<Reply> {
+    /// Call before `handle_timer`, and after sending batches.
+    /// `count_unsent_bytes` gives the bytes for a peer that have not left this machine.
+    pub fn sample_upload(&mut self, now: Now, count_unsent_bytes: impl FnOnce(Peer) -> usize) {
+        let Some((_, leader)) = self.monitor.get_turn().filter(|_| self.has_uncommitted_batch()) else {
+            return;
+        };
+        let unsent_bytes = count_unsent_bytes(leader.into());
+        let later_bytes = self.stream.list_in_flight().skip(1).map(|sent| sent.encoded_bytes).sum();
+        self.delivery.record_unsent_bytes(now.elapsed, unsent_bytes);
+        self.monitor.transfer.record_unsent_bytes(now.elapsed, unsent_bytes.saturating_sub(later_bytes));
+    }
+
+    /// Before a handover that may take long: the validators must allow for it, and the leader must start its view meanwhile.
+    pub(super) fn announce_transfer(&mut self, leader: ValidatorIndex) {
+        let timeout = self.monitor.transfer.get_timeout();
+        if self.has_uncommitted_batch() && timeout > self.monitor.get_block_interval() {
+            let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
+            self.broadcast_message(Message::TransferNotice { timeout_ms });
+            let message = Message::SyncInfo(self.light_client.get_sync_info().clone());
+            self.output.messages.push(Envelope { recipients: vec![leader.into()], message });
+        }
+    }
+
     /// On a slow network, the leader's successor gets the batches too while the turn is likely to end. Its connection is
-    /// then past slow start, and the handover has no backlog.
+    /// then past slow start, and the handover has no backlog. A link on which uploads take long has no room for that copy.
     pub(super) fn update_standby(&mut self, now: Now) {
         let is_needed = self.monitor.is_network_slow()
+            && self.monitor.transfer.get_timeout() < UPLOAD_IDLE_TIMEOUT
             && self.stream.get_oldest().is_some_and(|oldest| {
                 self.light_client.has_outgoing_leader() || self.monitor.is_turn_at_risk(now.elapsed, oldest)
             });
@@ -21,6 +46,7 @@ impl<Reply> Producer<Reply> {
         if successor == self.delivery.standby.map(|standby| standby.validator) {
             return;
         }
+        self.output.former_leaders.extend(self.delivery.standby.map(|standby| standby.validator));
         self.delivery.standby = successor.map(|validator| Standby { validator, start_time: now.elapsed });
         if let Some(successor) = successor {
             self.output.messages.extend(self.stream.list_in_flight().map(|sent| Envelope {

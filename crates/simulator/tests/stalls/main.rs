@@ -12,6 +12,7 @@ mod load;
 mod measurement;
 mod messages;
 mod overload;
+mod partitions;
 mod producers;
 mod raised_deadlines;
 mod restarted_validators;
@@ -21,3 +22,4 @@ mod stale_replies;
 #[path = "../simulation/support.rs"]
 #[expect(dead_code, reason = "shared with other tests")]
 mod support;
+mod transfers;

@@ -12,16 +12,20 @@ use crate::support::*;
 const VALIDATOR_COUNT: usize = 7;
 const MEMBER_COUNT: usize = 2;
 
-/// Delays the messages of `delayed_endpoints` by `delay`, and runs for twice `max_stall`.
-fn check_delay(delayed_endpoints: Range<usize>, delay: Duration, max_stall: Duration) {
+/// Delays the messages of `delayed_endpoints` by `delay`, and runs for twice `max_stall`. With `is_reply_false`, members
+/// claim to have no proposal.
+fn check_delay(delayed_endpoints: Range<usize>, delay: Duration, max_stall: Duration, is_reply_false: bool) {
     check_seeds(4, |seed| {
         let mut cluster = Cluster::new(build_default_config(seed, VALIDATOR_COUNT));
         cluster.set_batch_interval(Some(SECOND / 5));
         wait_for_height(&mut cluster, 5);
         list_validators(0..MEMBER_COUNT as u16).into_iter().for_each(|member| cluster.mark_byzantine(member));
-        cluster.set_filter(|sender, _, message| {
-            let is_member = matches!(sender, Peer::Validator(index) if index.to_usize() < MEMBER_COUNT);
-            !is_member || matches!(message, Message::ProbeReply { .. })
+        cluster.set_filter(move |sender, recipient, message| {
+            let is_member = |peer| matches!(peer, Peer::Validator(index) if index.to_usize() < MEMBER_COUNT);
+            if is_reply_false && is_member(recipient) && matches!(message, Message::Proposal(_)) {
+                return false;
+            }
+            !is_member(sender) || matches!(message, Message::ProbeReply { .. })
         });
         delayed_endpoints.clone().for_each(|endpoint| cluster.set_send_delay(endpoint, delay));
         assert_service(
@@ -35,12 +39,16 @@ fn check_delay(delayed_endpoints: Range<usize>, delay: Duration, max_stall: Dura
 #[test]
 fn commits_continue_while_all_honest_validators_are_delayed() {
     for delay in [300, 1_000, 2_000].map(Duration::from_millis) {
-        check_delay(MEMBER_COUNT..VALIDATOR_COUNT, delay, 40 * delay);
+        check_delay(MEMBER_COUNT..VALIDATOR_COUNT, delay, 40 * delay, false);
     }
 }
 
-/// A quorum answers probes without the delayed voters, so only the backoff's slow step reaches their delay.
+/// A quorum answers probes without the delayed voters, so only the vote backoff reaches their delay.
 #[test]
 fn commits_resume_under_a_delay_that_no_probe_measures() {
-    check_delay(VALIDATOR_COUNT - MEMBER_COUNT..VALIDATOR_COUNT, 2 * SECOND, 200 * SECOND);
+    for (delay, is_reply_false) in
+        [2, 5, 20].into_iter().flat_map(|delay_s| [(delay_s * SECOND, false), (delay_s * SECOND, true)])
+    {
+        check_delay(VALIDATOR_COUNT - MEMBER_COUNT..VALIDATOR_COUNT, delay, 25 * delay, is_reply_false);
+    }
 }

@@ -33,7 +33,12 @@ impl Fixture {
     }
 
     fn deliver_probe_reply(&mut self, sender: u16, view: View, probe_id: u64) {
-        let reply = Message::ProbeReply { probe_id, view, signature: self.sign_timeout(sender, view) };
+        let reply = Message::ProbeReply {
+            probe_id,
+            view,
+            signature: self.sign_timeout(sender, view),
+            status: Default::default(),
+        };
         self.producer.handle_message(self.now, ValidatorIndex(sender).into(), reply);
     }
 
@@ -48,7 +53,12 @@ impl Fixture {
                 let Message::Probe(probe) = envelope.message else { continue };
                 for sender in 0..reply_count {
                     let signature = self.sign_timeout(sender, probe.view);
-                    let reply = Message::ProbeReply { probe_id: probe.probe_id, view: probe.view, signature };
+                    let reply = Message::ProbeReply {
+                        probe_id: probe.probe_id,
+                        view: probe.view,
+                        signature,
+                        status: Default::default(),
+                    };
                     replies.push_back((self.now.elapsed + reply_delay, ValidatorIndex(sender), reply));
                 }
             }
@@ -365,4 +375,46 @@ fn round_trips_in_the_commit_latency_give_the_next_leader_no_allowance() {
         fixture.wait_for_next_view(3, PROMPT_REPLY)
     });
     assert!(durations[0] > FIRST_DEADLINE + INTERVAL && durations[1] == FIRST_DEADLINE, "{durations:?}");
+}
+
+/// Sends one batch whose upload takes `duration` for each leader. Returns the durations of the turns that interrupt it.
+fn list_interrupted_turns(duration: Duration, is_progressing: bool) -> Vec<Duration> {
+    let (mut fixture, mut turns) = (Fixture::start_active(), Vec::new());
+    fixture.send_requests(&[1]);
+    let (mut start_time, mut announced_timeout) = (fixture.now.elapsed, Duration::ZERO);
+    while fixture.now.elapsed < start_time + duration && turns.len() < 8 {
+        fixture.now.elapsed += PROMPT_REPLY;
+        let sent_time = (fixture.now.elapsed - start_time) * is_progressing.into();
+        fixture.producer.sample_upload(fixture.now, |_| (duration - sent_time).as_micros() as usize);
+        fixture.producer.handle_timer(fixture.now);
+        let messages = fixture.poll_output().messages;
+        let is_new_turn = fixture.get_attempt() as usize > turns.len();
+        for envelope in messages {
+            match envelope.message {
+                Message::Probe(probe) => {
+                    (0..4).for_each(|sender| fixture.deliver_probe_reply(sender, probe.view, probe.probe_id))
+                }
+                Message::TransferNotice { timeout_ms } => {
+                    announced_timeout = Duration::from_millis(timeout_ms.into())
+                }
+                Message::Batch(_) => assert!(is_new_turn || !is_progressing, "a running upload was repeated"),
+                _ => {}
+            }
+        }
+        if is_new_turn {
+            turns.push(fixture.now.elapsed - std::mem::replace(&mut start_time, fixture.now.elapsed));
+        }
+    }
+    assert!(!is_progressing || announced_timeout > duration / 2, "{announced_timeout:?}");
+    turns
+}
+
+#[test]
+fn turns_double_until_a_running_upload_fits_and_a_stalled_one_gets_no_such_time() {
+    let duration = Duration::from_secs(20);
+    let turns = list_interrupted_turns(duration, true);
+    assert!(turns.len() < 8 && turns.iter().sum::<Duration>() < 2 * duration, "{turns:?}");
+    assert!(turns[0] < 4 * INTERVAL, "a leader extended its own turn: {turns:?}");
+    let turns = list_interrupted_turns(duration, false);
+    assert!(turns.len() == 8 && turns.iter().all(|turn| turn.as_secs() < 2), "{turns:?}");
 }

@@ -1,0 +1,74 @@
+//! Postpones a leader's deadline while the oldest batch is on its way to the leader, or from it to the voters.
+//!
+//! No rate is assumed. A turn that ends during a transfer gives the next one twice that transfer's time. A leader can
+//! therefore not extend its own turn by reading or sending slowly.
+
+use std::time::Duration;
+
+use crate::deadline::PendingBatch;
+
+/// An upload counts as running for this long after its latest progress, which covers a retransmission by TCP.
+pub(crate) const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+const GROWTH_FACTOR: u32 = 2;
+/// Each commit lowers the timeout by this factor, but not below `GROWTH_FACTOR` times its own transfer's time.
+const DECAY_PER_COMMIT: f64 = 0.9;
+
+#[derive(Default)]
+pub(crate) struct TransferTimer {
+    timeout: Duration,
+    /// The start of the turn, or its latest commit.
+    reset_time: Duration,
+    /// Of the first transfer since then, plus the pauses between transfers.
+    start_time: Duration,
+    /// It is in the future while a transfer counts as running.
+    end_time: Duration,
+    /// Of the oldest batch, at the latest sample.
+    unsent_bytes: usize,
+}
+
+impl TransferTimer {
+    pub fn get_timeout(&self) -> Duration {
+        self.timeout
+    }
+
+    /// The transfer counts as running for `idle_timeout` from `now`.
+    pub fn record_progress(&mut self, now: Duration, idle_timeout: Duration) {
+        if self.end_time <= now {
+            self.start_time += now - self.end_time;
+        }
+        self.end_time = self.end_time.max(now + idle_timeout);
+    }
+
+    pub fn record_unsent_bytes(&mut self, now: Duration, unsent_bytes: usize) {
+        match (std::mem::replace(&mut self.unsent_bytes, unsent_bytes), unsent_bytes) {
+            (0, 0) => {}
+            (_, 0) => self.end_time = self.end_time.min(now),
+            (previous, _) if previous == 0 || unsent_bytes < previous => {
+                self.record_progress(now, UPLOAD_IDLE_TIMEOUT)
+            }
+            _ => {}
+        }
+    }
+
+    /// `batch` as if it had arrived at the end of its transfer.
+    pub fn postpone_batch(&self, batch: PendingBatch) -> PendingBatch {
+        let latest_time = batch.start_time.max(self.reset_time) + self.timeout;
+        PendingBatch { start_time: self.end_time.clamp(batch.start_time, latest_time), ..batch }
+    }
+
+    pub fn start_turn(&mut self, now: Duration) {
+        let is_interrupted = now < self.end_time;
+        let min_timeout = if is_interrupted { self.compute_min_timeout(now) } else { Duration::ZERO };
+        *self = Self { timeout: self.timeout.max(min_timeout), reset_time: now, ..Self::default() };
+    }
+
+    pub fn record_commit(&mut self, now: Duration) {
+        let timeout =
+            self.compute_min_timeout(now).clamp(self.timeout.mul_f64(DECAY_PER_COMMIT), self.timeout);
+        *self = Self { timeout, reset_time: now, ..Self::default() };
+    }
+
+    fn compute_min_timeout(&self, now: Duration) -> Duration {
+        (self.end_time.min(now) - self.start_time) * GROWTH_FACTOR
+    }
+}
