@@ -34,7 +34,7 @@ def submit_with_command(url, record):
         return run_process(BINARY, "submit", "--url", url, *options, input_text=json.dumps(record))
 
     result = run_submit()
-    if match := re.search("may still be saved.*`(.*)`", result.stderr):
+    if match := re.search("may still be saved.*?`(.*?)`", result.stderr):
         assert run_submit(*match[1].split()).returncode == 0
         return "unknown"
     return "refused" if result.returncode else "saved"
