@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use futures::future::BoxFuture;
 use wildgate_api::Problem;
 use wildgate_client::Client;
-use wildgate_node::NodeReport;
+use wildgate_node::{NodeReport, SUPERSESSION_COUNTER};
 use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_server::{ChainIndex, LatencyHistogram, LogSource, Readiness, Store};
 use wildgate_types::{
@@ -120,7 +120,7 @@ impl LogSource for Gateway {
         let totals = totals.chain([("blocks_fetched", self.payloads.count_fetched_blocks())]);
         let mut counters: BTreeMap<_, _> = totals.map(|(name, total)| (name.to_owned(), total)).collect();
         if matches!(*self.chain_index.read_readiness(), Readiness::Superseded(_)) {
-            counters.insert("supersessions".to_owned(), 1);
+            counters.insert(SUPERSESSION_COUNTER.to_owned(), 1);
         }
         for (kind, count) in self.client.get_transport().get_sent_counts() {
             counters.insert(format!("messages_sent.{kind}"), count.message_count);

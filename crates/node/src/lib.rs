@@ -128,6 +128,10 @@ impl Default for HttpAccess {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeFaults {
     pub hostility: Hostility,
+    /// Whether the validator has ever had a behavior, and so may have signed votes that its log lacks.
+    pub has_been_hostile: bool,
+    /// The confirmed height at the end of the validator's last fault. It verifies and reports that commit at once.
+    pub catch_up_height: Height,
     pub links: LinkFaults,
     pub beacon: BeaconFaults,
     pub requests: Vec<RequestFault>,
@@ -201,6 +205,9 @@ pub struct NodeReport {
 
 /// Counts the times that a validator has found its voting state missing or old.
 pub const STATE_LOSS_COUNTER: &str = "voting_state_losses";
+
+/// Counts the gateway processes that another one with the same key has superseded.
+pub const SUPERSESSION_COUNTER: &str = "supersessions";
 
 impl NodeReport {
     /// For a validator: it has the whole chain and its shards, and votes.

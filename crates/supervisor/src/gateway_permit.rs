@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use wildgate_control::plan::Adoption;
 use wildgate_control::state::ProcessState;
+use wildgate_node::SUPERSESSION_COUNTER;
 use wildgate_types::Peer;
 
 use crate::Supervisor;
@@ -34,7 +35,7 @@ impl GatewayPermit {
         status: &NodeStatus,
         adoption: Option<Adoption>,
     ) -> bool {
-        let count = status.report.counters.get("supersessions").copied().unwrap_or(0);
+        let count = status.report.counters.get(SUPERSESSION_COUNTER).copied().unwrap_or(0);
         let needs_restart = std::mem::replace(&mut self.supersession_count, count) < count
             && std::mem::replace(&mut self.restarted_adoption, adoption) != adoption;
         let can_run = should_run && status.process != ProcessState::Failed;

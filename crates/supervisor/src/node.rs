@@ -413,6 +413,7 @@ impl NodeTask {
             let previous = (status.revision, status.pid, status.process);
             let revision = if is_in_force { self.directive.revision } else { status.revision };
             (status.revision, status.pid, status.process) = (revision, pid, state);
+            status.catch_up_height = self.directive.faults.catch_up_height;
             previous != (revision, pid, state)
         });
         if is_changed {

@@ -14,8 +14,8 @@ use wildgate_control::plan::{FaultPlan, Moment};
 use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::write_json_durably;
 use wildgate_node::role::Role;
-use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
-use wildgate_types::{NodeKeys, Peer, ValidatorIndex};
+use wildgate_node::{AddressBook, LinkFaults, NodeConfig, NodeFaults, get_unix_time_ms};
+use wildgate_types::{Height, NodeKeys, Peer, ValidatorIndex};
 
 use crate::gateway_permit::GatewayPermit;
 use crate::node::{Directive, spawn_node};
@@ -32,6 +32,26 @@ const STORE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_LOGGED_FAULT_COUNT: usize = 4_000;
 
 impl LocalNode {
+    /// A validator whose faults end, or that is healed, must catch up to `confirmed_height`.
+    fn compute_catch_up_height(
+        &self,
+        effects: &NodeEffects,
+        heal_count: u64,
+        confirmed_height: Height,
+    ) -> Height {
+        let can_lag = |is_paused: bool, faults: &NodeFaults| {
+            is_paused || faults.links != LinkFaults::default() || !faults.hostility.behaviors.is_empty()
+        };
+        let previous = self.handle.directive.borrow();
+        if can_lag(effects.is_paused, &effects.faults) {
+            Height(0)
+        } else if can_lag(previous.is_paused, &previous.faults) || previous.heal_count != heal_count {
+            confirmed_height
+        } else {
+            previous.faults.catch_up_height
+        }
+    }
+
     fn update_directive(&mut self, effects: NodeEffects, losses: Vec<(u64, Disk)>, mut next: Directive) {
         let new_crashes = effects.crashes.iter().filter(|(id, _)| !self.crash_ids.contains(id));
         let new_losses = losses.iter().filter(|(number, _)| *number > self.loss_number);
@@ -231,7 +251,7 @@ impl Supervisor {
         let settings = self.get_settings();
         state.update_fault_log();
         state.update_request_counts();
-        let records = state.list_active_faults();
+        let (records, confirmed_height) = (state.list_active_faults(), state.get_confirmed_height());
         let may_start =
             state.history.is_replacement.is_some() && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
@@ -239,7 +259,7 @@ impl Supervisor {
         let (plan, mut updates) = (&state.plan, Vec::new());
         for (&identity, node) in &mut state.nodes {
             let (role, index) = Role::split_identity(identity);
-            let effects = compute_effects(&records, identity, &settings.scenario);
+            let mut effects = compute_effects(&records, identity, &settings.scenario);
             let mut next =
                 Directive { heal_count: plan.heal_count, ..node.handle.directive.borrow().clone() };
             next.should_run = may_start
@@ -262,6 +282,9 @@ impl Supervisor {
             next.is_launch_complete = role == Role::Gateway && plan.ready_clock_ms.is_some();
             let mut losses = Vec::new();
             if role == Role::Validator {
+                effects.faults.has_been_hostile = plan.lasting.past_behaviors.contains_key(&index);
+                effects.faults.catch_up_height =
+                    node.compute_catch_up_height(&effects, plan.heal_count, confirmed_height);
                 losses.extend(plan.list_due_losses(index));
             }
             updates.push((effects, losses, next));

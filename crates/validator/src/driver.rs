@@ -19,8 +19,8 @@ use wildgate_shards::{RequestQueue, ShardRequest};
 use wildgate_storage::{Log, LogReader};
 use wildgate_transport::{Poller, RoundTripSampler, TransportEvent};
 use wildgate_types::{
-    Block, BlockData, CommittedSegment, Committee, LogRecord, Message, Peer, ProducerId, SyncResponse,
-    ValidatorIndex, VoteSigner, WriterMacKey,
+    Block, BlockData, CommittedSegment, Committee, Height, LogRecord, Message, Peer, ProducerId,
+    SyncResponse, ValidatorIndex, VoteSigner, WriterMacKey,
 };
 
 use crate::Validator;
@@ -52,6 +52,8 @@ pub(crate) struct Driver {
     status: Option<DriverStatus>,
     reports: ReportSchedule,
     is_hostile: bool,
+    /// `NodeFaults::catch_up_height`, until it has been reported.
+    catch_up_height: Option<Height>,
     recorder: EventRecorder,
 }
 
@@ -114,6 +116,7 @@ impl Driver {
             status: None,
             reports: ReportSchedule::default(),
             is_hostile: false,
+            catch_up_height: None,
         };
         driver.apply_faults();
         driver
@@ -192,7 +195,12 @@ impl Driver {
         if let Some(round_trip) = self.round_trip_sampler.poll_sample(now, &self.validator.transport) {
             self.handle_input(Input::RoundTripMeasured(round_trip))?;
         }
-        if self.reports.poll_report(now) {
+        if self.catch_up_height > Some(self.participant.get_chain().get_height()) {
+            self.handle_input(Input::ReadRequested)?;
+        }
+        let reached_height =
+            self.catch_up_height.take_if(|height| *height <= self.participant.get_chain().get_height());
+        if self.reports.poll_report(now) || reached_height.is_some() {
             self.validator.status.send_modify(|_| {});
         }
         Ok(())
@@ -227,7 +235,11 @@ impl Driver {
     }
 
     fn apply_faults(&mut self) {
-        let hostility = self.faults.borrow().hostility.clone();
+        let NodeFaults { hostility, has_been_hostile, catch_up_height, .. } = self.faults.borrow().clone();
+        if has_been_hostile {
+            self.participant.mark_key_shared();
+        }
+        self.catch_up_height = Some(catch_up_height);
         self.is_hostile = !hostility.behaviors.is_empty();
         self.participant.set_hostility(hostility);
         *self.validator.forger.lock() = self.participant.get_response_forger();

@@ -162,3 +162,29 @@ fn crash_of_an_unresponsive_validator_does_not_repeat_its_earlier_wipe() {
     network.start_fault(json!({"type": "crash", "validators": [0], "disk": "keep"}));
     assert!(network.get_data_dir().join("validators/0/chain.log").exists());
 }
+
+#[test]
+fn formerly_hostile_validator_does_not_abstain_for_its_own_signature() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    network.end_fault(
+        network.start_fault(json!({"type": "hostile", "validators": [0], "behaviors": ["equivocate"]})),
+    );
+    // Every later certificate has the signature of validator 0.
+    network.start_fault(json!({"type": "crash", "validators": [3]}));
+    (0..10).for_each(|index| _ = network.submit_bet(&index.to_string()));
+    network.end_fault(network.start_fault(json!({"type": "crash", "validators": [0], "disk": "rollback"})));
+    assert_eq!(network.submit_bet("last")["first_position"], 10);
+}
+
+#[test]
+fn status_waits_until_a_healed_validator_has_every_confirmed_record() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let url = format!("{}/v1/status", network.read_descriptor().validators[3].url);
+    for record_count in 1..=3 {
+        let fault_id = network.start_fault(json!({"type": "partition", "validators": [3]}));
+        network.submit_bet(&record_count.to_string());
+        network.end_fault(fault_id);
+        network.run_successfully(&["status", "--wait", "60s"]);
+        assert_eq!(get_json(&url)["record_count"], record_count);
+    }
+}
