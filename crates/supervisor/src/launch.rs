@@ -308,7 +308,7 @@ impl Supervisor {
         }
         let fsync = tokio::task::spawn_blocking(move || check_and_fsync_files(&data_dir, is_generated));
         if is_spread {
-            self.register_machine().await?;
+            self.announce_start().await?;
             self.apply_plan().await?;
         } else if tokio::time::timeout(READY_TIMEOUT, self.wait_until_ready()).await.is_err() {
             let pending = self.get_network_state().pending;

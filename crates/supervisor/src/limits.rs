@@ -3,6 +3,7 @@
 //! The plan checks the limits against what it knows. This module supplies that knowledge: the state of the
 //! local validators and, on several machines, the plans of a majority.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -78,6 +79,24 @@ impl Supervisor {
         check_recoverable(self.get_settings(), &lost_indexes, "have lost their voting state")
     }
 
+    /// A duty of the coordinator: adapts the faults in force to the losses that have become known since their start.
+    pub(crate) fn protect_recovery(self: &Arc<Self>) {
+        let (settings, state) = (self.get_settings(), self.state.lock());
+        let missing = state.links.list_missing_validators(settings);
+        let can_resolve = state.plan.can_resolve_deferred_losses(&settings.scenario, &missing);
+        let is_blocked = state.plan.is_recovery_blocked(&settings.scenario);
+        drop(state);
+        if can_resolve {
+            self.change_plan(|plan, now| plan.resolve_deferred_losses(&settings.scenario, now));
+        }
+        if is_blocked {
+            self.change_plan(|plan, _| plan.suspend_launch_faults());
+        }
+        if can_resolve || is_blocked {
+            self.spawn_replication();
+        }
+    }
+
     /// As `change_plan`, for a change that may start faults. The plan stays as it is if the history cannot be stored.
     pub(crate) async fn start_faults<T>(&self, change: impl Fn(&mut FaultPlan, Moment) -> T) -> Result<T> {
         let _guard = self.fault_start_lock.lock().await;
@@ -90,7 +109,13 @@ impl Supervisor {
                 self.update_directives(state)?;
                 let now = Moment { is_in_minority, ..self.get_moment(state, leader) };
                 let step = start.advance_start(&mut state.plan, now, &change);
-                if let StartStep::Finish(plan, result) = step {
+                if let StartStep::Finish(mut plan, result) = step {
+                    let settings = self.get_settings();
+                    plan.defer_new_losses(
+                        &state.plan,
+                        &settings.scenario,
+                        &state.links.list_missing_validators(settings),
+                    );
                     self.store_history(state, state.build_history(&plan))?;
                     state.plan = *plan;
                     state.plan.version.record_change(now.machine, state.links.majority_clock_ms);

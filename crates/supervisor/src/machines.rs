@@ -5,7 +5,7 @@
 //! second, and collects their statuses.
 //! A machine that stops hearing from a lower rank takes over. Each machine ends expired faults itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,6 +64,7 @@ pub(crate) struct PlanResponse {
 #[derive(Default)]
 struct RemoteMachine {
     is_reachable: bool,
+    is_witness: bool,
     statuses: BTreeMap<Peer, NodeStatus>,
 }
 
@@ -112,6 +113,20 @@ impl MachineLinks {
 
     pub fn list_unreachable(&self) -> impl Iterator<Item = usize> {
         self.remotes.iter().filter(|(_, remote)| !remote.is_reachable).map(|(machine, _)| *machine)
+    }
+
+    /// Drops what an earlier supervisor of `machine` has reported.
+    pub fn forget_machine(&mut self, machine: usize) {
+        self.remotes.entry(machine).and_modify(|remote| *remote = RemoteMachine::default());
+    }
+
+    /// The validators of other machines that may have lost their disks without this machine's knowledge.
+    pub fn list_missing_validators(&self, Settings { scenario, placement, .. }: &Settings) -> BTreeSet<u16> {
+        let is_missing = |index: &u16| {
+            let remote = self.remotes.get(&placement.get_machine(Role::Validator.to_identity(*index)));
+            remote.is_some_and(|remote| !(remote.is_reachable && remote.is_witness))
+        };
+        (0..scenario.get_node_count(Role::Validator)).filter(is_missing).collect()
     }
 
     pub fn list_remote_statuses(&self) -> impl Iterator<Item = &NodeStatus> {
@@ -287,7 +302,7 @@ impl Supervisor {
             let remote = state.links.remotes.entry(machine).or_default();
             remote.is_reachable = response.is_some();
             let Some(PlanResponse { update, statuses, is_witness }) = response else { return };
-            remote.statuses = statuses.into_iter().collect();
+            (remote.statuses, remote.is_witness) = (statuses.into_iter().collect(), is_witness);
             if let Some(update) = update {
                 state.merge_update(update, false);
             }
@@ -344,7 +359,10 @@ impl Supervisor {
             self.addresses.network_id
         );
         // The new adoption must outrank those that this machine has missed.
-        self.replicate_to_majority().await;
+        ensure!(
+            self.replicate_to_majority().await,
+            "cannot adopt gateway {index}: the machines that answer hold at most half of the validators"
+        );
         if !self.state.lock().nodes.contains_key(&identity) {
             let listeners = Listeners::bind_for(settings, identity)?;
             self.environment.lock.check_held()?;

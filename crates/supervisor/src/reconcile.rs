@@ -15,7 +15,7 @@ use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::write_json_durably;
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, LinkFaults, NodeConfig, NodeFaults, get_unix_time_ms};
-use wildgate_types::{Height, NodeKeys, Peer, ValidatorIndex};
+use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
 
 use crate::gateway_permit::GatewayPermit;
 use crate::node::{Directive, spawn_node};
@@ -189,10 +189,7 @@ impl Supervisor {
             (state.plan.ready_clock_ms.is_some(), is_due)
         };
         self.apply_app_counters();
-        if self.state.lock().plan.is_recovery_blocked(&self.get_settings().scenario) {
-            self.change_plan(|plan, _| plan.suspend_launch_faults());
-            self.spawn_replication();
-        }
+        self.protect_recovery();
         if !is_ready && !self.can_declare_ready() {
             return Ok(());
         }
@@ -282,7 +279,11 @@ impl Supervisor {
             next.is_launch_complete = role == Role::Gateway && plan.ready_clock_ms.is_some();
             let mut losses = Vec::new();
             if role == Role::Validator {
-                effects.faults.has_been_hostile = plan.lasting.past_behaviors.contains_key(&index);
+                if plan.is_provisional() && history.was_ready {
+                    effects.faults.hostility = Hostility::default();
+                } else {
+                    effects.faults.has_been_hostile = plan.lasting.past_behaviors.contains_key(&index);
+                }
                 effects.faults.catch_up_height =
                     node.compute_catch_up_height(&effects, plan.heal_count, confirmed_height);
                 losses.extend(plan.list_due_losses(index));

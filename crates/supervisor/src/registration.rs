@@ -13,7 +13,7 @@ use std::time::Duration;
 use anyhow::Result;
 use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
-use wildgate_control::history::Incarnation;
+use wildgate_control::history::{Incarnation, MachineHistory};
 use wildgate_node::role::Role;
 
 use crate::Supervisor;
@@ -22,6 +22,8 @@ use crate::machines::MachineMessage;
 pub(crate) const REGISTRATION_PATH: &str = "/v1/machine/registration";
 /// Every machine calls every other, so this also bounds the mean count of calls that wait at one machine.
 const MAX_CONCURRENT_CALL_COUNT: usize = 64;
+/// How long a restarted machine waits for the others to take note of its start.
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// The registrations that arrive within this time share one durable write.
 const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(50);
 
@@ -33,6 +35,33 @@ pub(crate) struct RegistrationResponse {
 }
 
 impl Supervisor {
+    /// Call once at each start, so that no coordinator keeps the statuses of this machine's ended processes.
+    pub(crate) async fn announce_start(&self) -> Result<()> {
+        let MachineHistory { incarnation, is_replacement, .. } = self.state.lock().history;
+        if is_replacement.is_none() {
+            return self.register_machine().await;
+        }
+        let calls = self.send_registration(incarnation, self.list_other_machines());
+        let _ = tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, calls).await;
+        Ok(())
+    }
+
+    /// Returns the responses by machine index.
+    async fn send_registration(
+        &self,
+        incarnation: Incarnation,
+        machines: Vec<usize>,
+    ) -> Vec<(usize, RegistrationResponse)> {
+        let message = self.encode_message(incarnation);
+        let call_machine = |machine| {
+            self.call_machine(machine, REGISTRATION_PATH, message.clone())
+                .map(move |response| Some((machine, response?)))
+        };
+        let responses =
+            futures::stream::iter(machines).map(call_machine).buffer_unordered(MAX_CONCURRENT_CALL_COUNT);
+        responses.filter_map(std::future::ready).collect().await
+    }
+
     /// Makes one attempt to learn whether this machine replaces an earlier one, unless that is known.
     pub(crate) async fn register_machine(&self) -> Result<()> {
         let settings = self.get_settings();
@@ -46,18 +75,9 @@ impl Supervisor {
             self.store_history(state, state.history.clone())?;
             state.history.incarnation
         };
-        let (message, mut remaining_machines) =
-            (self.encode_message(incarnation), self.list_other_machines());
+        let mut remaining_machines = self.list_other_machines();
         remaining_machines.retain(|machine| !responses.contains_key(machine));
-        let mut calls = futures::stream::iter(remaining_machines)
-            .map(|machine| {
-                self.call_machine(machine, REGISTRATION_PATH, message.clone())
-                    .map(move |response| (machine, response))
-            })
-            .buffer_unordered(MAX_CONCURRENT_CALL_COUNT);
-        while let Some((machine, response)) = calls.next().await {
-            responses.extend(response.map(|response| (machine, response)));
-        }
+        responses.extend(self.send_registration(incarnation, remaining_machines).await);
         let validator_count = settings.scenario.get_node_count(Role::Validator);
         let machines = responses.keys().chain([&settings.machine]);
         let witness_count: usize =
@@ -87,6 +107,7 @@ impl Supervisor {
         self.check_sender(message)?;
         {
             let state = &mut *self.state.lock();
+            state.links.forget_machine(message.machine);
             if let Entry::Vacant(entry) = state.history.first_incarnations.entry(message.machine) {
                 entry.insert(message.body);
                 state.is_history_stored = false;

@@ -13,15 +13,15 @@ use crate::request_faults::{attempt_write, create_bet};
 const MACHINE_COUNT: usize = 4;
 
 /// The output of `init`, and each machine's own copy of its directory.
-struct Cluster {
+pub struct Cluster {
     hosts: Vec<String>,
-    machines: Vec<TestNetwork>,
+    pub machines: Vec<TestNetwork>,
     root: TestNetwork,
 }
 
 impl Cluster {
     /// Ports are fixed, so each cluster has addresses that no other test process or test uses.
-    fn initialize(scenario: &str) -> Self {
+    pub fn initialize(scenario: &str) -> Self {
         Self::initialize_with_gateway_hosts(scenario, 0)
     }
 
@@ -65,16 +65,16 @@ impl Cluster {
         machine
     }
 
-    fn start_machine(&self, index: usize) {
+    pub fn start_machine(&self, index: usize) {
         self.machines[index].run_successfully(&["up", "--detach", "--host", &self.hosts[index]]);
     }
 
-    fn start_all(&self) -> NetworkState {
+    pub fn start_all(&self) -> NetworkState {
         (0..self.hosts.len()).rev().for_each(|index| self.start_machine(index));
         serde_json::from_str(&self.root.run_successfully(&["status", "--wait", "60s", "--json"])).unwrap()
     }
 
-    fn kill_machine(&self, index: usize) {
+    pub fn kill_machine(&self, index: usize) {
         let pids = self.machines[index].read_descriptor().list_pids();
         send_signal(pids[0], Signal::KILL);
         wait_for_exit(&pids);
@@ -271,6 +271,9 @@ fn gateway_restarts_only_with_a_majority() {
     // The machines that do not answer may have adopted the gateway.
     machine.run_successfully(&["heal"]);
     assert_eq!(machine.read_descriptor().gateways[0].pid, None);
+    let key_path = cluster.get_original_dir(0).join("keys/gateway-0.json");
+    let adoption = cluster.machines[1].run_command(&["adopt-gateway", key_path.to_str().unwrap()]);
+    expect_failure(adoption, "at most half of the validators");
     cluster.start_machine(2);
     wait_until("the gateway is ready", || machine.get_state().gateways[0].report.is_ready);
     assert_eq!(machine.submit_bet("first")["first_position"], 0);
@@ -299,4 +302,17 @@ fn adopted_gateway_takes_its_writes_back_from_a_machine_that_was_paused_during_i
     wait_for_exit(&[gateway_pid]);
     wait_until("the adopted gateway is ready again", || get_report().is_ready);
     assert_eq!(adopter.submit_bet("first")["first_position"], 0);
+}
+
+#[test]
+fn status_has_no_process_from_before_the_restart_of_a_machine() {
+    let cluster = Cluster::initialize("validators = 4");
+    cluster.start_all();
+    for _ in 0..3 {
+        cluster.machines[0].wait_until_settled();
+        let ended_pid = cluster.machines[0].read_descriptor().validators[0].pid;
+        cluster.kill_machine(0);
+        cluster.start_machine(0);
+        assert_ne!(cluster.machines[0].get_state().validators[0].pid, ended_pid);
+    }
 }

@@ -23,6 +23,7 @@ mod load;
 mod machines;
 mod priorities;
 mod process_limit;
+mod random_faults;
 mod read_api;
 mod readers;
 mod recovery;

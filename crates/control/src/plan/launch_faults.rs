@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use wildgate_types::Behavior;
 
-use super::FaultPlan;
+use super::{ActiveFault, FaultPlan};
 use crate::fault::{Effect, Fault, FaultRecord, FaultType};
 use crate::role::Role;
 use crate::scenario::Scenario;
@@ -25,6 +25,17 @@ impl Fault {
         matches!(self.get_type(), FaultType::Crash | FaultType::Pause)
             || (self.list_behaviors().iter())
                 .any(|behavior| matches!(behavior, Silent | InvalidSignatures | HideBlock | SplitViews))
+    }
+}
+
+impl ActiveFault {
+    /// Whether this is a fault on validators that starts at launch and outlasts it.
+    fn is_suspendable(&self) -> bool {
+        let FaultRecord { fault, is_from_scenario, scheduled_ms, .. } = &self.record;
+        *is_from_scenario
+            && scheduled_ms.is_none()
+            && fault.get_target_role() == Role::Validator
+            && fault.outlasts_launch()
     }
 }
 
@@ -79,7 +90,7 @@ impl FaultPlan {
             return false;
         }
         let mut excluded = self.list_recovering();
-        if excluded.is_empty() || self.active.iter().all(|active| active.suspendable_index.is_none()) {
+        if excluded.is_empty() || !self.active.iter().any(ActiveFault::is_suspendable) {
             return false;
         }
         let hostility =
@@ -91,8 +102,8 @@ impl FaultPlan {
 
     /// Ends the launch's lasting faults on validators. They start again once the lost validators have recovered.
     pub fn suspend_launch_faults(&mut self) {
-        let ended = self.active.extract_if(.., |active| active.suspendable_index.is_some());
-        for index in ended.filter_map(|active| active.suspendable_index) {
+        let ended = self.active.extract_if(.., |active| active.is_suspendable());
+        for index in ended.filter_map(|active| active.schedule_index) {
             self.schedule[index].postpone_until_ready();
             self.schedule[index].awaited_validators = self.lasting.list_lost();
         }

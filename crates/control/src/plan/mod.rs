@@ -4,6 +4,7 @@
 //! starts at launch; no wall clock decides when a fault starts or ends.
 
 mod app_activity;
+mod deferred_losses;
 pub mod effects;
 mod lasting;
 mod launch_faults;
@@ -27,7 +28,6 @@ use crate::fault::{
 };
 use crate::history::MachineHistory;
 use crate::input::{FieldError, TimeSpan, check_field};
-use crate::role::Role;
 use crate::scenario::Scenario;
 use crate::seeded::shuffle_items;
 use crate::timeline::UpcomingFault;
@@ -56,8 +56,9 @@ pub struct ActiveFault {
     end_clock_ms: Option<u64>,
     /// For a wipe or rollback of validators, the number of that loss for each target.
     loss_numbers: Vec<u64>,
-    /// The index in the schedule of a fault on validators that starts at launch and outlasts it.
-    suspendable_index: Option<usize>,
+    /// The targets are down, and still have their disks.
+    is_loss_deferred: bool,
+    schedule_index: Option<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -108,6 +109,9 @@ pub struct FaultPlan {
     request_count: u64,
     schedule: Vec<ScheduledFault>,
     is_resumed: bool,
+    /// The plan is from a fresh copy of a machine's directory, and no majority has held it. The release that first
+    /// launched the network may have chosen other hostile validators.
+    is_provisional: bool,
 }
 
 impl ScheduledFault {
@@ -149,7 +153,12 @@ impl FaultPlan {
     pub fn from_history(scenario: &Scenario, history: &MachineHistory) -> Self {
         let is_resumed =
             history.was_ready || history.has_committed || history.lasting != LastingState::default();
-        Self::create_plan(scenario, history.lasting.clone(), is_resumed)
+        let plan = Self::create_plan(scenario, history.lasting.clone(), is_resumed);
+        Self { is_provisional: !history.is_witness(), ..plan }
+    }
+
+    pub fn is_provisional(&self) -> bool {
+        self.is_provisional
     }
 
     fn create_plan(scenario: &Scenario, mut lasting: LastingState, is_resumed: bool) -> Self {
@@ -198,10 +207,16 @@ impl FaultPlan {
     /// is newer than one that a majority has replaced.
     pub fn merge_from(&mut self, mut other: Self) -> bool {
         let majority_version = self.lasting.majority_version.max(other.lasting.majority_version);
-        let rank_version = |version: PlanVersion| (version.term == 0 || version >= majority_version, version);
-        let is_newer = rank_version(other.version) > rank_version(self.version);
+        let rank_plan = |Self { version, is_provisional, .. }: &Self| {
+            (version.term == 0 || *version >= majority_version, !is_provisional, *version)
+        };
+        let is_newer = rank_plan(&other) > rank_plan(self);
         if is_newer {
             std::mem::swap(self, &mut other);
+        }
+        if other.is_provisional && !self.is_provisional {
+            other.lasting.past_behaviors.clear();
+            other.lasting.hostile_targets.clear();
         }
         self.lasting.merge_from(&other.lasting);
         is_newer
@@ -216,13 +231,15 @@ impl FaultPlan {
         }
         if let Some(machine) = coordinator.filter(|_| self.version.term == 0) {
             self.version = PlanVersion { term: majority_version.term + 1, machine, ..self.version };
+            self.is_provisional = false;
         }
     }
 
     /// The wipes and rollbacks in force on validator `index`, each with its loss number. One from which the validator
     /// has recovered no longer counts toward the limit, so it is left out even if a merged plan has it again.
     pub fn list_due_losses(&self, index: u16) -> impl Iterator<Item = (u64, Disk)> {
-        self.active.iter().filter_map(move |ActiveFault { record, loss_numbers, .. }| {
+        let due_faults = self.active.iter().filter(|active| !active.is_loss_deferred);
+        due_faults.filter_map(move |ActiveFault { record, loss_numbers, .. }| {
             let Effect::Crash { disk } = record.fault.effect else { return None };
             let loss_number =
                 *loss_numbers.get(record.targets.iter().position(|target| *target == index)?)?;
@@ -359,11 +376,8 @@ impl FaultPlan {
                 if fault.get_type() == FaultType::Hostile {
                     self.lasting.hostile_targets.insert(index, targets.clone());
                 }
-                let is_suspendable = scheduled_ms.is_none()
-                    && fault.get_target_role() == Role::Validator
-                    && fault.outlasts_launch();
                 let started = self.start_fault(fault, targets, now);
-                started.suspendable_index = is_suspendable.then_some(index);
+                started.schedule_index = Some(index);
                 started.record.is_from_scenario = true;
                 started.record.scheduled_ms = scheduled_ms;
             }
@@ -491,7 +505,13 @@ impl FaultPlan {
             start_unix_ms: now.unix_ms,
             end_unix_ms: None,
         };
-        self.active.push_mut(ActiveFault { record, end_clock_ms, loss_numbers, suspendable_index: None })
+        self.active.push_mut(ActiveFault {
+            record,
+            end_clock_ms,
+            loss_numbers,
+            is_loss_deferred: false,
+            schedule_index: None,
+        })
     }
 
     /// Each of several machines has its own residue of the ids, so that the sides of a partition share none.

@@ -252,7 +252,10 @@ fn overlapping_link_faults_combine() {
 }
 
 fn resume_plan(scenario: &Scenario, lasting: LastingState) -> FaultPlan {
-    FaultPlan::from_history(scenario, &MachineHistory { was_ready: true, lasting, ..MachineHistory::new() })
+    FaultPlan::from_history(
+        scenario,
+        &MachineHistory { was_ready: true, is_replacement: Some(false), lasting, ..MachineHistory::new() },
+    )
 }
 
 #[test]

@@ -234,3 +234,39 @@ fn replacement_counts_toward_a_majority_only_with_all_other_machines() {
     assert!(count_machines(&[true, true]) && !count_machines(&[false, true]));
     assert!(count_machines(&[false, false, true]));
 }
+
+#[test]
+fn fresh_copy_adds_no_hostile_validator_to_those_of_an_earlier_launch() {
+    let [scenario, earlier] = [1, 2].map(|seed| parse_scenario(json!({"seed": seed, "hostile": 33})));
+    let stored = create_ready_plan(&earlier).lasting;
+    let (resumed, fresh) =
+        (resume_plan(&scenario, stored.clone()), FaultPlan::from_history(&scenario, &MachineHistory::new()));
+    for (mut plan, other) in [(resumed.clone(), fresh.clone()), (fresh, resumed.clone())] {
+        plan.merge_from(other);
+        assert_eq!((plan.lasting.list_hostile(), &plan.active), (stored.list_hostile(), &resumed.active));
+    }
+}
+
+#[test]
+fn wipe_keeps_its_disk_until_a_missing_machine_returns_with_its_own() {
+    let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s", "duration": "1s"});
+    let scenario = parse_scenario(json!({"validators": 4, "faults": [wipe]}));
+    for is_replaced in [false, true] {
+        let (previous, missing) = (create_ready_plan(&scenario), BTreeSet::from([0]));
+        let mut plan = previous.clone();
+        advance_clock(&mut plan, &scenario, 1_000);
+        plan.defer_new_losses(&previous, &scenario, &missing);
+        advance_clock(&mut plan, &scenario, 9_000);
+        assert_eq!((plan.active.len(), plan.list_due_losses(1).count()), (1, 0));
+        assert!(!plan.can_resolve_deferred_losses(&scenario, &missing));
+
+        plan.lasting.set_state_lost(0, is_replaced);
+        assert!(plan.can_resolve_deferred_losses(&scenario, &BTreeSet::new()));
+        plan.resolve_deferred_losses(&scenario, Moment { clock_ms: 9_000, ..Moment::default() });
+        let expected = if is_replaced { (0, None, Some(1_000)) } else { (1, Some(10_000), None) };
+        assert_eq!(
+            (plan.list_due_losses(1).count(), plan.get_next_end_ms(), plan.get_next_start_ms()),
+            expected
+        );
+    }
+}
