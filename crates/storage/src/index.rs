@@ -168,7 +168,10 @@ impl Index {
             self.heights.push_entry(entry);
             self.count_if_missing(self.get_committed_height(), entry.data);
         }
-        self.uncommitted.retain(|(block_height, _), _| *block_height > height);
+        // One append can have the blocks of 100,000 commits before the first of them, so this must not visit all.
+        while let Some(lowest) = self.uncommitted.first_entry().filter(|lowest| lowest.key().0 <= height) {
+            lowest.remove();
+        }
         self.committed_hash = child.get_parent();
         self.latest_proof = Some(CommitProof { child, certificate });
         Ok(())

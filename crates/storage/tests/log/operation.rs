@@ -3,6 +3,7 @@
 use std::fs;
 
 use proptest::prelude::*;
+use rustix::time::{ClockId, clock_gettime};
 use tempfile::tempdir;
 use wildgate_storage::*;
 use wildgate_types::*;
@@ -185,4 +186,17 @@ proptest! {
             }
         }
     }
+}
+
+#[test]
+fn one_append_of_many_commits_takes_linear_time() {
+    let records: Vec<_> = Chain::new(40_000).blocks.iter().flat_map(build_vote_records).collect();
+    let read_cpu_time = || std::time::Duration::try_from(clock_gettime(ClockId::ThreadCPUTime)).unwrap();
+    let [chunked_duration, whole_duration] = [100, records.len()].map(|chunk_size| {
+        let directory = tempdir().unwrap();
+        let (mut log, start_time) = (Log::open(directory.path(), NETWORK_ID).unwrap(), read_cpu_time());
+        records.chunks(chunk_size).for_each(|chunk| log.append(chunk).unwrap());
+        read_cpu_time() - start_time
+    });
+    assert!(whole_duration < 8 * chunked_duration, "{whole_duration:?}, and {chunked_duration:?} in chunks");
 }
