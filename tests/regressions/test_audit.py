@@ -9,7 +9,7 @@ import time
 import pytest
 
 import wildgate
-from harness.conditions import map_concurrently, repeat_in_background, require_setup
+from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.processes import BINARY, run_process, start_process
 from harness.records import build_bet
 
@@ -135,3 +135,38 @@ def test_rollback_fails_concurrent_export(start_network, line_type, index_lists)
             positions = [line["position"] for line in lines if line["type"] == "record"]
             assert export.wait(60) == 0, export.stderr.read()
         assert positions[-1] == receipt["first_position"]
+
+
+def test_export_ignores_known_confirmation(tmp_path, network):
+    """Only the gateway and the last leader may have the proof of the last commit."""
+    network.save_records()
+    network.require_command("down")
+    for index in range(4):
+        copy = shutil.copytree(network.directory, tmp_path / f"copy-{index}")
+        shutil.rmtree(copy / f"validators/{index}")
+        shutil.rmtree(copy / "gateways")
+        result = run_process(BINARY, "audit", "--json", "--data-dir", copy)
+        assert (result.returncode, json.loads(result.stdout)["record_count"]) in [(0, 1), (2, 0)]
+
+
+def test_export_from_lagging_machine_drops_records(tmp_path, start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    first, *_, lagging = cluster.machines
+    lagging.require_command("down", "--local")
+    cluster.retry_write().require_body()
+    first.run_command("down")
+    cluster.start_machines([lagging])
+    assert lagging.run_command("export", tmp_path / "log.jsonl").returncode == 2
+
+
+def test_audit_in_init_directory_omits_hostile_turns(start_cluster):
+    cluster = start_cluster(2, "epoch_length = 8", validator_count=7)
+    cluster.machines[0].require_command("fault", "hostile", "--validators", "1,2", "--behaviors", "withhold_data")
+
+    def count_hostile_turns(directory):
+        cluster.retry_write().require_body()
+        result = run_process(BINARY, "audit", "--json", "--data-dir", directory)
+        return json.loads(result.stdout)["leaders"]["hostile_turn_count"]
+
+    require_setup(wait_until(lambda: count_hostile_turns(cluster.machines[0].directory), 120), "no hostile turn")
+    assert count_hostile_turns(cluster.directory) > 0

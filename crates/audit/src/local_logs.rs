@@ -48,6 +48,8 @@ pub struct LocalLogs {
     longest: LogChain,
     heads: Vec<Head>,
     receipt_height: Height,
+    /// Whether the logs were copied from a running network, and so are from different moments.
+    is_running_copy: bool,
 }
 
 /// `Ok(Err(_))` describes a log that is absent or destroyed, which the promises allow.
@@ -167,8 +169,16 @@ impl LocalLogs {
             .into_iter()
             .max_by_key(|(owner, chain)| (chain.get_height(), is_honest(*owner)))
             .ok_or_else(|| anyhow!("no honest validator has a log in {}", data_dir.get_path().display()))?;
-        let mut local_logs =
-            Self { committee: committee.clone(), logs, longest, heads, receipt_height: Height(0) };
+        let is_running_copy = descriptor.supervisor_pid.is_some()
+            && NetworkDescriptor::read_running(data_dir.get_path()).is_err();
+        let mut local_logs = Self {
+            committee: committee.clone(),
+            logs,
+            longest,
+            heads,
+            receipt_height: Height(0),
+            is_running_copy,
+        };
         if descriptor.supervisor_pid.is_some() {
             local_logs.reopen_shorter_logs(data_dir);
         }
@@ -209,6 +219,11 @@ impl LocalLogs {
         }
         let restore_batch = |(header, shards): (_, Vec<_>)| {
             restore_payload(&self.committee, header, &shards).map_err(|error| {
+                if self.is_running_copy {
+                    let cause =
+                        "the directory is a copy of a running network's; audit it after `wildgate up`";
+                    return anyhow!("too few logs have the shards of height {height}: {cause}").into();
+                }
                 let detail = format!(
                     "batch {} of producer {} at height {height} is lost: {error}",
                     header.number, header.producer

@@ -280,3 +280,15 @@ fn a_key_that_an_embedded_client_saved_twice_is_a_note() {
         "{report}"
     );
 }
+
+#[test]
+fn too_few_shards_in_a_copy_of_a_running_network_cannot_be_judged() {
+    let chain = TestChain::create_sample();
+    let directory = chain.write_data_dir();
+    (1..VALIDATOR_COUNT).for_each(|index| chain.write_log(directory.path(), get_validator(index), 2));
+    fs::write(directory.path().join("settings.json"), "").unwrap();
+    edit_descriptor(directory.path(), |descriptor| {
+        (descriptor.supervisor_pid, descriptor.directory_inode) = (Some(u32::MAX), Some("0".to_owned()));
+    });
+    assert!(audit_data_dir(directory.path()).unwrap_err().to_string().contains("after `wildgate up`"));
+}
