@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio::task::JoinSet;
 use wildgate_api::Status;
 use wildgate_control::NetworkDescriptor;
-use wildgate_control::control_client::create_http_client;
+use wildgate_control::control_client::{create_http_client, wait_for_lookup};
 use wildgate_types::Height;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
@@ -34,7 +34,11 @@ pub(crate) fn fetch_gateway_heights(
     let http = create_http_client()?;
     let requests = descriptor.gateways.iter().map(|gateway| {
         let request = http.get(format!("{}/v1/status", gateway.url)).timeout(STATUS_TIMEOUT);
-        async move { request.send().await?.json::<Status>().await }
+        let url = gateway.url.clone();
+        async move {
+            wait_for_lookup(&url).await?;
+            anyhow::Ok(request.send().await?.json::<Status>().await?)
+        }
     });
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let statuses = runtime.block_on(async { JoinSet::from_iter(requests).join_all().await });

@@ -142,7 +142,8 @@ impl ChainDownload {
                 "no validator serves the block at height {}",
                 height.get_next()
             );
-            failure_count += 1;
+            let is_receiving = heads.iter().any(|head| self.transport.is_receiving(head.owner));
+            failure_count = if is_receiving { 0 } else { failure_count + 1 };
             self.transport.send(server.owner, &Message::ProgressRequest { first_height: height.get_next() });
             let deadline = Instant::now() + SEGMENT_TIMEOUT;
             while let Some((_, Progress { committed, .. })) = self.receive_report(deadline).await {
@@ -176,10 +177,15 @@ impl ChainDownload {
         for (&owner, &first_height) in &heights {
             self.transport.send(owner, &Message::ProgressRequest { first_height });
         }
-        let deadline = Instant::now() + HEAD_TIMEOUT;
-        while !heights.is_empty()
-            && let Some((sender, progress)) = self.receive_report(deadline).await
-        {
+        let mut deadline = Instant::now() + HEAD_TIMEOUT;
+        while !heights.is_empty() {
+            let Some((sender, progress)) = self.receive_report(deadline).await else {
+                if !heights.keys().any(|&owner| self.transport.is_receiving(owner)) {
+                    break;
+                }
+                deadline = Instant::now() + HEAD_TIMEOUT;
+                continue;
+            };
             let owner = Peer::Validator(sender);
             if let Some((&height, segment)) = heights.get(&owner).zip(progress.committed)
                 && let Some(block) = segment.blocks.iter().find(|block| block.get_height() == height)
