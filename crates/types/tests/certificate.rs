@@ -220,3 +220,55 @@ fn only_the_exact_genesis_certificate_needs_no_signers() {
         assert!(certificate.verify_quorum(&committee).is_err());
     }
 }
+
+struct StoredChain(CommittedSegment);
+
+impl History for StoredChain {
+    fn get_latest_proof(&self) -> Option<CommitProof> {
+        Some(self.0.proof.clone())
+    }
+
+    fn read_block(&self, height: Height) -> Option<Block> {
+        self.0.blocks.get(height.to_usize() - 1).cloned()
+    }
+}
+
+#[test]
+fn segment_of_large_blocks_ends_at_the_first_proof_after_its_size_limit() {
+    let committee = Committee::new(create_genesis(FormatVersion::V2, 0)).unwrap();
+    let forced = ForcedOutcome {
+        key: String::new(),
+        outcome: vec![0; limits::SEGMENT_BYTES / 32],
+        record_index: None,
+    };
+    let header = BatchHeader {
+        clock: Some(WriterClock::default()),
+        forced_outcomes: vec![forced],
+        ..BatchHeader::default()
+    };
+    let mut certificate = QuorumCertificate::create_genesis(&committee).into_inner();
+    let [blocks @ .., child]: [Block; 8] = std::array::from_fn(|index| {
+        let block = Block {
+            rank: Rank { step: index as u32 + 1, ..Rank::default() },
+            proposer: ValidatorIndex(0),
+            proposer_time_ms: 0,
+            first_position: Position(0),
+            parent_certificate: certificate.clone(),
+            beacon_entries: Vec::new(),
+            batches: vec![SignedBatchHeader { header: header.clone(), signature: ByteArray::default() }],
+        };
+        let vote = block.build_vote_data();
+        let aggregate = sign_aggregate(&committee, &vote.hash_message(&committee), &[0, 1, 2, 3, 4, 5, 6]);
+        certificate = QuorumCertificate { vote, aggregate };
+        block
+    });
+    let chain =
+        StoredChain(CommittedSegment { blocks: blocks.into(), proof: CommitProof { child, certificate } });
+    let results = [1, 5].map(|first_height| {
+        let segment =
+            chain.read_segment(&committee, Height(first_height), limits::SEGMENT_BLOCK_COUNT).unwrap();
+        segment.verify_commit(&committee).unwrap();
+        (segment.blocks.len(), segment.is_full())
+    });
+    assert_eq!(results, [(4, true), (3, false)]);
+}

@@ -1,5 +1,6 @@
 //! Each behavior has its stated effect, and costs no invariant.
 
+use wildgate_consensus::Input;
 use wildgate_simulator::{Cluster, Statistics};
 use wildgate_types::{Behavior, Message, Peer};
 
@@ -106,6 +107,23 @@ fn discard_parent_orphans_a_certified_block_only_if_the_locks_allow_it() {
         assert_eq!(is_orphaned, is_certificate_hidden);
         assert_live_and_safe(&mut cluster);
     }
+}
+
+/// A verified lock is shown in a `SyncResponse`.
+#[test]
+fn discard_parent_keeps_its_turn_when_verified_locks_refuse_the_fork() {
+    let mut cluster = start_cluster(1, 4, 32);
+    wait_for_height(&mut cluster, 4);
+    let (view, successor) = (get_replica(&cluster, 0).get_view(), list_leaders(&cluster)[1]);
+    cluster.set_behaviors(&[successor], &[Behavior::DiscardParent]);
+    cluster.set_filter(
+        move |_, _, message| !matches!(message, Message::Vote(vote) if vote.data.rank.view == view),
+    );
+    cluster.run_for(2 * cluster.get_config().tuning.block_interval);
+    (0..4).for_each(|endpoint| cluster.queue_input(endpoint, Input::ReadRequested));
+    wait_for_height(&mut cluster, 12);
+    assert!(cluster.list_committed_blocks().any(|block| block.rank.view == view.get_next_attempt()));
+    assert_live_and_safe(&mut cluster);
 }
 
 #[test]

@@ -28,6 +28,17 @@ fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
 /// A cap on the backoff would stop commits under any delay above it, so the backoff is bounded by the outage.
 #[test]
 fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
+    check_backoff_growth(true);
+}
+
+/// The producer's small steps make a delay slow to overcome if it shows in no reply to a probe.
+#[test]
+#[should_panic(expected = "has_producer true")]
+fn backoff_grows_as_fast_with_a_producer_as_without() {
+    check_backoff_growth(false);
+}
+
+fn check_backoff_growth(allows_small_steps: bool) {
     for (outage_s, has_producer) in
         [100, 2_500, 10_000_u32].into_iter().flat_map(|outage_s| [(outage_s, false), (outage_s, true)])
     {
@@ -46,7 +57,8 @@ fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
         let (_, duration) = (measure_view(), measure_view());
         let root = outage_s.isqrt() * SECOND;
         // The producer gets prompt replies, so it takes its small steps.
-        let expected = if has_producer { root / 7..root / 5 } else { root..root * 8 / 5 };
+        let expected =
+            if has_producer && allows_small_steps { root / 7..root / 5 } else { root..root * 8 / 5 };
         assert!(expected.contains(&duration), "{duration:?} after {outage_s} s, has_producer {has_producer}");
         cluster.heal_faults();
         let recovery_time = assert_live_and_safe(&mut cluster);

@@ -62,9 +62,7 @@ fn check_old_replies_in_partition(attack: &str, select_probe_id: impl Fn(u64) ->
             let reply = Message::ProbeReply { probe_id, view, signature, status: Default::default() };
             coalition.cluster.send_message(member.to_usize(), &[ProducerId(0).into()], reply);
         });
-        // The backoff is about 1.5 s for each silent leader. Without a limit on a single reply, seed 1 stalls for over 20 s.
-        let bounds = ServiceBounds { max_stall: 12 * SECOND, max_p99_latency: 12 * SECOND };
-        coalition.assert_service(attack, bounds);
+        coalition.assert_service(attack, BOUNDS);
     });
 }
 

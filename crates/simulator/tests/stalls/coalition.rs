@@ -219,6 +219,12 @@ impl Coalition {
         );
     }
 
+    #[track_caller]
+    pub fn assert_no_honest_leader_is_deposed(&self) {
+        let failures = self.list_honest_failures();
+        assert!(!failures.contains(&true), "an honest leader was deposed: {failures:?}");
+    }
+
     /// Requires `bounds` of all requests since the start.
     #[track_caller]
     pub fn assert_service(&mut self, attack: &str, bounds: ServiceBounds) {
@@ -235,10 +241,6 @@ impl Coalition {
             failures.len(),
         );
         println!("{description}");
-        assert!(
-            self.cluster.get_failures().is_empty(),
-            "{description}: {:?}",
-            self.cluster.get_failures().keys()
-        );
+        assert!(self.cluster.get_failures().is_empty(), "{description}: {:?}", self.cluster.get_failures());
     }
 }

@@ -168,8 +168,7 @@ fn commits_continue_while_a_coalition_splits_the_views() {
             }
         }
         coalition.cluster.run_for(2 * SECOND);
-        coalition
-            .assert_service("split views", ServiceBounds { max_p99_latency: BOUNDS.max_stall, ..BOUNDS });
+        coalition.assert_service("split views", BOUNDS);
     });
 }
 

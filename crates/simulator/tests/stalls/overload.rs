@@ -14,6 +14,9 @@ use crate::support::*;
 const DURATION: Duration = Duration::from_secs(20);
 /// More than the transport admits at once from one validator.
 const BURST_COUNT: usize = 128;
+/// Bursts before a leader stops exceed the p99 of `BOUNDS`; see the limits in docs/protocol.md.
+const STOPPED_LEADER_BOUNDS: ServiceBounds =
+    ServiceBounds { max_p99_latency: Duration::from_secs(2), ..BOUNDS };
 
 /// Each member sends each of `recipients` `count` messages that have no effect.
 fn send_ignored_messages(coalition: &mut Coalition, recipients: &[Peer], count: usize) {
@@ -50,7 +53,7 @@ fn burst_at_each_new_leader_does_not_depose_it() {
         });
         assert!(coalition.traffic.borrow().hostile_message_count > 4 * BURST_COUNT * HOSTILE_COUNT);
         coalition.assert_service("bursts at new leaders", BOUNDS);
-        coalition.assert_honest_leaders_stay();
+        coalition.assert_no_honest_leader_is_deposed();
     });
 }
 
@@ -82,21 +85,23 @@ fn invalid_first_votes_do_not_depose_a_leader() {
         });
         assert!(coalition.cluster.build_statistics().rejected_messages > 0, "seed {seed}");
         coalition.assert_service("invalid first votes", BOUNDS);
-        coalition.assert_honest_leaders_stay();
+        coalition.assert_no_honest_leader_is_deposed();
     });
 }
 
 /// Every `interval`, each member sends each of `recipients` `count` messages.
+fn run_flood(seed: u64, recipients: &[Peer], count: usize, interval: Duration) -> Coalition {
+    let mut coalition = Coalition::start_seed(seed);
+    while coalition.get_elapsed_time() < DURATION / 2 {
+        send_ignored_messages(&mut coalition, recipients, count);
+        coalition.cluster.run_for(interval);
+    }
+    assert!(coalition.traffic.borrow().hostile_message_count >= count * HOSTILE_COUNT * recipients.len());
+    coalition
+}
+
 fn check_flood(recipients: &[Peer], count: usize, interval: Duration, attack: &str) {
-    check_seeds(1, |seed| {
-        let mut coalition = Coalition::start_seed(seed);
-        while coalition.get_elapsed_time() < DURATION / 2 {
-            send_ignored_messages(&mut coalition, recipients, count);
-            coalition.cluster.run_for(interval);
-        }
-        assert!(coalition.traffic.borrow().hostile_message_count >= count * HOSTILE_COUNT * recipients.len());
-        coalition.assert_service(attack, BOUNDS);
-    });
+    check_seeds(1, |seed| run_flood(seed, recipients, count, interval).assert_service(attack, BOUNDS));
 }
 
 fn list_honest_peers() -> Vec<Peer> {
@@ -116,6 +121,18 @@ fn flood_of_all_validators_keeps_the_bounds() {
 #[test]
 fn flood_of_the_producer_keeps_the_bounds() {
     check_flood(&[ProducerId(0).into()], 10, 10 * MILLISECOND, "a flood of the producer");
+}
+
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn burst_at_all_validators_deposes_no_honest_leader() {
+    run_flood(1, &list_honest_peers(), BURST_COUNT, DURATION / 2).assert_no_honest_leader_is_deposed();
+}
+
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn flood_of_all_validators_deposes_no_honest_leader() {
+    run_flood(1, &list_honest_peers(), 1, 25 * MILLISECOND).assert_no_honest_leader_is_deposed();
 }
 
 /// Calls `send_messages` every `interval` for 60 s, while the members have `behavior`.
@@ -178,7 +195,11 @@ fn flood_of_all_validators_with_raise_deadlines_keeps_the_bounds() {
 }
 
 /// Members have `raise_deadlines` and propose no block after `LAST_STEP`, at which they call `send_bursts`.
-fn check_bursts_before_leaders_stop(attack: &str, send_bursts: impl Fn(&mut Coalition) + Send + Sync) {
+fn check_bursts_before_leaders_stop(
+    attack: &str,
+    bounds: ServiceBounds,
+    send_bursts: impl Fn(&mut Coalition) + Send + Sync,
+) {
     const LAST_STEP: u32 = 30;
     check_seeds(1, |seed| {
         let (mut coalition, mut burst_view) = (Coalition::start_seed(seed), None);
@@ -198,21 +219,18 @@ fn check_bursts_before_leaders_stop(attack: &str, send_bursts: impl Fn(&mut Coal
             }
         }
         assert!(coalition.get_max_base_timeout() > SECOND / 4, "seed {seed}: no probe was slow");
-        // The p99 exceeds that of `BOUNDS`; see the limits in docs/protocol.md.
-        coalition.assert_service(attack, ServiceBounds { max_p99_latency: 2 * SECOND, ..BOUNDS });
+        coalition.assert_service(attack, bounds);
     });
 }
 
-#[test]
-fn burst_before_a_leader_stops_keeps_the_stall_bound() {
-    check_bursts_before_leaders_stop("a burst before a leader stops", |coalition| {
+fn check_burst_before_a_leader_stops(bounds: ServiceBounds) {
+    check_bursts_before_leaders_stop("a burst before a leader stops", bounds, |coalition| {
         send_ignored_messages(coalition, &list_honest_peers(), 15)
     });
 }
 
-#[test]
-fn bursts_behind_two_probes_keep_the_stall_bound() {
-    check_bursts_before_leaders_stop("bursts behind two probes", |coalition| {
+fn check_bursts_behind_two_probes(bounds: ServiceBounds) {
+    check_bursts_before_leaders_stop("bursts behind two probes", bounds, |coalition| {
         let traffic = coalition.traffic.clone();
         for message_count in [6, 9] {
             let probe_count = traffic.borrow().probes.len();
@@ -221,4 +239,66 @@ fn bursts_behind_two_probes_keep_the_stall_bound() {
             coalition.cluster.run_for(20 * MILLISECOND);
         }
     });
+}
+
+#[test]
+fn burst_before_a_leader_stops_keeps_the_stall_bound() {
+    check_burst_before_a_leader_stops(STOPPED_LEADER_BOUNDS);
+}
+
+#[test]
+#[should_panic(expected = "max_p99_latency is 1s")]
+fn burst_before_a_leader_stops_keeps_the_bounds() {
+    check_burst_before_a_leader_stops(BOUNDS);
+}
+
+#[test]
+fn bursts_behind_two_probes_keep_the_stall_bound() {
+    check_bursts_behind_two_probes(STOPPED_LEADER_BOUNDS);
+}
+
+#[test]
+#[should_panic(expected = "max_p99_latency is 1s")]
+fn bursts_behind_two_probes_keep_the_bounds() {
+    check_bursts_behind_two_probes(BOUNDS);
+}
+
+/// Members have `raise_deadlines`, and send a burst at each leader's `LAST_STEP`, after which a member proposes no block.
+/// Of members in a row, only the last proposes at all.
+fn check_bursts_with_silent_predecessors(bounds: ServiceBounds) {
+    const LAST_STEP: u32 = 40;
+    // The two worst of the first 20 seeds.
+    for seed in [8, 13] {
+        let (mut coalition, mut burst_view) = (Coalition::start_seed(seed), None);
+        coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
+        while coalition.get_elapsed_time() < 3 * DURATION {
+            let (view, _) = get_turn(&coalition.cluster);
+            let silent_view = is_hostile(list_leaders(&coalition.cluster)[1]).then_some(view);
+            coalition.set_policy(move |_, message| {
+                !matches!(message, Message::Proposal(Proposal { block, .. })
+                    if block.rank.step > LAST_STEP || Some(block.rank.view) == silent_view)
+            });
+            while get_turn(&coalition.cluster).0 == view {
+                coalition.cluster.run_for(MILLISECOND);
+                let is_last_step = coalition.traffic.borrow().latest_rank == Rank { view, step: LAST_STEP };
+                if is_last_step && burst_view.replace(view) != Some(view) {
+                    send_ignored_messages(&mut coalition, &list_honest_peers(), 15);
+                }
+            }
+        }
+        assert!(burst_view.is_some(), "seed {seed}");
+        coalition.assert_service("bursts with silent predecessors", bounds);
+    }
+}
+
+#[test]
+#[should_panic(expected = "max_p99_latency is 1s")]
+fn bursts_with_silent_predecessors_keep_the_p99_bound() {
+    check_bursts_with_silent_predecessors(ServiceBounds { max_stall: Duration::MAX, ..BOUNDS });
+}
+
+#[test]
+#[should_panic(expected = "max_stall is 2s")]
+fn bursts_with_silent_predecessors_keep_the_stall_bound() {
+    check_bursts_with_silent_predecessors(ServiceBounds { max_p99_latency: Duration::MAX, ..BOUNDS });
 }

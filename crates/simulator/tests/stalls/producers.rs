@@ -16,15 +16,20 @@ const DURATION: Duration = Duration::from_secs(20);
 const MANY_PROBES_BOUNDS: ServiceBounds =
     ServiceBounds { max_p99_latency: Duration::from_millis(1_500), ..BOUNDS };
 
+fn start_coalition(seed: u64, producer_count: usize, behavior: Behavior) -> Coalition {
+    let config = ClusterConfig { producer_count, ..build_load_config(seed) };
+    let mut coalition = Coalition::new(start_load(Cluster::new(config)));
+    coalition.cluster.set_behaviors(&list_hostile(), &[behavior]);
+    coalition
+}
+
 /// Calls `run_step` for `DURATION`, and until two members have led.
 fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Cluster) + Sync) {
     [Behavior::Silent, Behavior::RaiseDeadlines, Behavior::SplitViews, Behavior::WithholdCertificate]
         .into_par_iter()
         .for_each(|behavior| {
             check_seeds(1, |seed| {
-                let config = ClusterConfig { producer_count, ..build_load_config(seed) };
-                let mut coalition = Coalition::new(start_load(Cluster::new(config)));
-                coalition.cluster.set_behaviors(&list_hostile(), &[behavior]);
+                let mut coalition = start_coalition(seed, producer_count, behavior);
                 let count_turns = |cluster: &Cluster| {
                     cluster.get_leaders().values().filter(|&&leader| is_hostile(leader)).count()
                 };
@@ -38,6 +43,9 @@ fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Clu
                 let bounds = if is_known_miss { MANY_PROBES_BOUNDS } else { BOUNDS };
                 coalition.assert_service(&format!("{behavior} against {name}"), bounds);
                 coalition.assert_honest_leaders_stay();
+                if producer_count == 1 {
+                    coalition.assert_no_honest_leader_is_deposed();
+                }
             });
         });
 }
@@ -45,6 +53,26 @@ fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Clu
 #[test]
 fn five_producers_keep_the_bounds() {
     check_behaviors("five producers", 5, |cluster| cluster.run_for(SECOND));
+}
+
+#[test]
+#[should_panic(expected = "max_p99_latency is 1s")]
+fn five_producers_keep_the_p99_bound_against_raise_deadlines() {
+    check_seeds(4, |seed| {
+        let mut coalition = start_coalition(seed, 5, Behavior::RaiseDeadlines);
+        coalition.cluster.run_for(DURATION);
+        coalition.assert_service("raise_deadlines against five producers for 20 s", BOUNDS);
+    });
+}
+
+#[test]
+#[should_panic(expected = "an honest leader was deposed")]
+fn five_producers_depose_no_honest_leader_after_withheld_certificates() {
+    check_seeds(4, |seed| {
+        let mut coalition = start_coalition(seed, 5, Behavior::WithholdCertificate);
+        coalition.cluster.run_for(DURATION);
+        coalition.assert_no_honest_leader_is_deposed();
+    });
 }
 
 #[test]

@@ -197,6 +197,7 @@ fn check_forgeries_behind_probes(seed: u64, forger_count: usize) {
         coalition.get_max_base_timeout() > 3 * coalition.cluster.get_config().tuning.block_interval,
         "seed {seed}"
     );
+    coalition.assert_service(&format!("{forger_count} forgeries behind each probe, unpadded"), BOUNDS);
     // Each member can forge once a minute.
     coalition.cluster.run_for((60 * SECOND).saturating_sub(coalition.get_elapsed_time()));
     coalition.assert_service(&format!("{forger_count} forgeries behind each probe"), BOUNDS);

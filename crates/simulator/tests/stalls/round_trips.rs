@@ -37,7 +37,7 @@ fn check_round_trips(
             assert!(count_actions(&coalition.cluster, behavior) > 0, "{description}, seed {seed}");
             let max_p99_latency = bounds.max_p99_latency + round_trip * LATENCY_ROUND_TRIP_COUNT;
             coalition.assert_service(&description, ServiceBounds { max_p99_latency, ..bounds });
-            coalition.assert_honest_leaders_stay();
+            coalition.assert_no_honest_leader_is_deposed();
         });
     });
 }
@@ -123,4 +123,14 @@ fn crashed_standby_keeps_the_bounds() {
 #[test]
 fn standby_after_a_power_loss_keeps_the_bounds() {
     check_standby_restarts(DiskFault::PowerLoss);
+}
+
+#[test]
+#[should_panic(expected = "max_p99_latency is 1s")]
+fn raise_deadlines_keeps_the_p99_bound_at_the_longest_round_trip() {
+    let config = ClusterConfig { round_trip: Some(ROUND_TRIPS[1]), ..build_load_config(1) };
+    let mut coalition = Coalition::new(start_load(Cluster::new(config)));
+    coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
+    coalition.cluster.run_for(DURATION);
+    coalition.assert_service("raise_deadlines without an allowance for round trips", BOUNDS);
 }

@@ -115,7 +115,6 @@ fn stale_reply_does_not_become_the_backoff() {
         send_stale_replies(&mut coalition, 0.9);
         coalition.cluster.run_for(4 * SECOND);
         coalition.set_policy(is_reply);
-        // Each member in a row uses a backoff of 1 to 2 s. With all of the 9 s, the gap is over 20 s.
-        check_recovery(coalition, "a failure after a stale reply", 8 * SECOND);
+        check_recovery(coalition, "a failure after a stale reply", BOUNDS.max_stall);
     });
 }

@@ -1,6 +1,6 @@
 //! When a producer probes the validators and deposes a leader.
 
-use wildgate_types::{Probe, VoteData};
+use wildgate_types::{Probe, ProbeStatus, VoteData};
 
 use super::*;
 
@@ -417,4 +417,24 @@ fn turns_double_until_a_running_upload_fits_and_a_stalled_one_gets_no_such_time(
     assert!(turns[0] < 4 * INTERVAL, "a leader extended its own turn: {turns:?}");
     let turns = list_interrupted_turns(duration, false);
     assert!(turns.len() == 8 && turns.iter().all(|turn| turn.as_secs() < 2), "{turns:?}");
+}
+
+#[test]
+fn foreign_backlog_extends_the_deadline_only_if_more_than_f_validators_report_it() {
+    let attempts = [1, 2].map(|reporter_count| {
+        let mut fixture = Fixture::start_active();
+        fixture.send_requests(&[1]);
+        fixture.now.elapsed += 4 * INTERVAL;
+        let Probe { probe_id, view, .. } = fixture.poll_probe();
+        for sender in 0..3 {
+            let foreign_backlog_bytes = if sender < reporter_count { 16 << 20 } else { 0 };
+            let status = ProbeStatus { foreign_backlog_bytes, ..ProbeStatus::default() };
+            let reply =
+                Message::ProbeReply { probe_id, view, signature: fixture.sign_timeout(sender, view), status };
+            fixture.producer.handle_message(fixture.now, ValidatorIndex(sender).into(), reply);
+        }
+        fixture.poll_output();
+        fixture.get_attempt()
+    });
+    assert_eq!(attempts, [1, 0]);
 }

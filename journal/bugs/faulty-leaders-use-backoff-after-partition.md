@@ -1,0 +1,8 @@
+# Faulty leaders used the backoff of a partition
+
+- **Found by:** the simulator, and on real processes the model tester `stalls`.
+- **How it showed:** After a partition of 30 s, three leaders that answered probes and reached no voter cost 5.3 s.
+- **Cause:** Every leader that answered probes got the whole backoff.
+- **Fix:** A leader whose proposal at most `f` validators report gets at most twice the measured base timeout, unless more than `f` leaders have failed that way. The three now cost 0.2 s.
+- **Cost:** If all leaders are slow to propose, `f + 1` turns fail before the backoff applies. A turn with a backoff has one more probe.
+- **Tests:** `test_faulty_leaders_use_backoff_after_partition`, `leaders_without_proposals_do_not_use_the_backoff_of_a_long_partition`.
