@@ -3,9 +3,10 @@
 use std::io::{BufRead, BufReader, Read};
 
 use anyhow::{Result, anyhow};
-use encoding_rs_io::{DecodeReaderBytes, DecodeReaderBytesBuilder};
 use wildgate_payload::{Record, RecordError};
 use wildgate_types::limits::MAX_RECORD_BYTES;
+
+use crate::text_reader::TextReader;
 
 /// Leaves room for whitespace and escape sequences that a record's stored text does not keep.
 const MAX_LINE_BYTES: usize = 2 * MAX_RECORD_BYTES;
@@ -17,7 +18,7 @@ pub struct NumberedRecord {
 }
 
 pub struct RecordLines<R> {
-    input: BufReader<DecodeReaderBytes<R, Vec<u8>>>,
+    input: BufReader<TextReader<R>>,
     line: Vec<u8>,
     line_number: u64,
     is_after_carriage_return: bool,
@@ -25,9 +26,8 @@ pub struct RecordLines<R> {
 
 impl<R: Read> RecordLines<R> {
     pub fn new(input: R) -> Self {
-        let decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
         Self {
-            input: BufReader::new(decoder),
+            input: TextReader::create_buffered(input),
             line: Vec::new(),
             line_number: 0,
             is_after_carriage_return: false,
@@ -108,6 +108,22 @@ mod tests {
             ["\r\n", "\r", " \n\t\n\n"].map(|ending| format!("\u{feff}{}", CLEAN.replace('\n', ending)));
         for variant in texts.iter().map(String::as_bytes).chain([&utf16[..], CLEAN.trim_end().as_bytes()]) {
             assert_eq!(parse_records(variant).unwrap(), expected, "{variant:?}");
+        }
+    }
+
+    #[test]
+    fn malformed_utf16_is_refused_with_its_line() {
+        let text = format!("\u{feff}{CLEAN}{{\"kind\":\"bet\",\"data\":\"?\"}}");
+        for encode_unit in [u16::to_le_bytes, u16::to_be_bytes] {
+            for surrogate in [0xd83d, 0xde00] {
+                let units =
+                    text.encode_utf16().map(|unit| if unit == u16::from(b'?') { surrogate } else { unit });
+                let error = parse_records(&Vec::from_iter(units.flat_map(encode_unit))).unwrap_err();
+                assert!(
+                    format!("{error:#}").starts_with("line 3: the text is not valid UTF-16"),
+                    "{error:#}"
+                );
+            }
         }
     }
 

@@ -13,6 +13,7 @@ mod output;
 mod repeat_command;
 mod run_checks;
 mod run_report;
+mod text_reader;
 mod user_command;
 
 use std::process::ExitCode;

@@ -1,12 +1,11 @@
 //! `wildgate verify`.
 
 use std::fs::File;
-use std::io::{self, BufReader, Read};
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wildgate_payload::JsonText;
@@ -16,6 +15,7 @@ use wildgate_types::Digest;
 use super::audit::UNCHECKED_EXIT_CODE;
 use crate::blocking_stream::BlockingStream;
 use crate::output::{OutputArguments, print_diagnostic};
+use crate::text_reader::TextReader;
 
 /// A genesis of 1,000 validators and a proof of the largest record take a few MiB.
 const MAX_INPUT_BYTES: u64 = 64 << 20;
@@ -62,8 +62,7 @@ fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read_file = || {
         let input: Box<dyn Read> =
             if path == "-" { Box::new(BlockingStream(io::stdin())) } else { Box::new(File::open(path)?) };
-        let text = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-        anyhow::Ok(BufReader::new(text.take(MAX_INPUT_BYTES)))
+        anyhow::Ok(TextReader::create_buffered(input).take(MAX_INPUT_BYTES))
     };
     read_file()
         .and_then(|text| Ok(serde_json::from_reader(text)?))
