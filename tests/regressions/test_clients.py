@@ -124,19 +124,50 @@ def test_connect_accepts_unrelated_server(network, language):
                 wildgate.Network.connect(*arguments)
 
 
-def test_attach_accepts_killed_network(network, language):
-    def can_attach():
-        if language == "typescript":
-            source = "try { return Boolean(sdk.Network.attach(argv[0])); } catch { return false; }"
-            return run_typescript(source, network.directory)
-        with contextlib.suppress(wildgate.WildgateError):
-            return bool(wildgate.Network.attach(network.directory))
+def can_attach(language, directory):
+    if language == "typescript":
+        return run_typescript("try { return Boolean(sdk.Network.attach(argv[0])); } catch { return false; }", directory)
+    with contextlib.suppress(wildgate.WildgateError):
+        return bool(wildgate.Network.attach(directory))
 
-    assert can_attach()
+
+def test_attach_accepts_killed_network(network, language):
+    assert can_attach(language, network.directory)
     os.kill(network.descriptor["supervisor_pid"], signal.SIGKILL)
     time.sleep(3)
     require_setup(network.run_command("status").returncode != 0, "the network is still running")
-    assert not can_attach()
+    assert not can_attach(language, network.directory)
+
+
+def test_attach_accepts_stopped_machines(start_cluster, language):
+    cluster = start_cluster(4, validator_count=4)
+    directories = [cluster.directory, cluster.machines[0].directory]
+    assert all(can_attach(language, directory) for directory in directories)
+    cluster.require_command("down")
+    for machine in cluster.machines:
+        machine.launcher.wait(60)
+    assert not any(can_attach(language, directory) for directory in directories)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+def test_sdk_control_calls_lack_machine_failover(start_cluster, language, signal_number):
+    """The first machine is lost, and another one adopts its gateway."""
+    cluster = start_cluster(4, validator_count=4)
+    cluster.inject_fault("refuse_write")
+    cluster.machines[0].signal_processes(signal_number)
+    cluster.adopt_gateway(cluster.machines[1])
+    if language == "typescript":
+        source = """
+            const network = sdk.Network.attach(argv[0]);
+            await network.healFaults();
+            return network.client.submitRecords([JSON.parse(argv[1])]);"""
+        receipt = run_typescript(source, cluster.directory, json.dumps(BET))
+    else:
+        network = wildgate.Network.attach(cluster.directory)
+        network.heal_faults()
+        receipt = network.client.submit_records([BET])
+    assert receipt["first_position"] == 0
+    assert cluster.machines[1].get_state()["faults"] == []
 
 
 def test_read_records_never_ends_beside_writer(network, language):

@@ -9,7 +9,7 @@ use wildgate_types::Digest;
 
 use crate::endpoint::{HttpEndpoint, fetch_json, send_request};
 use crate::network::read_variable;
-use crate::{Client, Error, Status};
+use crate::{Error, Status};
 
 /// Above the timeout of a connection, so that an address which drops packets is an error.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(6);
@@ -18,28 +18,15 @@ fn build_probe(endpoint: &HttpEndpoint, path: &str) -> RequestBuilder {
     endpoint.build_request(Method::GET, path).timeout(PROBE_TIMEOUT)
 }
 
-async fn probe_status(endpoint: &HttpEndpoint) -> Result<Status, Error> {
-    // Unlike `/v1/status`, no request fault selects this route.
-    fetch_json(build_probe(endpoint, "/readyz")).await
-}
-
 async fn probe_gateway(gateway: &HttpEndpoint, network_id: Digest) -> Result<(), Error> {
-    if probe_status(gateway).await?.network_id != network_id {
+    // Unlike `/v1/status`, no request fault selects this route.
+    let status: Status = fetch_json(build_probe(gateway, "/readyz")).await?;
+    if status.network_id != network_id {
         return Err(anyhow!("the server does not report network_id {network_id}").into());
     }
     match send_request(build_probe(gateway, "/v1/evidence")).await {
         Ok(_) => Err(anyhow!("the server is a validator").into()),
         Err(_) => Ok(()),
-    }
-}
-
-impl Client {
-    /// Fails at once if no node serves the URL. One that is restarting or overloaded passes.
-    pub async fn check_address(&self) -> Result<(), Error> {
-        match probe_status(&self.endpoint).await {
-            Err(error) if !error.is_retryable() || error.is_connect_error() => Err(error),
-            _ => Ok(()),
-        }
     }
 }
 

@@ -68,20 +68,19 @@ impl Network {
     pub async fn launch(mut options: LaunchOptions) -> Result<Self, Error> {
         let executable = options.executable.get_or_insert_with(get_default_executable).clone();
         let started = wildgate_control::LaunchedNetwork::start(options).await?;
-        let attached = Self::from_data_dir(started.get_data_dir())?;
+        let attached = Self::attach(started.get_data_dir())?;
         Ok(Self { executable, started: Some(started), ..attached })
     }
 
     /// Uses the network that runs in `data_dir`, and leaves it running.
     pub fn attach(data_dir: &Path) -> Result<Self, Error> {
-        let network = Self::from_data_dir(data_dir)?;
-        // A supervisor that was killed, or that runs on another machine, has not marked the file as stopped.
-        block_on_thread(network.control.get_state())?;
-        Ok(network)
-    }
-
-    fn from_data_dir(data_dir: &Path) -> Result<Self, Error> {
-        Self::new(NetworkDescriptor::read_running(data_dir)?, Some(data_dir.to_owned()))
+        let mut descriptor = NetworkDescriptor::read_running(data_dir)?;
+        // A supervisor that was killed, or that runs on another machine, has not updated the file.
+        let state = block_on_thread(ControlClient::new(&descriptor)?.get_state())?;
+        if descriptor.machines.len() > 1 {
+            descriptor.gateway_url = state.gateway_url;
+        }
+        Self::new(descriptor, Some(data_dir.to_owned()))
     }
 
     /// Uses a network with no shared directory, waiting for it to start, and leaves it running.

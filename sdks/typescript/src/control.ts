@@ -5,20 +5,25 @@ import { spawnSync } from "node:child_process";
 import type { NetworkDescriptor } from "./descriptor.js";
 import { ConnectionError, TimeoutError, WildgateError } from "./errors.js";
 import { Endpoint, type RequestOptions } from "./http.js";
-import { encodeJson } from "./json.js";
+import { encodeJson, parseJson } from "./json.js";
 import { DEFAULT_TIMEOUT_MS } from "./retry.js";
 
 const PROBE_PATH = "/v1/descriptor";
 /** The second pass is for machines that accept connections but are overloaded. */
 const PROBE_TIMEOUTS_MS = [2000, 30_000];
-/** Exits with 0 at the first response with status 200, and otherwise prints each failure. */
+/** Prints the first response with status 200 and exits with 0, or else prints each failure. */
 const PROBE_PROGRAM = `
   const { urls, options } = JSON.parse(require("node:fs").readFileSync(0, "utf8"));
   process.exitCode = 1;
   for (const url of urls) {
     const request = require(url.startsWith("https:") ? "node:https" : "node:http").get(url, options);
     const fail = (cause) => request.destroy(new Error(cause));
-    request.on("response", ({ statusCode }) => (statusCode === 200 ? process.exit(0) : fail("HTTP " + statusCode)));
+    request.on("response", async (response) => {
+      if (response.statusCode !== 200) return fail("HTTP " + response.statusCode);
+      const text = await require("node:stream/consumers").text(response);
+      if (process.exitCode) process.stdout.write(text, () => process.exit());
+      process.exitCode = 0;
+    });
     request.on("timeout", () => fail("no response"));
     request.on("error", (error) => console.error(url + ": " + (error.message || error.code)));
   }`;
@@ -49,14 +54,14 @@ export class ControlClient {
   }
 
   /** Throws unless a supervisor answers. Node.js has no synchronous socket, hence the child process. */
-  checkRunning(): void {
+  fetchDescriptorSync(): NetworkDescriptor {
     const { control_token: token, instance_id: instanceId } = this.#descriptor;
     const headers = {
       authorization: `Bearer ${token}`,
       ...(instanceId && { "wildgate-instance": instanceId }),
     };
     const options = { headers, agent: false, timeout: PROBE_TIMEOUTS_MS.at(-1) };
-    const { status, stderr, error } = spawnSync(process.execPath, ["--eval", PROBE_PROGRAM], {
+    const { status, stdout, stderr, error } = spawnSync(process.execPath, ["--eval", PROBE_PROGRAM], {
       input: JSON.stringify({ urls: this.#listUrls().map((url) => url + PROBE_PATH), options }),
       encoding: "utf8",
       // The app's loaders and debugger must not start in the child.
@@ -64,6 +69,7 @@ export class ControlClient {
     });
     if (error) throw error;
     if (status !== 0) throw createStoppedError(stderr.trim());
+    return parseJson(stdout) as NetworkDescriptor;
   }
 
   /** Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere. */

@@ -80,11 +80,12 @@ export class Network {
 
   /** Attaches to the network in `dataDir`, `WILDGATE_DATA_DIR` or `.wildgate`, and never stops it. */
   static attach(dataDir = process.env.WILDGATE_DATA_DIR || ".wildgate"): Network {
-    const network = new Network(readRunningDescriptor(resolve(dataDir)), resolve(dataDir));
-    // A supervisor that was killed, or that runs on another machine, has not marked the file as stopped.
-    if (existsSync(resolve(dataDir, "settings.json")) || network.#descriptor.machines.length > 1)
-      network.#control.checkRunning();
-    return network;
+    const descriptor = readRunningDescriptor(resolve(dataDir));
+    const control = new ControlClient(descriptor);
+    // A supervisor that was killed, or that runs on another machine, has not updated the file.
+    if (descriptor.machines.length > 1) descriptor.gateway_url = control.fetchDescriptorSync().gateway_url;
+    else if (existsSync(resolve(dataDir, "settings.json"))) control.fetchDescriptorSync();
+    return new Network(descriptor, resolve(dataDir));
   }
 
   /**

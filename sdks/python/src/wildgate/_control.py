@@ -1,7 +1,7 @@
 """Requests to the control API, through any machine that answers."""
 
 from contextlib import closing
-from typing import Any
+from typing import Any, cast
 
 import urllib3
 
@@ -25,26 +25,29 @@ class ControlClient:
         with closing(Endpoint(url, self._descriptor["control_token"], self._descriptor.get("instance_id"))) as endpoint:
             return endpoint.request_json(method, path, timeout_s, body)
 
-    def select_machine(self) -> str:
-        """Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere."""
+    def select_machine(self) -> NetworkDescriptor:
+        """Sets `url` to that of a supervisor that answers, and returns its descriptor."""
         urls = list(dict.fromkeys([self.url, *(machine["control_url"] for machine in self._descriptor["machines"])]))
         errors_by_url: dict[str, Exception] = {}
         for timeout_s in PROBE_TIMEOUTS_S:
             for url in urls:
                 try:
-                    self._send_request(url, "GET", "/v1/descriptor", timeout_s)
+                    descriptor = self._send_request(url, "GET", "/v1/descriptor", timeout_s)
                 except (WildgateError, urllib3.exceptions.HTTPError) as error:
                     errors_by_url[url] = error
                 else:
                     self.url = url
-                    return url
+                    return cast(NetworkDescriptor, descriptor)
             urls = [url for url in urls if is_attempt_timeout(errors_by_url[url])]
         causes = "; ".join(f"{url}: {error}" for url, error in errors_by_url.items())
         raise WildgateError(f"the network is stopped or unreachable; start it with `wildgate up` ({causes})")
 
     def request_json(self, method: str, path: str, body: object = None) -> Any:
         """Not retried, because starting a fault is not idempotent."""
-        url = self.select_machine() if len(self._descriptor["machines"]) > 1 else self.url
+        if len(self._descriptor["machines"]) > 1:
+            # Unlike a probe, a request that a paused machine has accepted cannot be repeated elsewhere.
+            self.select_machine()
+        url = self.url
         try:
             return self._send_request(url, method, path, DEFAULT_TIMEOUT_S, None if body is None else encode_json(body))
         except urllib3.exceptions.HTTPError as error:

@@ -90,11 +90,13 @@ class Network:
     def attach(cls, data_dir: str | Path | None = None) -> Self:
         """Attaches to the network in `data_dir`, `WILDGATE_DATA_DIR` or `.wildgate`, and never stops it."""
         path = Path(data_dir or os.environ.get("WILDGATE_DATA_DIR") or ".wildgate").absolute()
-        network = cls(read_running_descriptor(path), path)
-        # A supervisor that was killed, or that runs on another machine, has not marked the file as stopped.
-        if (path / "settings.json").exists() or len(network.read_descriptor()["machines"]) > 1:
-            network._control.select_machine()
-        return network
+        descriptor = read_running_descriptor(path)
+        # A supervisor that was killed, or that runs on another machine, has not updated the file.
+        if len(descriptor["machines"]) > 1:
+            descriptor["gateway_url"] = ControlClient(descriptor).select_machine()["gateway_url"]
+        elif (path / "settings.json").exists():
+            ControlClient(descriptor).select_machine()
+        return cls(descriptor, path)
 
     @classmethod
     def connect(
