@@ -301,3 +301,28 @@ def test_transient_thread_limit_kills_operators(public_directory, start_network)
 
     assert all(map(is_running, pids))
     assert network.get_draw(0, wait_s=20)["status"] == "ready"
+
+
+def test_resume_hides_closed_on_demand_rounds(start_network):
+    """The chain skips rounds 1 and 2, which the gateway then gets from the operators."""
+    network = start_network('beacon_mode = "on_demand"')
+    stall_id = network.inject_fault("beacon_stall")
+    for _ in range(3):
+        network.require_command("advance-round")
+    network.end_fault(stall_id)
+
+    def has_all_rounds():
+        routes = [("/drand", "gateways", 0), *(("", "operators", index) for index in range(3))]
+        return all(
+            network.call_node(f"{prefix}/public/{number}", role=role, index=index).status == 200
+            for prefix, role, index in routes
+            for number in (1, 2, 3)
+        )
+
+    require_setup(wait_until(has_all_rounds, 60), "the rounds were not released")
+    require_setup(
+        wait_until(lambda: '"round": 3' in json.dumps(network.get_json("/v1/heights")), 60), "round 3 was not committed"
+    )
+    network.stop_nodes()
+    network.start_nodes()
+    assert wait_until(has_all_rounds, 60)

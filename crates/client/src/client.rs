@@ -13,7 +13,7 @@ use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
 use wildgate_producer::{HeaderSigner, Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
-use wildgate_types::{ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
+use wildgate_types::{BeaconMode, ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
 
 use crate::driver::{ClientDriver, Clock, SealObserver, ShardServer, SharedQueue};
 use crate::shards::{CopyRequest, ShardFetcher};
@@ -35,6 +35,9 @@ pub struct ClientConfig {
 pub struct Client {
     queue: Arc<SharedQueue>,
     status: watch::Receiver<ClientStatus>,
+    /// A fair lock, which keeps the requests that wait for the fence in their order.
+    submission_order: Arc<tokio::sync::Mutex<()>>,
+    beacon_mode: BeaconMode,
     rounds: mpsc::Sender<Round>,
     /// The last one that `try_request_round` has queued, since a page of draws repeats it.
     last_round: Arc<AtomicU64>,
@@ -96,6 +99,7 @@ impl Client {
         let (status_sender, status) = watch::channel(producer.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
         let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
+        let beacon_mode = committee.get_parameters().beacon_mode;
         let driver = ClientDriver {
             committee,
             clock,
@@ -114,6 +118,8 @@ impl Client {
         Ok(Self {
             queue,
             status,
+            submission_order: Arc::default(),
+            beacon_mode,
             rounds,
             last_round: Arc::default(),
             transport,
@@ -123,11 +129,18 @@ impl Client {
         })
     }
 
-    /// Saves `request` exactly once, after all requests that were queued before it.
+    /// Saves `request` exactly once, after all requests that were queued before it. It first waits for
+    /// [`ProducerPhase::Active`], so that its draws are checked against the current chain.
     ///
     /// The client stores `idempotency_key` in the log but does not look it up; the gateway does.
     pub async fn submit_request(&self, request: Request) -> Result<Receipt, WriteError> {
-        if let Some(receipt) = self.enqueue_request(request)?.wait_for_receipt().await {
+        let pending_receipt = {
+            let _guard = self.submission_order.lock().await;
+            // If the task has ended, the queue has its error.
+            let _ = self.watch_status().wait_for(|status| status.phase != ProducerPhase::Fencing).await;
+            self.enqueue_request(request)?
+        };
+        if let Some(receipt) = pending_receipt.wait_for_receipt().await {
             return Ok(receipt);
         }
         // The queue has its error by the time that the phase is published or the task ends.
@@ -140,6 +153,8 @@ impl Client {
     }
 
     /// Queues `request`; dropping the result does not withdraw it. Receipts are issued in queue order.
+    ///
+    /// On demand, a draw fails with [`WriteError::NotActive`] before [`ProducerPhase::Active`].
     pub fn enqueue_request(&self, request: Request) -> Result<SharedReceipt, WriteError> {
         self.push_request(request, false, None)
     }
@@ -152,12 +167,26 @@ impl Client {
         self.push_request(request, allow_late, Handle::try_current().ok())
     }
 
+    /// On demand, only the chain tells which rounds are public, and the commit of the fence ends the catch-up.
+    fn check_rounds_known(&self) -> Result<(), WriteError> {
+        if self.beacon_mode == BeaconMode::OnDemand && self.get_status().phase == ProducerPhase::Fencing {
+            return Err(self.queue.writes.lock().get_closing_error().unwrap_or(WriteError::NotActive));
+        }
+        Ok(())
+    }
+
+    fn check_draw_rounds_known(&self, request: &Request) -> Result<(), WriteError> {
+        let has_draw = request.records.iter().any(|record| record.get_draw_round().is_some());
+        if has_draw { self.check_rounds_known() } else { Ok(()) }
+    }
+
     fn push_request(
         &self,
         request: Request,
         allow_late: bool,
         runtime: Option<Handle>,
     ) -> Result<SharedReceipt, WriteError> {
+        self.check_draw_rounds_known(&request)?;
         let unix_ms = get_unix_time_ms();
         let (mut reply, receipt) = SharedReceipt::create_channel();
         reply.runtime = runtime;
@@ -170,6 +199,7 @@ impl Client {
 
     /// Closes the next on-demand round. Returns it, and a receipt without records for its closure.
     pub fn advance_round(&self) -> Result<(Round, SharedReceipt), WriteError> {
+        self.check_rounds_known()?;
         let (reply, receipt) = SharedReceipt::create_channel();
         let round = self.queue.writes.lock().push_round_advance(reply)?;
         self.queue.wakeup.notify_one();
@@ -191,6 +221,7 @@ impl Client {
 
     /// Whether `enqueue_write` would now admit the rounds of the draws in `request`.
     pub fn check_draws(&self, request: &Request, allow_late: bool) -> Result<(), WriteError> {
+        self.check_draw_rounds_known(request)?;
         self.queue.writes.lock().check_draws(request, allow_late, get_unix_time_ms())
     }
 
@@ -202,7 +233,8 @@ impl Client {
         Ok(receipt)
     }
 
-    /// New draws are given a later round than this one.
+    /// New draws are given a later round than this one. Wait for [`ProducerPhase::Active`] first: until then it
+    /// may be too low, and a draw on the next round is then refused.
     pub fn get_taken_round(&self) -> Round {
         self.queue.writes.lock().gate.get_taken_round()
     }

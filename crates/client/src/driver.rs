@@ -71,6 +71,12 @@ pub(crate) struct ClientDriver {
     pub sealing: FuturesOrdered<JoinHandle<Result<SealedWrites<Reply>, SealError>>>,
 }
 
+impl Drop for ClientDriver {
+    fn drop(&mut self) {
+        self.stop_writes("its runtime has shut down, or its task has panicked");
+    }
+}
+
 impl ClientDriver {
     /// Returns when superseded, or when every `Client`, each of which holds a sender of `rounds`, is dropped.
     pub async fn run_until_stopped(mut self, mut events: EventReceiver, mut rounds: mpsc::Receiver<Round>) {

@@ -239,7 +239,9 @@ pub(crate) fn convert_write_error(error: WriteError) -> Problem {
         | WriteError::ForcedDrawsDisabled
         | WriteError::ForcedOutcomeSize { .. } => Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error),
         WriteError::QueueFull { .. } => create_overload(error),
-        WriteError::Superseded { .. } | WriteError::Stopped { .. } => Problem::create_unavailable(error),
+        WriteError::NotActive | WriteError::Superseded { .. } | WriteError::Stopped { .. } => {
+            Problem::create_unavailable(error)
+        }
     }
 }
 

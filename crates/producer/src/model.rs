@@ -34,6 +34,8 @@ pub enum WriteError {
         "the forced outcomes that wait for a draw would have {byte_count} bytes; the limit is {MAX_PENDING_OUTCOME_BYTES}"
     )]
     ForcedOutcomeSize { byte_count: usize },
+    #[error("the client has not caught up with the chain, and does not know which rounds are public")]
+    NotActive,
     #[error("the write queue holds {queued_bytes} bytes; the limit is {MAX_QUEUED_BYTES}")]
     QueueFull { queued_bytes: usize },
     #[error(

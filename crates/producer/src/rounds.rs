@@ -46,6 +46,8 @@ pub(crate) struct BeaconDuties {
     requested_round: Round,
     /// On demand: a commit of a header that closes the highest closed round.
     closure: Option<CommittedSegment>,
+    /// An operator that connected before this writer had caught up has got no closure, or an old one.
+    has_sent_closure: bool,
     /// On demand: a draw's round that is still open, and when this writer closes it.
     open_round: Option<(Round, Duration)>,
     /// What the gate last allowed a header to close, and when that changes.
@@ -86,6 +88,7 @@ impl BeaconDuties {
             next_request: (Duration::ZERO, Round(0)),
             requested_round: Round(0),
             closure: None,
+            has_sent_closure: false,
             open_round: None,
             releasable_round: Round(0),
             release_time: None,
@@ -266,7 +269,8 @@ impl BeaconDuties {
             messages.push(Envelope { recipients, message });
         }
         let rounds = self.list_requested_rounds(now.elapsed, ledger, overdue_round);
-        if !rounds.is_empty() {
+        if !rounds.is_empty() || !self.has_sent_closure {
+            self.has_sent_closure = self.closure.is_some();
             messages.extend(self.build_closure_envelope());
         }
         messages.extend(

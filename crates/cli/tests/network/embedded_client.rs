@@ -1,7 +1,7 @@
 //! The client crate inside an app, with no gateway in between.
 
 use serde_json::json;
-use tokio::runtime::Runtime;
+use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
 use wildgate_client::{
     ChainEvent, ChainObserver, Client, ClientConfig, Follower, Record, Request, WriteError,
@@ -10,7 +10,7 @@ use wildgate_control::{DataDir, KeyFile};
 use wildgate_payload::decode_batch;
 use wildgate_types::{Committee, Peer, Position, ProducerId};
 
-use crate::harness::{TestNetwork, wait_until};
+use crate::harness::{TIMEOUT, TestNetwork, wait_until};
 use crate::writes::{build_bet_body, post_body};
 
 const RECORD: &[u8] = br#"{"kind":"bet","data":{"id":"embedded"}}"#;
@@ -84,4 +84,33 @@ fn newest_process_with_a_writer_key_supersedes_the_others() {
     assert_eq!(network.submit_bet("embedded")["first_position"], 1);
     let result = runtime.block_on(client.submit_request(create_request(None)));
     assert_eq!(result, Err(WriteError::Superseded { generation: 3 }));
+}
+
+#[test]
+fn embedded_client_draws_on_public_round() {
+    let network = TestNetwork::start(&["--validators", "4", "--beacon-mode", "on_demand"]);
+    network.run_successfully(&["advance-round"]);
+    // On this runtime the client's task first runs at the first `await`.
+    Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let client = start_client(&network, ProducerId(1), Box::new(|_| {}));
+        let text =
+            br#"{"kind":"deal","data":0,"draw":{"id":"1","round":1,"type":"shuffle","size":2,"count":1}}"#;
+        let request = Request { idempotency_key: None, records: vec![Record::parse_json(text).unwrap()] };
+        assert_eq!(client.advance_round().err(), Some(WriteError::NotActive));
+        assert_eq!(client.enqueue_request(request.clone()).err(), Some(WriteError::NotActive));
+        let result = client.submit_request(request).await;
+        assert!(matches!(result, Err(WriteError::PublicRound { .. })), "{result:?}");
+        assert_eq!(client.advance_round().unwrap().0.0, 2);
+    });
+}
+
+#[test]
+fn embedded_client_hangs_after_runtime_shutdown() {
+    let network = TestNetwork::start(&["--validators", "4"]);
+    let client =
+        Runtime::new().unwrap().block_on(async { start_client(&network, ProducerId(1), Box::new(|_| {})) });
+    let submission =
+        async { tokio::time::timeout(TIMEOUT, client.submit_request(create_request(None))).await };
+    let result = Runtime::new().unwrap().block_on(submission);
+    assert!(matches!(result, Ok(Err(WriteError::Stopped { .. }))), "{result:?}");
 }
