@@ -301,7 +301,14 @@ impl Driver {
 
     fn handle_input(&mut self, input: Input) -> anyhow::Result<()> {
         let now = read_clock(self.start_time);
+        let (previous_view, previous_leader) = (self.participant.get_view(), self.participant.get_leader());
         self.participant.handle_input(now, input, &self.validator.reader);
+        let view = self.participant.get_view();
+        if view != previous_view && view.attempt > 0 && previous_leader == self.participant.get_index() {
+            // The proposals of a failed view would share the machine's link with the next leader's.
+            let Validator { committee, transport, .. } = &*self.validator;
+            committee.list_validators().for_each(|index| transport.discard_large_messages(index.into()));
+        }
         let output = self.participant.take_output();
         self.apply_output(now.elapsed, output)
     }
@@ -372,7 +379,11 @@ impl Driver {
 
     fn send_envelopes(&self, envelopes: Vec<Envelope>) {
         let is_bulk = envelopes.iter().any(|envelope| has_full_segment(&envelope.message));
-        for Envelope { recipients, message } in envelopes {
+        for Envelope { recipients, mut message } in envelopes {
+            if let Message::ProbeReply { status, .. } = &mut message {
+                status.is_receiving =
+                    self.validator.transport.is_receiving(self.participant.get_leader().into());
+            }
             self.validator.transport.multicast(recipients, &message);
         }
         // A long sync asks every validator in turn, and each would keep a segment's pages until its next trim.
