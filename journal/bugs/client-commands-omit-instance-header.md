@@ -7,8 +7,8 @@
 
 **Cause:** The instance id was checked once, on the control API.
 
-**Fix:** Every request to the gateway has `Wildgate-Instance`.
+**Fix:** Every request to the gateway has `Wildgate-Instance`, also the load of `bench`.
 
 **Cost:** None.
 
-**Tests:** `test_client_commands_omit_instance_header`.
+**Tests:** `test_client_commands_omit_instance_header`, `test_bench_writes_nothing_to_another_network_on_its_port`.

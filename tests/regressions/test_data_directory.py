@@ -235,3 +235,34 @@ def test_temporary_directory_is_open_to_other_users(stack, public_directory, uma
 
     assert wait_until(lambda: network.call_node("/readyz", timeout_s=3).status == 200, 17)
     assert network.descriptor["control_token"] not in other_user.communicate(timeout=30)[0]
+
+
+@pytest.mark.needs("root", "setpriv")
+def test_launch_as_root_locks_out_owner(create_network, public_directory):
+    directory, binary = public_directory / "network", public_directory / "wildgate"
+    owner = create_network(
+        directory, binary=binary, prefix=("setpriv", "--reuid=61003", "--regid=61003", "--clear-groups")
+    )
+    owner.start_nodes("--validators", 4)
+    owner.require_command("down")
+    root = create_network(directory, binary=binary)
+    root.start_nodes()
+    root.restart_gateway(disk="wipe")
+    root.wait_for_gateway()
+    root.save_records()
+    expected_values = root.read_values()
+    os.kill(root.descriptor["supervisor_pid"], signal.SIGKILL)
+
+    owner.assert_launch()
+    assert owner.read_values() == expected_values
+
+
+def test_bench_writes_nothing_to_another_network_on_its_port(stack, network, create_network):
+    bench = stack.enter_context(start_process(*network.build_command("bench", "--duration", "60s", "--rate", 100)))
+    require_setup(wait_until(lambda: network.get_status()["record_count"] > 10, 50), "`bench` saved no records")
+    bench.send_signal(signal.SIGSTOP)
+    network.require_command("down")
+    other = create_network("other")
+    other.start_nodes("--validators", 4, "--port", network.get_url().rpartition(":")[2])
+    bench.send_signal(signal.SIGCONT)
+    assert not wait_until(lambda: other.get_status()["record_count"], 5)

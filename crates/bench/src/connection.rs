@@ -19,6 +19,7 @@ use socket2::{SockRef, TcpKeepalive};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use wildgate_node::INSTANCE_HEADER;
 
 use crate::host::ConnectionLimit;
 use crate::text::append_text;
@@ -48,6 +49,12 @@ impl Target {
             addresses: addresses.collect(),
             common_headers: format!("Host: {host}\r\n{}", authorization.unwrap_or_default()),
         })
+    }
+
+    /// Makes any other network at this address refuse the requests.
+    pub fn with_instance_id(mut self, instance_id: Option<&str>) -> Self {
+        self.common_headers.extend(instance_id.map(|id| format!("{INSTANCE_HEADER}: {id}\r\n")));
+        self
     }
 
     pub fn is_ipv4_loopback(&self) -> bool {

@@ -83,7 +83,8 @@ async fn measure_network(
     let descriptor = network.get_descriptor();
     let load = Arc::new(Load::new(
         options.clone(),
-        Target::new(&descriptor.gateway_url, descriptor.write_token.as_deref())?,
+        Target::new(&descriptor.gateway_url, descriptor.write_token.as_deref())?
+            .with_instance_id(descriptor.instance_id.as_deref()),
         DrawRounds::new(*committee.get_parameters(), client, status.next_draw_round),
     ));
     load.save_first_record(client).await?;

@@ -117,6 +117,7 @@ impl NetworkAddresses {
             instance_id: Some(self.compute_instance_id()),
             data_dir: None,
             directory_inode: self.directory_inode.map(|inode| inode.to_string()),
+            directory_device: None,
             dashboard_url: format_dashboard_url(&control_url, control_token),
             control_url,
             control_token: control_token.clone(),

@@ -24,6 +24,8 @@ pub struct NetworkDescriptor {
     pub data_dir: Option<PathBuf>,
     /// The inode number of `data_dir`, in decimal; `None` on several machines.
     pub directory_inode: Option<String>,
+    /// Its device number, likewise. Releases up to 0.3.0 wrote none.
+    pub directory_device: Option<String>,
     pub control_url: String,
     pub control_token: String,
     /// The bearer token that gateways require for writes; `None` if they need none.
@@ -69,7 +71,7 @@ impl NetworkDescriptor {
     }
 
     /// `None` if no launch has become ready. Until a resume is ready, the network reads as stopped.
-    pub(crate) fn read_stored(data_dir: &DataDir) -> Result<Option<Self>> {
+    fn read_stored(data_dir: &DataDir) -> Result<Option<Self>> {
         let read_file = |path: PathBuf| is_present(&path)?.then(|| read_versioned_json(&path)).transpose();
         match read_file(data_dir.get_descriptor_path())? {
             None => Ok(read_file(data_dir.get_previous_descriptor_path())?.map(Self::clear_pids)),
@@ -93,10 +95,16 @@ impl NetworkDescriptor {
         ensure!(descriptor.supervisor_pid.is_some(), "{problem}; start it with `wildgate up`");
         let inode = directory.read_inode()?.to_string();
         ensure!(
-            descriptor.directory_inode.as_ref().is_none_or(|stored| *stored == inode),
+            descriptor.directory_inode.as_ref().is_none_or(|stored| *stored == inode)
+                && !descriptor.is_from_other_device(&directory)?,
             "{problem}: it is a copy of the directory of a running network; start it with `wildgate up`"
         );
         Ok(descriptor)
+    }
+
+    pub fn is_from_other_device(&self, data_dir: &DataDir) -> Result<bool> {
+        let device = data_dir.read_device()?.to_string();
+        Ok(self.directory_device.as_ref().is_some_and(|stored| *stored != device))
     }
 
     /// The descriptor for a client of another machine or container that reached the control API at

@@ -136,8 +136,8 @@ pub fn copy_network(source: &DataDir, target: &DataDir, scenario: &Scenario, is_
     let stored = CopySource::open_network(source)?;
     check_copy_target(target)?;
     let history = stored.derive_history(scenario)?;
-    let settings = Settings::new(scenario.clone(), stored.settings.placement.clone(), None);
-    let settings = Settings { copy_id: rand::random(), ..settings };
+    let mut settings = Settings::new(scenario.clone(), stored.settings.placement.clone(), None);
+    settings.renew_copy_id();
     write_json_durably(&target.get_pending_settings_path(), &settings)?;
     let describe_failure = || format!("cannot fsync the files in {}", target.get_path().display());
     let copy_files = || {

@@ -41,7 +41,7 @@ pub struct Settings {
     pub write_token: Option<String>,
     #[serde(default)]
     pub access: AccessOptions,
-    /// Distinguishes the copies that `--from` makes, which can get the inode of a removed one.
+    /// Distinguishes the copies that `--from` makes, which can get the inode of a removed one, and snapshots.
     #[serde(default)]
     pub copy_id: u32,
     /// The seed of all keys. Only the process that writes the key files has it.
@@ -69,6 +69,10 @@ impl Settings {
             access: AccessOptions::default(),
             copy_id: 0,
         }
+    }
+
+    pub fn renew_copy_id(&mut self) {
+        self.copy_id = rand::random();
     }
 
     pub(crate) fn apply_token_variables(&mut self) -> Result<()> {

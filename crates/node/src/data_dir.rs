@@ -130,9 +130,18 @@ impl DataDir {
         self.0.join(".gitignore")
     }
 
+    fn read_metadata(&self) -> Result<fs::Metadata> {
+        fs::metadata(&self.0).with_context(|| format!("cannot read {}", self.0.display()))
+    }
+
     /// Distinguishes this directory from its copies.
     pub fn read_inode(&self) -> Result<u64> {
-        Ok(fs::metadata(&self.0).with_context(|| format!("cannot read {}", self.0.display()))?.ino())
+        Ok(self.read_metadata()?.ino())
+    }
+
+    /// Distinguishes this directory from a snapshot of its file system, which has the same inode number.
+    pub fn read_device(&self) -> Result<u64> {
+        Ok(self.read_metadata()?.dev())
     }
 
     /// Whether a network in this directory would write `path`, or remove it.

@@ -8,6 +8,7 @@ pub mod data_dir;
 pub mod heap;
 mod host_resolver;
 pub mod node_process;
+pub mod ownership;
 mod priority;
 pub mod process_limits;
 mod request_fault;

@@ -27,6 +27,7 @@ use wildgate_node::data_dir::{
     write_json_durably,
 };
 use wildgate_node::node_process::encode_line;
+use wildgate_node::ownership::switch_to_network_owner;
 use wildgate_node::process_limits::{check_descriptor_limit, pin_to_cores};
 use wildgate_node::role::Role;
 use wildgate_node::working_directory::expand_working_directory;
@@ -170,12 +171,20 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
             .with_context(|| format!("cannot use {path} as the data directory"))?;
     }
     let data_dir = &request.data_dir.enter_directory()?;
+    switch_to_network_owner(data_dir)?;
     let lock = acquire_lock(data_dir).await?;
     let (stored_settings, history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     let mut settings = stored_settings.clone();
     settings.apply_launch_options(request.port, &request.access)?;
+    // A snapshot has the original's inode number, and needs its own instance id. A reboot can change the device alone.
+    if let Ok(previous) = NetworkDescriptor::read_from(data_dir.get_path())
+        && previous.is_from_other_device(data_dir)?
+        && previous.data_dir.as_deref() != Some(request.data_dir.get_path())
+    {
+        settings.renew_copy_id();
+    }
     let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
     remove_file(&data_dir.get_findings_path())?;
     remove_empty_directory(&data_dir.get_observation_dir())?;
@@ -300,8 +309,8 @@ impl Supervisor {
         let (data_dir, is_spread) = (self.environment.data_dir.clone(), self.get_settings().is_spread());
         let is_generated = !is_spread && !self.state.lock().history.was_ready;
         // Clients take the file's presence as readiness, and its ports are those of the last launch.
-        let previous_path = data_dir.get_previous_descriptor_path();
         if !is_spread {
+            let previous_path = data_dir.get_previous_descriptor_path();
             self.environment.lock.check_held()?;
             ignore_not_found(std::fs::rename(data_dir.get_descriptor_path(), &previous_path))
                 .with_context(|| format!("cannot write {}", previous_path.display()))?;
@@ -321,8 +330,6 @@ impl Supervisor {
         fsync.await??;
         self.check_startup_failures()?;
         self.phase.send_replace(LifecyclePhase::Running);
-        let descriptor = self.store_descriptor(&mut self.state.lock())?;
-        remove_file(&previous_path)?;
-        Ok(descriptor)
+        self.store_descriptor(&mut self.state.lock())
     }
 }

@@ -12,7 +12,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::effects::{NodeEffects, compute_effects};
 use wildgate_control::plan::{FaultPlan, Moment};
 use wildgate_control::state::ProcessState;
-use wildgate_node::data_dir::write_json_durably;
+use wildgate_node::data_dir::{remove_file, write_json_durably};
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, LinkFaults, NodeConfig, NodeFaults, get_unix_time_ms};
 use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
@@ -393,6 +393,9 @@ impl Supervisor {
         let data_dir = &self.launch_dir;
         let mut descriptor = self.addresses.create_descriptor(&state.plan.lasting);
         descriptor.data_dir = Some(data_dir.get_path().to_owned());
+        if descriptor.directory_inode.is_some() {
+            descriptor.directory_device = Some(self.environment.data_dir.read_device()?.to_string());
+        }
         descriptor.supervisor_pid = (*self.phase.borrow() != LifecyclePhase::Stopped).then(std::process::id);
         for (&identity, node) in &state.nodes {
             let (role, index) = Role::split_identity(identity);
@@ -408,6 +411,7 @@ impl Supervisor {
         if state.stored_descriptor.as_ref() != Some(&descriptor) {
             self.environment.lock.check_held()?;
             write_json_durably(&self.environment.data_dir.get_descriptor_path(), &descriptor)?;
+            remove_file(&self.environment.data_dir.get_previous_descriptor_path())?;
             state.stored_descriptor = Some(descriptor.clone());
         }
         Ok(descriptor)

@@ -18,6 +18,7 @@ export interface NetworkDescriptor {
   network_id: string;
   instance_id?: string;
   directory_inode?: string | null;
+  directory_device?: string | null;
   seed: Integer;
   beacon_lag: number;
   supervisor_pid: number;
@@ -46,8 +47,9 @@ export function readRunningDescriptor(dataDir: string): NetworkDescriptor {
   if (!existsSync(join(dataDir, "settings.json"))) return descriptor;
   if (!descriptor.supervisor_pid && descriptor.machines.length === 1)
     throw new WildgateError(`the network in ${dataDir} is stopped; start it with \`wildgate up\``);
-  const inode = String(statSync(dataDir, { bigint: true }).ino);
-  if ((descriptor.directory_inode ?? inode) !== inode)
+  const { ino, dev } = statSync(dataDir, { bigint: true });
+  const [inode, device] = [String(ino), String(dev)];
+  if ((descriptor.directory_inode ?? inode) !== inode || (descriptor.directory_device ?? device) !== device)
     throw new WildgateError(
       `${dataDir} is a copy of a running network's directory; start it with \`wildgate up\``,
     );

@@ -27,6 +27,7 @@ class NetworkDescriptor(TypedDict):
     network_id: str
     instance_id: NotRequired[str]
     directory_inode: NotRequired[str | None]
+    directory_device: NotRequired[str | None]
     seed: int
     beacon_lag: int
     supervisor_pid: int
@@ -57,6 +58,7 @@ def read_running_descriptor(data_dir: Path) -> NetworkDescriptor:
         return descriptor
     if not descriptor["supervisor_pid"] and len(descriptor["machines"]) == 1:
         raise WildgateError(f"the network in {data_dir} is stopped; start it with `wildgate up`")
-    if descriptor.get("directory_inode") not in (None, str(data_dir.stat().st_ino)):
+    inode, device, metadata = descriptor.get("directory_inode"), descriptor.get("directory_device"), data_dir.stat()
+    if inode not in (None, str(metadata.st_ino)) or device not in (None, str(metadata.st_dev)):
         raise WildgateError(f"{data_dir} is a copy of a running network's directory; start it with `wildgate up`")
     return descriptor
