@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use reqwest::{Method, RequestBuilder, Response, header, redirect};
+use reqwest::{Method, RequestBuilder, Response, header};
 use serde::de::DeserializeOwned;
 use wildgate_api::Problem;
+use wildgate_control::control_client::build_http_client;
 use wildgate_findings::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
 use wildgate_node::INSTANCE_HEADER;
 
@@ -29,9 +30,7 @@ pub(crate) struct HttpEndpoint {
 }
 
 fn create_http_client() -> reqwest::Result<reqwest::Client> {
-    // A CI runner's HTTP_PROXY cannot reach the runner's own loopback ports. A redirect may turn POST into GET.
-    let builder = reqwest::Client::builder().no_proxy().redirect(redirect::Policy::none());
-    builder.connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT).build()
+    build_http_client().connect_timeout(CONNECT_TIMEOUT).read_timeout(READ_TIMEOUT).build()
 }
 
 impl HttpEndpoint {
