@@ -129,6 +129,8 @@ impl Error {
     /// Whether a write may have been admitted although its attempt ended with this error.
     pub(crate) fn is_outcome_unknown(&self) -> bool {
         match self {
+            // Only the body of a 422 tells whether the key's write is saved, and a proxy may have cut it.
+            Self::Problem(problem) if problem.status == 422 => !self.is_content_refused(),
             Self::Problem(problem) => problem.status >= 500 && problem.status != 503,
             Self::Transport(error) => !error.is_connect() && !error.is_builder(),
             _ => true,

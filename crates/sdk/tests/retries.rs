@@ -212,3 +212,9 @@ async fn a_batcher_stops_at_an_unresolved_request_and_returns_all_its_records() 
         assert!(matches!(batcher.submit_record(&create_bet()).await, Err(Error::BatcherClosed)));
     }
 }
+
+#[tokio::test]
+async fn a_truncated_422_is_an_unknown_outcome() {
+    let (client, _) = serve_responses(&["422 Reused\r\n\r\n{\"deta"]).await;
+    assert!(client.submit_records(&[create_bet()]).await.unwrap_err().get_unresolved_write().is_some());
+}

@@ -132,7 +132,9 @@ export class Writer {
         this.#unresolvedRounds.delete(key);
         return receipt;
       } catch (error) {
-        if (isOutcomeUnknown(error)) this.#unresolvedRounds.set(key, drawRound);
+        // Only the body of a 422 tells whether the key's write is saved, and a proxy may have cut it.
+        const isTruncated = error instanceof ApiError && error.status === 422 && !isContentRefused(error);
+        if (isTruncated || isOutcomeUnknown(error)) this.#unresolvedRounds.set(key, drawRound);
         throw error;
       }
     };

@@ -132,6 +132,7 @@ test("the failure of a draw with a used key is an unknown outcome", async (conte
   for (const responses of [
     [createReuse({ first_position: 5 }), UNAUTHORIZED],
     [createReuse({ first_position: 5 }), '200 OK\r\n\r\n{"records": []}'],
+    ['422 Reused\r\n\r\n{"deta'],
     [createReuse(), STATUS, UNAUTHORIZED],
   ]) {
     const { client } = await serveResponses(context, [STATUS, ...responses]);
