@@ -31,7 +31,8 @@ def run_tests(
     report_directory: Path, scenario: str, seed: int, test_command: Sequence[str], environment: Mapping[str, str]
 ) -> Result:
     command = [os.environ.get("WILDGATE_BINARY") or "wildgate", "run", "--scenario", scenario, "--seed", str(seed)]
-    command += ["--validators", VALIDATOR_COUNT, "--fail-on-findings", "--report-dir", str(report_directory), "--"]
+    command += ["--fail-on-findings", "--fail-on-inconclusive"]
+    command += ["--validators", VALIDATOR_COUNT, "--report-dir", str(report_directory), "--"]
     with (report_directory / "output.log").open("wb") as output:
         exit_code = subprocess.run(
             [*command, *test_command],

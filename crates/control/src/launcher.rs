@@ -202,14 +202,14 @@ impl LaunchedNetwork {
     /// The present state or, after `spawn_owned_process`, the last one of a network that was stopped.
     pub async fn take_snapshot(&mut self) -> Result<NetworkSnapshot> {
         let control = &self.control;
-        let error = match tokio::try_join!(
-            control.get_state(),
-            control.get_timeline(),
-            control.list_final_findings()
-        ) {
-            Ok((state, timeline, findings)) => {
-                return Ok(NetworkSnapshot { state, timeline, findings, is_stopped: false });
-            }
+        let read_snapshot = async {
+            // This also collects the faults' last request counts.
+            let findings = control.list_final_findings().await?;
+            let (state, timeline) = tokio::try_join!(control.get_state(), control.get_timeline())?;
+            anyhow::Ok(NetworkSnapshot { state, timeline, findings, is_stopped: false })
+        };
+        let error = match read_snapshot.await {
+            Ok(snapshot) => return Ok(snapshot),
             Err(error) => error,
         };
         let _ = tokio::time::timeout(EXIT_TIMEOUT, self.wait_for_exit()).await;

@@ -2,6 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
+use serde::{Deserialize, Serialize};
 use wildgate_payload::{RecordFields, read_labels};
 use wildgate_types::{Position, Round};
 use xxhash_rust::xxh3::Xxh3Default;
@@ -12,7 +13,7 @@ use crate::{Finding, FindingName, FindingSettings, compute_fingerprint};
 pub(crate) const MAX_SCOPE_DRAW_COUNT: usize = 64;
 
 /// The records of one scope belong together, as the bets and the draw of one hand do.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct Scope(u64);
 
 impl Scope {
@@ -28,7 +29,7 @@ impl Scope {
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct DrawSummary {
     pub scope: Option<Scope>,
     pub round: Round,
@@ -39,7 +40,7 @@ pub(crate) struct DrawSummary {
     pub data_hash: u64,
 }
 
-fn hash_value(value: impl Hash) -> u64 {
+pub(crate) fn hash_value(value: impl Hash) -> u64 {
     let mut hasher = Xxh3Default::new();
     value.hash(&mut hasher);
     hasher.finish()

@@ -1,6 +1,6 @@
 //! What the supervisor asks a node, and the node's answer.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +9,7 @@ use wildgate_payload::{DecodedBatch, RecordFields, write_positioned_record};
 use wildgate_types::{Height, Position};
 
 use crate::finding::{MAX_POSITION_COUNT, MAX_RECORD_COUNT, cut_record};
-use crate::{FindingSettings, Observation, ReadFilter, compute_fingerprint};
+use crate::{FaultId, FindingSettings, Observation, ReadFilter, compute_fingerprint};
 
 /// Every node takes an `Inquiry` by `POST` on this path, with the control token.
 pub const INQUIRY_PATH: &str = "/internal/inquiry";
@@ -19,6 +19,8 @@ pub struct Inquiry {
     /// The process that gave the last answer, and the number of its observations that have arrived.
     pub acknowledged: Option<(u64, u64)>,
     pub probes: Vec<ReadProbe>,
+    /// The late bets of other gateways. Only a gateway gets any.
+    pub bets: Vec<BetProbe>,
     /// The records to describe. Only a gateway gets any.
     pub receipts: Vec<Receipt>,
     /// Only a gateway gets one.
@@ -27,7 +29,7 @@ pub struct Inquiry {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct InquiryAnswer {
-    /// Differs after a restart.
+    /// Differs after a restart that has lost the observer's state.
     pub process_id: u64,
     pub unix_ms: u64,
     /// The process's observations so far, of which `observations` are the last.
@@ -38,12 +40,28 @@ pub struct InquiryAnswer {
     pub dropped_count: u64,
     /// For each probe.
     pub reads: Vec<ReadSummary>,
+    /// The positions of the inquiry's bets whose first attempt this gateway got before their draw.
+    pub deferred_bets: BTreeSet<Position>,
+    /// The requests that each fault has selected on this gateway.
+    pub selection_counts: BTreeMap<FaultId, u64>,
+    /// The writes that a crash has interrupted, and that the gateway has not searched its log for.
+    pub interrupted_count: u64,
     /// For the first receipts; `None` if its records cannot be read now.
     pub descriptions: Vec<Option<WriteDescription>>,
     pub copies: Vec<RecordCopy>,
     /// The search has covered the blocks up to this height.
     pub searched_height: Height,
     pub committed_height: Height,
+}
+
+/// Asks whether a gateway has refused or held a bet before a draw was saved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BetProbe {
+    pub position: Position,
+    /// Of the request and of the record.
+    pub fingerprints: [u64; 2],
+    pub draw_saved_unix_ms: u64,
+    pub arrival_unix_ms: u64,
 }
 
 /// Asks what the app has read of one write.
@@ -61,7 +79,9 @@ pub struct ReadSummary {
     pub is_served: bool,
     /// The height of the log at the first such response to a reader that does not follow the log anyway.
     pub lookup_height: Option<Height>,
-    /// When a page of draws first had it.
+    /// The same, for a reader that may follow the log or look the write up.
+    pub ambiguous_height: Option<Height>,
+    /// When a page of draws last had it.
     pub listed_unix_ms: Option<u64>,
     /// The requests for the draw at the first position.
     pub wait: Option<DrawWait>,
@@ -97,6 +117,8 @@ pub struct RecordCopy {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WriteDescription {
     pub key: Option<String>,
+    /// The distinct keys of all its records.
+    pub keys: Vec<String>,
     pub kind: Option<String>,
     pub idempotency_key: Option<String>,
     /// The canonical text of the first records, cut for a finding.
@@ -124,13 +146,16 @@ impl LocatedRecords<'_> {
             idempotency_key: request.and_then(|request| request.idempotency_key.clone()),
             ..WriteDescription::default()
         };
-        let mut filters = BTreeSet::new();
+        let (mut filters, mut keys) = (BTreeSet::new(), BTreeSet::new());
         let texts = self.records.list_range(first_index..first_index + receipt.record_count as usize);
         for (position, text) in (receipt.first_position.0..).zip(texts) {
             let Ok(fields) = RecordFields::parse_json(text) else { continue };
             filters.extend(ReadFilter::list_matches(text, fields.draw.is_some()));
-            if settings.is_ignored_kind(&fields.kind) || description.fingerprints.len() == MAX_POSITION_COUNT
-            {
+            if settings.is_ignored_kind(&fields.kind) {
+                continue;
+            }
+            keys.extend(fields.key.as_deref().map(str::to_owned));
+            if description.fingerprints.len() == MAX_POSITION_COUNT {
                 continue;
             }
             description.fingerprints.push((position, compute_fingerprint(text)));
@@ -141,7 +166,7 @@ impl LocatedRecords<'_> {
                 description.records.push(cut_record(text));
             }
         }
-        WriteDescription { filters: Vec::from_iter(filters), ..description }
+        WriteDescription { filters: Vec::from_iter(filters), keys: Vec::from_iter(keys), ..description }
     }
 
     pub fn list_copies(&self, search: &CopySearch) -> impl Iterator<Item = RecordCopy> {

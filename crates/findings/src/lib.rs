@@ -19,15 +19,15 @@ mod settings;
 
 pub use crate::finding::{Finding, FindingList, FindingName, MAX_FINDING_COUNT};
 pub use crate::inquiry::{
-    CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, ReadProbe, ReadSummary,
-    RecordCopy, WriteDescription,
+    BetProbe, CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, ReadProbe,
+    ReadSummary, RecordCopy, WriteDescription,
 };
 pub use crate::inspector::{FaultEffect, FaultSpan, InquiryProgress, Inspector, ListOptions};
 pub use crate::log_inspector::{LogInspector, LoggedDraw};
 pub use crate::observation::{Attempt, FaultId, LossCause, Observation, SavedDraw};
 pub use crate::observer::{
-    DrawContext, INTERNAL_USER_AGENT, Moment, NodeObserver, NotableRecords, ReadCursor, ReadFilter, Refusal,
-    RefusedRequest, SDK_USER_AGENT, is_app_request, is_sdk_request,
+    DrawContext, EventLog, INTERNAL_USER_AGENT, Moment, NodeObserver, NotableRecords, ReadCursor, ReadFilter,
+    Refusal, RefusedRequest, SDK_USER_AGENT, WriteIdentity, is_app_request, is_sdk_request,
 };
 pub use crate::recent_map::RecentMap;
 pub use crate::settings::FindingSettings;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Position, Round};
 
-use crate::Finding;
+use crate::{BetProbe, Finding};
 
 pub type FaultId = u64;
 
@@ -46,24 +46,29 @@ pub enum Observation {
         second: SavedDraw,
         has_equal_data: bool,
     },
-    /// The bet first arrived at `unix_ms`, after `draw` was saved and while it was pending.
+    /// The bet first arrived at this gateway after `draw` was saved and while it was pending.
     BetAfterDraw {
         draw: SavedDraw,
-        position: Position,
         height: Height,
-        unix_ms: u64,
+        bet: BetProbe,
         is_overdue: bool,
     },
+    /// The gateway's process has ended, and with it every open attempt.
+    GatewayRestarted,
     /// The gateway lacks what it needs to tell whether a bet or a draw is a defect.
     WriteUnchecked,
     /// The finding needs no further inquiry.
     RetryStorm {
         finding: Box<Finding>,
         fault_id: Option<FaultId>,
+        /// The keys of the request's records, or the one in its filter.
+        keys: Vec<String>,
     },
     /// A validator or operator answered a `GET` of this path and query.
     DirectRead {
         target: String,
+        /// The round that an operator answered with.
+        round: Option<Round>,
     },
 }
 
@@ -86,6 +91,8 @@ pub enum LossCause {
     GatewayTimeout,
     /// The client closed its connection.
     Disconnect,
+    /// The gateway's process ended during the attempt.
+    GatewayCrash,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,6 +101,7 @@ pub struct SavedDraw {
     pub height: Height,
     pub round: Round,
     pub arrival_unix_ms: u64,
+    pub saved_unix_ms: u64,
     /// From this time on the draw is saved, and its round is due.
     pub due_unix_ms: u64,
 }

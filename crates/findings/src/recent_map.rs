@@ -3,8 +3,11 @@
 use std::hash::Hash;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 
 /// Holds at least the `CAPACITY` entries that were written last, and at most twice as many.
+#[derive(Serialize, Deserialize)]
+#[serde(bound(deserialize = "Key: Deserialize<'de> + Hash + Eq, Value: Deserialize<'de>"))]
 pub struct RecentMap<Key, Value, const CAPACITY: usize> {
     newer: HashMap<Key, Value>,
     older: HashMap<Key, Value>,
@@ -19,6 +22,10 @@ impl<Key, Value, const CAPACITY: usize> Default for RecentMap<Key, Value, CAPACI
 impl<Key: Hash + Eq, Value, const CAPACITY: usize> RecentMap<Key, Value, CAPACITY> {
     pub fn get_value(&self, key: &Key) -> Option<&Value> {
         self.newer.get(key).or_else(|| self.older.get(key))
+    }
+
+    pub fn list_values_mut(&mut self) -> impl Iterator<Item = &mut Value> {
+        self.newer.values_mut().chain(self.older.values_mut())
     }
 
     pub fn get_or_insert(&mut self, key: Key, create_value: impl FnOnce() -> Value) -> &mut Value {

@@ -76,8 +76,8 @@ impl WriteAdmitter {
     }
 
     /// A fault has refused or held an attempt with these `records`.
-    pub fn record_deferral(&self, records: &[Record]) {
-        self.app_observer.observe_deferral(records);
+    pub fn record_deferral(&self, idempotency_key: Option<&str>, records: &[Record]) {
+        self.app_observer.observe_deferral(idempotency_key, records);
         for round in records.iter().filter_map(Record::get_draw_round) {
             self.deferred_rounds.lock().get_or_default(round);
         }

@@ -1,15 +1,16 @@
-//! Passes the app's writes to the node's observer. A write that gets its receipt and has no draw leaves no state.
+//! Passes the app's writes to the node's observer.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use anyhow::Context as _;
 use axum::http::HeaderMap;
 use tokio::sync::mpsc;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_beacon::RoundPolicy;
 use wildgate_findings::{
-    Attempt, DrawContext, FaultId, LossCause, NotableRecords, Observation, RefusedRequest, SavedDraw,
-    compute_fingerprint, is_sdk_request,
+    Attempt, DrawContext, FaultId, LocatedRecords, LossCause, Moment, NotableRecords, Observation,
+    RefusedRequest, SavedDraw, WriteIdentity, compute_fingerprint, is_sdk_request,
 };
 use wildgate_node::{AppRecorder, get_unix_time_ms};
 use wildgate_payload::Record;
@@ -20,8 +21,6 @@ use crate::maintenance::FULL_COPY_COUNT;
 use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite};
 
-/// After a restart, a write may be the retry of an attempt that this process has not seen.
-const UNSEEN_RETRY_PERIOD_MS: u64 = 30_000;
 /// Times the square of the number of writers: the time per batch that a gateway without a full copy fetches for its
 /// draws. All gateways together then fetch at most about 50 a second.
 const FETCH_INTERVAL: Duration = Duration::from_millis(1);
@@ -31,8 +30,8 @@ pub(crate) struct AppObserver {
     pub recorder: AppRecorder,
     chain_index: Arc<ChainIndex>,
     policy: RoundPolicy,
-    /// From this time on, the process has seen the first attempt of each write.
-    complete_unix_ms: u64,
+    /// Earlier processes have seen the draws up to this height; `None` if this process has none of their state.
+    observed_height: Option<Height>,
 }
 
 /// A fault that holds a write, with its `delay`.
@@ -43,10 +42,26 @@ pub(crate) struct WriteWatch<'a> {
     observer: &'a Arc<AppObserver>,
     key_hash: Option<u64>,
     start_unix_ms: u64,
+    open_write: Option<OpenWrite>,
     notable: NotableRecords,
     progress: AttemptProgress,
     hold: Option<HoldFault>,
     cause: LossCause,
+}
+
+/// While it exists, the observer would search the log for the write after a crash.
+struct OpenWrite {
+    observer: Arc<AppObserver>,
+    request_hash: u64,
+}
+
+impl Drop for OpenWrite {
+    fn drop(&mut self) {
+        self.observer
+            .recorder
+            .observer
+            .end_write(self.request_hash, self.observer.chain_index.get_committed_height());
+    }
 }
 
 enum AttemptProgress {
@@ -58,7 +73,8 @@ enum AttemptProgress {
 /// An attempt that is not admitted yet.
 pub(crate) struct ArrivedWrite {
     key_hash: Option<u64>,
-    unix_ms: u64,
+    identity: WriteIdentity,
+    start: Moment,
     notable: NotableRecords,
 }
 
@@ -80,12 +96,18 @@ impl DrawContext for AppObserver {
 
 impl AppObserver {
     pub fn new(recorder: AppRecorder, chain_index: Arc<ChainIndex>, is_restart: bool) -> Arc<Self> {
-        let complete_unix_ms = if is_restart { get_unix_time_ms() + UNSEEN_RETRY_PERIOD_MS } else { 0 };
+        let observed_height = recorder.observer.get_last_inquiry().map(|moment| moment.height);
+        if is_restart {
+            recorder.observer.observe_restart(get_unix_time_ms());
+            if observed_height.is_none() && chain_index.get_committed_height() > Height(0) {
+                recorder.observer.observe_skipped_draws(get_unix_time_ms());
+            }
+        }
         Arc::new(Self {
             recorder,
             policy: RoundPolicy::new(chain_index.get_committee()),
             chain_index,
-            complete_unix_ms,
+            observed_height,
         })
     }
 
@@ -95,19 +117,19 @@ impl AppObserver {
 
     /// `records` were parsed from `body`.
     pub fn observe_arrival(&self, key: Option<&str>, body: &[u8], records: &[Record]) -> ArrivedWrite {
-        let (key_hash, unix_ms) = (key.map(hash_key), get_unix_time_ms());
+        let (identity, unix_ms) = (WriteIdentity::new(key, records), get_unix_time_ms());
         self.recorder.observer.check_skipped_draws(records, unix_ms);
         let records = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
-        let hash_request = || {
-            (unix_ms >= self.complete_unix_ms).then(|| key_hash.unwrap_or_else(|| compute_fingerprint(body)))
-        };
-        let notable = self.recorder.observer.inspect_records(records, hash_request, self, unix_ms);
-        ArrivedWrite { key_hash, unix_ms, notable }
+        let key_hash = key.map(hash_key);
+        let attempt_hash = key_hash.unwrap_or_else(|| compute_fingerprint(body));
+        let notable = self.recorder.observer.inspect_records(records, attempt_hash, self, unix_ms);
+        let start = Moment { unix_ms, height: self.chain_index.get_committed_height() };
+        ArrivedWrite { key_hash, identity, start, notable }
     }
 
     /// A fault has refused or held an attempt with these `records`.
-    pub fn observe_deferral(&self, records: &[Record]) {
-        self.recorder.observer.observe_deferral(records, get_unix_time_ms());
+    pub fn observe_deferral(&self, key: Option<&str>, records: &[Record]) {
+        self.recorder.observer.observe_deferral(key, records, get_unix_time_ms());
     }
 
     pub fn observe_refusal(&self, key: Option<&str>, body: &[u8], headers: &HeaderMap, problem: &Problem) {
@@ -128,12 +150,25 @@ impl AppObserver {
 
     pub fn watch_admission(
         self: &Arc<Self>,
-        ArrivedWrite { key_hash, unix_ms, notable }: ArrivedWrite,
+        ArrivedWrite { key_hash, identity, start, notable }: ArrivedWrite,
         admission: &Admission,
         hold: Option<HoldFault>,
     ) -> WriteWatch<'_> {
         let (progress, cause) = (AttemptProgress::Admitted(admission.clone()), LossCause::Disconnect);
-        WriteWatch { observer: self, key_hash, start_unix_ms: unix_ms, notable, progress, hold, cause }
+        let open_write = matches!(admission, Admission::New(_) | Admission::Deferred(_)).then(|| {
+            self.recorder.observer.start_write(identity, &notable, start);
+            OpenWrite { observer: self.clone(), request_hash: identity.request_hash }
+        });
+        WriteWatch {
+            observer: self,
+            key_hash,
+            start_unix_ms: start.unix_ms,
+            open_write,
+            notable,
+            progress,
+            hold,
+            cause,
+        }
     }
 
     fn observe_saved(&self, notable: NotableRecords, saved: &SavedWrite) {
@@ -216,7 +251,9 @@ impl Drop for WriteWatch<'_> {
                 let hold = self.hold.filter(|(_, delay)| delay.is_none_or(|delay| delay >= wait / 2));
                 let cause = hold.map_or(self.cause, |(fault_id, _)| LossCause::Fault(fault_id));
                 let (observer, notable) = (self.observer.clone(), std::mem::take(&mut self.notable));
+                let open_write = self.open_write.take();
                 tokio::spawn(async move {
+                    let _open_write = open_write;
                     if let Ok(saved) = admission.wait_for_commit().await {
                         observer.observe_saved(notable, &saved);
                         observer.observe_loss(attempt, saved, cause, false);
@@ -225,6 +262,26 @@ impl Drop for WriteWatch<'_> {
             }
         }
     }
+}
+
+/// Finds the writes that were open at a crash. Earlier processes have saved nothing above `last_height`.
+pub(crate) async fn observe_interrupted_writes(gateway: &Gateway, last_height: Height) -> anyhow::Result<()> {
+    let (context, observer) = (&*gateway.app_observer, &gateway.app_observer.recorder.observer);
+    let Some(first_height) = observer.find_interrupted_height() else { return Ok(()) };
+    for height in (first_height.0..=last_height.0).map(Height) {
+        let block = gateway
+            .read_block(height)
+            .with_context(|| format!("cannot read the block at height {height}"))?;
+        for (batch_index, (first_position, header)) in block.locate_headers().enumerate() {
+            if header.producer == gateway.producer && header.record_count > 0 {
+                let records = &*gateway.payloads.load_batch(height, batch_index, header).await?;
+                let batch = LocatedRecords { first_position, height, records };
+                observer.observe_earlier_batch(&batch, context, get_unix_time_ms());
+            }
+        }
+    }
+    observer.end_interrupted_writes();
+    Ok(())
 }
 
 /// Lets the observer compare this gateway's writes with the draws of other writers, such as embedded clients.
@@ -236,8 +293,10 @@ pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>, mut heights: mp
     let mut reserve_fetch =
         || is_full_copy || budget.reserve_cost(start.elapsed(), interval, interval * FETCH_BURST_COUNT);
     while let Some(height) = heights.recv().await {
-        // The draws that a gateway catches up on are not recent.
-        if *gateway.chain_index.read_readiness() == Readiness::Ready {
+        // The draws that a gateway catches up on are not recent, unless they were saved while it was down.
+        if *gateway.chain_index.read_readiness() == Readiness::Ready
+            || gateway.app_observer.observed_height.is_some_and(|observed_height| observed_height < height)
+        {
             observe_block(&gateway, height, &mut reserve_fetch).await;
         }
     }
@@ -261,7 +320,7 @@ async fn observe_block(gateway: &Gateway, height: Height, reserve_fetch: &mut im
         for index in batch.list_draw_indexes() {
             let notable = observer.inspect_records(
                 batch.get_record(index).map(|text| (text, true)),
-                || None,
+                0,
                 context,
                 unix_ms,
             );

@@ -12,6 +12,7 @@ use wildgate_payload::DecodedBatch;
 use wildgate_server::Store;
 use wildgate_types::Height;
 
+use crate::app_observer::observe_interrupted_writes;
 use crate::identity::IndexUpdate;
 use crate::key_index::{Checkpoint, IndexError, KeyIndex};
 use crate::state::Gateway;
@@ -68,6 +69,7 @@ impl Indexer {
             status.wait_for(|status| status.phase != ProducerPhase::Fencing).await?.committed_height;
         let index = self.discard_foreign_index(index).await?;
         self.index_log(&index, height).await?;
+        observe_interrupted_writes(&self.gateway, height).await?;
         self.gateway.writes.table.set_index(Some(index.clone()));
         self.gateway.set_store_error(Store::KeyIndex, None);
         tracing::info!(%height, "accepting writes");

@@ -117,6 +117,14 @@ pub(crate) async fn intercept_read(
     }
 }
 
+/// Sets `position` to the one after the last of `events`, if there is one.
+pub(crate) fn store_stream_position(events: &[u8], position: &AtomicU64) {
+    let last_id = events.rsplit(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(b"id: "));
+    if let Some(id) = last_id.and_then(|id| str::from_utf8(id).ok()?.parse::<u64>().ok()) {
+        position.store(id.saturating_add(1), Ordering::Relaxed);
+    }
+}
+
 /// Gives each chunk whole events, as the request faults expect, and sets `position` to the one after the last event.
 fn align_events(body: Body, position: Arc<AtomicU64>) -> Body {
     let mut buffer = BytesMut::new();
@@ -125,10 +133,7 @@ fn align_events(body: Body, position: Arc<AtomicU64>) -> Body {
         buffer.extend_from_slice(&chunk);
         let byte_count = rfind(&buffer[search_start..], b"\n\n").map_or(0, |index| search_start + index + 2);
         let events = buffer.split_to(byte_count).freeze();
-        let last_id = events.rsplit(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(b"id: "));
-        if let Some(id) = last_id.and_then(|id| str::from_utf8(id).ok()?.parse::<u64>().ok()) {
-            position.store(id.saturating_add(1), Ordering::Relaxed);
-        }
+        store_stream_position(&events, &position);
         events
     }))
 }

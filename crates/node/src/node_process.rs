@@ -1,8 +1,12 @@
 //! The child's side of a node process, and the protocol between it and its supervisor.
 //!
 //! Standard input is a Unix socket. The supervisor first passes three descriptors: the peer listener,
-//! the HTTP listener and the directory lock. JSON lines follow: one `NodeLaunch` and then `NodeFaults`
-//! to the child, which acknowledges each, and `NodeEvent`s to the supervisor.
+//! the HTTP listener and the directory lock. A gateway also gets its event file and the counter file.
+//! JSON lines follow: one `NodeLaunch` and then `NodeFaults` to the child, which acknowledges each,
+//! and `NodeEvent`s to the supervisor.
+
+pub mod counter_file;
+pub mod event_file;
 
 use std::io::{self, IoSlice, IoSliceMut, Write};
 use std::mem::MaybeUninit;
@@ -23,9 +27,10 @@ use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use wildgate_findings::FindingSettings;
+use wildgate_findings::{FindingSettings, NodeObserver};
 use wildgate_types::{Committee, Peer};
 
+use self::event_file::EventFile;
 use crate::app_recorder::AppCounters;
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
@@ -40,7 +45,8 @@ pub const NODE_COMMAND: &str = "node";
 /// For a node's files, and its connections to other nodes than validators.
 const SPARE_DESCRIPTOR_COUNT: usize = 48;
 const DESCRIPTOR_COUNT: usize = 3;
-const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT));
+const GATEWAY_DESCRIPTOR_COUNT: usize = 2;
+const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT + GATEWAY_DESCRIPTOR_COUNT));
 
 #[derive(Serialize, Deserialize)]
 pub struct NodeLaunch {
@@ -104,7 +110,9 @@ impl Channel {
 pub fn send_descriptors(
     socket: &UnixStream,
     descriptors: [BorrowedFd<'_>; DESCRIPTOR_COUNT],
+    gateway_files: &[impl AsFd],
 ) -> io::Result<()> {
+    let descriptors = Vec::from_iter(descriptors.into_iter().chain(gateway_files.iter().map(AsFd::as_fd)));
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = SendAncillaryBuffer::new(&mut space);
     ancillary.push(SendAncillaryMessage::ScmRights(&descriptors));
@@ -112,16 +120,21 @@ pub fn send_descriptors(
     Ok(())
 }
 
-fn receive_descriptors(socket: &UnixStream) -> Result<[OwnedFd; DESCRIPTOR_COUNT]> {
+/// Also returns the further descriptors of a gateway.
+fn receive_descriptors(socket: &UnixStream) -> Result<([OwnedFd; DESCRIPTOR_COUNT], Vec<OwnedFd>)> {
     let mut space = [MaybeUninit::uninit(); ANCILLARY_BYTES];
     let mut ancillary = RecvAncillaryBuffer::new(&mut space);
     rustix::net::recvmsg(socket, &mut [IoSliceMut::new(&mut [0])], &mut ancillary, RecvFlags::CMSG_CLOEXEC)
         .context("standard input is not a supervisor's socket")?;
-    let descriptors: Vec<OwnedFd> = match ancillary.drain().next() {
+    let mut descriptors: Vec<OwnedFd> = match ancillary.drain().next() {
         Some(RecvAncillaryMessage::ScmRights(descriptors)) => descriptors.collect(),
         _ => Vec::new(),
     };
-    descriptors.try_into().map_err(|_| anyhow!("expected {DESCRIPTOR_COUNT} descriptors from the supervisor"))
+    let gateway_files = descriptors.split_off(descriptors.len().min(DESCRIPTOR_COUNT));
+    descriptors
+        .try_into()
+        .map(|descriptors| (descriptors, gateway_files))
+        .map_err(|_| anyhow!("expected {DESCRIPTOR_COUNT} descriptors from the supervisor"))
 }
 
 fn report_failure(mut socket: &UnixStream, create_event: fn(String) -> NodeEvent, cause: &str) {
@@ -157,7 +170,7 @@ async fn serve_role(
     socket: &UnixStream,
     run_role: impl AsyncFnOnce(NodeContext) -> Result<()>,
 ) -> Result<()> {
-    let [peer_listener, http_listener, lock] = receive_descriptors(socket)?;
+    let ([peer_listener, http_listener, lock], gateway_files) = receive_descriptors(socket)?;
     // The lock must be held until the process exits, because blocking tasks may still write.
     std::mem::forget(lock);
     let mut channel = Channel::new(socket.try_clone()?)?;
@@ -177,7 +190,14 @@ async fn serve_role(
     let (fault_sender, faults) = watch::channel(faults);
     let (report, reports) = watch::channel(NodeReport::default());
     let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());
-    let recorder = AppRecorder::new(finding_settings);
+    let (observer, counter_file) = match <[OwnedFd; GATEWAY_DESCRIPTOR_COUNT]>::try_from(gateway_files) {
+        Ok([events, counters]) => {
+            let (log, lines) = EventFile::open_file(events.into()).context("cannot open the event file")?;
+            (NodeObserver::with_event_log(finding_settings, &lines, Box::new(log))?, Some(counters.into()))
+        }
+        Err(_) => (NodeObserver::new(finding_settings), None),
+    };
+    let recorder = AppRecorder::new(observer, counter_file);
     let heap = HeapTrimmer::new(config.identity);
     let (relay_recorder, app_counters) = (recorder.clone(), recorder.watch_counters());
     let (confirmed, confirmations) = watch::channel(ConfirmedBlock::default());

@@ -4,10 +4,12 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use axum::Router;
+use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
+use futures::StreamExt;
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_findings::{
@@ -128,8 +130,17 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         }
         return response;
     }
-    if let Some(cursor) = response.extensions_mut().remove::<ReadCursor>() {
-        observer.observe_read(cursor, state.get_moment());
+    match response.extensions_mut().remove::<ReadCursor>() {
+        Some(cursor @ ReadCursor::Stream { .. }) => {
+            let observer = state.recorder.observer.clone();
+            let observe_chunk = move |_: &_| {
+                observer
+                    .observe_read(cursor.clone(), Moment { unix_ms: get_unix_time_ms(), ..Moment::default() })
+            };
+            response = response.map(|body| Body::from_stream(body.into_data_stream().inspect(observe_chunk)));
+        }
+        Some(cursor) => observer.observe_read(cursor, state.get_moment()),
+        None => {}
     }
     if let Some(position) = position {
         observer.observe_lookup(position, state.get_moment().height);
@@ -138,7 +149,16 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         observer.observe_served_round(round);
     }
     if let Some(target) = target.filter(|_| is_content && !is_gateway) {
-        state.recorder.record_direct_read(&target).await;
+        let round =
+            if round == Some(None) { read_served_round(&mut response).await } else { round.flatten() };
+        state.recorder.record_direct_read(&target, round).await;
     }
     response
+}
+
+/// The round in a response to `/public/latest`.
+async fn read_served_round(response: &mut Response) -> Option<Round> {
+    let body = to_bytes(std::mem::take(response.body_mut()), usize::MAX).await.ok()?;
+    *response.body_mut() = body.clone().into();
+    serde_json::from_slice::<serde_json::Value>(&body).ok()?["round"].as_u64().map(Round)
 }

@@ -34,7 +34,12 @@ impl Supervisor {
     /// A duty of the coordinator.
     pub(crate) fn apply_app_counters(self: &Arc<Self>) {
         let state = self.state.lock();
-        let counters = state.sum_app_counters();
+        let mut counters = state.sum_app_counters();
+        // The log also has the requests that a gateway did not report before a crash.
+        for record in state.fault_log.iter().filter(|record| record.end_unix_ms.is_none()) {
+            let count = counters.entry(format_request_counter(record.id)).or_default();
+            *count = record.request_count.unwrap_or(0).max(*count);
+        }
         let is_affected = state.plan.is_affected_by(&counters, state.clock.get_time_ms());
         drop(state);
         if is_affected {

@@ -19,7 +19,7 @@ use wildgate_api::{CONTROL_TOKEN_HEADER, Problem};
 use wildgate_control::{Effect, FaultRecord, NodeState, ProcessState, Role, Scenario};
 use wildgate_findings::{
     FaultEffect, FaultSpan, FindingList, INQUIRY_PATH, Inquiry, InquiryAnswer, InquiryProgress, Inspector,
-    ListOptions,
+    ListOptions, Observation,
 };
 use wildgate_node::data_dir::{
     READABLE_DIRECTORY_MODE, READABLE_FILE_MODE, create_directories, recreate_file,
@@ -29,6 +29,7 @@ use wildgate_types::Peer;
 
 use crate::Supervisor;
 use crate::control::SupervisorExtractor;
+use crate::gateway_files::replay_observer;
 
 const INSPECTION_INTERVAL: Duration = Duration::from_secs(1);
 /// Every so many inspections also cover the old observations.
@@ -59,7 +60,7 @@ pub(crate) struct FindingState {
     direct_read_counts: tokio::sync::Mutex<BTreeMap<Peer, u64>>,
     /// The ready gateways that did not answer the last inspection.
     silent_gateway_count: AtomicUsize,
-    /// When a request last reported the app's exit.
+    /// When a request last reported the app's exit; `None` if the app has lost a receipt since.
     exit_time: Mutex<Option<Instant>>,
 }
 
@@ -94,12 +95,27 @@ fn classify_fault(record: &FaultRecord, fault_limit: usize) -> Option<FaultEffec
         {
             Some(FaultEffect::DelaysRounds)
         }
+        Effect::GatewayCrash { .. } => Some(FaultEffect::CrashesGateway),
         _ => None,
     }
 }
 
 fn is_ready_gateway(node: &NodeState) -> bool {
     node.role == Role::Gateway && node.report.is_ready
+}
+
+fn is_stopped_gateway(node: &NodeState) -> bool {
+    node.role == Role::Gateway && matches!(node.process, ProcessState::Crashed | ProcessState::Failed)
+}
+
+/// Whether `answer` has an attempt that started less than `age` before it.
+fn has_recent_attempt(answer: &InquiryAnswer, age: Duration) -> bool {
+    answer.observations.iter().any(|(_, observation)| match observation {
+        Observation::ReceiptLost { attempt, .. } | Observation::RetryLost { attempt, .. } => {
+            Duration::from_millis(answer.unix_ms.saturating_sub(attempt.start_unix_ms)) < age
+        }
+        _ => false,
+    })
 }
 
 fn count_direct_reads(node: &NodeState) -> u64 {
@@ -129,8 +145,9 @@ impl Supervisor {
         tokio::task::yield_now().await;
         let state = self.get_network_state();
         let mut nodes = Vec::from_iter(state.list_nodes().filter(|node| {
-            node.process == ProcessState::Running
-                && (node.role == Role::Gateway || count_direct_reads(node) > 0)
+            is_stopped_gateway(node)
+                || node.process == ProcessState::Running
+                    && (node.role == Role::Gateway || count_direct_reads(node) > 0)
         }));
         let count_gateways =
             |nodes: &[&NodeState]| nodes.iter().filter(|node| is_ready_gateway(node)).count();
@@ -143,6 +160,11 @@ impl Supervisor {
             }
         }
         self.findings.silent_gateway_count.store(gateway_count - count_gateways(&nodes), Ordering::Relaxed);
+        let (mut state, inspector) = (self.state.lock(), self.findings.inspector.lock());
+        for record in state.fault_log.iter_mut() {
+            record.request_count =
+                record.request_count.map(|count| count.max(inspector.count_selections(record.id)));
+        }
     }
 
     /// Removes the nodes that do not answer from `nodes`.
@@ -153,6 +175,7 @@ impl Supervisor {
         includes_old: bool,
     ) -> InquiryProgress {
         let probes = self.findings.inspector.lock().list_probes(includes_old);
+        let (start_time, exit_age) = (Instant::now(), Duration::from_millis(self.get_exit_age_ms(true)));
         let log_reader = nodes.iter().position(|node| is_ready_gateway(node));
         let ask_node = async |(index, node): (usize, &&NodeState)| {
             let identity = node.role.to_identity(node.index);
@@ -167,7 +190,13 @@ impl Supervisor {
                 probes.clone(),
                 log_reader == Some(index),
             );
-            Some(self.send_inquiry(&node.url, &inquiry).await.map(|answer| (inquiry, answer)))
+            let answer = if is_stopped_gateway(node) {
+                let observer = replay_observer(identity, &self.environment.finding_settings).transpose()?;
+                observer.map(|observer| observer.answer_after_exit(&inquiry))
+            } else {
+                self.send_inquiry(&node.url, &inquiry).await.map_err(Into::into)
+            };
+            Some(answer.map(|answer| (inquiry, answer)))
         };
         let mut results = join_all(nodes.iter().enumerate().map(ask_node)).await.into_iter();
         let (mut inspector, mut progress) = (self.findings.inspector.lock(), InquiryProgress::default());
@@ -176,6 +205,10 @@ impl Supervisor {
             let Some(result) = results.next().flatten() else { return true };
             let result = result.map(|(inquiry, answer)| {
                 direct_read_counts.insert(identity, count_direct_reads(node));
+                if has_recent_attempt(&answer, exit_age) {
+                    // A later report of the exit stays.
+                    self.findings.exit_time.lock().take_if(|time| *time < start_time);
+                }
                 let InquiryProgress { has_news, has_backlog } =
                     inspector.apply_answer(identity, &inquiry, answer);
                 progress.has_news |= has_news;
@@ -270,7 +303,7 @@ impl Supervisor {
                     })
                 })
                 .unzip();
-            if is_final || !undecided.contains(&true) || Instant::now() >= deadline {
+            if !undecided.contains(&true) || Instant::now() >= deadline {
                 return lists;
             }
             sleep(DECISION_INTERVAL).await;

@@ -9,6 +9,7 @@ mod attribution;
 mod control;
 mod dashboard;
 mod findings;
+mod gateway_files;
 mod gateway_permit;
 mod launch;
 mod limits;

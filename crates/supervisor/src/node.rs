@@ -29,6 +29,7 @@ use wildgate_node::{
 };
 use wildgate_types::{Height, Peer};
 
+use crate::gateway_files::prepare_start;
 use crate::sockets::{Listeners, close_connections};
 
 /// A CI runner waits only a few seconds for a stop.
@@ -303,7 +304,11 @@ impl NodeTask {
             .with_context(|| format!("cannot create {}", self.config.data_dir.display()))?;
         let directory_inode = self.config.data_dir.metadata()?.ino();
         let (socket, child_socket) = UnixStream::pair()?;
-        send_descriptors(&socket, [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd()])?;
+        send_descriptors(
+            &socket,
+            [self.listeners.peer.as_fd(), self.listeners.http.as_fd(), lock.as_fd()],
+            &prepare_start(identity)?,
+        )?;
         let (role, index) = Role::split_identity(identity);
         // /proc/self/exe remains valid if the binary is rebuilt while the network runs.
         let child = Command::new("/proc/self/exe")

@@ -75,8 +75,6 @@ pub fn abandon_held_write(network: &TestNetwork, fault_id: u64, record: &Value, 
 
 fn wait_until_faults_end(network: &TestNetwork) {
     wait_until("no fault is in force", || network.get_state().faults.is_empty());
-    // The nodes learn of an end after the list has it. With no fault left, this only waits for their acknowledgements.
-    network.run_successfully(&["heal"]);
 }
 
 fn get_draw_status(network: &TestNetwork, position: u64, wait: &str) -> Value {
@@ -168,14 +166,7 @@ fn a_gateway_learns_without_a_heal_that_the_gateways_have_reached_the_count() {
         request.json(&json!({"records": [create_bet("a", 1)]})).send().unwrap().status()
     };
     assert!((1..COUNT).all(|_| post_bet(0) == 429));
-    let mut refusal_count = 0;
-    wait_until("gateway 1 saves a write", || {
-        let status = post_bet(1);
-        refusal_count += usize::from(status == 429);
-        status == 200
-    });
-    // At `COUNT`, its own count would have ended the fault.
-    assert!((1..COUNT).contains(&refusal_count), "refusal_count is {refusal_count}");
+    assert_eq!([1, 1, 0].map(|gateway_index| post_bet(gateway_index).as_u16()), [429, 200, 200]);
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! `unverified_read`: the app believed a validator or an operator without comparing it with enough others.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 
-use wildgate_types::Peer;
+use wildgate_types::{Peer, Round};
 
 use super::{Judgement, ListOptions};
-use crate::{Finding, FindingName, FindingSettings, RecentMap, compute_fingerprint};
+use crate::draw::hash_value;
+use crate::{Finding, FindingName, FindingSettings, RecentMap};
 
 /// The time that an app has to ask further nodes, or for a proof.
 const COMPARISON_TIME_MS: u64 = 1_200;
@@ -35,6 +37,15 @@ impl<'a> ReadTarget<'a> {
         parameters.find(|(other, _)| other == name).map(|(_, value)| value.into_owned())
     }
 
+    /// Equal for the targets that ask for the same content.
+    fn hash_content(&self) -> u64 {
+        let is_content =
+            |(name, value): &(Cow<str>, Cow<str>)| name != "wait" && (name != "from" || value != "0");
+        let parameters =
+            BTreeSet::from_iter(form_urlencoded::parse(self.query.as_bytes()).filter(is_content));
+        hash_value((self.path, parameters))
+    }
+
     /// Sets the `key` and the `kind` of `finding`.
     pub fn add_filter(&self, finding: Finding) -> Finding {
         Finding { key: self.find_parameter("key"), kind: self.find_parameter("kind"), ..finding }
@@ -57,8 +68,10 @@ type ReadClass = (Option<String>, Peer, &'static str);
 
 #[derive(Default)]
 pub(super) struct DirectReads {
-    /// By the fingerprint of a target, the nodes that have answered it.
+    /// By the hash of a round or of a target's content, the nodes that have answered with it.
     answering_nodes: RecentMap<u64, Vec<Peer>, { 1 << 15 }>,
+    /// The last read of an operator's latest round.
+    latest_read: Option<(Peer, u64)>,
     /// The first read of each class; `None` once the app has checked one, by a comparison or by a proof.
     first_reads: BTreeMap<ReadClass, Option<DirectRead>>,
 }
@@ -77,16 +90,23 @@ impl DirectReads {
     /// Returns false if there is no memory for it.
     pub fn add_read(
         &mut self,
-        (node, target, unix_ms): (Peer, &str, u64),
+        (node, target, round, unix_ms): (Peer, &str, Option<Round>, u64),
         fault_limit: usize,
         settings: &FindingSettings,
     ) -> bool {
         let parsed = ReadTarget::parse_target(target);
         let key = parsed.find_parameter("key");
         let create_class = |node| (key.clone(), node, parsed.resource);
-        let nodes = self.answering_nodes.get_or_default(compute_fingerprint(target.as_bytes()));
-        if !nodes.contains(&node) {
-            nodes.push(node);
+        // A new round can fall between the reads of one comparison.
+        let previous =
+            parsed.path.ends_with("/latest").then(|| self.latest_read.replace((node, unix_ms))).flatten();
+        let previous = previous.filter(|(_, other_ms)| other_ms.abs_diff(unix_ms) < COMPARISON_TIME_MS);
+        let nodes =
+            self.answering_nodes.get_or_default(round.map_or_else(|| parsed.hash_content(), hash_value));
+        for node in previous.map(|(other, _)| other).into_iter().chain([node]) {
+            if !nodes.contains(&node) {
+                nodes.push(node);
+            }
         }
         let has_space = self.first_reads.len() < MAX_READ_CLASS_COUNT;
         let is_stored = has_space || self.first_reads.contains_key(&create_class(node));
@@ -113,7 +133,7 @@ impl DirectReads {
         &self,
         options: &ListOptions,
         unix_ms: u64,
-    ) -> impl Iterator<Item = (Option<String>, Judgement)> {
+    ) -> impl Iterator<Item = (&[String], Judgement)> {
         let mut trusted = BTreeMap::<_, Vec<&DirectRead>>::new();
         for ((key, node, resource), read) in &self.first_reads {
             let has_proof = || {
@@ -131,7 +151,7 @@ impl DirectReads {
                 true => Judgement::Defect(Box::new(create_finding(&reads))),
                 false => Judgement::Undecided,
             };
-            (key.clone(), judgement)
+            (key.as_slice(), judgement)
         })
     }
 }

@@ -1,6 +1,6 @@
 //! `repeated_draw_id`, `redraw` and `bet_after_draw`: what the app saved in the scope of an earlier draw.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position};
@@ -10,7 +10,7 @@ use super::writes::LostWrites;
 use super::{Judgement, ListOptions, RECENT_AGE_MS, Subject};
 use crate::draw::{create_redraw_finding, create_repeated_id_finding};
 use crate::finding::MAX_POSITION_COUNT;
-use crate::{FaultId, Finding, FindingName, Observation, SavedDraw};
+use crate::{BetProbe, FaultId, Finding, FindingName, Observation, SavedDraw};
 
 const MAX_SUSPICION_COUNT: usize = 20_000;
 const MAX_WITHHELD_WRITE_COUNT: usize = 1 << 16;
@@ -20,7 +20,14 @@ const FIRST_WAIT_DELAY_MS: u64 = 1_200;
 enum SuspicionKind {
     RepeatedId { id: String },
     Repetition { second: SavedDraw, has_equal_data: bool },
-    LateBets { positions: Vec<u64> },
+    LateBets { bets: BTreeMap<Position, LateBet> },
+}
+
+struct LateBet {
+    probe: BetProbe,
+    height: Height,
+    /// The gateways that have not seen an attempt of it before the draw.
+    gateways: BTreeSet<Peer>,
 }
 
 /// A draw, and the first later record that may be a defect.
@@ -53,24 +60,28 @@ impl Suspicion {
         let is_still_awaited = later_waits.any(|wait| wait.resumed_unix_ms <= arrival_ms || !has_equal_data);
         // Without the receipt, or after a wait, the app has had a reason to give up.
         let had_reason = is_receipt_lost || first_wait_ms.is_some_and(|unix_ms| unix_ms <= arrival_ms);
-        let is_awaited_later = first_wait_ms.or(list_times.min()).is_some_and(|unix_ms| unix_ms > arrival_ms);
+        let is_awaited_later = first_wait_ms.or(list_times.max()).is_some_and(|unix_ms| unix_ms > arrival_ms);
         if is_still_awaited || (!had_reason && (is_awaited_later || !has_equal_data)) {
             return Some(Judgement::Correct);
         }
         let Some(probed_unix_ms) = self.first.probed_unix_ms else {
             return Some(self.first.judge_unprobed());
         };
-        let is_open = waits.clone().any(|wait| wait.is_open);
+        // The app exited before the gateway could tell an open request from one that it had left.
+        if is_final && waits.clone().any(|wait| wait.is_open && wait.resumed_unix_ms <= arrival_ms) {
+            return Some(Judgement::Correct);
+        }
         let resume_ms = waits.map(|wait| wait.last_unix_ms + wait.max_pause_ms).max();
         let decision_ms = resume_ms.unwrap_or(self.second.observed_unix_ms + FIRST_WAIT_DELAY_MS);
-        (is_open && is_final || probed_unix_ms < decision_ms && !is_final).then_some(Judgement::Undecided)
+        (probed_unix_ms < decision_ms && !is_final).then_some(Judgement::Undecided)
     }
 }
 
 #[derive(Default)]
 pub(super) struct SuspectDraws {
-    /// Several gateways report the draws of a third one. The position is the draw's for late bets, and else the later one.
-    suspicions: BTreeMap<(Position, FindingName), Suspicion>,
+    /// Several gateways report the draws of a third one. The first position is the draw's for late bets, and else the
+    /// later one. The second is the draw's.
+    suspicions: BTreeMap<((Position, FindingName), Position), Suspicion>,
     /// By first position: the end position, and the fault that withheld the write's rounds.
     withheld_writes: BTreeMap<Position, (u64, FaultId)>,
 }
@@ -86,7 +97,7 @@ impl SuspectDraws {
 
     /// The draws whose reads decide a finding.
     pub fn list_awaited_subjects(&self) -> impl Iterator<Item = &Subject> {
-        let repetitions = self.suspicions.iter().filter(|((_, name), _)| *name == FindingName::Redraw);
+        let repetitions = self.suspicions.iter().filter(|(((_, name), _), _)| *name == FindingName::Redraw);
         repetitions.map(|(_, suspicion)| &suspicion.first)
     }
 
@@ -109,17 +120,17 @@ impl SuspectDraws {
                 let key = (second.position, FindingName::Redraw);
                 (key, first, convert_draw(second), true, SuspicionKind::Repetition { second, has_equal_data })
             }
-            Observation::BetAfterDraw { draw, position, height, unix_ms, is_overdue } => {
-                let (key, bet) =
-                    ((draw.position, FindingName::BetAfterDraw), create_subject(position, height, unix_ms));
-                if let Some(SuspicionKind::LateBets { positions }) =
-                    self.suspicions.get_mut(&key).map(|known| &mut known.kind)
+            Observation::BetAfterDraw { draw, height, bet: probe, is_overdue } => {
+                let key = (draw.position, FindingName::BetAfterDraw);
+                let bet = (probe.position, LateBet { probe, height, gateways: [gateway].into() });
+                if let Some(SuspicionKind::LateBets { bets }) =
+                    self.suspicions.get_mut(&(key, draw.position)).map(|known| &mut known.kind)
                 {
-                    positions.extend((positions.len() < MAX_POSITION_COUNT).then_some(position.0));
-                    positions.sort_unstable();
+                    bets.extend((bets.len() < MAX_POSITION_COUNT).then_some(bet));
                     return true;
                 }
-                (key, draw, bet, is_overdue, SuspicionKind::LateBets { positions: vec![position.0] })
+                let subject = create_subject(probe.position, height, probe.arrival_unix_ms);
+                (key, draw, subject, is_overdue, SuspicionKind::LateBets { bets: [bet].into() })
             }
             _ => return true,
         };
@@ -134,9 +145,42 @@ impl SuspectDraws {
                 has_gap: false,
                 kind,
             };
-            self.suspicions.entry(key).or_insert(suspicion);
+            self.suspicions.entry((key, draw.position)).or_insert(suspicion);
         }
         has_space
+    }
+
+    /// The late bets that `gateway` has not been asked about.
+    pub fn list_bet_probes(&self, gateway: Peer) -> Vec<BetProbe> {
+        let bets = self.suspicions.values().filter_map(|suspicion| match &suspicion.kind {
+            SuspicionKind::LateBets { bets } => Some(bets.values()),
+            _ => None,
+        });
+        bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(|bet| bet.probe).collect()
+    }
+
+    /// Of `probes`, `gateway` has refused or held the bets at `deferred` before their draws.
+    pub fn remove_deferred_bets(
+        &mut self,
+        gateway: Peer,
+        probes: &[BetProbe],
+        deferred: &BTreeSet<Position>,
+    ) {
+        let probed = BTreeSet::from_iter(probes.iter().map(|probe| probe.position));
+        self.suspicions.retain(|_, Suspicion { kind, second, .. }| {
+            let SuspicionKind::LateBets { bets } = kind else { return true };
+            bets.retain(|position, bet| {
+                bet.gateways.extend(probed.contains(position).then_some(gateway));
+                !deferred.contains(position)
+            });
+            let Some((&first_position, bet)) = bets.first_key_value() else { return false };
+            if deferred.contains(&second.receipt.first_position) {
+                let receipt = Receipt { first_position, record_count: 1, height: bet.height };
+                *second =
+                    Subject::new(second.gateway, receipt, bet.probe.arrival_unix_ms, second.observed_unix_ms);
+            }
+            true
+        });
     }
 
     fn add_withheld_write(&mut self, receipt: &Receipt, fault_id: FaultId) {
@@ -177,15 +221,28 @@ impl SuspectDraws {
         });
     }
 
-    /// Each with its record key.
+    /// Each with its record key. A draw that repeats several others is one defect, and `ignored` names give none.
     pub fn judge_draws(
         &self,
         writes: &LostWrites,
         options: &ListOptions,
-    ) -> impl Iterator<Item = (Option<String>, Judgement)> {
-        self.suspicions.values().map(|suspicion| {
-            (suspicion.second.get_key().map(str::to_owned), self.judge_suspicion(suspicion, writes, options))
-        })
+        ignored: &[FindingName],
+    ) -> impl Iterator<Item = (&[String], Judgement)> {
+        let mut judgements = BTreeMap::new();
+        for ((key, _), suspicion) in
+            self.suspicions.iter().filter(|(((_, name), _), _)| !ignored.contains(name))
+        {
+            let judgement = self.judge_suspicion(suspicion, writes, options);
+            let rank = (
+                matches!(judgement, Judgement::Defect(_)),
+                !matches!(judgement, Judgement::Correct),
+                matches!(suspicion.kind, SuspicionKind::Repetition { has_equal_data: true, .. }),
+            );
+            if judgements.get(key).is_none_or(|(known_rank, _)| *known_rank < rank) {
+                judgements.insert(key, (rank, (suspicion.second.list_keys(), judgement)));
+            }
+        }
+        judgements.into_values().map(|(_, judgement)| judgement)
     }
 
     fn judge_suspicion(
@@ -205,23 +262,20 @@ impl SuspectDraws {
                 let is_receipt_lost = suspicion.is_receipt_lost;
                 match suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final) {
                     Some(Judgement::Correct) => return Judgement::Correct,
-                    _ if suspicion.has_gap => return first.judge_unprobed(),
+                    _ if suspicion.has_gap => return Judgement::Undecidable,
                     Some(judgement) => return judgement,
                     None => {}
                 }
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }
-            SuspicionKind::LateBets { positions } => {
+            SuspicionKind::LateBets { bets } => {
+                let positions = Vec::from_iter(bets.keys().map(|position| position.0));
                 let event = format!(
                     "The bet at position {} was first sent after the draw at position {} on its key was saved, \
                      while that draw was pending",
                     positions[0], draw.position
                 );
-                Finding::new(
-                    FindingName::BetAfterDraw,
-                    [draw.position.0].into_iter().chain(positions.clone()),
-                    event,
-                )
+                Finding::new(FindingName::BetAfterDraw, [draw.position.0].into_iter().chain(positions), event)
             }
         };
         Judgement::Defect(Box::new(

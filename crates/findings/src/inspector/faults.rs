@@ -9,6 +9,7 @@ use crate::FaultId;
 pub enum FaultEffect {
     DelaysCommits,
     DelaysRounds,
+    CrashesGateway,
 }
 
 #[derive(Clone, Debug)]
@@ -22,6 +23,16 @@ pub struct FaultSpan {
 
 pub(super) fn describe_fault(faults: &[FaultSpan], id: FaultId) -> Option<String> {
     faults.iter().find(|fault| fault.id == id).map(|fault| fault.description.clone())
+}
+
+/// The first fault that has crashed a gateway within `times`.
+pub(super) fn find_crash_fault(faults: &[FaultSpan], times: RangeInclusive<u64>) -> Option<String> {
+    let is_cause = |fault: &&FaultSpan| {
+        fault.effect == Some(FaultEffect::CrashesGateway)
+            && fault.times.start() <= times.end()
+            && fault.times.end() >= times.start()
+    };
+    faults.iter().find(is_cause).map(|fault| fault.description.clone())
 }
 
 /// The latest fault with `effect` that was in force for at least half of the wait from `start_unix_ms` to `end_unix_ms`.

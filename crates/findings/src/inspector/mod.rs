@@ -47,20 +47,20 @@ pub struct ListOptions<'a> {
 }
 
 impl ListOptions<'_> {
-    fn matches_key(&self, key: Option<&str>) -> bool {
-        self.key.is_none_or(|pattern| key.is_some_and(|key| matches_pattern(pattern, key)))
+    fn matches_key(&self, keys: &[String]) -> bool {
+        self.key.is_none_or(|pattern| keys.iter().any(|key| matches_pattern(pattern, key)))
     }
 }
 
 /// What the nodes' answers say about an observation.
 enum Judgement {
     Correct,
-    /// The app's next request may still explain it.
+    /// The app's next request may still explain it. After the app's exit, it counts as unchecked.
     Undecided,
-    /// The app exited so soon after losing a receipt that it may have been about to retry, or not.
-    Interrupted,
+    /// A part of its observations is lost, or they fit both a correct and a defective app.
+    Undecidable,
     Defect(Box<Finding>),
-    /// It is not probed yet, or a part of its observations is lost. It was observed on this gateway at this time.
+    /// It is not probed yet. It was observed on this gateway at this time.
     Unchecked(Peer, u64),
 }
 
@@ -84,8 +84,8 @@ impl Subject {
         Self { gateway, receipt, start_unix_ms, observed_unix_ms, description, reads, probed_unix_ms }
     }
 
-    fn get_key(&self) -> Option<&str> {
-        self.description.as_ref()?.key.as_deref()
+    fn list_keys(&self) -> &[String] {
+        self.description.as_ref().map_or(&[], |description| &description.keys)
     }
 
     fn judge_unprobed(&self) -> Judgement {
@@ -117,11 +117,15 @@ impl Subject {
         }
         let known = self.reads.entry(node).or_default();
         // A reader can turn out to follow the log. But later on, the node has only forgotten it.
-        if unix_ms < self.observed_unix_ms + RECENT_AGE_MS || known.lookup_height.is_none() {
-            known.lookup_height = summary.lookup_height;
+        let is_recent = unix_ms < self.observed_unix_ms + RECENT_AGE_MS;
+        for (known, height) in [
+            (&mut known.lookup_height, summary.lookup_height),
+            (&mut known.ambiguous_height, summary.ambiguous_height),
+        ] {
+            *known = known.filter(|_| height.is_some() || !is_recent).into_iter().chain(height).min();
         }
         known.is_served |= summary.is_served;
-        known.listed_unix_ms = known.listed_unix_ms.or(summary.listed_unix_ms);
+        known.listed_unix_ms = known.listed_unix_ms.max(summary.listed_unix_ms);
         known.wait = summary.wait.or(known.wait);
     }
 
@@ -161,6 +165,7 @@ struct NodeProgress {
     process_id: u64,
     observation_count: u64,
     dropped_count: u64,
+    interrupted_count: u64,
     unix_ms: u64,
     committed_height: Height,
 }
@@ -182,7 +187,9 @@ pub struct Inspector {
     writes: LostWrites,
     draws: SuspectDraws,
     direct_reads: DirectReads,
-    storms: Vec<(Finding, Option<FaultId>)>,
+    /// Each with the keys of its request.
+    storms: Vec<(Finding, Option<FaultId>, Vec<String>)>,
+    selection_counts: BTreeMap<Peer, BTreeMap<FaultId, u64>>,
     /// The observations that a node or this has had no memory for.
     dropped_count: u64,
 }
@@ -203,8 +210,19 @@ fn measure_progress(inquiry: &Inquiry, answer: &InquiryAnswer) -> InquiryProgres
 
 impl Inspector {
     pub fn new(settings: FindingSettings, fault_limit: usize) -> Self {
-        let (nodes, writes, draws, direct_reads, storms, dropped_count) = Default::default();
-        Self { settings, fault_limit, nodes, writes, draws, direct_reads, storms, dropped_count }
+        let (nodes, writes, draws, direct_reads, storms, selection_counts, dropped_count) =
+            Default::default();
+        Self {
+            settings,
+            fault_limit,
+            nodes,
+            writes,
+            draws,
+            direct_reads,
+            storms,
+            selection_counts,
+            dropped_count,
+        }
     }
 
     fn list_subjects(&self) -> impl Iterator<Item = &Subject> {
@@ -217,6 +235,11 @@ impl Inspector {
 
     fn get_time(&self, node: Peer) -> u64 {
         self.nodes.get(&node).map_or(0, |progress| progress.unix_ms)
+    }
+
+    /// The requests that the fault has selected, by the gateways' last answers.
+    pub fn count_selections(&self, fault_id: FaultId) -> u64 {
+        self.selection_counts.values().filter_map(|counts| counts.get(&fault_id)).sum()
     }
 
     /// The same for all nodes. Call with `includes_old` at least every 30 s, or a node may forget a read.
@@ -235,6 +258,9 @@ impl Inspector {
         let progress = self.nodes.get(&node);
         let acknowledged = progress.map(|progress| (progress.process_id, progress.observation_count));
         let mut inquiry = Inquiry { acknowledged, probes, ..Inquiry::default() };
+        if matches!(node, Peer::Producer(_)) {
+            inquiry.bets = self.draws.list_bet_probes(node);
+        }
         if reads_log {
             inquiry.receipts.extend(self.list_undescribed_receipts().take(MAX_RECEIPT_COUNT));
             inquiry.copy_search = self.writes.create_copy_search();
@@ -249,10 +275,23 @@ impl Inspector {
     }
 
     pub fn apply_answer(&mut self, node: Peer, inquiry: &Inquiry, answer: InquiryAnswer) -> InquiryProgress {
-        let InquiryAnswer { process_id, observation_count, dropped_count, unix_ms, committed_height, .. } =
-            answer;
-        let progress =
-            NodeProgress { process_id, observation_count, dropped_count, unix_ms, committed_height };
+        let InquiryAnswer {
+            process_id,
+            observation_count,
+            dropped_count,
+            interrupted_count,
+            unix_ms,
+            committed_height,
+            ..
+        } = answer;
+        let progress = NodeProgress {
+            process_id,
+            observation_count,
+            dropped_count,
+            interrupted_count,
+            unix_ms,
+            committed_height,
+        };
         let previous = self.nodes.insert(node, progress);
         let is_restarted = previous.is_some_and(|previous| previous.process_id != process_id);
         let previous = previous.filter(|_| !is_restarted).unwrap_or_default();
@@ -268,6 +307,8 @@ impl Inspector {
         }
         let inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
+        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer.deferred_bets);
+        self.selection_counts.insert(node, answer.selection_counts);
         for (unix_ms, observation) in answer.observations {
             self.add_observation(node, observation, unix_ms);
         }
@@ -305,53 +346,63 @@ impl Inspector {
             Observation::ReceiptLost { .. }
             | Observation::RetryWithheld { .. }
             | Observation::RetryLost { .. }
+            | Observation::GatewayRestarted
             | Observation::RetryAnswered { .. } => self.writes.add_observation(node, &observation, unix_ms),
             Observation::RoundWithheld { .. }
             | Observation::DrawIdRepeated { .. }
             | Observation::DrawRepeated { .. }
             | Observation::BetAfterDraw { .. } => self.draws.add_observation(node, observation, unix_ms),
-            Observation::RetryStorm { finding, fault_id } => {
+            Observation::RetryStorm { finding, fault_id, keys } => {
                 let has_space = self.storms.len() < MAX_STORM_COUNT;
-                self.storms.extend(has_space.then_some((*finding, fault_id)));
+                self.storms.extend(has_space.then_some((*finding, fault_id, keys)));
                 has_space
             }
             Observation::WriteUnchecked => false,
-            Observation::DirectRead { target } => {
-                self.direct_reads.add_read((node, &target, unix_ms), self.fault_limit, &self.settings)
+            Observation::DirectRead { target, round } => {
+                self.direct_reads.add_read((node, &target, round, unix_ms), self.fault_limit, &self.settings)
             }
         };
         self.dropped_count += u64::from(!is_stored);
     }
 
-    /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key.
+    /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key
+    /// or, for a final list, whether further inquiries may.
     pub fn list_findings(&self, options: &ListOptions, unix_ms: u64) -> (FindingList, bool) {
-        let storms = self.storms.iter().map(|(finding, fault_id)| {
+        let storms = self.storms.iter().map(|(finding, fault_id, keys)| {
             let fault = fault_id.and_then(|id| faults::describe_fault(options.faults, id));
-            (finding.key.clone(), Judgement::Defect(Box::new(Finding { fault, ..finding.clone() })))
+            (&keys[..], Judgement::Defect(Box::new(Finding { fault, ..finding.clone() })))
         });
-        let judgements = (self.writes.judge_writes(options))
-            .chain(self.draws.judge_draws(&self.writes, options))
-            .chain(self.direct_reads.judge_reads(options, unix_ms))
-            .chain(storms);
+        let ignored = &self.settings.ignore;
+        let is_reported = |name| !ignored.contains(&name);
+        let reads = self.direct_reads.judge_reads(options, unix_ms);
+        let judgements = (self.writes.judge_writes(options, ignored))
+            .chain(self.draws.judge_draws(&self.writes, options, ignored))
+            .chain(reads.filter(|_| is_reported(FindingName::UnverifiedRead)))
+            .chain(storms.filter(|_| is_reported(FindingName::RetryStorm)));
         let mut list = FindingList { unchecked_request_count: self.dropped_count, ..FindingList::default() };
+        if options.is_final
+            && (is_reported(FindingName::AbandonedWrite) || is_reported(FindingName::DuplicateWrite))
+        {
+            list.unchecked_request_count +=
+                self.nodes.values().map(|node| node.interrupted_count).sum::<u64>();
+        }
         let mut has_undecided = false;
-        for (key, judgement) in judgements {
-            let is_match = options.matches_key(key.as_deref());
+        for (keys, judgement) in judgements {
+            let is_match = options.matches_key(keys);
             match judgement {
-                Judgement::Defect(finding) if is_match && !self.settings.ignore.contains(&finding.name) => {
-                    list.add_finding(*finding)
+                Judgement::Defect(finding) if is_match => list.add_finding(*finding),
+                Judgement::Correct | Judgement::Defect(_) => {}
+                Judgement::Undecided if !options.is_final => has_undecided |= is_match,
+                Judgement::Undecided | Judgement::Undecidable => {
+                    list.unchecked_request_count += u64::from(is_match)
                 }
-                Judgement::Undecided => has_undecided |= is_match,
-                Judgement::Interrupted if !self.settings.ignore.contains(&FindingName::AbandonedWrite) => {
-                    list.unchecked_request_count += u64::from(is_match);
+                // Its keys may be unknown. The latest observations wait for the next inquiries.
+                Judgement::Unchecked(gateway, unix_ms) => {
+                    has_undecided |= options.is_final;
+                    let is_overdue =
+                        options.is_final || self.get_time(gateway) > unix_ms + MAX_PROBE_DELAY_MS;
+                    list.unchecked_request_count += u64::from(is_overdue && (is_match || keys.is_empty()));
                 }
-                // Its key may be unknown. The latest observations wait for the next inquiries.
-                Judgement::Unchecked(gateway, unix_ms)
-                    if self.get_time(gateway) > unix_ms + MAX_PROBE_DELAY_MS =>
-                {
-                    list.unchecked_request_count += u64::from(is_match || key.is_none());
-                }
-                _ => {}
             }
         }
         (list, has_undecided)

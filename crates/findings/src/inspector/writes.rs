@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position};
 
-use super::faults::{FaultEffect, FaultSpan, describe_fault, find_delaying_fault};
+use super::faults::{FaultEffect, FaultSpan, describe_fault, find_crash_fault, find_delaying_fault};
 use super::{Judgement, ListOptions, NodeProgress, Subject};
 use crate::recent_map::RecentMap;
-use crate::{Attempt, CopySearch, Finding, FindingName, LossCause, Observation, RecordCopy};
+use crate::{Attempt, CopySearch, Finding, FindingName, LossCause, Observation, ReadSummary, RecordCopy};
 
 const MAX_LOST_WRITE_COUNT: usize = 1 << 19;
 /// A client that leaves sooner than this was cancelled, and did not time out.
@@ -54,6 +54,8 @@ struct LostWrite {
     last_copy_height: Option<Height>,
     /// Whether its gateway lost observations while it was undecided.
     has_gap: bool,
+    /// Whether the app could still retry it at the previous answer of its gateway.
+    was_retrying: bool,
 }
 
 impl LostWrite {
@@ -98,7 +100,11 @@ impl LostWrite {
 
     /// Whether every record was saved again, in any grouping, before the app looked one of them up.
     fn is_duplicated(&self) -> bool {
-        let lookup_height = self.subject.reads.values().filter_map(|summary| summary.lookup_height).min();
+        self.is_duplicated_before(|summary| summary.lookup_height)
+    }
+
+    fn is_duplicated_before(&self, get_height: fn(&ReadSummary) -> Option<Height>) -> bool {
+        let lookup_height = self.subject.reads.values().filter_map(get_height).min();
         !self.copies.is_empty()
             && self.copies.len() == self.list_fingerprints().len()
             && self.copies.values().all(|copy| lookup_height.is_none_or(|height| copy.height <= height))
@@ -106,8 +112,8 @@ impl LostWrite {
 
     fn judge_write(&self, options: &ListOptions) -> Judgement {
         if self.subject.probed_unix_ms.is_none() {
-            return if self.retries.open_count > 0 {
-                Judgement::Correct
+            return if self.retries.open_count > 0 && !options.is_final {
+                Judgement::Undecided
             } else {
                 self.subject.judge_unprobed()
             };
@@ -120,15 +126,10 @@ impl LostWrite {
         let is_replaced =
             self.is_replaced() && (options.is_final || self.has_no_attempt_for(MIN_RETRY_WAIT_MS));
         if !is_replaced && !self.has_stopped_retrying(options.exit_age_ms) {
-            let has_retry = self.retries.open_count > 0 || self.retries.first_start_unix_ms.is_some();
-            return if options.is_final && !has_retry {
-                Judgement::Interrupted
-            } else {
-                Judgement::Undecided
-            };
+            return Judgement::Undecided;
         }
-        if self.has_gap {
-            return self.subject.judge_unprobed();
+        if self.has_gap || is_duplicated && !self.is_duplicated_before(|summary| summary.ambiguous_height) {
+            return Judgement::Undecidable;
         }
         let subject = self.describe_loss();
         let finding = if let Some(copy) = self.copies.values().next().filter(|_| is_duplicated) {
@@ -155,6 +156,7 @@ impl LostWrite {
         let Attempt { start_unix_ms, end_unix_ms, .. } = self.attempt;
         match self.cause {
             LossCause::Fault(id) => describe_fault(faults, id),
+            LossCause::GatewayCrash => find_crash_fault(faults, start_unix_ms..=end_unix_ms),
             _ if self.is_cancelled() => None,
             _ => find_delaying_fault(faults, FaultEffect::DelaysCommits, start_unix_ms, end_unix_ms),
         }
@@ -170,6 +172,7 @@ impl LostWrite {
             LossCause::Fault(_) => "a fault kept its receipt from the app",
             LossCause::GatewayTimeout => "it was answered with 504",
             LossCause::Disconnect => "its client stopped waiting",
+            LossCause::GatewayCrash => "its gateway crashed before the answer",
         };
         format!("The write at {positions} was saved although {cause}")
     }
@@ -239,6 +242,7 @@ impl LostWrites {
                     searched_height,
                     last_copy_height,
                     has_gap: false,
+                    was_retrying: true,
                 };
                 self.by_position.insert(receipt.first_position, write);
                 self.positions.extend(key.map(|key| (key, receipt.first_position)));
@@ -256,6 +260,14 @@ impl LostWrites {
                 Some(position) => _ = self.by_position.remove(&position),
                 None => self.get_retries((gateway, key_hash)).is_answered = true,
             },
+            Observation::GatewayRestarted => {
+                // An app that was retrying has continued to, while no attempt reached the gateway.
+                for write in self.by_position.values_mut().filter(|write| write.subject.gateway == gateway) {
+                    if std::mem::take(&mut write.retries.open_count) > 0 || write.was_retrying {
+                        write.retries.last_end_unix_ms = unix_ms;
+                    }
+                }
+            }
             _ => {}
         }
         true
@@ -285,6 +297,7 @@ impl LostWrites {
             {
                 write.last_copy_height.get_or_insert(progress.committed_height);
             }
+            write.was_retrying = !write.has_stopped_retrying(0);
             let is_ignored = write.subject.description.is_some() && write.list_fingerprints().is_empty();
             let options = ListOptions { key: None, is_final: false, exit_age_ms: 0, faults: &[] };
             let is_closed =
@@ -323,11 +336,19 @@ impl LostWrites {
         }
     }
 
-    /// Each with its record key.
-    pub fn judge_writes(&self, options: &ListOptions) -> impl Iterator<Item = (Option<String>, Judgement)> {
-        self.by_position
-            .values()
-            .map(|write| (write.subject.get_key().map(str::to_owned), write.judge_write(options)))
+    /// Each with its record keys. It omits the writes that can give only a finding with an `ignored` name.
+    pub fn judge_writes(
+        &self,
+        options: &ListOptions,
+        ignored: &[FindingName],
+    ) -> impl Iterator<Item = (&[String], Judgement)> {
+        let is_relevant = |write: &&LostWrite| {
+            let may_be_duplicated = write.is_duplicated() || write.subject.probed_unix_ms.is_none();
+            may_be_duplicated && !ignored.contains(&FindingName::DuplicateWrite)
+                || !write.is_duplicated() && !ignored.contains(&FindingName::AbandonedWrite)
+        };
+        let writes = self.by_position.values().filter(is_relevant);
+        writes.map(|write| (write.subject.list_keys(), write.judge_write(options)))
     }
 
     fn find_write(&self, position: Position) -> Option<&LostWrite> {

@@ -1,17 +1,20 @@
 //! Compares each arriving bet and draw with the pending draws of its scope.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_beacon::RoundPolicy;
 use wildgate_payload::Record;
 use wildgate_types::{Position, Round};
 
-use super::NodeObserver;
+use super::events::Event;
+use super::{NodeObserver, ReadFilter};
 use crate::draw::{DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope};
 use crate::recent_map::RecentMap;
-use crate::{Observation, SavedDraw, compute_fingerprint};
+use crate::{BetProbe, FindingName, Observation, SavedDraw, compute_fingerprint};
 
 const MAX_PENDING_SCOPE_COUNT: usize = 1 << 20;
 const MIN_SWEEP_SCOPE_COUNT: usize = 1 << 10;
@@ -21,6 +24,12 @@ const OVERDUE_AGE_MS: u64 = 2_000;
 const SKIPPED_DRAW_PERIOD_MS: u64 = 60_000;
 /// A write within this time of a refused or held attempt may be its retry.
 const RETRY_PERIOD_MS: u64 = 60_000;
+/// After a restart, a write may be the retry of an attempt that found the gateway down.
+const UNSEEN_RETRY_PERIOD_MS: u64 = 30_000;
+/// The first records of a refused write whose filters explain a poll.
+const MAX_EXPLAINING_RECORD_COUNT: usize = 100;
+/// The draws with a request by position that one later draw is compared with.
+const MAX_AWAITED_DRAW_COUNT: usize = 16;
 
 /// The gateway's view of the beacon.
 pub trait DrawContext {
@@ -29,7 +38,7 @@ pub trait DrawContext {
     fn is_pending(&self, draw: &SavedDraw) -> bool;
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct PendingDraw {
     summary: DrawSummary,
     saved: SavedDraw,
@@ -39,14 +48,17 @@ struct PendingDraw {
     is_scheduled: bool,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 struct Deferral {
     /// `DrawTable::draw_count` at the first attempt.
     draw_count: u64,
+    first_unix_ms: u64,
     last_unix_ms: u64,
+    /// The most writes or bets that can have made the attempts and are not saved yet.
+    unsaved_count: u64,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct DrawTable {
     /// It may still have draws that have become ready.
     pending: HashMap<Scope, Vec<PendingDraw>>,
@@ -59,26 +71,38 @@ pub(super) struct DrawTable {
     deferrals: RecentMap<u64, Deferral, { 1 << 15 }>,
     /// The rounds whose value the app got from the drand routes. Their draws count as ready.
     served_rounds: RecentMap<Round, (), { 1 << 10 }>,
+    /// The bets of other gateways that a deferral has explained.
+    explained_bets: RecentMap<Position, (), { 1 << 13 }>,
+    /// `draw_count` at the last restart, and its time.
+    restart: Option<(u64, u64)>,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 enum NotableRecord {
-    /// With the pending and overdue draw that it repeats.
+    /// With the pending and overdue draws that it may repeat.
     Draw {
         summary: DrawSummary,
         id: String,
-        first: Option<PendingDraw>,
+        earlier_draws: Vec<PendingDraw>,
     },
     LateBet {
         draw: SavedDraw,
+        fingerprints: [u64; 2],
     },
-    /// A bet beside a pending draw, whose first attempt an earlier process may have seen.
+    /// A bet beside a pending draw, whose first attempt may have found the gateway down.
     UncheckedBet,
 }
 
 /// The records of one attempt that matter once it is saved, each with its index in the write.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NotableRecords {
     records: Vec<(u64, NotableRecord)>,
+    /// The deferrals that the write ends, if they exist by then: of its request and of each bet.
+    #[serde(skip)]
+    fingerprints: Vec<u64>,
+    /// `DrawTable::draw_count` at the arrival.
+    pub(super) draw_count: u64,
+    pub(super) attempt_hash: u64,
     arrival_unix_ms: u64,
 }
 
@@ -88,38 +112,67 @@ fn is_overdue(draw: &SavedDraw, policy: &RoundPolicy, unix_ms: u64) -> bool {
 }
 
 impl DrawTable {
-    pub fn add_deferral(&mut self, fingerprint: u64, unix_ms: u64) {
-        let new_deferral = Deferral { draw_count: self.draw_count, last_unix_ms: unix_ms };
-        let deferral = self.deferrals.get_or_insert(fingerprint, || new_deferral);
-        if deferral.last_unix_ms + RETRY_PERIOD_MS < unix_ms {
-            *deferral = new_deferral;
+    fn find_deferral(&self, fingerprint: u64, unix_ms: u64) -> Option<Deferral> {
+        let deferral = self.deferrals.get_value(&fingerprint).copied();
+        deferral.filter(|deferral| {
+            deferral.unsaved_count > 0 && unix_ms <= deferral.last_unix_ms + RETRY_PERIOD_MS
+        })
+    }
+
+    fn add_deferral(&mut self, fingerprint: u64, draw_count: u64, unix_ms: u64) {
+        let new_deferral = Deferral { draw_count, first_unix_ms: unix_ms, ..Deferral::default() };
+        let deferral = self.find_deferral(fingerprint, unix_ms).unwrap_or(new_deferral);
+        *self.deferrals.get_or_default(fingerprint) =
+            Deferral { last_unix_ms: unix_ms, unsaved_count: deferral.unsaved_count + 1, ..deferral };
+    }
+
+    pub fn add_deferrals(&mut self, fingerprints: &[u64], unix_ms: u64) {
+        fingerprints.iter().for_each(|fingerprint| self.add_deferral(*fingerprint, self.draw_count, unix_ms));
+    }
+
+    pub fn end_deferrals(&mut self, fingerprints: &[u64]) {
+        for fingerprint in fingerprints {
+            let count = &mut self.deferrals.get_or_default(*fingerprint).unsaved_count;
+            *count = count.saturating_sub(1);
         }
-        deferral.last_unix_ms = unix_ms;
+    }
+
+    /// Each interrupted attempt has its `attempt_hash`, and `draw_count` at its arrival.
+    pub fn record_restart(&mut self, attempts: Vec<(u64, u64)>, unix_ms: u64) {
+        attempts.into_iter().for_each(|(hash, draw_count)| self.add_deferral(hash, draw_count, unix_ms));
+        self.restart = Some((self.find_restart_index(unix_ms).unwrap_or(self.draw_count), unix_ms));
+    }
+
+    /// The index of the first draw that an attempt which found the gateway down can precede.
+    fn find_restart_index(&self, unix_ms: u64) -> Option<u64> {
+        let (index, restart_unix_ms) = self.restart?;
+        (unix_ms < restart_unix_ms + UNSEEN_RETRY_PERIOD_MS).then_some(index)
+    }
+
+    pub fn add_served_round(&mut self, round: Round) {
+        self.served_rounds.get_or_default(round);
     }
 
     fn was_deferred_before(&self, fingerprint: u64, draw: &PendingDraw, unix_ms: u64) -> bool {
-        self.deferrals.get_value(&fingerprint).is_some_and(|deferral| {
-            deferral.draw_count <= draw.index && unix_ms <= deferral.last_unix_ms + RETRY_PERIOD_MS
-        })
+        self.find_deferral(fingerprint, unix_ms).is_some_and(|deferral| deferral.draw_count <= draw.index)
     }
 
     fn is_pending(&self, draw: &SavedDraw, context: &impl DrawContext) -> bool {
         self.served_rounds.get_value(&draw.round).is_none() && context.is_pending(draw)
     }
 
-    fn find_pending_draw(
+    fn list_pending_draws(
         &self,
         scope: Option<Scope>,
         context: &impl DrawContext,
         is_relevant: impl Fn(&PendingDraw) -> bool,
-    ) -> Option<PendingDraw> {
-        let mut draws = self.pending.get(&scope?)?.iter();
-        draws.find(|draw| is_relevant(draw) && self.is_pending(&draw.saved, context)).copied()
+    ) -> impl Iterator<Item = PendingDraw> {
+        let draws = scope.and_then(|scope| self.pending.get(&scope)).into_iter().flatten();
+        draws.filter(move |draw| is_relevant(draw) && self.is_pending(&draw.saved, context)).copied()
     }
 
-    /// Returns false if there is no memory for it.
-    fn add_draw(&mut self, summary: DrawSummary, saved: SavedDraw, context: &impl DrawContext) -> bool {
-        let Some(scope) = summary.scope else { return true };
+    /// Returns the number of pending draws in `scope`; `None` if there is no memory for another scope.
+    fn remove_ready_draws(&mut self, scope: Scope, context: &impl DrawContext) -> Option<usize> {
         let remove_ready =
             |draws: &mut Vec<PendingDraw>| draws.retain(|draw| context.is_pending(&draw.saved));
         // The interval grows with the table, so a sweep takes constant time per draw.
@@ -131,31 +184,68 @@ impl DrawTable {
             self.pending.shrink_to(2 * self.pending.len().max(MIN_SWEEP_SCOPE_COUNT));
             self.next_sweep_count = self.draw_count + self.pending.len().max(MIN_SWEEP_SCOPE_COUNT) as u64;
         }
-        let index = self.draw_count;
+        let count = self.pending.get_mut(&scope).map_or(0, |draws| {
+            remove_ready(draws);
+            draws.len()
+        });
+        (self.pending.len() < MAX_PENDING_SCOPE_COUNT).then_some(count)
+    }
+
+    pub fn add_draw(&mut self, summary: DrawSummary, saved: SavedDraw, is_scheduled: bool, has_space: bool) {
+        self.first_draws.get_or_insert(summary.id_hash, || saved);
+        let Some(scope) = summary.scope else { return };
+        if has_space {
+            let draws = self.pending.entry(scope).or_insert_with(|| Vec::with_capacity(1));
+            draws.push(PendingDraw { summary, saved, index: self.draw_count, is_scheduled });
+        }
         self.draw_count += 1;
-        if self.pending.len() >= MAX_PENDING_SCOPE_COUNT {
-            return false;
-        }
-        let policy = context.get_policy();
-        // One round more than the earliest is a margin, and no schedule.
-        let is_scheduled = saved.round > policy.get_first_draw_round(saved.arrival_unix_ms).get_next();
-        let draws = self.pending.entry(scope).or_insert_with(|| Vec::with_capacity(1));
-        remove_ready(draws);
-        if draws.len() < MAX_SCOPE_DRAW_COUNT {
-            draws.push(PendingDraw { summary, saved, index, is_scheduled });
-        }
-        true
     }
 }
 
 impl NodeObserver {
     /// A fault has refused or held an attempt with these records, which the app may send again in any grouping.
-    pub fn observe_deferral(&self, records: &[Record], unix_ms: u64) {
-        self.readers.lock().explain_next_polls(records);
-        let mut table = self.draws.lock();
-        for bet in records.iter().filter(|record| self.is_bet(record.as_bytes())) {
-            table.add_deferral(compute_fingerprint(bet.as_bytes()), unix_ms);
+    pub fn observe_deferral(&self, idempotency_key: Option<&str>, records: &[Record], unix_ms: u64) {
+        let filters = records.iter().take(MAX_EXPLAINING_RECORD_COUNT).flat_map(|record| {
+            ReadFilter::list_matches(record.as_bytes(), record.get_draw_round().is_some())
+        });
+        let filters = Vec::from_iter(BTreeSet::from_iter(filters));
+        // Only an idempotency key tells a retry from another player's equal bet.
+        let key_hash = idempotency_key.map(|key| compute_fingerprint(key.as_bytes()));
+        let is_retry = key_hash.is_some_and(|hash| self.draws.lock().find_deferral(hash, unix_ms).is_some());
+        let bets = records.iter().map(Record::as_bytes).filter(|text| self.is_bet(text));
+        let fingerprints = Vec::from_iter(bets.map(compute_fingerprint).chain(key_hash));
+        self.record_event(Event::WriteDeferred { fingerprints: fingerprints.clone(), filters, unix_ms });
+        if is_retry {
+            // This attempt replaces the earlier one.
+            self.end_deferrals(fingerprints, unix_ms);
         }
+    }
+
+    fn end_deferrals(&self, mut fingerprints: Vec<u64>, unix_ms: u64) {
+        let table = self.draws.lock();
+        fingerprints.retain(|fingerprint| table.find_deferral(*fingerprint, unix_ms).is_some());
+        drop(table);
+        if !fingerprints.is_empty() {
+            self.record_event(Event::DeferralsEnded { fingerprints });
+        }
+    }
+
+    /// Whether `bet`, which another gateway has saved, is the retry of an attempt that preceded its draw.
+    pub(super) fn answer_bet_probe(&self, bet: &BetProbe) -> bool {
+        let mut table = self.draws.lock();
+        if table.explained_bets.get_value(&bet.position).is_some() {
+            return true;
+        }
+        let deferrals =
+            bet.fingerprints.map(|fingerprint| table.find_deferral(fingerprint, bet.arrival_unix_ms));
+        let is_retry =
+            deferrals.iter().flatten().any(|deferral| deferral.first_unix_ms <= bet.draw_saved_unix_ms);
+        if is_retry {
+            table.explained_bets.get_or_default(bet.position);
+            drop(table);
+            self.end_deferrals(bet.fingerprints.to_vec(), bet.arrival_unix_ms);
+        }
+        is_retry
     }
 
     /// The gateway has not read some draws of another writer.
@@ -178,65 +268,78 @@ impl NodeObserver {
     }
 
     pub fn observe_served_round(&self, round: Round) {
-        self.draws.lock().served_rounds.get_or_insert(round, || ());
+        self.record_event(Event::RoundServed { round });
     }
 
     fn is_bet(&self, text: &[u8]) -> bool {
         self.bet_prefixes.iter().any(|prefix| text.starts_with(prefix))
     }
 
-    /// Call when an attempt arrives. Each record has its canonical text, and whether it is a draw. `hash_request`
-    /// returns the fingerprint of the idempotency key or else of the body; `None` if an earlier attempt may be unknown.
+    /// Call when an attempt arrives. Each record has its canonical text, and whether it is a draw. `attempt_hash`
+    /// is the fingerprint of the idempotency key, or else of the body.
     pub fn inspect_records<'a>(
         &self,
         records: impl IntoIterator<Item = (&'a [u8], bool)>,
-        hash_request: impl Fn() -> Option<u64>,
+        attempt_hash: u64,
         context: &impl DrawContext,
         unix_ms: u64,
     ) -> NotableRecords {
+        let (draw_count, mut fingerprints) = (self.draws.lock().draw_count, Vec::new());
         let inspect_record = |(index, (text, is_draw))| {
             // A bet that is itself a draw has its own outcome, which no earlier draw reveals.
-            let record = match is_draw {
-                true => self.inspect_draw(text, context, unix_ms),
-                false => self.inspect_bet(text, &hash_request, context, unix_ms),
+            let record = if is_draw {
+                self.inspect_draw(text, context, unix_ms)
+            } else {
+                let fingerprint = self.is_bet(text).then(|| compute_fingerprint(text))?;
+                fingerprints.push(fingerprint);
+                self.inspect_bet(text, [attempt_hash, fingerprint], context, unix_ms)
             };
             Some((index, record?))
         };
-        NotableRecords {
-            records: (0..).zip(records).filter_map(inspect_record).collect(),
-            arrival_unix_ms: unix_ms,
-        }
+        let records = (0..).zip(records).filter_map(inspect_record).collect();
+        fingerprints.extend((!fingerprints.is_empty()).then_some(attempt_hash));
+        NotableRecords { records, fingerprints, draw_count, attempt_hash, arrival_unix_ms: unix_ms }
     }
 
     fn inspect_draw(&self, text: &[u8], context: &impl DrawContext, unix_ms: u64) -> Option<NotableRecord> {
         let (summary, id) = DrawSummary::parse_record(text, &self.settings)?;
-        let first = self.draws.lock().find_pending_draw(summary.scope, context, |first| {
-            summary.is_repetition_of(&first.summary)
-                && is_overdue(&first.saved, context.get_policy(), unix_ms)
-        });
-        Some(NotableRecord::Draw { summary, id, first })
+        let overdue_draws =
+            Vec::from_iter(self.draws.lock().list_pending_draws(summary.scope, context, |first| {
+                summary.is_repetition_of(&first.summary)
+                    && is_overdue(&first.saved, context.get_policy(), unix_ms)
+            }));
+        let readers = self.readers.lock();
+        let count_requests = |draw: &PendingDraw| readers.count_open_waits(draw.saved.position.0);
+        let has_other_data = |draw: &PendingDraw| draw.summary.data_hash != summary.data_hash;
+        let (mut earlier_draws, others): (Vec<_>, Vec<_>) =
+            overdue_draws.into_iter().partition(|draw| count_requests(draw).is_some());
+        earlier_draws.sort_by_key(|draw| (count_requests(draw) > Some(0), has_other_data(draw)));
+        earlier_draws.truncate(MAX_AWAITED_DRAW_COUNT);
+        // The draws that nobody has requested differ only in their data.
+        earlier_draws.extend(others.into_iter().min_by_key(has_other_data));
+        Some(NotableRecord::Draw { summary, id, earlier_draws })
     }
 
     fn inspect_bet(
         &self,
         text: &[u8],
-        hash_request: impl Fn() -> Option<u64>,
+        fingerprints: [u64; 2],
         context: &impl DrawContext,
         unix_ms: u64,
     ) -> Option<NotableRecord> {
-        let scope = self.is_bet(text).then(|| Scope::identify_record(text, &self.settings))?;
+        let scope = Scope::identify_record(text, &self.settings);
         let table = self.draws.lock();
         let is_late = |draw: &PendingDraw| {
-            let is_first_attempt = |request_hash| {
-                [request_hash, compute_fingerprint(text)]
+            (!draw.is_scheduled || unix_ms >= draw.saved.due_unix_ms)
+                && fingerprints
                     .iter()
                     .all(|fingerprint| !table.was_deferred_before(*fingerprint, draw, unix_ms))
-            };
-            (!draw.is_scheduled || unix_ms >= draw.saved.due_unix_ms)
-                && hash_request().is_none_or(is_first_attempt)
         };
-        let draw = table.find_pending_draw(scope, context, is_late)?.saved;
-        Some(hash_request().map_or(NotableRecord::UncheckedBet, |_| NotableRecord::LateBet { draw }))
+        let draw = table.list_pending_draws(scope, context, is_late).next()?;
+        Some(match table.find_restart_index(unix_ms).is_some_and(|index| index <= draw.index) {
+            true => NotableRecord::UncheckedBet,
+            false => NotableRecord::LateBet { draw: draw.saved, fingerprints },
+        })
     }
 
     /// Call when the attempt that had `notable` has saved its write.
@@ -249,27 +352,34 @@ impl NodeObserver {
     ) {
         let (policy, arrival_unix_ms) = (context.get_policy(), notable.arrival_unix_ms);
         let height = receipt.height;
+        self.end_deferrals(notable.fingerprints, arrival_unix_ms);
         for (index, record) in notable.records {
             let position = Position(receipt.first_position.0 + index);
             match record {
-                NotableRecord::LateBet { draw } => {
+                NotableRecord::LateBet { draw, fingerprints } => {
                     let is_overdue = is_overdue(&draw, policy, arrival_unix_ms);
-                    let observation = Observation::BetAfterDraw {
-                        draw,
-                        position,
-                        height,
-                        unix_ms: arrival_unix_ms,
-                        is_overdue,
-                    };
-                    self.record_observation(observation, unix_ms);
+                    let draw_saved_unix_ms = draw.saved_unix_ms;
+                    let bet = BetProbe { position, fingerprints, draw_saved_unix_ms, arrival_unix_ms };
+                    self.record_observation(
+                        Observation::BetAfterDraw { draw, height, bet, is_overdue },
+                        unix_ms,
+                    );
                 }
+                NotableRecord::UncheckedBet if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
                 NotableRecord::UncheckedBet => self.record_observation(Observation::WriteUnchecked, unix_ms),
-                NotableRecord::Draw { summary, id, first } => {
+                NotableRecord::Draw { summary, id, earlier_draws } => {
                     let round = summary.round;
                     let due_unix_ms = unix_ms.max(policy.get_due_time_ms(round).unwrap_or(0));
-                    let second = SavedDraw { position, height, round, arrival_unix_ms, due_unix_ms };
+                    let second = SavedDraw {
+                        position,
+                        height,
+                        round,
+                        arrival_unix_ms,
+                        saved_unix_ms: unix_ms,
+                        due_unix_ms,
+                    };
                     self.add_saved_draw(summary, id, second, context, unix_ms);
-                    if let Some(first) = first {
+                    for first in earlier_draws {
                         let has_equal_data = first.summary.data_hash == summary.data_hash;
                         let observation =
                             Observation::DrawRepeated { first: first.saved, second, has_equal_data };
@@ -290,6 +400,8 @@ impl NodeObserver {
     ) {
         let mut table = self.draws.lock();
         let other = *table.first_draws.get_or_insert(summary.id_hash, || draw);
+        let pending_count = summary.scope.map_or(Some(0), |scope| table.remove_ready_draws(scope, context));
+        drop(table);
         if other.position != draw.position {
             // The receipts of one block arrive in any order.
             let (first, second) = if other.position < draw.position { (other, draw) } else { (draw, other) };
@@ -297,14 +409,19 @@ impl NodeObserver {
                 && is_overdue(&first, context.get_policy(), second.arrival_unix_ms);
             self.record_observation(Observation::DrawIdRepeated { first, second, id, is_overdue }, unix_ms);
         }
-        if !table.add_draw(summary, draw, context) {
-            self.queue.lock().dropped_count += 1;
+        // One round more than the earliest is a margin, and no schedule.
+        let is_scheduled =
+            draw.round > context.get_policy().get_first_draw_round(draw.arrival_unix_ms).get_next();
+        let has_space = pending_count.is_some_and(|count| count < MAX_SCOPE_DRAW_COUNT);
+        self.record_event(Event::DrawSaved { summary, saved: draw, is_scheduled, has_space });
+        if pending_count.is_none() {
+            self.record_observation(Observation::WriteUnchecked, unix_ms);
         }
     }
 }
 
 impl NotableRecords {
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty()
+        self.records.is_empty() && self.fingerprints.is_empty()
     }
 }

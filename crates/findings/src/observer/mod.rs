@@ -1,25 +1,32 @@
-//! A node's part. It keeps state only for pending draws, recent refusals and recent readers, each with a limit.
+//! A node's part. It keeps state only for open writes, pending draws, recent refusals and recent readers, each with a limit.
 
 mod draws;
+mod events;
+mod open_writes;
 pub(crate) mod readers;
 mod refusals;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::AtomicU64;
 
 use http::{HeaderMap, header};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use wildgate_payload::LabelFilter;
-use wildgate_types::Height;
+use wildgate_types::{Height, Round};
 
 use self::draws::DrawTable;
 pub use self::draws::{DrawContext, NotableRecords};
+use self::events::Event;
+pub use self::events::EventLog;
+use self::open_writes::OpenWriteTable;
+pub use self::open_writes::WriteIdentity;
 use self::readers::ReaderTable;
 pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
 pub use self::refusals::{Refusal, RefusedRequest};
-use crate::{FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
+use crate::{FaultId, FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
 
 /// The `User-Agent` of Wildgate's own clients.
 pub const INTERNAL_USER_AGENT: &str = "wildgate-internal";
@@ -41,13 +48,13 @@ pub fn is_sdk_request(headers: &HeaderMap) -> bool {
 }
 
 /// A time, on the node's clock and in its log.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Moment {
     pub unix_ms: u64,
     pub height: Height,
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct ObservationQueue {
     /// Each with its time.
     observations: VecDeque<(u64, Observation)>,
@@ -55,6 +62,27 @@ struct ObservationQueue {
     dropped_count: u64,
     /// Whether a direct read was observed since the last inquiry.
     has_direct_read: bool,
+    last_inquiry: Option<Moment>,
+    selection_counts: BTreeMap<FaultId, u64>,
+}
+
+impl ObservationQueue {
+    fn add_observation(&mut self, observation: Observation, unix_ms: u64) {
+        if self.observations.len() < MAX_QUEUED_COUNT {
+            self.observations.push_back((unix_ms, observation));
+        } else {
+            self.dropped_count += 1;
+        }
+    }
+
+    fn remove_acknowledged(&mut self, count: u64, now: Moment) {
+        let removed_count =
+            (count.saturating_sub(self.acknowledged_count) as usize).min(self.observations.len());
+        self.observations.drain(..removed_count);
+        self.observations.shrink_to(1 << 10);
+        self.acknowledged_count += removed_count as u64;
+        self.last_inquiry = Some(now);
+    }
 }
 
 pub struct NodeObserver {
@@ -68,6 +96,9 @@ pub struct NodeObserver {
     skipped_unix_ms: AtomicU64,
     refusals: Mutex<RefusalTable>,
     readers: Mutex<ReaderTable>,
+    open_writes: Mutex<OpenWriteTable>,
+    /// Only a gateway has one. It is locked before any table.
+    event_log: Option<Mutex<Box<dyn EventLog>>>,
     /// The fingerprints of the targets that were reported recently.
     direct_reads: Mutex<RecentMap<u64, bool, { 1 << 10 }>>,
 }
@@ -93,6 +124,8 @@ impl NodeObserver {
             skipped_unix_ms: AtomicU64::default(),
             refusals: Mutex::default(),
             readers: Mutex::default(),
+            open_writes: Mutex::default(),
+            event_log: None,
             direct_reads: Mutex::default(),
         }
     }
@@ -102,40 +135,54 @@ impl NodeObserver {
     }
 
     pub fn record_observation(&self, observation: Observation, unix_ms: u64) {
-        let mut queue = self.queue.lock();
-        if queue.observations.len() < MAX_QUEUED_COUNT {
-            queue.observations.push_back((unix_ms, observation));
-        } else {
-            queue.dropped_count += 1;
-        }
+        self.record_event(Event::Observed { observation, unix_ms });
+    }
+
+    /// This gateway starts while the app may be running.
+    pub fn observe_restart(&self, unix_ms: u64) {
+        self.record_event(Event::Restarted { unix_ms });
+    }
+
+    pub fn observe_selection(&self, fault_id: FaultId) {
+        self.record_event(Event::RequestSelected { fault_id });
+    }
+
+    /// It may have reached an earlier process.
+    pub fn get_last_inquiry(&self) -> Option<Moment> {
+        self.queue.lock().last_inquiry
     }
 
     /// This validator or operator has answered the app's `GET` of `target`. Returns whether the supervisor must be told
     /// to send an inquiry.
-    pub fn observe_direct_read(&self, target: &str, unix_ms: u64) -> bool {
+    pub fn observe_direct_read(&self, target: &str, round: Option<Round>, unix_ms: u64) -> bool {
         let target = &target[..target.floor_char_boundary(MAX_TARGET_BYTES)];
-        let fingerprint = compute_fingerprint(target.as_bytes());
+        let fingerprint = compute_fingerprint(target.as_bytes()) ^ round.map_or(0, |round| round.0);
         if std::mem::replace(self.direct_reads.lock().get_or_default(fingerprint), true) {
             return false;
         }
-        self.record_observation(Observation::DirectRead { target: target.to_owned() }, unix_ms);
+        self.record_observation(Observation::DirectRead { target: target.to_owned(), round }, unix_ms);
         !std::mem::replace(&mut self.queue.lock().has_direct_read, true)
+    }
+
+    /// The answer of a gateway whose process has ended, from its replayed events.
+    pub fn answer_after_exit(&self, inquiry: &Inquiry) -> InquiryAnswer {
+        let answer = self.answer_inquiry(inquiry, self.get_last_inquiry().unwrap_or_default());
+        InquiryAnswer { interrupted_count: self.open_writes.lock().count_writes() as u64, ..answer }
     }
 
     /// The caller adds the parts that need the log.
     pub fn answer_inquiry(&self, inquiry: &Inquiry, now: Moment) -> InquiryAnswer {
         let reads = self.readers.lock().answer_probes(&inquiry.probes, now.unix_ms);
+        let acknowledged = inquiry.acknowledged.filter(|(process_id, _)| *process_id == self.process_id);
+        self.record_event(Event::Inquired {
+            acknowledged_count: acknowledged.map_or(0, |(_, count)| count),
+            now,
+        });
+        let deferred_bets = inquiry.bets.iter().filter(|bet| self.answer_bet_probe(bet));
+        let deferred_bets = deferred_bets.map(|bet| bet.position).collect();
+        let interrupted_count = self.open_writes.lock().interrupted.len() as u64;
         let mut queue = self.queue.lock();
         queue.has_direct_read = false;
-        if let Some((_, count)) =
-            inquiry.acknowledged.filter(|(process_id, _)| *process_id == self.process_id)
-        {
-            let removed_count =
-                (count.saturating_sub(queue.acknowledged_count) as usize).min(queue.observations.len());
-            queue.observations.drain(..removed_count);
-            queue.observations.shrink_to(1 << 10);
-            queue.acknowledged_count += removed_count as u64;
-        }
         let observations = Vec::from_iter(queue.observations.iter().take(MAX_ANSWERED_COUNT).cloned());
         // The answer is complete only up to the first observation that it omits.
         let omitted = queue.observations.get(MAX_ANSWERED_COUNT);
@@ -146,6 +193,9 @@ impl NodeObserver {
             observations,
             dropped_count: queue.dropped_count,
             reads,
+            deferred_bets,
+            selection_counts: queue.selection_counts.clone(),
+            interrupted_count,
             committed_height: now.height,
             ..InquiryAnswer::default()
         }

@@ -10,9 +10,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
-use wildgate_payload::{LabelFilter, Record, read_labels};
+use wildgate_payload::{LabelFilter, read_labels};
 use wildgate_types::Height;
 
+use super::events::Event;
 use super::{Moment, NodeObserver};
 use crate::recent_map::RecentMap;
 use crate::{DrawWait, ReadProbe, ReadSummary, compute_fingerprint};
@@ -29,8 +30,8 @@ const MAX_PASS_COUNT: usize = 32;
 const MIN_POLL_INTERVAL_MS: u64 = 20;
 /// A reader with this many polls that no refused write and no unknown outcome explains follows the log.
 const FOLLOWER_POLL_COUNT: usize = 3;
-/// The first records of a refused write whose filters explain a poll.
-const MAX_EXPLAINING_RECORD_COUNT: usize = 100;
+/// Of the writes that follow one pass.
+const MAX_WRITE_KIND_COUNT: usize = 16;
 /// An app that asks for a draw again within this time, or within twice its longest pause, still waits for it.
 const MIN_DRAW_PAUSE_MS: u64 = 2_000;
 /// A node can notice that a client has left only after that client's next request, on another connection.
@@ -56,10 +57,16 @@ impl ReadFilter {
 
     /// The filters that the record with the canonical text `record` passes.
     pub(crate) fn list_matches(record: &[u8], is_draw: bool) -> impl Iterator<Item = Self> {
-        let [kind, key] = read_labels(record);
-        [[None, None], [kind, None], [None, key], [kind, key]].into_iter().flat_map(move |labels| {
-            [false, is_draw].map(|is_draws| Self::hash_labels(labels.into_iter().flatten(), is_draws))
-        })
+        [false, is_draw]
+            .into_iter()
+            .flat_map(move |is_draws| Self::list_label_matches(Some(record), is_draws))
+    }
+
+    /// The filters of one route that `record` passes: none, its kind, its key, and both.
+    pub(super) fn list_label_matches(record: Option<&[u8]>, is_draws: bool) -> [Self; 4] {
+        let [kind, key] = record.map(read_labels).unwrap_or_default();
+        [[None, None], [kind, None], [None, key], [kind, key]]
+            .map(|labels| Self::hash_labels(labels.into_iter().flatten(), is_draws))
     }
 
     fn is_for_draws(self) -> bool {
@@ -72,20 +79,33 @@ impl ReadFilter {
 pub enum ReadCursor {
     /// `entry_end` follows the last entry, and equals `positions.start` if there is none.
     Page { filter: ReadFilter, positions: Range<u64>, entry_end: u64, is_at_end: bool },
-    /// The stream holds `position` and advances it.
+    /// The stream advances `position`. Each advance needs a call of `observe_read`.
     Stream { filter: ReadFilter, start: u64, position: Arc<AtomicU64> },
 }
 
 /// Consecutive requests up to the log's end.
-#[derive(Clone, Copy)]
+#[derive(Serialize, Deserialize)]
 struct Pass {
     start: Moment,
     end_position: u64,
     is_restart: bool,
     is_unexplained_poll: bool,
+    /// The matching writes until the next pass, and the filters of their kinds.
+    write_count: usize,
+    write_kinds: Vec<ReadFilter>,
+}
+
+/// A page with entries that its reader had not got before.
+#[derive(Serialize, Deserialize)]
+struct FirstRead {
+    end_position: u64,
+    moment: Moment,
+    /// Whether the reader was polling beside the writes of others when it got a probed write in this page.
+    is_ambiguous: bool,
 }
 
 /// Requests of which each continues where the last ended, or starts over.
+#[derive(Serialize, Deserialize)]
 struct PageReader {
     start_position: u64,
     /// The `from` of a request that continues.
@@ -94,6 +114,8 @@ struct PageReader {
     entry_end: u64,
     /// Never empty.
     passes: VecDeque<Pass>,
+    /// In position order, for at least `READER_RETENTION_MS`.
+    first_reads: VecDeque<FirstRead>,
     /// Since the reader last started over.
     unexplained_poll_count: usize,
     /// Whether a fault has refused or held a matching write since the last pass, which the next one may look for.
@@ -110,6 +132,10 @@ impl PageReader {
     fn find_pass_index(&self, positions: &Range<u64>) -> Option<usize> {
         let index = self.passes.iter().position(|pass| pass.end_position > positions.start);
         index.filter(|_| self.start_position < positions.end)
+    }
+
+    fn find_first_read_index(&self, positions: &Range<u64>) -> usize {
+        self.first_reads.partition_point(|read| read.end_position <= positions.start)
     }
 
     fn get_end_position(&self) -> u64 {
@@ -134,7 +160,15 @@ impl PageReader {
             if self.passes.len() == MAX_PASS_COUNT {
                 self.passes.pop_front();
             }
-            self.passes.push_back(Pass { start: now, end_position, is_restart, is_unexplained_poll });
+            let (write_count, write_kinds) = Default::default();
+            self.passes.push_back(Pass {
+                start: now,
+                end_position,
+                is_restart,
+                is_unexplained_poll,
+                write_count,
+                write_kinds,
+            });
         }
         self.was_empty = entry_end == positions.start;
         if let Some(pass) = self.passes.back_mut() {
@@ -142,8 +176,15 @@ impl PageReader {
             // An app that reads its state again before each write gets its last write, in any page of the pass.
             pass.is_unexplained_poll &= !(pass.is_restart && !self.was_empty && entry_end > self.entry_end);
         }
-        if !self.was_empty {
-            self.entry_end = self.entry_end.max(entry_end);
+        if !self.was_empty && entry_end > self.entry_end {
+            self.entry_end = entry_end;
+            let is_expired = |read: &FirstRead| read.moment.unix_ms + READER_RETENTION_MS < now.unix_ms;
+            self.first_reads.drain(..self.first_reads.partition_point(is_expired));
+            self.first_reads.push_back(FirstRead {
+                end_position: entry_end,
+                moment: now,
+                is_ambiguous: false,
+            });
         }
         self.next_positions = entry_end..positions.end + 1;
         (self.is_at_end, self.last_unix_ms) = (is_at_end, now.unix_ms);
@@ -159,9 +200,30 @@ impl PageReader {
             || self.passes.iter().scan(0, count_consecutive).any(|count| count == FOLLOWER_POLL_COUNT)
     }
 
+    /// Whether the polls before the write had new entries, but are not the reads of an app that reads before each
+    /// write: the writes outnumber them by over a quarter, and none is of the probed write's kind.
+    fn is_polling_beside_writers(&self, probe: &ReadProbe) -> bool {
+        let is_unrelated = |pass: &&Pass| {
+            pass.is_restart
+                && pass.write_kinds.len() < MAX_WRITE_KIND_COUNT
+                && !pass.write_kinds.iter().any(|kind| probe.filters.contains(kind))
+        };
+        // The last of these passes has the probed write itself.
+        let passes = self.passes.iter().rev().skip_while(|pass| pass.start.unix_ms >= probe.start_unix_ms);
+        let passes = passes.skip(1).take_while(is_unrelated);
+        let (poll_count, write_count) =
+            passes.fold((0, 0), |counts, pass| (counts.0 + 1, counts.1 + pass.write_count));
+        poll_count >= 2 * FOLLOWER_POLL_COUNT && 4 * write_count > 5 * poll_count
+    }
+
     /// The polls from a write's start until one has its record may be a search for that record.
     fn explain_polls(&mut self, probe: &ReadProbe) {
         let Some(index) = self.find_pass_index(&probe.positions) else { return };
+        let (read_index, is_ambiguous) =
+            (self.find_first_read_index(&probe.positions), self.is_polling_beside_writers(probe));
+        if let Some(read) = self.first_reads.get_mut(read_index) {
+            read.is_ambiguous |= is_ambiguous;
+        }
         for pass in self.passes.range_mut(..=index).filter(|pass| pass.start.unix_ms >= probe.start_unix_ms) {
             if std::mem::take(&mut pass.is_unexplained_poll) && !pass.is_restart {
                 self.unexplained_poll_count = self.unexplained_poll_count.saturating_sub(1);
@@ -170,13 +232,11 @@ impl PageReader {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct FilterReaders {
     /// The most recent last.
     page_readers: Vec<PageReader>,
-    /// Each with its start.
-    streams: Vec<(u64, Arc<AtomicU64>)>,
-    /// What closed streams and forgotten page readers got.
+    /// What streams and forgotten page readers got.
     served: RangeSet<u64>,
     last_unix_ms: u64,
 }
@@ -209,6 +269,7 @@ impl FilterReaders {
             next_positions: from..from + 1,
             entry_end: from,
             passes: VecDeque::with_capacity(1),
+            first_reads: VecDeque::new(),
             unexplained_poll_count: 0,
             has_deferred_write: false,
             has_cursor: false,
@@ -218,45 +279,39 @@ impl FilterReaders {
         }
     }
 
-    fn remove_closed_streams(&mut self) {
-        let closed =
-            Vec::from_iter(self.streams.extract_if(.., |(_, position)| Arc::strong_count(position) == 1));
-        for (start, position) in closed {
-            self.add_served(start..position.load(Ordering::Relaxed));
-        }
-    }
-
     /// Returns whether any reader is left.
     fn remove_expired(&mut self, unix_ms: u64) -> bool {
-        if !self.streams.is_empty() {
-            self.last_unix_ms = unix_ms;
-        }
-        self.remove_closed_streams();
         self.page_readers.retain(|reader| reader.last_unix_ms + READER_RETENTION_MS > unix_ms);
         self.last_unix_ms + READER_RETENTION_MS > unix_ms
     }
 
     fn add_reads(&self, probe: &ReadProbe, is_for_draws: bool, summary: &mut ReadSummary) {
         let positions = &probe.positions;
-        let has_record = |(start, position): &(u64, Arc<AtomicU64>)| {
-            *start < positions.end && position.load(Ordering::Relaxed) > positions.start.max(*start)
-        };
-        summary.is_served |= self.served.overlaps(positions) || self.streams.iter().any(has_record);
+        summary.is_served |= self.served.overlaps(positions);
         for reader in &self.page_readers {
             let Some(index) = reader.find_pass_index(positions) else { continue };
-            let Moment { unix_ms, height } = reader.passes[index].start;
             summary.is_served = true;
+            let Some(read) = reader.first_reads.get(reader.find_first_read_index(positions)) else {
+                continue;
+            };
             if !reader.is_follower() {
-                summary.lookup_height = summary.lookup_height.into_iter().chain([height]).min();
+                let height = if read.is_ambiguous {
+                    &mut summary.ambiguous_height
+                } else {
+                    &mut summary.lookup_height
+                };
+                *height = height.iter().copied().chain([read.moment.height]).min();
             }
             if is_for_draws {
-                summary.listed_unix_ms = summary.listed_unix_ms.into_iter().chain([unix_ms]).min();
+                let restarts = reader.passes.range(index..).filter(|pass| pass.is_restart);
+                let times = restarts.map(|pass| pass.start.unix_ms).chain([read.moment.unix_ms]);
+                summary.listed_unix_ms = summary.listed_unix_ms.max(times.max());
             }
         }
     }
 }
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct ReaderTable {
     by_filter: HashMap<ReadFilter, FilterReaders>,
     /// By position, the height at the first read of its draw or its proof.
@@ -270,19 +325,94 @@ impl ReaderTable {
         if self.by_filter.len() >= MAX_FILTER_COUNT && self.by_filter.len() == self.by_filter.capacity() {
             let mut times = Vec::from_iter(self.by_filter.values().map(|readers| readers.last_unix_ms));
             let median_unix_ms = *times.select_nth_unstable(self.by_filter.len() / 2).1;
-            self.by_filter
-                .retain(|_, readers| readers.last_unix_ms > median_unix_ms || !readers.streams.is_empty());
+            self.by_filter.retain(|_, readers| readers.last_unix_ms > median_unix_ms);
         }
         let readers = self.by_filter.entry(filter).or_default();
         readers.last_unix_ms = unix_ms;
         readers
     }
 
-    pub fn explain_next_polls(&mut self, deferred_records: &[Record]) {
-        for record in deferred_records.iter().take(MAX_EXPLAINING_RECORD_COUNT) {
-            for filter in ReadFilter::list_matches(record.as_bytes(), record.get_draw_round().is_some()) {
-                let Some(readers) = self.by_filter.get_mut(&filter) else { continue };
-                readers.page_readers.iter_mut().for_each(|reader| reader.has_deferred_write = true);
+    fn list_page_readers(&mut self, filter: &ReadFilter) -> impl Iterator<Item = &mut PageReader> {
+        self.by_filter.get_mut(filter).into_iter().flat_map(|readers| &mut readers.page_readers)
+    }
+
+    pub fn explain_next_polls(&mut self, deferred_filters: &[ReadFilter]) {
+        for filter in deferred_filters {
+            self.list_page_readers(filter).for_each(|reader| reader.has_deferred_write = true);
+        }
+    }
+
+    /// `filters` is from `ReadFilter::list_label_matches`.
+    pub fn count_write(&mut self, filters @ [_, kind, ..]: [ReadFilter; 4]) {
+        for filter in &filters {
+            for pass in self.list_page_readers(filter).filter_map(|reader| reader.passes.back_mut()) {
+                pass.write_count += 1;
+                if pass.write_kinds.len() < MAX_WRITE_KIND_COUNT && !pass.write_kinds.contains(&kind) {
+                    pass.write_kinds.push(kind);
+                }
+            }
+        }
+    }
+
+    pub fn add_page(
+        &mut self,
+        filter: ReadFilter,
+        positions: &Range<u64>,
+        entry_end: u64,
+        is_at_end: bool,
+        now: Moment,
+    ) {
+        let readers = self.get_readers(filter, now.unix_ms);
+        let mut reader = readers.take_page_reader(positions.start);
+        reader.add_page(positions, entry_end, is_at_end, now);
+        readers.page_readers.push(reader);
+    }
+
+    pub fn add_events(&mut self, filter: ReadFilter, positions: Range<u64>, unix_ms: u64) {
+        self.get_readers(filter, unix_ms).add_served(positions);
+    }
+
+    pub fn add_lookup(&mut self, position: u64, height: Height) {
+        self.lookups.get_or_insert(position, || height);
+    }
+
+    pub fn start_wait(&mut self, position: u64, unix_ms: u64) {
+        let new_wait = DrawWait {
+            first_unix_ms: unix_ms,
+            resumed_unix_ms: unix_ms,
+            last_unix_ms: unix_ms,
+            max_pause_ms: MIN_DRAW_PAUSE_MS,
+            is_open: true,
+        };
+        let (wait, open_count) = self.draw_waits.get_or_insert(position, || (new_wait, 0));
+        let pause_ms = if *open_count > 0 { 0 } else { unix_ms.saturating_sub(wait.last_unix_ms) };
+        if pause_ms > wait.max_pause_ms {
+            wait.resumed_unix_ms = unix_ms;
+        }
+        wait.max_pause_ms = wait.max_pause_ms.max(2 * pause_ms);
+        (wait.last_unix_ms, *open_count) = (unix_ms, *open_count + 1);
+    }
+
+    pub fn end_wait(&mut self, position: u64, unix_ms: u64) {
+        if let Some(&entry) = self.draw_waits.get_value(&position) {
+            let (wait, open_count) = self.draw_waits.get_or_insert(position, || entry);
+            (wait.last_unix_ms, *open_count) = (wait.last_unix_ms.max(unix_ms), open_count.saturating_sub(1));
+        }
+    }
+
+    /// `None` if the app has never requested the draw at `position`.
+    pub fn count_open_waits(&self, position: u64) -> Option<u32> {
+        self.draw_waits.get_value(&position).map(|(_, open_count)| *open_count)
+    }
+
+    /// The gateway ran at `last_unix_ms` and restarts now. That outage, and a backoff as long, is no pause of the app.
+    pub fn interrupt_waits(&mut self, last_unix_ms: u64, unix_ms: u64) {
+        for (wait, open_count) in self.draw_waits.list_values_mut() {
+            if std::mem::take(open_count) > 0 {
+                wait.last_unix_ms = wait.last_unix_ms.max(last_unix_ms.saturating_sub(DISCONNECT_DELAY_MS));
+            }
+            if wait.last_unix_ms + wait.max_pause_ms >= last_unix_ms {
+                wait.max_pause_ms += 2 * unix_ms.saturating_sub(wait.last_unix_ms);
             }
         }
     }
@@ -291,9 +421,7 @@ impl ReaderTable {
         self.by_filter.retain(|_, readers| readers.remove_expired(unix_ms));
         for probe in probes {
             for filter in &probe.filters {
-                let readers =
-                    self.by_filter.get_mut(filter).into_iter().flat_map(|readers| &mut readers.page_readers);
-                readers.for_each(|reader| reader.explain_polls(probe));
+                self.list_page_readers(filter).for_each(|reader| reader.explain_polls(probe));
             }
         }
         probes.iter().map(|probe| self.summarize_reads(probe, unix_ms)).collect()
@@ -312,7 +440,7 @@ impl ReaderTable {
             ..wait
         });
         let mut summary =
-            ReadSummary { is_served: lookup_height.is_some(), lookup_height, listed_unix_ms: None, wait };
+            ReadSummary { is_served: lookup_height.is_some(), lookup_height, wait, ..ReadSummary::default() };
         for filter in &probe.filters {
             if let Some(readers) = self.by_filter.get(filter) {
                 readers.add_reads(probe, filter.is_for_draws(), &mut summary);
@@ -324,21 +452,19 @@ impl ReaderTable {
 
 impl NodeObserver {
     pub fn observe_read(&self, cursor: ReadCursor, now: Moment) {
-        let mut table = self.readers.lock();
         match cursor {
             ReadCursor::Stream { filter, start, position } => {
-                let readers = table.get_readers(filter, now.unix_ms);
-                // A validator gets no inquiry while the app repeats one read.
-                if readers.streams.len() == readers.streams.capacity() {
-                    readers.remove_closed_streams();
+                let (positions, unix_ms) = (start..position.load(Ordering::Relaxed), now.unix_ms);
+                // Of many streams with one filter, only the first brings an event.
+                let has_gap = || {
+                    self.readers.lock().get_readers(filter, unix_ms).served.gaps(&positions).next().is_some()
+                };
+                if !positions.is_empty() && has_gap() {
+                    self.record_event(Event::EventsServed { filter, positions, unix_ms });
                 }
-                readers.streams.push((start, position));
             }
             ReadCursor::Page { filter, positions, entry_end, is_at_end } if positions.end < u64::MAX => {
-                let readers = table.get_readers(filter, now.unix_ms);
-                let mut reader = readers.take_page_reader(positions.start);
-                reader.add_page(&positions, entry_end, is_at_end, now);
-                readers.page_readers.push(reader);
+                self.record_event(Event::PageServed { filter, positions, entry_end, is_at_end, now });
             }
             // No log is that long.
             ReadCursor::Page { .. } => {}
@@ -347,52 +473,16 @@ impl NodeObserver {
 
     /// The app has asked for the draw or the proof at `position`, which is in the log.
     pub fn observe_lookup(&self, position: u64, height: Height) {
-        self.readers.lock().lookups.get_or_insert(position, || height);
+        self.record_event(Event::PositionServed { position, height });
     }
 
     /// A request for the draw at `position` has arrived. `end_draw_wait` must follow.
     pub fn start_draw_wait(&self, position: u64, unix_ms: u64) {
-        let new_wait = DrawWait {
-            first_unix_ms: unix_ms,
-            resumed_unix_ms: unix_ms,
-            last_unix_ms: unix_ms,
-            max_pause_ms: MIN_DRAW_PAUSE_MS,
-            is_open: true,
-        };
-        let mut table = self.readers.lock();
-        let (wait, open_count) = table.draw_waits.get_or_insert(position, || (new_wait, 0));
-        let pause_ms = if *open_count > 0 { 0 } else { unix_ms.saturating_sub(wait.last_unix_ms) };
-        if pause_ms > wait.max_pause_ms {
-            wait.resumed_unix_ms = unix_ms;
-        }
-        wait.max_pause_ms = wait.max_pause_ms.max(2 * pause_ms);
-        (wait.last_unix_ms, *open_count) = (unix_ms, *open_count + 1);
+        self.record_event(Event::WaitStarted { position, unix_ms });
     }
 
     pub fn end_draw_wait(&self, position: u64, is_answered: bool, unix_ms: u64) {
-        let end_unix_ms = if is_answered { unix_ms } else { unix_ms.saturating_sub(DISCONNECT_DELAY_MS) };
-        let mut table = self.readers.lock();
-        if let Some(&entry) = table.draw_waits.get_value(&position) {
-            let (wait, open_count) = table.draw_waits.get_or_insert(position, || entry);
-            (wait.last_unix_ms, *open_count) =
-                (wait.last_unix_ms.max(end_unix_ms), open_count.saturating_sub(1));
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn closed_streams_do_not_accumulate_without_an_inquiry() {
-        let (observer, filter) = (NodeObserver::default(), ReadFilter(0));
-        for _ in 0..1_000 {
-            observer.observe_read(
-                ReadCursor::Stream { filter, start: 0, position: Arc::default() },
-                Moment::default(),
-            );
-        }
-        assert!(observer.readers.lock().by_filter[&filter].streams.len() < 10);
+        let unix_ms = if is_answered { unix_ms } else { unix_ms.saturating_sub(DISCONNECT_DELAY_MS) };
+        self.record_event(Event::WaitEnded { position, unix_ms });
     }
 }

@@ -1,8 +1,11 @@
 //! `retry_storm`: how often the app repeats a refused request before it may.
 
+use std::collections::BTreeSet;
+
 use wildgate_payload::{RecordFields, parse_request_body};
 
 use super::NodeObserver;
+use super::events::Event;
 use crate::finding::{MAX_RECORD_COUNT, cut_record};
 use crate::inspector::ReadTarget;
 use crate::recent_map::RecentMap;
@@ -78,7 +81,8 @@ impl NodeObserver {
         };
         let content_hash = compute_fingerprint(content);
         if let RefusedRequest::Write { .. } = request {
-            self.draws.lock().add_deferral(content_hash, refusal.unix_ms);
+            let (fingerprints, filters) = (vec![content_hash], Vec::new());
+            self.record_event(Event::WriteDeferred { fingerprints, filters, unix_ms: refusal.unix_ms });
         }
         let (request_hash, storm_count) = match is_keyed {
             true => (content_hash, KEY_REPEAT_COUNT),
@@ -103,29 +107,35 @@ impl NodeObserver {
             RefusedRequest::Read { target } => {
                 let finding = ReadTarget::parse_target(target)
                     .add_filter(create_finding(&format!("the read {target}")));
-                Some(finding).filter(|finding| {
-                    !finding.kind.as_ref().is_some_and(|kind| self.settings.is_ignored_kind(kind))
-                })
+                Some(finding)
+                    .filter(|finding| {
+                        !finding.kind.as_ref().is_some_and(|kind| self.settings.is_ignored_kind(kind))
+                    })
+                    .map(|finding| (Vec::from_iter(finding.key.clone()), finding))
             }
         };
-        if let Some(finding) = finding.map(Box::new) {
+        if let Some((keys, finding)) = finding {
             self.record_observation(
-                Observation::RetryStorm { finding, fault_id: first.fault_id },
+                Observation::RetryStorm { finding: Box::new(finding), fault_id: first.fault_id, keys },
                 refusal.unix_ms,
             );
         }
     }
 
-    /// `None` if `body` has only records of ignored kinds.
-    fn add_records(&self, mut finding: Finding, body: &[u8]) -> Option<Finding> {
-        let Ok(records) = parse_request_body(body) else { return Some(finding) };
+    /// Also returns the keys of the records. `None` if `body` has only records of ignored kinds.
+    fn add_records(&self, mut finding: Finding, body: &[u8]) -> Option<(Vec<String>, Finding)> {
+        let Ok(records) = parse_request_body(body) else { return Some((Vec::new(), finding)) };
         let parsed = records
             .iter()
             .filter_map(|record| Some((record, RecordFields::parse_json(record.as_bytes()).ok()?)));
         let relevant = parsed.filter(|(_, fields)| !self.settings.is_ignored_kind(&fields.kind));
-        let relevant = Vec::from_iter(relevant.take(MAX_RECORD_COUNT));
-        finding.records.extend(relevant.iter().map(|(record, _)| cut_record(record.as_bytes())));
+        let relevant = Vec::from_iter(relevant);
+        let keys = BTreeSet::from_iter(relevant.iter().filter_map(|(_, fields)| fields.key.as_deref()));
+        let keys = keys.into_iter().map(str::to_owned).collect();
+        finding
+            .records
+            .extend(relevant.iter().take(MAX_RECORD_COUNT).map(|(record, _)| cut_record(record.as_bytes())));
         let (_, fields) = relevant.into_iter().next()?;
-        Some(Finding { kind: Some(fields.kind.into()), key: fields.key.map(Into::into), ..finding })
+        Some((keys, Finding { kind: Some(fields.kind.into()), key: fields.key.map(Into::into), ..finding }))
     }
 }

@@ -140,13 +140,13 @@ fn draw_is_not_pending_once_the_gateway_has_served_its_round() {
 fn bet_is_late_only_if_it_was_first_sent_after_the_draw_was_saved() {
     let mut network = Network::new();
     let (regrouped, late) = (create_bet("t", 1), create_bet("t", 3));
-    network.get_observer(GATEWAY).observe_deferral(&[parse_record(&regrouped)], 0);
+    network.get_observer(GATEWAY).observe_deferral(None, &[parse_record(&regrouped)], 0);
     let refusal = Refusal { retry_after_s: 1, fault_id: None, connection_id: 0, unix_ms: 0 };
     network
         .get_observer(GATEWAY)
         .observe_refusal(RefusedRequest::Write { idempotency_key: Some("refused"), body: b"" }, refusal);
     network.save_record(create_draw("a", 2));
-    network.get_observer(GATEWAY).observe_deferral(&[parse_record(&late)], 10);
+    network.get_observer(GATEWAY).observe_deferral(None, &[parse_record(&late)], 10);
     network.save_record(regrouped);
     network.save_records("refused", &[create_bet("t", 2)]);
     network.save_records("late", &[create_bet("u", 3), late, create_bet("t", 4)]);
@@ -224,10 +224,11 @@ fn pending_draw_outlives_any_number_of_ready_ones() {
 #[test]
 fn bet_that_a_gateway_cannot_compare_is_unchecked() {
     let (mut network, bets) = (Network::new(), [parse_record(&create_bet("t", 1))]);
+    network.get_observer(GATEWAY).observe_restart(0);
     let receipt = network.save_record(create_draw("a", 2));
     let (observer, unix_ms) = (network.get_observer(GATEWAY), network.unix_ms);
     // After a restart, the bet may be the retry of an earlier one.
-    let notable = observer.inspect_records([(bets[0].as_bytes(), false)], || None, &network, unix_ms);
+    let notable = observer.inspect_records([(bets[0].as_bytes(), false)], 0, &network, unix_ms);
     observer.observe_saved(notable, &receipt, &network, unix_ms);
     observer.check_skipped_draws(&bets, unix_ms);
     observer.observe_skipped_draws(unix_ms);
@@ -236,4 +237,48 @@ fn bet_that_a_gateway_cannot_compare_is_unchecked() {
     network.get_observer(GATEWAY).check_skipped_draws(&bets, unix_ms);
     let (list, _) = network.list_findings(None, true);
     assert_eq!((list.unchecked_request_count, list.findings), (2, Vec::new()));
+}
+
+#[test]
+fn refused_bet_explains_only_as_many_equal_bets_as_were_refused() {
+    for (keys, gateway, expected) in [
+        (["a", "a"], GATEWAY, vec![0, 2, 3]),
+        (["a", "b"], GATEWAY, vec![0, 3]),
+        (["a", "a"], OTHER_GATEWAY, vec![0, 2, 3]),
+    ] {
+        let (mut network, bet) = (Network::new(), create_bet("t", 1));
+        for key in keys {
+            network.get_observer(gateway).observe_deferral(Some(key), &[parse_record(&bet)], 0);
+        }
+        network.save_record(create_draw("a", 2));
+        for key in ["a", "regrouped", "late"] {
+            network.save_records(key, std::slice::from_ref(&bet));
+        }
+        assert_eq!(network.exit_app(), [(BetAfterDraw, expected)], "{keys:?} on {gateway}");
+    }
+}
+
+#[test]
+fn polling_the_list_of_draws_is_waiting_for_them() {
+    let mut network = save_first_draw();
+    for poll_index in 0..100 {
+        network.read_page(GATEWAY, Some("t"), 0, true);
+        if poll_index == 30 {
+            network.save_record(create_draw("b", 4));
+            network.advance_time(200);
+            network.read_page(GATEWAY, Some("t"), 0, true);
+        }
+        assert_eq!(network.exit_app(), []);
+        network.advance_time(200);
+    }
+}
+
+#[test]
+fn awaited_draw_hides_no_redraw_of_another_one() {
+    let mut network = save_first_draw();
+    network.get_observer(GATEWAY).start_draw_wait(0, network.unix_ms);
+    network.save_record(create_draw("abandoned", 2));
+    network.wait_for_draw(1, 9_000);
+    network.save_record(create_draw("repeated", 6));
+    assert_eq!(network.finish_app(), [(Redraw, vec![1, 2])]);
 }

@@ -1,5 +1,6 @@
 //! Each rule reports its defect, and stays silent for the correct apps that resemble it.
 
+mod crashes;
 mod draws;
 mod log;
 mod network;

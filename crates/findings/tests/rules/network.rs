@@ -1,9 +1,10 @@
 //! The observers and the inspector of a network, on a simulated clock. Each write has a block of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, LazyLock};
 
+use parking_lot::Mutex;
 use serde_json::{Value, json};
 use wildgate_api::Receipt;
 use wildgate_beacon::RoundPolicy;
@@ -46,6 +47,22 @@ pub fn hash_key(idempotency_key: &str) -> u64 {
     compute_fingerprint(idempotency_key.as_bytes())
 }
 
+#[derive(Clone, Default)]
+struct MemoryLog {
+    lines: Arc<Mutex<Vec<u8>>>,
+    /// Whether each line is replaced by a snapshot.
+    compacts: bool,
+}
+
+impl EventLog for MemoryLog {
+    fn append_line(&mut self, line: &[u8], create_snapshot: &dyn Fn() -> Vec<u8>) {
+        match self.compacts {
+            true => *self.lines.lock() = create_snapshot(),
+            false => self.lines.lock().extend(line),
+        }
+    }
+}
+
 pub struct Network {
     /// Round 1 is due at 0.
     pub unix_ms: u64,
@@ -58,7 +75,8 @@ pub struct Network {
     /// By height, from 1.
     blocks: Vec<(Position, DecodedBatch)>,
     texts: Vec<Record>,
-    streams: Vec<Arc<AtomicU64>>,
+    streams: Vec<ReadFilter>,
+    event_log: MemoryLog,
 }
 
 impl DrawContext for Network {
@@ -94,6 +112,7 @@ impl Network {
             blocks: Vec::new(),
             texts: Vec::new(),
             streams: Vec::new(),
+            event_log: MemoryLog::default(),
         };
         network.inspect_nodes();
         network
@@ -107,6 +126,43 @@ impl Network {
         &self.observers[&node]
     }
 
+    pub fn with_event_log(compacts: bool) -> Self {
+        let mut network = Self { event_log: MemoryLog { compacts, ..MemoryLog::default() }, ..Self::new() };
+        network.replay_gateway();
+        network.inspect_nodes();
+        network
+    }
+
+    fn replay_gateway(&mut self) {
+        let (lines, log) = (self.event_log.lines.lock().clone(), Box::new(self.event_log.clone()));
+        self.observers
+            .insert(GATEWAY, NodeObserver::with_event_log(self.settings.clone(), &lines, log).unwrap());
+    }
+
+    pub fn crash_gateway(&mut self, outage_ms: u64) {
+        self.unix_ms += outage_ms;
+        self.replay_gateway();
+        let observer = self.get_observer(GATEWAY);
+        observer.observe_restart(self.unix_ms);
+        for height in (1..=self.blocks.len() as u64).map(Height) {
+            observer.observe_earlier_batch(&self.locate_block(height), self, self.unix_ms);
+        }
+        observer.end_interrupted_writes();
+    }
+
+    /// The gateway admits an attempt, which stays open.
+    pub fn start_write(&self, idempotency_key: &str, record: &Value) {
+        let (observer, records) = (self.get_observer(GATEWAY), [parse_record(record)]);
+        let texts = [(records[0].as_bytes(), false)];
+        let notable = observer.inspect_records(texts, hash_key(idempotency_key), self, self.unix_ms);
+        observer.start_write(
+            WriteIdentity::new(Some(idempotency_key), &records),
+            &notable,
+            self.get_moment(),
+        );
+    }
+
+    /// The gateway loses its events too.
     pub fn restart_gateway(&mut self) {
         self.observers.insert(GATEWAY, NodeObserver::new(self.settings.clone()));
     }
@@ -137,12 +193,8 @@ impl Network {
     pub fn save_records(&mut self, idempotency_key: &str, records: &[Value]) -> Receipt {
         let records = Vec::from_iter(records.iter().map(parse_record));
         let texts = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
-        let notable = self.get_observer(GATEWAY).inspect_records(
-            texts,
-            || Some(hash_key(idempotency_key)),
-            self,
-            self.unix_ms,
-        );
+        let notable =
+            self.get_observer(GATEWAY).inspect_records(texts, hash_key(idempotency_key), self, self.unix_ms);
         self.advance_time(10);
         let (first_position, record_count) = (Position(self.count_records()), records.len() as u32);
         self.texts.extend(records.clone());
@@ -150,7 +202,11 @@ impl Network {
         let sealed = seal_batch(&COMMITTEE, &[request]).unwrap();
         let header = sealed.build_header(ProducerId(0), BatchNumber::default(), Digest::default());
         self.blocks.push((first_position, DecodedBatch::from_verified_payload(&header, &sealed.payload)));
-        self.streams.iter().for_each(|position| position.store(self.count_records(), Ordering::Relaxed));
+        for &filter in &self.streams {
+            let position = Arc::new(AtomicU64::new(self.count_records()));
+            self.get_observer(GATEWAY)
+                .observe_read(ReadCursor::Stream { filter, start: 0, position }, self.get_moment());
+        }
         let receipt = Receipt { first_position, record_count, height: self.get_moment().height };
         self.get_observer(GATEWAY).observe_saved(notable, &receipt, self, self.unix_ms);
         receipt
@@ -210,11 +266,7 @@ impl Network {
     }
 
     pub fn open_stream(&mut self, key: Option<&str>) {
-        let (filter, position) =
-            (ReadFilter::new(&LabelFilter::new(None, key), false), Arc::new(AtomicU64::new(0)));
-        self.streams.push(position.clone());
-        self.get_observer(GATEWAY)
-            .observe_read(ReadCursor::Stream { filter, start: 0, position }, self.get_moment());
+        self.streams.push(ReadFilter::new(&LabelFilter::new(None, key), false));
     }
 
     pub fn close_streams(&mut self) {

@@ -1,12 +1,12 @@
 use wildgate_findings::FindingName::UnverifiedRead;
-use wildgate_types::{OperatorIndex, Peer, ValidatorIndex};
+use wildgate_types::{OperatorIndex, Peer, Round, ValidatorIndex};
 
 use crate::network::*;
 
 fn read_directly(get_node: fn(u8) -> Peer, reads: &[(u8, &str)]) -> Network {
     let network = Network::new();
     for (index, target) in reads {
-        network.get_observer(get_node(*index)).observe_direct_read(target, 0);
+        network.get_observer(get_node(*index)).observe_direct_read(target, None, 0);
     }
     network
 }
@@ -49,4 +49,27 @@ fn any_number_of_compared_reads_neither_gives_a_finding_nor_hides_one() {
     assert_eq!(read_validators(&reads).exit_app(), []);
     reads.push((0, "/v1/records?key=b&from=7"));
     assert_eq!(read_validators(&reads).exit_app(), [(UnverifiedRead, vec![7])]);
+}
+
+#[test]
+fn comparison_does_not_depend_on_wait_or_on_the_form_of_the_query() {
+    assert_eq!(read_validators(&[(0, "/v1/draws/7?wait=20s"), (1, "/v1/draws/7?wait=19s")]).exit_app(), []);
+    let reads = [(0, "/v1/records?key=a%2Fb&limit=5"), (1, "/v1/records?from=0&limit=5&key=a/b")];
+    assert_eq!(read_validators(&reads).exit_app(), []);
+}
+
+#[test]
+fn latest_round_is_compared_only_with_the_same_round_or_at_the_same_time() {
+    for (target, round, unix_ms, finding_count) in [
+        ("/public/latest", 2, 3_000, 1),
+        ("/public/latest", 2, 100, 0),
+        ("/public/latest", 1, 2_000, 0),
+        ("/public/1", 1, 9_000, 0),
+    ] {
+        let mut network = Network::new();
+        let get_operator = |index| network.get_observer(Peer::Operator(OperatorIndex(index)));
+        get_operator(0).observe_direct_read("/public/latest", Some(Round(1)), 0);
+        get_operator(1).observe_direct_read(target, Some(Round(round)), unix_ms);
+        assert_eq!(network.exit_app().len(), finding_count, "{target} at {unix_ms}");
+    }
 }

@@ -1,7 +1,10 @@
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use wildgate_findings::FindingName::*;
-use wildgate_findings::{FaultEffect, FaultSpan, LossCause, Observation, Refusal, RefusedRequest};
+use wildgate_findings::{
+    FaultEffect, FaultSpan, LossCause, Observation, ReadCursor, ReadFilter, Refusal, RefusedRequest,
+};
+use wildgate_payload::LabelFilter;
 use wildgate_types::{Peer, ValidatorIndex};
 
 use crate::network::*;
@@ -62,11 +65,9 @@ fn write_that_is_still_being_retried_is_not_abandoned() {
     for pause_ms in [1_000, 2_000, 4_000, 8_000] {
         network.advance_time(pause_ms);
         let (list, _) = network.list_findings(None, true);
-        // Before the first retry, an exit leaves open whether the app retries at all.
-        assert_eq!(
-            (list.unchecked_request_count, summarize_list(list)),
-            ((pause_ms == 1_000).into(), vec![])
-        );
+        // An exit leaves open whether the app would have retried.
+        assert_eq!((list.unchecked_request_count, summarize_list(list)), (1, vec![]));
+        assert_eq!(network.list_findings(None, false), (Default::default(), true));
         network.observe(Observation::RetryLost {
             attempt: network.create_attempt("first", 0),
             was_withheld: false,
@@ -74,7 +75,8 @@ fn write_that_is_still_being_retried_is_not_abandoned() {
     }
     network.observe(Observation::RetryWithheld { key_hash: hash_key("first") });
     network.advance_time(29_000);
-    assert_eq!(network.exit_app(), []);
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!((list.unchecked_request_count, summarize_list(list)), (1, vec![]));
     network.observe(Observation::RetryLost {
         attempt: network.create_attempt("first", 29_000),
         was_withheld: true,
@@ -197,7 +199,7 @@ fn writer_that_reads_its_key_around_each_attempt_does_not_follow_the_log() {
     for index in 0..8 {
         read_key(&mut network);
         for _ in 0..(if index == 0 { 4 } else { 0 }) {
-            network.get_observer(GATEWAY).observe_deferral(&[parse_record(&bet)], network.unix_ms);
+            network.get_observer(GATEWAY).observe_deferral(None, &[parse_record(&bet)], network.unix_ms);
             read_key(&mut network);
         }
         network.advance_time(1);
@@ -238,6 +240,7 @@ fn finding_has_its_request_and_is_selected_by_key() {
     network.advance_time(1_200);
     let findings = network.list_findings(None, false).0.findings;
     assert_eq!(network.list_findings(Some("table/1"), false).0.findings, findings);
+    assert_eq!(network.list_findings(Some("t"), false).0.findings, findings, "the key of a later record");
     let [finding] = &findings[..] else { panic!("{findings:?}") };
     let labels =
         [&finding.key, &finding.kind, &finding.idempotency_key, &finding.fault].map(Option::as_deref);
@@ -366,4 +369,71 @@ fn time_after_the_apps_exit_does_not_make_a_write_abandoned() {
         wildgate_findings::ListOptions { key: None, is_final: true, exit_age_ms: 3_900, faults: &[] };
     let (list, _) = network.inspector.list_findings(&options, network.unix_ms);
     assert_eq!((list.unchecked_request_count, summarize_list(list)), (1, vec![(AbandonedWrite, vec![0])]));
+}
+
+#[test]
+fn undecided_write_is_unchecked_only_if_its_finding_is_not_ignored() {
+    for (ignored_name, expected_count) in [("abandoned_write", 0), ("duplicate_write", 1)] {
+        let mut network = Network::with_settings(json!({"ignore": [ignored_name]}));
+        network.lose_records("first", &create_bets(&[1]));
+        network.advance_time(1_000);
+        network.restart_gateway();
+        network.advance_time(2_000);
+        assert_eq!(network.list_findings(None, true).0.unchecked_request_count, expected_count);
+    }
+}
+
+#[test]
+fn lookup_outlives_any_number_of_later_reads() {
+    let mut network = lose_first_bets(&[1]);
+    for _ in 0..400 {
+        network.read_back(0);
+        network.save_record(create_bet("t", 1));
+        network.advance_time(200);
+    }
+    assert_eq!(network.finish_app(), []);
+}
+
+#[test]
+fn page_that_follows_the_duplicate_is_no_lookup_although_its_pass_began_earlier() {
+    let read_page = |network: &Network, positions: std::ops::Range<u64>, is_at_end| {
+        let (filter, entry_end) = (ReadFilter::new(&LabelFilter::new(None, None), false), positions.end);
+        let cursor = ReadCursor::Page { filter, positions, entry_end, is_at_end };
+        network.get_observer(GATEWAY).observe_read(cursor, network.get_moment());
+    };
+    let mut network = Network::new();
+    network.save_records("earlier", &create_bets(&[8, 9]));
+    read_page(&network, 0..1, false);
+    network.lose_records("first", &create_bets(&[1]));
+    network.save_record(create_bet("t", 1));
+    read_page(&network, 1..4, true);
+    assert_eq!(network.finish_app(), [(DuplicateWrite, vec![2, 3])]);
+}
+
+#[test]
+fn polls_beside_other_writers_are_no_certain_lookup_unlike_reads_before_each_write() {
+    let payout = json!({"kind": "payout", "key": "t", "data": 1});
+    for (kinds, expected_count) in [(&["bet", "bet"][..], 1), (&["bet"], 0), (&["bet", "bet", "payout"], 0)] {
+        let mut network = Network::new();
+        for poll_index in 0..60 {
+            network.read_page(GATEWAY, Some("t"), 0, false);
+            for kind in kinds {
+                let record = json!({"kind": kind, "key": "t", "data": [network.count_records()]});
+                network.start_write("other", &record);
+                network.save_record(record);
+            }
+            match poll_index {
+                10 => network.lose_records("first", std::slice::from_ref(&payout)),
+                12 => _ = network.save_record(payout.clone()),
+                _ => {}
+            }
+            network.advance_time(200);
+        }
+        let (list, _) = network.list_findings(None, true);
+        assert_eq!(
+            (list.unchecked_request_count, summarize_list(list)),
+            (expected_count, vec![]),
+            "{kinds:?}"
+        );
+    }
 }

@@ -14,8 +14,10 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
+use anyhow::Context as _;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, watch};
+use wildgate_node::node_process::counter_file::CounterFile;
 use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
 
 use self::expiry::DrawEvent;
@@ -55,9 +57,17 @@ impl RequestFaults {
         faults: watch::Receiver<NodeFaults>,
         recorder: AppRecorder,
         activity: Arc<ActivityLog>,
-    ) -> reqwest::Result<Arc<Self>> {
+    ) -> anyhow::Result<Arc<Self>> {
+        let counters =
+            CounterFile(recorder.counter_file.clone().context("the supervisor passed no counter file")?);
         Ok(Arc::new(Self {
-            selector: Arc::new(RequestSelector::new(faults.clone(), recorder, activity.clone())),
+            selector: Arc::new(RequestSelector::new(
+                config.identity,
+                faults.clone(),
+                recorder,
+                counters,
+                activity.clone(),
+            )),
             activity,
             faults,
             operators: OperatorClient::new(config)?,

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tower_service::Service;
 use wildgate_api::Problem;
-use wildgate_findings::{INTERNAL_USER_AGENT, is_app_request};
+use wildgate_findings::{INTERNAL_USER_AGENT, ReadCursor, is_app_request};
 use wildgate_node::RequestAction;
 
 use super::RequestFaults;
@@ -83,11 +83,16 @@ async fn answer_read(State(reads): State<Arc<ReadFaults>>, mut request: Request,
             break;
         }
     }
-    let response = next.run(request).await;
+    let mut response = next.run(request).await;
     if route != STREAM_ROUTE || !response.status().is_success() {
         return response;
     }
-    response.map(|body| wrap_stream(body, &reads.faults, summary))
+    // The app has read only the events that the faults let through.
+    let delivered_position = Arc::default();
+    if let Some(ReadCursor::Stream { position, .. }) = response.extensions_mut().get_mut() {
+        *position = Arc::clone(&delivered_position);
+    }
+    response.map(|body| wrap_stream(body, &reads.faults, summary, delivered_position))
 }
 
 fn refuse_read(mut selection: Selection) -> Response {

@@ -1,17 +1,17 @@
 //! Decides which requests a fault selects, and reports them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
-use wildgate_findings::RecentMap;
+use wildgate_node::node_process::counter_file::{CounterFile, Counters};
 use wildgate_node::{
     AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit, get_unix_time_ms,
 };
-use wildgate_types::{Round, hash_parts};
+use wildgate_types::{Peer, Round, hash_parts};
 
 use super::summary::{Labels, RequestSummary, hash_text};
 use crate::activity::ActivityLog;
@@ -22,12 +22,8 @@ const MAX_REPORTS_PER_SECOND: usize = 2_000;
 /// retry would be refused again.
 const MAX_COUNTED_RECORD_COUNT: usize = 10_000;
 
-/// The counters of one fault, where an idle one may return to 0. Each half fills a hash table of 2^17 slots, or 2 MiB.
-type CounterTable = RecentMap<u64, u64, 114_688>;
-
 #[derive(Default)]
 struct SelectorState {
-    counters: BTreeMap<FaultId, CounterTable>,
     /// A Unix time in seconds, and the reports in it.
     recent_reports: (u64, usize),
     report_count: u64,
@@ -37,6 +33,9 @@ pub(super) struct RequestSelector {
     faults: watch::Receiver<NodeFaults>,
     recorder: AppRecorder,
     activity: Arc<ActivityLog>,
+    counters: Mutex<CounterFile>,
+    /// Separates the counters that each gateway has by itself.
+    gateway_hash: u64,
     state: Mutex<SelectorState>,
 }
 
@@ -70,11 +69,22 @@ pub(super) struct Selection {
 
 impl RequestSelector {
     pub fn new(
+        gateway: Peer,
         faults: watch::Receiver<NodeFaults>,
         recorder: AppRecorder,
+        counters: CounterFile,
         activity: Arc<ActivityLog>,
     ) -> Self {
-        Self { faults, recorder, activity, state: Mutex::default() }
+        let gateway_hash = hash_text(0, Some(&gateway.to_string()));
+        Self { faults, recorder, activity, counters: counters.into(), gateway_hash, state: Mutex::default() }
+    }
+
+    /// `None` if the changes cannot be stored.
+    fn change_counters<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Option<T> {
+        let result = self.counters.lock().change_counters(change);
+        result
+            .inspect_err(|error| tracing::warn!(%error, "cannot store the counters of the request faults"))
+            .ok()
     }
 
     /// The injected faults, and then the scenario's, which apply only if none of the former selects `request`.
@@ -82,41 +92,41 @@ impl RequestSelector {
         [false, true].map(|is_from_scenario| Candidates { selector: self, request, is_from_scenario })
     }
 
-    /// Whether `fault`, which is one of `faults`, selects `request`.
+    /// Whether `fault` selects `request`.
     pub fn select_by_fault(
         self: &Arc<Self>,
-        faults: &NodeFaults,
         fault: &RequestFault,
         request: &RequestSummary,
     ) -> Option<Selection> {
         let mut matches =
             request.labels.iter().enumerate().filter(|(_, labels)| is_match(fault, labels)).peekable();
         matches.peek().filter(|_| !fault.is_exhausted)?;
-        let mut state = self.state.lock();
-        if !state.counters.contains_key(&fault.id) {
-            state.counters.retain(|id, _| faults.find_request_fault(*id).is_some());
-        }
-        let counters = state.counters.entry(fault.id).or_default();
+        let fault_hash = hash_text(fault.id, None);
+        let own_hash = fault_hash ^ self.gateway_hash;
+        let limit_hash = if fault.filter.per_key { own_hash } else { fault_hash };
         let mut counter_ids = BTreeSet::new();
-        let has_turn = |(_, labels): &(usize, &Labels)| {
-            let limits = list_limits(fault, request, labels);
-            let has_turn = limits.clone().all(|(id, limit)| *counters.get_or_default(id) < limit);
-            counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
-            has_turn
-        };
-        let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
-        let matches: Vec<_> = matches.take(max_count).filter(has_turn).collect();
-        let &(record_index, first) = matches.first()?;
-        let subject = request.hash_subject(first);
-        let seed = fault.seed ^ subject;
-        if let Some(RequestLimit::Probability(probability)) = fault.filter.limit {
-            let request_index = counters.get_or_default(hash_text(subject, Some("index")));
-            *request_index += 1;
-            if derive_fraction(seed, *request_index) >= probability {
-                return None;
+        let take_turns = |counters: &mut Counters| {
+            let has_turn = |(_, labels): &(usize, &Labels)| {
+                let limits = list_limits(fault, request, labels).map(|(id, limit)| (id ^ limit_hash, limit));
+                let has_turn = limits.clone().all(|(id, limit)| counters.get_count(id) < limit);
+                counter_ids.extend(limits.filter(|_| has_turn).map(|(id, _)| id));
+                has_turn
+            };
+            let max_count = if fault.filter.per_key { MAX_COUNTED_RECORD_COUNT } else { usize::MAX };
+            let matches: Vec<_> = matches.take(max_count).filter(has_turn).collect();
+            let subject = request.hash_subject(matches.first()?.1);
+            let seed = fault.seed ^ subject;
+            if let Some(RequestLimit::Probability(probability)) = fault.filter.limit {
+                let request_index = counters.add_count(hash_text(subject, Some("index")) ^ own_hash, 1);
+                if derive_fraction(seed, request_index) >= probability {
+                    return None;
+                }
             }
-        }
-        counter_ids.iter().for_each(|id| *counters.get_or_default(*id) += 1);
+            counter_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
+            Some((matches, seed))
+        };
+        let (matches, seed) = self.change_counters(take_turns)??;
+        let (record_index, first) = matches[0];
         Some(Selection {
             fault_id: fault.id,
             action: fault.action,
@@ -160,7 +170,7 @@ impl Candidates<'_> {
             faults.requests.iter().filter(|fault| fault.is_from_scenario == self.is_from_scenario);
         candidates
             .filter(|fault| is_relevant(fault.action))
-            .find_map(|fault| self.selector.select_by_fault(&faults, fault, self.request))
+            .find_map(|fault| self.selector.select_by_fault(fault, self.request))
     }
 }
 
@@ -218,13 +228,10 @@ impl Selection {
 
 impl Drop for Selection {
     fn drop(&mut self) {
-        if !self.is_confirmed
-            && let Some(counters) = self.selector.state.lock().counters.get_mut(&self.fault_id)
-        {
-            for id in &self.counter_ids {
-                let counter = counters.get_or_default(*id);
-                *counter = counter.saturating_sub(1);
-            }
+        if !self.is_confirmed {
+            self.selector.change_counters(|counters| {
+                self.counter_ids.iter().for_each(|id| _ = counters.add_count(*id, -1))
+            });
         }
     }
 }

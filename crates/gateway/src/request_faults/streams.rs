@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream, Bytes};
@@ -13,13 +14,19 @@ use wildgate_node::{FaultId, NodeFaults, RequestAction, RequestFault};
 use super::RequestFaults;
 use super::selection::{RequestSelector, derive_fraction, is_match};
 use super::summary::RequestSummary;
+use crate::trusted::store_stream_position;
 
 /// Lets a busy client read one piece before the next arrives.
 const PIECE_INTERVAL: Duration = Duration::from_millis(50);
 /// Only this many pieces of a chunk wait, so that a stream with a backlog keeps its throughput.
 const MAX_PAUSE_COUNT: usize = 4;
 
-pub(super) fn wrap_stream(body: Body, faults: &RequestFaults, request: RequestSummary<'static>) -> Body {
+pub(super) fn wrap_stream(
+    body: Body,
+    faults: &RequestFaults,
+    request: RequestSummary<'static>,
+    delivered_position: Arc<AtomicU64>,
+) -> Body {
     let mut stream = FaultyStream {
         chunks: body.into_data_stream(),
         faults: faults.faults.clone(),
@@ -28,6 +35,8 @@ pub(super) fn wrap_stream(body: Body, faults: &RequestFaults, request: RequestSu
         states: BTreeMap::new(),
         is_broken: false,
         event_count: 0,
+        delivered_position,
+        chunk: Bytes::new(),
         unsent: Bytes::new(),
         piece_lengths: Vec::new(),
         piece_index: 0,
@@ -56,6 +65,10 @@ struct FaultyStream {
     states: BTreeMap<FaultId, FaultState>,
     is_broken: bool,
     event_count: u64,
+    /// The position after the last event that is delivered whole.
+    delivered_position: Arc<AtomicU64>,
+    /// The part of the last chunk that no fault has cut off.
+    chunk: Bytes,
     /// The rest of the chunk that is being delivered, and the lengths of that chunk's pieces except the last.
     unsent: Bytes,
     piece_lengths: Vec<usize>,
@@ -80,7 +93,10 @@ impl FaultyStream {
                 biased;
                 Ok(()) = self.faults.changed() => self.follow_faults(),
                 chunk = self.chunks.next() => match chunk? {
-                    Ok(chunk) => self.cut_chunk(chunk),
+                    Ok(chunk) => {
+                        self.cut_chunk(chunk);
+                        self.chunk = self.unsent.clone();
+                    }
                     Err(error) => return Some(Err(error)),
                 },
             }
@@ -90,6 +106,9 @@ impl FaultyStream {
         }
         let length = self.piece_lengths.get(self.piece_index).copied().unwrap_or(self.unsent.len());
         self.piece_index += 1;
+        let delivered = &self.chunk[..self.chunk.len() - self.unsent.len() + length];
+        let event_end = memchr::memmem::rfind(delivered, b"\n\n").unwrap_or(0);
+        store_stream_position(&delivered[..event_end], &self.delivered_position);
         Some(Ok(self.unsent.split_to(length)))
     }
 
@@ -104,15 +123,15 @@ impl FaultyStream {
             {
                 self.states.insert(fault.id, FaultState::default());
                 if fault.action == (RequestAction::BreakStream { after_events: 0, wait_for_event: false }) {
-                    self.is_broken = self.is_broken || self.select_stream(&faults, fault).is_some();
+                    self.is_broken = self.is_broken || self.select_stream(fault).is_some();
                 }
             }
         }
     }
 
     /// Returns the selection's seed.
-    fn select_stream(&self, faults: &NodeFaults, fault: &RequestFault) -> Option<u64> {
-        let mut selection = self.selector.select_by_fault(faults, fault, &self.request)?;
+    fn select_stream(&self, fault: &RequestFault) -> Option<u64> {
+        let mut selection = self.selector.select_by_fault(fault, &self.request)?;
         selection.confirm_request();
         Some(selection.seed)
     }
@@ -155,7 +174,7 @@ impl FaultyStream {
             };
             wait_for_event == is_before_event
                 && self.states.get(&fault.id).is_some_and(is_due)
-                && self.select_stream(faults, fault).is_some()
+                && self.select_stream(fault).is_some()
         });
         self.is_broken
     }
@@ -164,7 +183,7 @@ impl FaultyStream {
     fn select_split(&mut self, faults: &NodeFaults) -> Option<u64> {
         list_faults(faults).filter(|fault| fault.action == RequestAction::SplitEvent).find_map(|fault| {
             if self.states.get(&fault.id)?.event_count == 0 {
-                self.states.get_mut(&fault.id)?.split_seed = self.select_stream(faults, fault);
+                self.states.get_mut(&fault.id)?.split_seed = self.select_stream(fault);
             }
             self.states[&fault.id].split_seed
         })

@@ -86,7 +86,7 @@ impl RequestFaults {
             let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body);
             let selections = self.select_faults(&write, &request);
             if selections.as_ref().map_or(true, |selections| selections.hold.is_some()) {
-                admitter.record_deferral(&write.request.records);
+                admitter.record_deferral(request.idempotency_key, &write.request.records);
             }
             (selections?, request.list_draw_subjects())
         };

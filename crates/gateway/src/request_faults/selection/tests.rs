@@ -1,4 +1,6 @@
 use wildgate_node::RequestFilter;
+use wildgate_node::node_process::counter_file::create_memory_file;
+use wildgate_types::ProducerId;
 
 use super::*;
 
@@ -8,7 +10,9 @@ fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> A
     let requests =
         vec![RequestFault { id: 1, seed, filter, action, is_from_scenario: false, is_exhausted: false }];
     let faults = watch::channel(NodeFaults { requests, ..Default::default() }).1;
-    Arc::new(RequestSelector::new(faults, AppRecorder::default(), ActivityLog::new()))
+    let (gateway, counters) =
+        (Peer::Producer(ProducerId(0)), CounterFile(create_memory_file().unwrap().into()));
+    Arc::new(RequestSelector::new(gateway, faults, AppRecorder::default(), counters, ActivityLog::new()))
 }
 
 fn select_records(selector: &Arc<RequestSelector>, records: &str) -> Option<Selection> {

@@ -1,0 +1,144 @@
+//! The changes of an observer's state. A gateway stores each before it answers the request, and its next process
+//! replays them, so a crash loses nothing that the app has done.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use wildgate_types::{Height, Round};
+
+use super::draws::DrawTable;
+use super::open_writes::{OpenWrite, OpenWriteTable};
+use super::readers::ReaderTable;
+use super::{Moment, NodeObserver, ObservationQueue, ReadFilter};
+use crate::draw::DrawSummary;
+use crate::{FaultId, FindingSettings, Observation, SavedDraw};
+
+/// Lines that outlive the process.
+pub trait EventLog: Send {
+    /// It may replace all lines, including `line`, by the one that `create_snapshot` returns.
+    fn append_line(&mut self, line: &[u8], create_snapshot: &dyn Fn() -> Vec<u8>);
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Event {
+    Observed { observation: Observation, unix_ms: u64 },
+    Inquired { acknowledged_count: u64, now: Moment },
+    Restarted { unix_ms: u64 },
+    RequestSelected { fault_id: FaultId },
+    PageServed { filter: ReadFilter, positions: Range<u64>, entry_end: u64, is_at_end: bool, now: Moment },
+    EventsServed { filter: ReadFilter, positions: Range<u64>, unix_ms: u64 },
+    PositionServed { position: u64, height: Height },
+    RoundServed { round: Round },
+    WaitStarted { position: u64, unix_ms: u64 },
+    WaitEnded { position: u64, unix_ms: u64 },
+    WriteDeferred { fingerprints: Vec<u64>, filters: Vec<ReadFilter>, unix_ms: u64 },
+    DeferralsEnded { fingerprints: Vec<u64> },
+    WriteStarted { request_hash: u64, write: OpenWrite, filters: [ReadFilter; 4] },
+    WriteEnded { request_hash: u64, height: Height },
+    InterruptedWritesResolved,
+    DrawSaved { summary: DrawSummary, saved: SavedDraw, is_scheduled: bool, has_space: bool },
+}
+
+/// The first line of a log. Its first field is the process id.
+type Snapshot = (u64, ObservationQueue, DrawTable, ReaderTable, OpenWriteTable);
+
+fn encode_line(value: &impl Serialize) -> Vec<u8> {
+    (serde_json::to_string(value).expect("the keys of the observer's maps are integers") + "\n").into_bytes()
+}
+
+impl NodeObserver {
+    /// The observer that stored `lines`; `None` if there are none.
+    pub fn replay_events(settings: FindingSettings, lines: &[u8]) -> serde_json::Result<Option<Self>> {
+        let mut lines = lines.split_inclusive(|byte| *byte == b'\n');
+        let Some(snapshot) = lines.next() else { return Ok(None) };
+        let (process_id, queue, draws, readers, open_writes): Snapshot = serde_json::from_slice(snapshot)?;
+        let observer = Self {
+            process_id,
+            queue: queue.into(),
+            draws: draws.into(),
+            readers: readers.into(),
+            open_writes: open_writes.into(),
+            ..Self::new(settings)
+        };
+        for line in lines {
+            observer.apply_event(serde_json::from_slice(line)?);
+        }
+        Ok(Some(observer))
+    }
+
+    /// Continues from `lines`, which are the content of `log`.
+    pub fn with_event_log(
+        settings: FindingSettings,
+        lines: &[u8],
+        mut log: Box<dyn EventLog>,
+    ) -> serde_json::Result<Self> {
+        let observer = Self::replay_events(settings.clone(), lines)?.unwrap_or_else(|| {
+            let observer = Self::new(settings);
+            log.append_line(&observer.create_snapshot(), &|| observer.create_snapshot());
+            observer
+        });
+        Ok(Self { event_log: Some(Mutex::new(log)), ..observer })
+    }
+
+    fn create_snapshot(&self) -> Vec<u8> {
+        let (queue, draws) = (self.queue.lock(), self.draws.lock());
+        encode_line(&(self.process_id, &*queue, &*draws, &*self.readers.lock(), &*self.open_writes.lock()))
+    }
+
+    /// The caller must hold no lock of a table.
+    pub(super) fn record_event(&self, event: Event) {
+        let Some(log) = &self.event_log else { return self.apply_event(event) };
+        let line = encode_line(&event);
+        let mut log = log.lock();
+        self.apply_event(event);
+        log.append_line(&line, &|| self.create_snapshot());
+    }
+
+    fn apply_event(&self, event: Event) {
+        match event {
+            Event::Observed { observation, unix_ms } => {
+                self.queue.lock().add_observation(observation, unix_ms)
+            }
+            Event::Inquired { acknowledged_count, now } => {
+                self.queue.lock().remove_acknowledged(acknowledged_count, now)
+            }
+            Event::Restarted { unix_ms } => {
+                self.queue.lock().add_observation(Observation::GatewayRestarted, unix_ms);
+                let last_unix_ms = self.get_last_inquiry().map_or(unix_ms, |moment| moment.unix_ms);
+                self.readers.lock().interrupt_waits(last_unix_ms, unix_ms);
+                let attempts = self.open_writes.lock().interrupt_writes();
+                self.draws.lock().record_restart(attempts, unix_ms);
+            }
+            Event::RequestSelected { fault_id } => {
+                *self.queue.lock().selection_counts.entry(fault_id).or_default() += 1
+            }
+            Event::PageServed { filter, positions, entry_end, is_at_end, now } => {
+                self.readers.lock().add_page(filter, &positions, entry_end, is_at_end, now)
+            }
+            Event::EventsServed { filter, positions, unix_ms } => {
+                self.readers.lock().add_events(filter, positions, unix_ms)
+            }
+            Event::PositionServed { position, height } => self.readers.lock().add_lookup(position, height),
+            Event::RoundServed { round } => self.draws.lock().add_served_round(round),
+            Event::WaitStarted { position, unix_ms } => self.readers.lock().start_wait(position, unix_ms),
+            Event::WaitEnded { position, unix_ms } => self.readers.lock().end_wait(position, unix_ms),
+            Event::WriteDeferred { fingerprints, filters, unix_ms } => {
+                self.readers.lock().explain_next_polls(&filters);
+                self.draws.lock().add_deferrals(&fingerprints, unix_ms);
+            }
+            Event::DeferralsEnded { fingerprints } => self.draws.lock().end_deferrals(&fingerprints),
+            Event::WriteStarted { request_hash, write, filters } => {
+                self.readers.lock().count_write(filters);
+                self.open_writes.lock().start_write(request_hash, write);
+            }
+            Event::WriteEnded { request_hash, height } => {
+                self.open_writes.lock().end_write(request_hash, height)
+            }
+            Event::InterruptedWritesResolved => self.open_writes.lock().interrupted.clear(),
+            Event::DrawSaved { summary, saved, is_scheduled, has_space } => {
+                self.draws.lock().add_draw(summary, saved, is_scheduled, has_space)
+            }
+        }
+    }
+}

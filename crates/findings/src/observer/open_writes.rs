@@ -1,0 +1,135 @@
+//! The writes that wait for their receipts. Those that a crash interrupts may be saved all the same.
+
+use std::collections::hash_map::Entry;
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+use wildgate_api::Receipt;
+use wildgate_payload::Record;
+use wildgate_types::{Height, Position};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::events::Event;
+use super::{DrawContext, Moment, NodeObserver, NotableRecords, ReadFilter};
+use crate::{Attempt, LocatedRecords, LossCause, Observation, compute_fingerprint};
+
+/// Identifies a write both in a request and in the log.
+#[derive(Clone, Copy)]
+pub struct WriteIdentity {
+    /// Of the idempotency key, or else of the records.
+    pub request_hash: u64,
+    /// Of the first record.
+    filters: [ReadFilter; 4],
+}
+
+fn hash_request<'a>(idempotency_key: Option<&str>, texts: impl Iterator<Item = &'a [u8]>) -> u64 {
+    match idempotency_key {
+        Some(key) => compute_fingerprint(key.as_bytes()),
+        // With the seed 0, the hash of one record would equal its fingerprint.
+        None => texts.fold(1, |seed, text| xxh3_64_with_seed(text, seed)),
+    }
+}
+
+impl WriteIdentity {
+    pub fn new(idempotency_key: Option<&str>, records: &[Record]) -> Self {
+        Self {
+            request_hash: hash_request(idempotency_key, records.iter().map(Record::as_bytes)),
+            filters: ReadFilter::list_label_matches(records.first().map(Record::as_bytes), false),
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct OpenWrite {
+    /// The write is not in the log up to this height.
+    start: Moment,
+    attempt_count: u32,
+    notable: NotableRecords,
+}
+
+/// Both maps are by `WriteIdentity::request_hash`.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct OpenWriteTable {
+    open: HashMap<u64, OpenWrite>,
+    /// Of earlier processes.
+    pub interrupted: HashMap<u64, OpenWrite>,
+}
+
+impl OpenWriteTable {
+    pub fn start_write(&mut self, request_hash: u64, write: OpenWrite) {
+        self.open.entry(request_hash).or_insert(write).attempt_count += 1;
+    }
+
+    pub fn end_write(&mut self, request_hash: u64, height: Height) {
+        let Entry::Occupied(mut entry) = self.open.entry(request_hash) else { return };
+        let write = entry.get_mut();
+        // Equal records up to `height` may be those of the attempt that has ended.
+        (write.attempt_count, write.start.height) = (write.attempt_count - 1, height);
+        if write.attempt_count == 0 {
+            entry.remove();
+        }
+    }
+
+    /// Returns the `attempt_hash` of each write, with the number of draws that preceded it.
+    pub fn interrupt_writes(&mut self) -> Vec<(u64, u64)> {
+        let attempts =
+            self.open.values().map(|write| (write.notable.attempt_hash, write.notable.draw_count)).collect();
+        self.interrupted.extend(self.open.drain());
+        attempts
+    }
+
+    pub fn count_writes(&self) -> usize {
+        self.open.len() + self.interrupted.len()
+    }
+}
+
+impl NodeObserver {
+    /// The gateway has admitted an attempt that may save a write. `end_write` must follow.
+    pub fn start_write(&self, identity: WriteIdentity, notable: &NotableRecords, start: Moment) {
+        let WriteIdentity { request_hash, filters } = identity;
+        let write = OpenWrite { start, attempt_count: 0, notable: notable.clone() };
+        self.record_event(Event::WriteStarted { request_hash, write, filters });
+    }
+
+    /// The attempt has its receipt, or its loss is observed, or it has saved nothing.
+    pub fn end_write(&self, request_hash: u64, height: Height) {
+        self.record_event(Event::WriteEnded { request_hash, height });
+    }
+
+    /// The first height that can have a write which a crash has interrupted.
+    pub fn find_interrupted_height(&self) -> Option<Height> {
+        self.open_writes.lock().interrupted.values().map(|write| write.start.height.get_next()).min()
+    }
+
+    /// Reports the interrupted writes in a batch that an earlier process of this gateway has sent.
+    pub fn observe_earlier_batch(&self, batch: &LocatedRecords, context: &impl DrawContext, unix_ms: u64) {
+        for request in batch.records.list_requests() {
+            let (key, indexes) = (request.idempotency_key.as_deref(), request.records.clone());
+            let request_hash = hash_request(key, batch.records.list_range(indexes.clone()));
+            let write = match self.open_writes.lock().interrupted.entry(request_hash) {
+                Entry::Occupied(entry) if entry.get().start.height < batch.height => entry.remove(),
+                _ => continue,
+            };
+            let receipt = Receipt {
+                first_position: Position(batch.first_position.0 + indexes.start as u64),
+                record_count: indexes.len() as u32,
+                height: batch.height,
+            };
+            self.observe_saved(write.notable, &receipt, context, unix_ms);
+            // No retry could get an answer until now.
+            let attempt = Attempt {
+                key_hash: key.map(|_| request_hash),
+                start_unix_ms: write.start.unix_ms,
+                end_unix_ms: unix_ms,
+                end_height: batch.height,
+            };
+            let cause = LossCause::GatewayCrash;
+            self.record_observation(Observation::ReceiptLost { attempt, receipt, cause }, unix_ms);
+        }
+    }
+
+    /// The interrupted writes that no earlier batch had are not saved.
+    pub fn end_interrupted_writes(&self) {
+        self.record_event(Event::InterruptedWritesResolved);
+    }
+}

@@ -1,0 +1,90 @@
+//! The counters of the request faults: a hash table in a file that a machine's gateways share, and that outlives them.
+
+use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+
+use rustix::fs::{FlockOperation, MemfdFlags, fcntl_lock, memfd_create};
+use rustix::io::retry_on_intr;
+
+const BUCKET_COUNT: u64 = 1 << 16;
+/// A bucket has its most recently used counter first, and drops its last one for a new one.
+const BUCKET_ENTRY_COUNT: usize = 32;
+/// An entry is an id and a count.
+const BUCKET_BYTES: usize = 16 * BUCKET_ENTRY_COUNT;
+
+type Bucket = [[[u8; 8]; 2]; BUCKET_ENTRY_COUNT];
+
+/// An empty file that lasts until its last descriptor is closed. No disk fault affects it.
+pub fn create_memory_file() -> io::Result<File> {
+    Ok(memfd_create(c"wildgate", MemfdFlags::CLOEXEC)?.into())
+}
+
+pub struct CounterFile(pub Arc<File>);
+
+/// Exclusive access to the counters.
+pub struct Counters<'a> {
+    file: &'a File,
+    /// By offset: as it was read, and as it is now.
+    buckets: BTreeMap<u64, (Bucket, Bucket)>,
+}
+
+impl CounterFile {
+    /// No other process changes a counter during `change`.
+    pub fn change_counters<T>(&mut self, change: impl FnOnce(&mut Counters) -> T) -> io::Result<T> {
+        retry_on_intr(|| fcntl_lock(&self.0, FlockOperation::LockExclusive))?;
+        let mut counters = Counters { file: &self.0, buckets: BTreeMap::new() };
+        let output = change(&mut counters);
+        let mut changed = counters.buckets.iter().filter(|(_, (stored, bucket))| stored != bucket);
+        let result = changed.try_for_each(|(offset, (_, bucket))| {
+            self.0.write_all_at(bucket.as_flattened().as_flattened(), *offset)
+        });
+        fcntl_lock(&self.0, FlockOperation::Unlock)?;
+        result.map(|()| output)
+    }
+}
+
+impl Counters<'_> {
+    /// Returns the new count. `id` must be a hash.
+    pub fn add_count(&mut self, id: u64, difference: i64) -> u64 {
+        let offset = id % BUCKET_COUNT * BUCKET_BYTES as u64;
+        let (_, bucket) = self.buckets.entry(offset).or_insert_with(|| {
+            let mut bucket = Bucket::default();
+            // A read beyond the file's end leaves the bucket empty.
+            let bytes = bucket.as_flattened_mut().as_flattened_mut();
+            self.file.read_at(bytes, offset).expect("a file in memory can always be read");
+            (bucket, bucket)
+        });
+        let index = bucket.iter().position(|[other_id, _]| *other_id == id.to_le_bytes());
+        let count =
+            index.map_or(0, |index| u64::from_le_bytes(bucket[index][1])).saturating_add_signed(difference);
+        if index.is_some() || count > 0 {
+            bucket[..=index.unwrap_or(BUCKET_ENTRY_COUNT - 1)].rotate_right(1);
+            bucket[0] = [id.to_le_bytes(), count.to_le_bytes()];
+        }
+        count
+    }
+
+    pub fn get_count(&mut self, id: u64) -> u64 {
+        self.add_count(id, 0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn counter_in_use_outlives_any_number_of_others_in_its_bucket() {
+        let mut file = CounterFile(create_memory_file().unwrap().into());
+        let mut add_count = |index, count| {
+            file.change_counters(|counters| counters.add_count(7 + index * BUCKET_COUNT, count)).unwrap()
+        };
+        for index in 1..=100 {
+            assert_eq!((add_count(index, 1), add_count(0, 1)), (1, index));
+        }
+        assert_eq!((add_count(1, 0), add_count(99, 0)), (0, 1));
+    }
+}
