@@ -97,11 +97,14 @@ impl DrawContext for AppObserver {
 impl AppObserver {
     pub fn new(recorder: AppRecorder, chain_index: Arc<ChainIndex>, is_restart: bool) -> Arc<Self> {
         let observed_height = recorder.observer.get_last_inquiry().map(|moment| moment.height);
+        let (unix_ms, height) = (get_unix_time_ms(), chain_index.get_committed_height());
         if is_restart {
-            recorder.observer.observe_restart(get_unix_time_ms());
-            if observed_height.is_none() && chain_index.get_committed_height() > Height(0) {
-                recorder.observer.observe_skipped_draws(get_unix_time_ms());
+            recorder.observer.observe_restart(unix_ms);
+            if observed_height.is_none() && height > Height(0) {
+                recorder.observer.observe_skipped_draws(unix_ms);
             }
+        } else {
+            recorder.observer.observe_launch(Moment { unix_ms, height });
         }
         Arc::new(Self {
             recorder,

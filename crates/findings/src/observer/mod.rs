@@ -138,6 +138,11 @@ impl NodeObserver {
         self.record_event(Event::Observed { observation, unix_ms });
     }
 
+    /// This gateway starts before the app, whose requests all follow `now`.
+    pub fn observe_launch(&self, now: Moment) {
+        self.record_event(Event::Inquired { acknowledged_count: 0, now });
+    }
+
     /// This gateway starts while the app may be running.
     pub fn observe_restart(&self, unix_ms: u64) {
         self.record_event(Event::Restarted { unix_ms });
@@ -147,7 +152,7 @@ impl NodeObserver {
         self.record_event(Event::RequestSelected { fault_id });
     }
 
-    /// It may have reached an earlier process.
+    /// It may have reached an earlier process. The launch counts as one.
     pub fn get_last_inquiry(&self) -> Option<Moment> {
         self.queue.lock().last_inquiry
     }

@@ -288,6 +288,7 @@ impl FilterReaders {
     fn add_reads(&self, probe: &ReadProbe, is_for_draws: bool, summary: &mut ReadSummary) {
         let positions = &probe.positions;
         summary.is_served |= self.served.overlaps(positions);
+        let mut listings = Vec::new();
         for reader in &self.page_readers {
             let Some(index) = reader.find_pass_index(positions) else { continue };
             summary.is_served = true;
@@ -304,10 +305,15 @@ impl FilterReaders {
             }
             if is_for_draws {
                 let restarts = reader.passes.range(index..).filter(|pass| pass.is_restart);
-                let times = restarts.map(|pass| pass.start.unix_ms).chain([read.moment.unix_ms]);
-                summary.listed_unix_ms = summary.listed_unix_ms.max(times.max());
+                let restart_unix_ms = restarts.map(|pass| pass.start.unix_ms).max();
+                summary.listed_unix_ms = summary.listed_unix_ms.max(restart_unix_ms);
+                listings.push((read.moment.unix_ms, reader.start_position));
             }
         }
+        // A client that waits repeats its request or advances `from`. One read from an earlier position is another client's.
+        let first_start = listings.iter().min().map_or(0, |(_, start)| *start);
+        let times = listings.iter().filter(|(_, start)| *start >= first_start).map(|(unix_ms, _)| *unix_ms);
+        summary.listed_unix_ms = summary.listed_unix_ms.max(times.max());
     }
 }
 
