@@ -1,9 +1,13 @@
 """A correct app gets no finding, and a defective one never passes with nothing unchecked."""
 
 import json
+import os
+import signal
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection
@@ -83,6 +87,38 @@ def test_false_abandoned_write_after_gateway_crash(run):
         map_concurrently(send_retries, key_lists)
     report = run.finish_run()
     assert (report["record_count"], report["finding_counts"]) == (2_000, {})
+
+
+@pytest.mark.parametrize("disk", ["keep", "wipe"])
+@pytest.mark.parametrize(
+    ("first_key", "second_key", "expected_counts"),
+    [("bet", "bet", {}), ("bet", "other", {"duplicate_write": 1}), (None, None, {"duplicate_write": 1})],
+)
+def test_write_in_flight_at_gateway_crash_is_judged(run, disk, first_key, second_key, expected_counts):
+    run.inject_fault("lose_response", mode="hang", count=1)
+    with ThreadPoolExecutor(1) as executor:
+        attempt = executor.submit(run.write_records, key=first_key)
+        require_setup(wait_until(lambda: run.get_status()["record_count"] == 1, 20), "the write was not saved")
+        run.end_fault(run.inject_fault("gateway_crash", disk=disk))
+        require_setup(attempt.result().status == 0, "the write got a response")
+    while run.write_records(key=second_key).status != 200:
+        time.sleep(1)
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == (expected_counts, 0)
+
+
+def test_gateway_that_stays_down_loses_no_answered_retry(network):
+    def count_findings():
+        findings = network.call_control("/v1/findings").require_body()
+        return findings["finding_counts"], findings["unchecked_request_count"]
+
+    network.inject_fault("lose_response", mode="504", count=1)
+    require_setup(network.write_records(key="bet").status == 504, "the write did not get 504")
+    require_setup(wait_until(lambda: count_findings()[0], 20), "the write was not listed as abandoned")
+    process_id = network.get_state()["gateways"][0]["pid"]
+    network.save_records(key="bet")
+    os.kill(process_id, signal.SIGKILL)
+    assert wait_until(lambda: count_findings() == ({}, 0), 10)
 
 
 def test_false_duplicate_write_after_32_reads(start_run):
