@@ -24,6 +24,7 @@ mod misconduct;
 mod on_demand;
 mod open_proposal;
 mod pacemaker;
+mod proposal_delays;
 mod proposer;
 mod replica;
 mod round_checks;

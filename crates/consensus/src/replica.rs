@@ -28,6 +28,7 @@ use crate::effects::Effects;
 use crate::interface::{Input, Now, Output, Phase, ReplicaConfig, Restored, TimeoutCause};
 use crate::misconduct::MisconductReporter;
 use crate::pacemaker::Pacemaker;
+use crate::proposal_delays::ProposalDelays;
 use crate::proposer::Proposer;
 use crate::round_checks::RoundChecks;
 use crate::safety::Safety;
@@ -70,6 +71,7 @@ pub struct Replica {
     /// Present only while this validator leads.
     proposer: Option<Box<Proposer>>,
     held: HeldProposal,
+    proposal_delays: ProposalDelays,
     pools: Pools,
     sync: BlockSync,
     startup: Startup,
@@ -99,6 +101,7 @@ impl Replica {
             voter: Voter::default(),
             proposer: (leader == index).then(|| Box::new(Proposer::new(now.elapsed))),
             held: HeldProposal::default(),
+            proposal_delays: ProposalDelays::default(),
             pools: Pools {
                 batches: BatchPool::default(),
                 attestations: AttestationPool::new(committee.clone()),

@@ -28,6 +28,8 @@ const MAX_SINGLE_REPLY: Duration = Duration::from_millis(150);
 const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
 /// The growth of the vote backoff per failed turn, and its limit as a multiple of the slowest reply.
 const VOTE_BACKOFF_FACTOR: f64 = 1.5;
+/// Below this multiple of the proposals' delay, each failed turn adds half. A block takes that delay twice.
+const PROPOSAL_DELAY_FACTOR: u32 = 3;
 /// Of that count with each commit, and of the backoff with each early one.
 const DECAY_PER_COMMIT: f64 = 0.9;
 
@@ -46,6 +48,8 @@ pub(crate) struct BaseTimeout {
     step_sum: Duration,
     /// Like `backoff`, but only for the turns whose proposal may have reached a quorum. It grows geometrically.
     vote_backoff: Duration,
+    /// Between validators: the highest proven value, cut to the latency of each later commit.
+    proposal_delay: Duration,
     /// The block interval that leaders keep for some producer's transfer.
     transfer_interval: Duration,
 }
@@ -110,7 +114,13 @@ impl BaseTimeout {
         if self.failure_count > FREE_FAILURE_COUNT {
             let value = self.get_value();
             let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply * REPLY_BACKOFF_FACTOR);
-            let step = if is_explained { MAX_BACKOFF_STEP.min(value / 4) } else { SLOW_BACKOFF_STEP };
+            let step = if value < self.proposal_delay * PROPOSAL_DELAY_FACTOR {
+                value / 2
+            } else if is_explained {
+                MAX_BACKOFF_STEP.min(value / 4)
+            } else {
+                SLOW_BACKOFF_STEP
+            };
             (self.backoff, self.step_sum) = (value + step, self.step_sum + step);
         }
     }
@@ -129,6 +139,20 @@ impl BaseTimeout {
 
     pub fn limit_vote_backoff(&mut self, slowest_reply: Duration) {
         self.vote_backoff = self.vote_backoff.min(slowest_reply.mul_f64(VOTE_BACKOFF_FACTOR));
+    }
+
+    pub fn get_proposal_delay(&self) -> Duration {
+        self.proposal_delay
+    }
+
+    pub fn record_proposal_delay(&mut self, proposal_delay: Duration) {
+        self.proposal_delay = self.proposal_delay.max(proposal_delay);
+    }
+
+    /// No message that a commit needed has taken longer than its `latency`.
+    pub fn limit_delays(&mut self, latency: Duration) {
+        self.proposal_delay = self.proposal_delay.min(latency);
+        self.limit_vote_backoff(latency);
     }
 
     /// A commit `is_early` if it would also have been on time with a lower backoff.

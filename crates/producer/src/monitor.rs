@@ -202,6 +202,7 @@ impl LeaderMonitor {
     /// `oldest` is the oldest of this producer's batches in the commit.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch) {
         self.is_starting = false;
+        self.base_timeout.limit_delays(now.saturating_sub(oldest.start_time));
         let latency =
             now.saturating_sub(oldest.start_time + self.spacing + self.round_trip * COMMIT_ROUND_TRIP_COUNT);
         self.congestion.record_commit(latency, self.base_timeout.get_minimum());
@@ -271,8 +272,7 @@ impl LeaderMonitor {
 
     /// The highest value that more than `f` validators report.
     fn find_proven_value(&self, get_value: impl Fn(&ProbeStatus) -> u32) -> u32 {
-        let mut values: Vec<_> = self.statuses.iter().map(get_value).collect();
-        *values.select_nth_unstable(self.committee.get_quorum() - 1).1
+        self.committee.find_proven_value(self.statuses.iter().map(get_value)).unwrap_or_default()
     }
 
     pub fn record_probe_reply(&mut self, now: Duration, sender: ValidatorIndex, probe_id: u64) {
@@ -284,6 +284,8 @@ impl LeaderMonitor {
         };
         let fault_limit = self.committee.get_fault_limit();
         self.foreign_backlog_bytes = self.find_proven_value(|status| status.foreign_backlog_bytes) as usize;
+        let delay_ms = self.find_proven_value(|status| status.proposal_delay_ms);
+        self.base_timeout.record_proposal_delay(Duration::from_millis(delay_ms.into()));
         let interval_ms = self.find_proven_value(|status| status.transfer_interval_ms);
         self.base_timeout.set_transfer_interval(Duration::from_millis(interval_ms.into()));
         if self.turn.as_ref().is_some_and(|turn| turn.reports.is_transfer_running(fault_limit)) {
@@ -378,8 +380,10 @@ impl LeaderMonitor {
 
     fn build_probe(&mut self, now: Duration, light_client: &LightClient) -> Message {
         self.prober.start_probe(now);
-        let base_timeout =
-            self.get_block_interval().max(self.base_timeout.get_vote_backoff() / REPORTED_BACKOFF_DIVISOR);
+        let base_timeout = self
+            .get_block_interval()
+            .max(self.base_timeout.get_vote_backoff() / REPORTED_BACKOFF_DIVISOR)
+            .max(self.base_timeout.get_proposal_delay());
         Message::Probe(Probe {
             probe_id: now.as_nanos() as u64,
             base_timeout_us: base_timeout.as_micros().try_into().unwrap_or(u32::MAX),

@@ -1,7 +1,7 @@
 //! The clock, the event queue and the links between endpoints.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -61,6 +61,8 @@ pub(crate) struct SimulatedNetwork {
     pub partition: Partition,
     /// By endpoint: added to the latency of what it sends.
     pub send_delays: Vec<Duration>,
+    /// By sender and recipient: added likewise.
+    pub link_delays: BTreeMap<(ProcessIndex, ProcessIndex), Duration>,
     /// A link's latency is the sum for its two endpoints, so it keeps the order of undelayed messages.
     latencies: Vec<Duration>,
     /// The time in nanoseconds, a sequence number that breaks ties, and an index into `slots`.
@@ -77,6 +79,7 @@ impl SimulatedNetwork {
             noise: Noise::default(),
             partition: Partition::default(),
             send_delays: vec![Duration::ZERO; latencies.len()],
+            link_delays: BTreeMap::new(),
             latencies,
             queue: BinaryHeap::new(),
             slots: Vec::new(),
@@ -109,6 +112,7 @@ impl SimulatedNetwork {
         for _ in 0..copy_count {
             let mut time =
                 self.now + self.send_delays[sender] + self.latencies[sender] + self.latencies[recipient];
+            time += self.link_delays.get(&(sender, recipient)).copied().unwrap_or_default();
             if noise.delay_probability > 0.0 && generator.random_bool(noise.delay_probability) {
                 time += generator.random_range(Duration::ZERO..=noise.max_delay);
             }

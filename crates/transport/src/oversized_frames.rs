@@ -22,9 +22,7 @@ impl OversizedFrames {
         byte_count: usize,
     ) -> Option<usize> {
         self.0.insert(sender, byte_count);
-        let mut byte_counts: Vec<_> = self.0.values().copied().collect();
-        byte_counts.sort_unstable();
-        Some(byte_counts.iter().nth_back(committee.get_fault_limit())? * HEADROOM_FACTOR)
+        Some(committee.find_proven_value(self.0.values().copied())? * HEADROOM_FACTOR)
     }
 }
 

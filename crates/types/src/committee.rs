@@ -62,6 +62,13 @@ impl Committee {
         self.get_validator_count() - self.get_fault_limit()
     }
 
+    /// Of one value per validator, the highest that more than `f` reach, so that an honest validator does.
+    pub fn find_proven_value<T: Ord + Copy>(&self, values: impl Iterator<Item = T>) -> Option<T> {
+        let mut values: Vec<_> = values.collect();
+        let index = values.len().checked_sub(1 + self.get_fault_limit())?;
+        Some(*values.select_nth_unstable(index).1)
+    }
+
     /// The digest that is signed for `value`: it binds the domain and the network.
     pub fn hash_message(&self, domain: Domain, value: &impl BorshSerialize) -> Digest {
         hash_value(domain, &(self.network_id, value))

@@ -215,6 +215,8 @@ pub struct ProbeStatus {
     pub is_proposal_missing: bool,
     /// A message from the leader is incomplete and making progress. The driver sets this, since it owns the connections.
     pub is_receiving: bool,
+    /// Since the last commit, the proposals of more than `f` leaders have arrived this long after the start of their views.
+    pub proposal_delay_ms: u32,
     /// The least block interval that `TransferNotice`s require at present.
     pub transfer_interval_ms: u32,
     /// The sum of the other connected producers' latest `BacklogNotice`s.

@@ -16,9 +16,11 @@ impl Replica {
             serving::send_progress(context, certificates, vec![producer.into()], None, time, effects);
         }
         if self.startup.can_vote(certificates) {
+            let proposal_delay = self.proposal_delays.find_proven_delay(&context.committee);
             let status = ProbeStatus {
                 is_proposal_missing: !self.pacemaker.has_proposal(),
                 is_receiving: false,
+                proposal_delay_ms: proposal_delay.as_millis().try_into().unwrap_or(u32::MAX),
                 transfer_interval_ms: context.timing.get_transfer_interval().as_millis() as u32,
                 foreign_backlog_bytes: self.publisher.sum_foreign_backlogs(producer),
             };

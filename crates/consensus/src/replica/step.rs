@@ -8,6 +8,7 @@ use crate::draft::Pools;
 use crate::effects::Volatile;
 use crate::interface::{Event, TimeoutCause, Violation};
 use crate::pacemaker::Pacemaker;
+use crate::proposal_delays::ProposalDelays;
 use crate::proposer::{Proposer, find_next_rank};
 use crate::serving::{self};
 use crate::sync::request_blocks;
@@ -62,7 +63,10 @@ impl Replica {
     fn process_view_message(&mut self, message: ViewMessage) {
         let current_view = self.context.view;
         match message {
-            ViewMessage::Proposal(proposal) => self.process_proposal(proposal),
+            ViewMessage::Proposal(proposal) => {
+                self.proposal_delays.record_proposal(self.context.now, &proposal.block);
+                self.process_proposal(proposal)
+            }
             ViewMessage::Timeout { sender, view, signature } if view == current_view => {
                 self.pacemaker.insert_timeout(&self.context, sender, signature);
             }
@@ -84,6 +88,7 @@ impl Replica {
     pub(super) fn distribute_results(&mut self) {
         let (now, chain) = (self.context.now, self.certificates.get_chain());
         for segment in &self.certificates.new_commits {
+            self.proposal_delays = ProposalDelays::default();
             self.pools.remove_committed(chain, segment);
             if segment.proof.certificate.vote.rank.view == self.context.view {
                 self.pacemaker.record_commit(now);
@@ -121,6 +126,7 @@ impl Replica {
         self.context.leader = leader;
         self.context.schedule = schedule;
         self.pacemaker = Pacemaker::new(now, self.context.index);
+        self.proposal_delays.record_view(now, view);
         self.deferral = Deferral::default();
         self.voter = Voter::default();
         self.proposer = self.context.is_leader().then(|| Box::new(Proposer::new(now)));

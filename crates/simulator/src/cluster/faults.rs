@@ -120,6 +120,10 @@ impl Cluster {
         self.network.send_delays[endpoint] = delay;
     }
 
+    pub fn set_link_delay(&mut self, sender: ProcessIndex, recipient: ProcessIndex, delay: Duration) {
+        self.network.link_delays.insert((sender, recipient), delay);
+    }
+
     pub fn set_partition(&mut self, partition: Partition) {
         self.record_trace(format_args!("{partition:?}"));
         self.network.partition = partition;

@@ -80,3 +80,23 @@ fn failed_views_store_a_bounded_number_of_copies_of_a_batch() {
         assert_live_and_safe(&mut cluster);
     });
 }
+
+#[test]
+fn fast_commit_ends_the_vote_backoff_while_the_slow_validator_remains() {
+    check_seeds(3, |seed| {
+        let mut cluster = start_partition(seed, 7, 2);
+        cluster.set_send_delay(6, 20 * SECOND);
+        cluster.run_for(400 * SECOND);
+        cluster.set_partition(Partition::default());
+        cluster.set_batch_interval(Some(10 * SECOND));
+        cluster.run_for(100 * SECOND);
+        let view = get_view(&cluster, get_leader(&cluster));
+        cluster.set_filter(move |_, _, message| !matches!(message, Message::Proposal(proposal) if proposal.block.rank.view == view));
+        cluster.set_batch_interval(Some(SECOND / 5));
+        assert_service(
+            &mut cluster,
+            60 * SECOND,
+            ServiceBounds { max_stall: 5 * SECOND, max_p99_latency: 5 * SECOND },
+        );
+    });
+}

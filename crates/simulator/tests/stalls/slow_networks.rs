@@ -52,3 +52,40 @@ fn commits_resume_under_a_delay_that_no_probe_measures() {
         check_delay(VALIDATOR_COUNT - MEMBER_COUNT..VALIDATOR_COUNT, delay, 25 * delay, is_reply_false);
     }
 }
+
+/// All validators are honest, and answer probes at once. The links between `0..distant_count` and the others have `delay`, and
+/// the last `crashed_count` validators are down.
+fn check_link_delay(validator_count: usize, distant_count: usize, crashed_count: usize, delay: Duration) {
+    check_seeds(3, |seed| {
+        let mut cluster = Cluster::new(build_default_config(seed, validator_count));
+        cluster.set_batch_interval(Some(SECOND / 5));
+        wait_for_height(&mut cluster, 5);
+        cut_power(&mut cluster, validator_count - crashed_count..validator_count);
+        for distant in 0..distant_count {
+            for other in distant_count..validator_count {
+                cluster.set_link_delay(distant, other, delay);
+                cluster.set_link_delay(other, distant, delay);
+            }
+        }
+        let max_stall = 25 * delay;
+        assert_service(
+            &mut cluster,
+            8 * max_stall,
+            ServiceBounds { max_stall, max_p99_latency: 2 * max_stall },
+        );
+    });
+}
+
+#[test]
+fn stall_is_linear_in_a_delay_between_two_halves_of_the_validators() {
+    for (validator_count, delay_s) in [(4, 1), (4, 30), (10, 5), (31, 5)] {
+        check_link_delay(validator_count, validator_count / 2, 0, delay_s * SECOND);
+    }
+}
+
+/// Only the slow voter sees the delay, and its report could be false.
+#[test]
+#[should_panic(expected = "max_stall is 125s")]
+fn stall_is_linear_in_a_delay_between_one_needed_voter_and_the_other_validators() {
+    check_link_delay(4, 1, 1, 5 * SECOND);
+}
