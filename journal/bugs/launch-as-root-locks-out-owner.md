@@ -1,6 +1,6 @@
 # One launch as root locked the owner out
 
-**Found by:** the model tester `outside`.
+**Found by:** the model tester `access`.
 
 **Symptom:** After root had resumed the image's `/data`, its own user could no longer start the network.
 

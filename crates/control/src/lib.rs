@@ -9,6 +9,7 @@ pub mod attribution;
 pub mod control_client;
 pub mod descriptor;
 pub mod fault;
+pub mod hard_links;
 pub mod history;
 mod init;
 mod input;

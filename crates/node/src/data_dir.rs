@@ -267,7 +267,7 @@ pub fn is_present(path: &Path) -> Result<bool> {
 }
 
 /// Empty if `path` does not exist.
-fn list_directory(path: &Path) -> Result<Vec<PathBuf>> {
+pub fn list_directory(path: &Path) -> Result<Vec<PathBuf>> {
     let list_paths = || fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect();
     let paths = ignore_not_found(list_paths()).with_context(|| format!("cannot read {}", path.display()))?;
     Ok(paths.unwrap_or_default())
@@ -358,13 +358,24 @@ pub fn write_json_durably(path: &Path, value: &impl Serialize) -> Result<()> {
 }
 
 fn replace_file(path: &Path, value: &impl Serialize, is_durable: bool) -> Result<()> {
+    replace_contents(path, is_durable, |file| {
+        file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())
+    })
+}
+
+/// Replaces `path` atomically with a file of mode 0600 that `write_contents` fills.
+pub fn replace_contents(
+    path: &Path,
+    is_durable: bool,
+    write_contents: impl FnOnce(&mut fs::File) -> io::Result<()>,
+) -> Result<()> {
     let write_file = || -> Result<()> {
         let directory = path.parent().context("the path has no parent directory")?;
         create_directories(directory, PRIVATE_DIRECTORY_MODE)?;
         // A fixed name, so that the next write removes what a killed process left.
         let partial_path = path.with_added_extension("wildgate-partial");
         let mut file = recreate_file(&partial_path, PRIVATE_FILE_MODE)?;
-        file.write_all((serde_json::to_string_pretty(value)? + "\n").as_bytes())?;
+        write_contents(&mut file)?;
         if is_durable {
             file.sync_all()?;
         }

@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 use wildgate_control::addresses::NetworkAddresses;
 use wildgate_control::control_client::create_http_client;
 use wildgate_control::descriptor::NetworkDescriptor;
+use wildgate_control::hard_links::separate_hard_links;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage, NetworkSnapshot};
 use wildgate_control::lock::acquire_lock;
@@ -175,6 +176,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let lock = acquire_lock(data_dir).await?;
     let (stored_settings, history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;
+    separate_hard_links(data_dir, &stored_settings.scenario)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
     let mut settings = stored_settings.clone();
     settings.apply_launch_options(request.port, &request.access)?;

@@ -232,3 +232,14 @@ fn snapshot_with_the_same_inode_number_is_a_copy() {
     assert_eq!(resume_network(&rebooted), original.instance_id);
     assert_ne!(resume_network(&original), original.instance_id);
 }
+
+#[test]
+fn hard_linked_copy_changes_no_data_of_the_original() {
+    let (original, copy) = (TestNetwork::start(&UP_SMALL[2..]), TestNetwork::with_permit(None));
+    let target = copy.get_data_dir().display();
+    original.run_script(&format!(r#""$0" down; cp -al . '{target}'; rm supervisor.lock"#));
+    let checksums = list_checksums(&original);
+    copy.run_successfully(&UP_SMALL);
+    copy.submit_bet("of-the-copy");
+    assert_eq!(list_checksums(&original), checksums);
+}

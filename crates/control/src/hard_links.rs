@@ -1,0 +1,30 @@
+//! Separates a data directory from a copy that was made with hard links, as by `cp -al`.
+
+use std::fs;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use wildgate_node::data_dir::{DataDir, ignore_not_found, list_directory, replace_contents};
+
+use crate::scenario::Scenario;
+
+fn separate_file(path: &Path) -> Result<()> {
+    let metadata = ignore_not_found(fs::symlink_metadata(path))
+        .with_context(|| format!("cannot read {}", path.display()))?;
+    if metadata.is_some_and(|metadata| metadata.is_file() && metadata.nlink() > 1) {
+        replace_contents(path, true, |file| io::copy(&mut fs::File::open(path)?, file).map(drop))?;
+    }
+    Ok(())
+}
+
+/// Gives its own inode to each file that is changed in place. Requires the directory's lock.
+pub fn separate_hard_links(data_dir: &DataDir, scenario: &Scenario) -> Result<()> {
+    let mut paths = vec![data_dir.get_supervisor_log_path()];
+    for identity in scenario.list_processes() {
+        paths.push(data_dir.get_log_path(identity));
+        paths.extend(list_directory(&data_dir.get_node_dir(identity))?);
+    }
+    paths.iter().try_for_each(|path| separate_file(path))
+}
