@@ -5,4 +5,4 @@
 - **Cause.** Each start of a machine fired the launch faults against its own stale history, and applied them before it heard another machine.
 - **Fix.** See [launch-wipe-ignores-deleted-directory](launch-wipe-ignores-deleted-directory.md). A rebooted machine takes over the running plan before its own becomes ready.
 - **Cost.** None beyond that fix.
-- **Tests.** `test_reboot_repeats_launch_wipe`, `random_faults_and_restarts_lose_nothing_on_several_machines`.
+- **Tests.** `test_reboot_repeats_launch_wipe`, `resume_postpones_a_launch_wipe_until_ready_and_keeps_its_targets`.

@@ -316,3 +316,30 @@ fn status_has_no_process_from_before_the_restart_of_a_machine() {
         assert_ne!(cluster.machines[0].get_state().validators[0].pid, ended_pid);
     }
 }
+
+#[test]
+fn wipe_beside_a_missing_machine_runs_only_if_that_returns_with_its_disk() {
+    let mut cluster = Cluster::initialize("validators = 4\nepoch_length = 8");
+    cluster.start_all();
+    let receipt = cluster.root.submit_bet("first");
+    let log_path = cluster.machines[1].get_data_dir().join("validators/1/chain.log");
+    let start_wipe = |cluster: &Cluster| {
+        cluster.kill_machine(3);
+        cluster.root.start_fault(json!({"type": "crash", "validators": [1], "disk": "wipe"}));
+        assert!(log_path.exists());
+    };
+    start_wipe(&cluster);
+    cluster.start_machine(3);
+    wait_until("validator 1 is wiped", || !log_path.exists());
+    cluster.root.run_successfully(&["heal"]);
+    wait_until("validator 1 has recovered", || cluster.root.get_state().lost_validators.is_empty());
+
+    start_wipe(&cluster);
+    let replacement = cluster.copy_directory(3);
+    let _lost_machine = std::mem::replace(&mut cluster.machines[3], replacement);
+    cluster.start_machine(3);
+    wait_until("the wipe has ended", || cluster.root.get_state().faults.is_empty());
+    cluster.root.wait_until_settled();
+    assert_eq!(cluster.root.submit_bet("first"), receipt);
+    assert_eq!(cluster.root.submit_bet("second")["first_position"], 1);
+}
