@@ -79,6 +79,11 @@ def test_stopped_network_and_a_copy_cannot_be_attached(tmp_path: Path) -> None:
             shutil.copy(path, tmp_path / "copy")
         with pytest.raises(WildgateError, match="is a copy"):
             Network.attach(tmp_path / "copy")
+        snapshot = json.loads((tmp_path / "copy/network.json").read_text())
+        snapshot |= {"directory_inode": str((tmp_path / "copy").stat().st_ino), "directory_device": "0"}
+        (tmp_path / "copy/network.json").write_text(json.dumps(snapshot))
+        with pytest.raises(WildgateError, match="is a copy"):
+            Network.attach(tmp_path / "copy")
     with pytest.raises(WildgateError, match="is stopped"):
         Network.attach(tmp_path / "original")
 

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { existsSync } from "node:fs";
-import { cp, mkdtemp, readFile, rm, writeFile } from "node:fs/promises";
+import { cp, mkdtemp, readFile, rm, stat, writeFile } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -71,6 +71,10 @@ test("a stopped network can be copied but not attached, and another network at i
   await runWithFreshNetwork({ validators: 4, dataDir }, async (network) => {
     for (const name of ["network.json", "settings.json"])
       await cp(join(dataDir, name), join(directory, "copy", name));
+    assert.throws(() => Network.attach(join(directory, "copy")), /is a copy/);
+    const { ino } = await stat(join(directory, "copy"), { bigint: true });
+    const snapshot = { ...network.readDescriptor(), directory_inode: String(ino), directory_device: "0" };
+    await writeFile(join(directory, "copy/network.json"), JSON.stringify(snapshot));
     assert.throws(() => Network.attach(join(directory, "copy")), /is a copy/);
     await writeFile(
       join(directory, "network.json"),
