@@ -3,12 +3,16 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use wildgate_types::{Committee, count_distinct_shards};
+
 use crate::pacer::SealPacer;
 use crate::rounds::ROUND_POLL_INTERVAL;
 use crate::{SealJob, SealedWrites, WriteQueue};
 
 /// The batches that are being sealed, or that wait for the window to open.
 const MAX_SEALING_BATCH_COUNT: usize = 6;
+/// No further batch is sealed once the payloads and shards of those may take this much.
+const MAX_SEALING_BYTES: usize = 128 << 20;
 /// After this many batches without a commit or a new leader, only full ones are sealed.
 /// Further batches would only wait for the next leader, where each would cost every validator a check.
 const MAX_UNANSWERED_BATCH_COUNT: u32 = 4;
@@ -22,13 +26,21 @@ pub(crate) struct SealConditions {
     pub empty_batch_delay: Option<Duration>,
 }
 
+struct UnsentBatch {
+    /// How long its first request had been queued.
+    queue_time: Duration,
+    /// The size of its requests, which bounds that of its payload.
+    request_bytes: usize,
+}
+
 pub(crate) struct Batcher<Reply> {
     pub pacer: SealPacer,
     allow_forced_draws: bool,
     /// See `compute_writer_spacing`.
     spacing: Duration,
-    /// For each batch that is not yet sent, how long its first request had been queued.
-    queue_times: VecDeque<Duration>,
+    /// The size of a payload with its shards, as a multiple of the payload's.
+    expansion_factor: usize,
+    unsent_batches: VecDeque<UnsentBatch>,
     sealed_batches: VecDeque<SealedWrites<Reply>>,
     /// The batches sent since the last commit of one, or since the last view change.
     unanswered_count: u32,
@@ -37,12 +49,14 @@ pub(crate) struct Batcher<Reply> {
 }
 
 impl<Reply> Batcher<Reply> {
-    pub fn new(block_interval: Duration, spacing: Duration, allow_forced_draws: bool) -> Self {
+    pub fn new(block_interval: Duration, spacing: Duration, committee: &Committee) -> Self {
+        let parameters = committee.get_parameters();
         Self {
             pacer: SealPacer::new(block_interval),
-            allow_forced_draws,
+            allow_forced_draws: parameters.allow_forced_draws,
             spacing,
-            queue_times: VecDeque::new(),
+            expansion_factor: 1 + count_distinct_shards(committee).div_ceil(parameters.data_shards.into()),
+            unsent_batches: VecDeque::new(),
             sealed_batches: VecDeque::new(),
             unanswered_count: 0,
             seal_time: None,
@@ -71,7 +85,7 @@ impl<Reply> Batcher<Reply> {
     pub fn take_sealed_writes(&mut self) -> Option<(SealedWrites<Reply>, Duration)> {
         let writes = self.sealed_batches.pop_front()?;
         self.unanswered_count += 1;
-        Some((writes, self.queue_times.pop_front().unwrap_or_default()))
+        Some((writes, self.unsent_batches.pop_front().map(|batch| batch.queue_time).unwrap_or_default()))
     }
 
     /// Starts to seal every batch that is due. `conditions` is `None` while the window is closed.
@@ -88,9 +102,13 @@ impl<Reply> Batcher<Reply> {
                 self.seal_time = Some(time);
                 return;
             }
-            self.queue_times.push_back(self.pacer.record_seal(conditions.now));
+            let writes = queue.take_batch();
+            self.unsent_batches.push_back(UnsentBatch {
+                queue_time: self.pacer.record_seal(conditions.now),
+                request_bytes: writes.iter().map(|write| write.byte_count).sum(),
+            });
             jobs.push(SealJob {
-                writes: queue.take_batch(),
+                writes,
                 releasable_round: queue.gate.get_releasable_round(),
                 allow_forced_draws: self.allow_forced_draws,
                 start_time: conditions.now,
@@ -105,10 +123,13 @@ impl<Reply> Batcher<Reply> {
         queue: &WriteQueue<Reply>,
     ) -> Option<Duration> {
         let &SealConditions { now, block_interval, has_uncommitted_batch, empty_batch_delay } = conditions;
-        if self.queue_times.len() >= MAX_SEALING_BATCH_COUNT {
+        let request_bytes: usize = self.unsent_batches.iter().map(|batch| batch.request_bytes).sum();
+        if self.unsent_batches.len() >= MAX_SEALING_BATCH_COUNT
+            || request_bytes * self.expansion_factor >= MAX_SEALING_BYTES
+        {
             return None;
         }
-        let is_sealing = !self.queue_times.is_empty();
+        let is_sealing = !self.unsent_batches.is_empty();
         if queue.is_empty() {
             let delay = empty_batch_delay.filter(|_| !is_sealing)?;
             if !delay.is_zero() {
@@ -130,5 +151,39 @@ impl<Reply> Batcher<Reply> {
         let paced_time =
             self.pacer.compute_seal_time(now, is_sealing || has_uncommitted_batch, block_interval);
         Some(paced_time.max(self.pacer.compute_spaced_time(spacing)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wildgate_consensus::ChainState;
+    use wildgate_payload::{Record, Request};
+    use wildgate_types::{Digest, Parameters, generate_genesis};
+
+    use super::*;
+
+    #[test]
+    fn fewer_batches_are_sealed_ahead_the_larger_their_shards_are() {
+        let text = format!(r#"{{"kind":"bet","data":"{}"}}"#, "x".repeat(1_000_000));
+        for (data_shards, record_count, expected_job_count) in
+            [(2, 1, MAX_SEALING_BATCH_COUNT), (5, 16, 2), (2, 16, 1)]
+        {
+            let parameters = Parameters { data_shards, ..Parameters::new(20, 0) };
+            let committee =
+                Committee::new(generate_genesis(1, Digest::default(), parameters, 20, 1)).unwrap();
+            let (now, block_interval) = (Duration::ZERO, Duration::from_millis(50));
+            let mut batcher = Batcher::new(block_interval, Duration::ZERO, &committee);
+            let mut queue = WriteQueue::new(&ChainState::new(committee.into()), 0);
+            for _ in 0..8 {
+                let records =
+                    (0..record_count).map(|_| Record::parse_json(text.as_bytes()).unwrap()).collect();
+                queue.push_request(Request { idempotency_key: None, records }, (), 0).unwrap();
+            }
+            let conditions =
+                SealConditions { now, block_interval, has_uncommitted_batch: false, empty_batch_delay: None };
+            let mut jobs = Vec::new();
+            batcher.start_seal_jobs(Some(conditions), &mut queue, &mut jobs);
+            assert_eq!(jobs.len(), expected_job_count, "data_shards is {data_shards}");
+        }
     }
 }

@@ -101,7 +101,7 @@ impl<Reply> Producer<Reply> {
             stream: BatchStream::new(committee.clone(), producer, signer, nonce, generation),
             deferral: ReportDeferral::new(producer),
             poller: ProgressPoller::new(committee.get_validator_count(), producer, now.elapsed),
-            batcher: Batcher::new(block_interval, spacing, committee.get_parameters().allow_forced_draws),
+            batcher: Batcher::new(block_interval, spacing, &committee),
             delivery: Delivery::default(),
             monitor: LeaderMonitor::new(committee.clone(), block_interval, spacing),
             beacon: BeaconDuties::new(committee.clone(), producer, nonce, covering_clocks),
