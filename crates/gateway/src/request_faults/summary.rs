@@ -1,6 +1,7 @@
 //! What a fault can see of a request.
 
 use serde::Deserialize;
+use wildgate_payload::{MAX_KEY_BYTES, MAX_KIND_BYTES};
 use wildgate_types::Round;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -41,7 +42,13 @@ impl<'a> RequestSummary<'a> {
         Self { route: None, idempotency_key, labels }
     }
 
-    pub fn from_read(route: &'static str, filter: Labels) -> Self {
+    /// Truncates the labels, which reports retain. A truncated one is still too long to equal a record's.
+    pub fn from_read(route: &'static str, mut filter: Labels) -> Self {
+        for (label, max_bytes) in [(&mut filter.kind, MAX_KIND_BYTES), (&mut filter.key, MAX_KEY_BYTES)] {
+            if let Some(label) = label {
+                label.truncate(label.ceil_char_boundary(max_bytes + 1));
+            }
+        }
         Self { route: Some(route), idempotency_key: None, labels: vec![filter] }
     }
 
@@ -57,5 +64,21 @@ impl<'a> RequestSummary<'a> {
             .filter(|labels| labels.draw.is_some())
             .map(|labels| self.hash_subject(labels))
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filter_is_truncated_after_the_first_character_beyond_the_limit() {
+        for (key, expected_bytes) in
+            [("k".repeat(MAX_KEY_BYTES), MAX_KEY_BYTES), ("é".repeat(15_000), MAX_KEY_BYTES + 2)]
+        {
+            let filter = Labels { kind: Some("k".repeat(500)), key: Some(key), draw: None };
+            let Labels { kind, key, .. } = RequestSummary::from_read("/v1/records", filter).labels.remove(0);
+            assert_eq!((kind.unwrap().len(), key.unwrap().len()), (MAX_KIND_BYTES + 1, expected_bytes));
+        }
     }
 }
