@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use wildgate_api::activity::{
     ACTIVITY_PATH, ActivityCursor, ActivityEvent, ActivityPage, SelectionEvent, WriteGroup,
 };
+use wildgate_server::require_control_token;
 use wildgate_types::{ValidatorIndex, View};
 
 /// Writes that are sent within one slot of this length form a group.
@@ -130,8 +131,10 @@ impl ActivityLog {
         }
     }
 
-    pub fn build_router(self: Arc<Self>) -> Router {
-        Router::new().route(ACTIVITY_PATH, get(async move |Query(cursor)| Json(self.read_page(cursor))))
+    /// Only the supervisor may read a page: it can take megabytes, and names the keys of unsaved writes.
+    pub fn build_router(self: Arc<Self>, control_token: &str) -> Router {
+        let read_page = async move |Query(cursor)| Json(self.read_page(cursor));
+        require_control_token(Router::new().route(ACTIVITY_PATH, get(read_page)), control_token)
     }
 }
 

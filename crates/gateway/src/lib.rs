@@ -86,7 +86,10 @@ const MAX_UNOBSERVED_HEIGHT_COUNT: usize = 1 << 14;
 pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     let NodeContext { config, committee, http_listener, report, faults, recorder, .. } = context;
     let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let (access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
+    let (mut access, index_path) = (config.http_access.clone(), config.data_dir.join(INDEX_FILE_NAME));
+    if config.trusted_validator.is_some() {
+        access.max_connection_count /= trusted::DESCRIPTORS_PER_CLIENT;
+    }
     let validator_addresses =
         config.addresses.validators.iter().map(|address| address.http.clone()).collect();
     start_blocking_thread(&Handle::current());
@@ -297,7 +300,9 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
     read_router = add_read_faults(read_router, gateway.request_faults.clone());
     let node = ObservedNode::Gateway { index, source: gateway.clone(), runtime };
     read_router = observe_app_reads(read_router, node, gateway.app_observer.recorder.clone(), access);
-    read_router = read_router.merge(gateway.activity.clone().build_router());
+    if let Some(control_token) = &access.control_token {
+        read_router = read_router.merge(gateway.activity.clone().build_router(control_token));
+    }
     // Writes bypass the router; the route puts POST in the `Allow` header of a 405.
     read_router.route(RECORDS_PATH, post(write_route::post_records).with_state(gateway))
 }

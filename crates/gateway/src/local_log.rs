@@ -153,6 +153,14 @@ impl LocalLog {
         stored.map(|stored| stored.bytes)
     }
 
+    /// Whether `read_payload` would succeed, unless the payload is damaged.
+    pub fn has_payload(&self, height: Height, batch_index: usize) -> bool {
+        let has_payload = |commit: &Commit, index: usize| {
+            commit.payloads[index].get(batch_index).is_some_and(Option::is_some)
+        };
+        self.find_unwritten(height, has_payload) == Some(true) || self.get_reader().has_data(height)
+    }
+
     /// The payloads of all batches of a committed block; `None` if one has to be fetched.
     pub fn read_payloads(&self, height: Height) -> Option<Vec<StoredPayload>> {
         let unwritten =

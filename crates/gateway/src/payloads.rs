@@ -2,7 +2,7 @@
 //!
 //! A fetched payload is verified once, before it is stored; a stored one is only decompressed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::Context as _;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use wildgate_client::shards::FetchedBlock;
 use wildgate_client::{Client, Commit};
@@ -21,6 +22,8 @@ use crate::local_log::{LocalLog, build_data_record};
 
 /// A reader that has met a missing payload is expected to read on for this long.
 const READER_LIFETIME: Duration = Duration::from_secs(10);
+/// The payloads that are being fetched for readers, in total. A larger block is fetched alone.
+const MAX_FETCH_BYTES: usize = 32 << 20;
 
 pub(crate) struct PayloadStore {
     committee: Arc<Committee>,
@@ -28,8 +31,9 @@ pub(crate) struct PayloadStore {
     log: Arc<LocalLog>,
     /// The groups of blocks that are decoded at once.
     pub thread_count: usize,
-    /// Makes the readers of one missing block share a fetch.
-    fetch_lock: tokio::sync::Mutex<()>,
+    /// Make the readers of one missing block share a fetch.
+    fetch_locks: Mutex<BTreeMap<Height, Arc<tokio::sync::Mutex<()>>>>,
+    fetch_budget: Semaphore,
     fetched_block_count: AtomicU64,
     /// When a reader last met a missing payload.
     last_miss_time: Mutex<Option<Instant>>,
@@ -37,8 +41,18 @@ pub(crate) struct PayloadStore {
 
 impl PayloadStore {
     pub fn new(committee: Arc<Committee>, client: Client, log: Arc<LocalLog>, thread_count: usize) -> Self {
-        let (fetch_lock, fetched_block_count, last_miss_time) = Default::default();
-        Self { committee, client, log, thread_count, fetch_lock, fetched_block_count, last_miss_time }
+        let fetch_budget = Semaphore::new(MAX_FETCH_BYTES);
+        let (fetch_locks, fetched_block_count, last_miss_time) = Default::default();
+        Self {
+            committee,
+            client,
+            log,
+            thread_count,
+            fetch_locks,
+            fetch_budget,
+            fetched_block_count,
+            last_miss_time,
+        }
     }
 
     pub fn count_fetched_blocks(&self) -> u64 {
@@ -63,13 +77,21 @@ impl PayloadStore {
         Ok(Arc::new(DecodedBatch::from_verified_payload(header, &payload)))
     }
 
+    fn get_fetch_lock(&self, height: Height) -> Arc<tokio::sync::Mutex<()>> {
+        let mut locks = self.fetch_locks.lock();
+        locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+        locks.entry(height).or_default().clone()
+    }
+
     async fn fetch_payload(&self, height: Height, batch_index: usize) -> anyhow::Result<Blob> {
         *self.last_miss_time.lock() = Some(Instant::now());
-        let _guard = self.fetch_lock.lock().await;
+        let _guard = self.get_fetch_lock(height).lock_owned().await;
         if let Some(payload) = self.log.read_payload(height, batch_index) {
             return Ok(payload);
         }
         let block = self.log.read_committed_block(height)?;
+        let _permit =
+            self.fetch_budget.acquire_many(block.sum_payload_bytes().min(MAX_FETCH_BYTES) as u32).await;
         let group = self.client.get_fetcher().stream_groups([block]).try_concat().await?;
         // The reader is served even if the disk is full; the log's writer task reports that.
         let (group, _) = self.store_group(group).await?;

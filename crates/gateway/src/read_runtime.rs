@@ -11,11 +11,11 @@ use wildgate_node::{
 };
 use wildgate_server::ReadLimits;
 
-const MAX_RESPONSE_BYTES: usize = 192 << 20;
+pub(crate) const MAX_RESPONSE_BYTES: usize = 192 << 20;
 /// About two seconds of the log at 20,000 records/s.
 const MAX_CACHED_BYTES: usize = 12 << 20;
 const MAX_THREAD_COUNT: usize = 8;
-/// A read may wait for the validators' shards, and must not block all others meanwhile.
+/// A read that waits for one block's shards must not block all other fetches meanwhile.
 const MIN_CONCURRENCY: usize = 2;
 
 /// The runtime lasts as long as the process.

@@ -37,7 +37,7 @@ pub(crate) struct Gateway {
     pub request_faults: Arc<RequestFaults>,
     pub app_observer: Arc<AppObserver>,
     pub write_latency: LatencyHistogram,
-    pub buffered_body_bytes: AtomicUsize,
+    pub buffered_body_bytes: Arc<AtomicUsize>,
     pub trusted_validator: Option<Arc<TrustedValidator>>,
     /// For the supervisor.
     pub report: tokio::sync::watch::Sender<NodeReport>,
@@ -98,8 +98,16 @@ impl LogSource for Gateway {
         })
     }
 
+    fn has_batch(&self, height: Height, batch_index: usize) -> bool {
+        self.log.has_payload(height, batch_index)
+    }
+
     fn find_candidate(&self, position: Position, filter: &LabelFilter) -> Position {
         self.labels.find_candidate(position, filter)
+    }
+
+    fn can_fetch_skipped_rounds(&self) -> bool {
+        true
     }
 
     fn fetch_skipped_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {

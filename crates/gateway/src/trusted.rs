@@ -16,7 +16,10 @@ use futures::TryStreamExt;
 use memchr::memmem::rfind;
 use wildgate_api::{Problem, Receipt, Status};
 use wildgate_findings::{ReadCursor, is_app_request};
+use wildgate_server::ResponseBudget;
 use wildgate_types::{Height, ValidatorIndex};
+
+use crate::read_runtime::MAX_RESPONSE_BYTES;
 
 const FORWARDED_REQUEST_HEADERS: [&str; 4] =
     ["authorization", "content-type", "idempotency-key", "last-event-id"];
@@ -29,11 +32,16 @@ const READ_TIMEOUT: Duration = Duration::from_secs(90);
 /// The routes whose responses have a `ReadCursor`.
 const CURSOR_PATHS: [&str; 3] = ["/v1/records", "/v1/records/stream", "/v1/draws"];
 const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// An idle connection to the validator keeps its read buffer.
+const MAX_IDLE_CONNECTION_COUNT: usize = 32;
+/// A client's connection, and the one on which its request is forwarded.
+pub(crate) const DESCRIPTORS_PER_CLIENT: usize = 2;
 
 pub(crate) struct TrustedValidator {
     index: ValidatorIndex,
     url: String,
     http: reqwest::Client,
+    budget: ResponseBudget,
 }
 
 impl TrustedValidator {
@@ -41,7 +49,11 @@ impl TrustedValidator {
         Ok(Self {
             index,
             url: format!("http://{http_address}"),
-            http: crate::build_http_client().read_timeout(READ_TIMEOUT).build()?,
+            http: crate::build_http_client()
+                .read_timeout(READ_TIMEOUT)
+                .pool_max_idle_per_host(MAX_IDLE_CONNECTION_COUNT)
+                .build()?,
+            budget: ResponseBudget::new(MAX_RESPONSE_BYTES),
         })
     }
 
@@ -96,7 +108,12 @@ pub(crate) async fn intercept_read(
     if request.method() != Method::GET || !(path.starts_with("/v1/") || path.starts_with("/drand/")) {
         return next.run(request).await;
     }
-    let (path, headers) = (path.to_owned(), request.headers().clone());
+    let response = answer_read(&validator, path.to_owned(), request, next).await;
+    validator.budget.charge_forwarded_response(response).into_response()
+}
+
+async fn answer_read(validator: &TrustedValidator, path: String, request: Request, next: Next) -> Response {
+    let headers = request.headers().clone();
     let has_cursor = CURSOR_PATHS.contains(&request.uri().path()) && is_app_request(&headers);
     let mut response = validator.forward_read(&path, &headers).await.into_response();
     if !has_cursor || !response.status().is_success() {

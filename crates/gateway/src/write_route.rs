@@ -14,6 +14,7 @@ use futures::StreamExt;
 use wildgate_api::Problem;
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_node::RECEIPT_TIMEOUT;
+use wildgate_server::QueryParameters;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
@@ -42,11 +43,12 @@ pub(crate) async fn post_records(
     {
         return Ok(Json(receipt).into_response());
     }
-    let write = if body.len() <= MAX_INLINE_PARSE_BYTES {
-        gateway.writes.parse_write(key, allow_late, &body)
+    let (write, reservation) = if body.len() <= MAX_INLINE_PARSE_BYTES {
+        (gateway.writes.parse_write(key, allow_late, &body), reservation)
     } else {
         let (writes, key, body) = (gateway.writes.clone(), key.map(str::to_owned), body.clone());
-        let parse_write = move || writes.parse_write(key.as_deref(), allow_late, &body);
+        // The reservation moves to the thread, which goes on if the client disconnects.
+        let parse_write = move || (writes.parse_write(key.as_deref(), allow_late, &body), reservation);
         tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
     let admit_write = |write: ParsedWrite| {
@@ -86,12 +88,12 @@ async fn wait_for_commit(admission: Admission) -> Result<SavedWrite, Problem> {
 }
 
 /// A share of `MAX_BUFFERED_BODY_BYTES`.
-struct BodyReservation<'a> {
-    total_bytes: &'a AtomicUsize,
+struct BodyReservation {
+    total_bytes: Arc<AtomicUsize>,
     byte_count: usize,
 }
 
-impl BodyReservation<'_> {
+impl BodyReservation {
     /// Returns whether the total is still within the limit.
     fn add_bytes(&mut self, byte_count: usize) -> bool {
         self.byte_count += byte_count;
@@ -99,14 +101,14 @@ impl BodyReservation<'_> {
     }
 }
 
-impl Drop for BodyReservation<'_> {
+impl Drop for BodyReservation {
     fn drop(&mut self) {
         self.total_bytes.fetch_sub(self.byte_count, Ordering::Relaxed);
     }
 }
 
 /// A stalled upload must not keep its share of `MAX_BUFFERED_BODY_BYTES`, or a few would refuse every write.
-async fn read_body(body: Body, total_bytes: &AtomicUsize) -> Result<(Bytes, BodyReservation<'_>), Problem> {
+async fn read_body(body: Body, total_bytes: &Arc<AtomicUsize>) -> Result<(Bytes, BodyReservation), Problem> {
     const BODY_TIMEOUT: Duration = Duration::from_secs(60);
     tokio::time::timeout(BODY_TIMEOUT, collect_body(body, total_bytes)).await.map_err(|_| {
         Problem::new(
@@ -118,9 +120,10 @@ async fn read_body(body: Body, total_bytes: &AtomicUsize) -> Result<(Bytes, Body
 
 async fn collect_body(
     body: Body,
-    total_bytes: &AtomicUsize,
-) -> Result<(Bytes, BodyReservation<'_>), Problem> {
-    let mut accepted = Some((Vec::new(), BodyReservation { total_bytes, byte_count: 0 }));
+    total_bytes: &Arc<AtomicUsize>,
+) -> Result<(Bytes, BodyReservation), Problem> {
+    let mut accepted =
+        Some((Vec::new(), BodyReservation { total_bytes: total_bytes.clone(), byte_count: 0 }));
     let (mut chunks, mut byte_count) = (body.into_data_stream(), 0);
     while byte_count <= MAX_DISCARDED_BODY_BYTES
         && let Some(chunk) = chunks.next().await
@@ -132,13 +135,13 @@ async fn collect_body(
         accepted.take_if(|(_, reservation)| {
             byte_count > MAX_REQUEST_BYTES || !reservation.add_bytes(chunk.len())
         });
-        if let Some((parts, _)) = &mut accepted {
-            parts.push(chunk);
+        if let Some((bytes, _)) = &mut accepted {
+            // A chunk pins a whole read buffer, however small it is.
+            bytes.extend_from_slice(&chunk);
         }
     }
     match accepted {
-        Some((mut parts, reservation)) if parts.len() == 1 => Ok((parts.swap_remove(0), reservation)),
-        Some((parts, reservation)) => Ok((parts.concat().into(), reservation)),
+        Some((bytes, reservation)) => Ok((bytes.into(), reservation)),
         None if byte_count > MAX_REQUEST_BYTES => {
             let detail =
                 format!("the request body has at least {byte_count} bytes; the limit is {MAX_REQUEST_BYTES}");
@@ -171,12 +174,10 @@ fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<&str>, Problem> {
     })
 }
 
-/// Other query parameters are ignored.
 fn parse_allow_late(uri: &Uri) -> Result<bool, Problem> {
-    let mut parameters = uri.query().into_iter().flat_map(|query| query.split('&'));
-    let Some(value) = parameters.find_map(|parameter| parameter.strip_prefix("allow_late=")) else {
-        return Ok(false);
-    };
+    let parameters = QueryParameters::parse_uri(uri)?;
+    parameters.check_names(&["allow_late"])?;
+    let Some(value) = parameters.get_value("allow_late") else { return Ok(false) };
     value.to_ascii_lowercase().parse().map_err(|_| {
         Problem::new(StatusCode::BAD_REQUEST, format!("allow_late is {value:?}; expected true or false"))
     })
@@ -190,9 +191,32 @@ mod tests {
     async fn stalled_upload_releases_its_reservation() {
         let first_chunk = futures::stream::iter([std::io::Result::Ok(vec![b' '; 1_000])]);
         let body = Body::from_stream(first_chunk.chain(futures::stream::pending()));
-        let total_bytes = AtomicUsize::new(0);
+        let total_bytes = Arc::default();
         let result = tokio::time::timeout(Duration::from_secs(3_600), read_body(body, &total_bytes)).await;
         assert_eq!(result.unwrap().err().map(|problem| problem.status), Some(408));
-        assert_eq!(total_bytes.into_inner(), 0);
+        assert_eq!(total_bytes.load(Ordering::Relaxed), 0);
+    }
+
+    #[tokio::test]
+    async fn upload_does_not_pin_the_buffers_of_its_chunks() {
+        let buffer = Bytes::from(vec![b' '; 8_192]);
+        let chunks = futures::stream::iter(0..3).map(move |_| {
+            assert!(buffer.is_unique(), "an earlier chunk still shares the buffer");
+            std::io::Result::Ok(buffer.slice(..1))
+        });
+        assert_eq!(read_body(Body::from_stream(chunks), &Arc::default()).await.unwrap().0, "   ");
+    }
+
+    #[test]
+    fn unknown_and_repeated_parameters_are_refused() {
+        for (query, expected) in [
+            ("", Some(false)),
+            ("allow_late=True", Some(true)),
+            ("allowlate=true", None),
+            ("allow_late", None),
+            ("allow_late=true&allow_late=false", None),
+        ] {
+            assert_eq!(parse_allow_late(&format!("/?{query}").parse().unwrap()).ok(), expected, "{query}");
+        }
     }
 }

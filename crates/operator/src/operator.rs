@@ -66,7 +66,7 @@ impl Operator {
             index,
             // Requests for newer rounds must not starve a draw.
             producer_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::LowestFirst),
-            http_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::HighestFirst),
+            http_requests: RoundQueue::new(REQUEST_PACE, QueueOrder::Fifo),
             backlog: RoundQueue::new(BACKLOG_PACE, QueueOrder::HighestFirst),
             backlog_round: Round(0),
             faults: BeaconFaults::default(),
@@ -238,6 +238,13 @@ impl Operator {
     pub fn read_round(&self, unix_ms: u64, round: Round) -> Option<BlsSignature> {
         let forgery = self.select_forgery(round, Recipient::Http);
         self.is_released_over_http(unix_ms, round).then(|| self.build_signature(round, forgery))?
+    }
+
+    /// Whether no fault of this operator keeps `round` from its HTTP clients.
+    pub fn can_serve_round(&self, unix_ms: u64, round: Round) -> bool {
+        self.faults.stall.is_none()
+            && self.may_sign_round(unix_ms, round)
+            && self.is_released_over_http(unix_ms, round)
     }
 
     /// The highest round that `read_round` returns.

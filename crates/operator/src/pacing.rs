@@ -52,13 +52,22 @@ const MAX_QUEUED_ROUND_COUNT: usize = 512;
 pub enum QueueOrder {
     LowestFirst,
     HighestFirst,
+    /// A repeated request does not move its round.
+    Fifo,
+}
+
+struct QueuedRound {
+    /// The round with the lowest one leaves first.
+    sort_key: u64,
+    recipients: BTreeSet<Recipient>,
 }
 
 /// The rounds that wait for their turn, with their recipients.
 pub struct RoundQueue {
     pace: Pace,
     order: QueueOrder,
-    rounds: BTreeMap<Round, BTreeSet<Recipient>>,
+    rounds: BTreeMap<Round, QueuedRound>,
+    push_count: u64,
     /// The Unix time at which a delay started, and its length.
     delay_ms: (u64, u64),
     /// The rounds that may leave without a token of `pace`.
@@ -67,7 +76,7 @@ pub struct RoundQueue {
 
 impl RoundQueue {
     pub fn new(pace: Pace, order: QueueOrder) -> Self {
-        Self { pace, order, rounds: BTreeMap::new(), delay_ms: (0, 0), catch_up_count: 0 }
+        Self { pace, order, rounds: BTreeMap::new(), push_count: 0, delay_ms: (0, 0), catch_up_count: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -80,18 +89,25 @@ impl RoundQueue {
     }
 
     pub fn push_round(&mut self, round: Round, recipients: impl IntoIterator<Item = Recipient>) {
-        self.rounds.entry(round).or_default().extend(recipients);
-        if self.rounds.len() > MAX_QUEUED_ROUND_COUNT {
-            match self.order {
-                QueueOrder::LowestFirst => self.rounds.pop_last(),
-                QueueOrder::HighestFirst => self.rounds.pop_first(),
-            };
+        self.push_count += 1;
+        let sort_key = match self.order {
+            QueueOrder::LowestFirst => round.0,
+            QueueOrder::HighestFirst => u64::MAX - round.0,
+            QueueOrder::Fifo => self.push_count,
+        };
+        let queued =
+            self.rounds.entry(round).or_insert(QueuedRound { sort_key, recipients: BTreeSet::new() });
+        queued.recipients.extend(recipients);
+        if self.rounds.len() > MAX_QUEUED_ROUND_COUNT
+            && let Some((&last_round, _)) = self.rounds.iter().max_by_key(|(_, queued)| queued.sort_key)
+        {
+            self.rounds.remove(&last_round);
         }
     }
 
     /// Returns the recipients of `round`, which then takes no turn.
     pub fn remove_round(&mut self, round: Round) -> BTreeSet<Recipient> {
-        self.rounds.remove(&round).unwrap_or_default()
+        self.rounds.remove(&round).map(|queued| queued.recipients).unwrap_or_default()
     }
 
     /// On demand, rounds can close faster than `pace`, so each closure raises it.
@@ -103,10 +119,8 @@ impl RoundQueue {
         if self.get_delay_ms(unix_ms)? != 0 || !self.pace.take_token(unix_ms) {
             self.catch_up_count = self.catch_up_count.checked_sub(1)?;
         }
-        match self.order {
-            QueueOrder::LowestFirst => self.rounds.pop_first(),
-            QueueOrder::HighestFirst => self.rounds.pop_last(),
-        }
+        let (&round, _) = self.rounds.iter().min_by_key(|(_, queued)| queued.sort_key)?;
+        Some((round, self.remove_round(round)))
     }
 
     /// The time until `pop_round` returns a round.
@@ -118,5 +132,25 @@ impl RoundQueue {
 
     pub fn clear_rounds(&mut self) {
         self.rounds.clear();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rounds_leave_in_the_order_of_the_queue() {
+        for (order, expected) in [
+            (QueueOrder::LowestFirst, [2, 5, 9]),
+            (QueueOrder::HighestFirst, [9, 5, 2]),
+            (QueueOrder::Fifo, [5, 9, 2]),
+        ] {
+            let mut queue = RoundQueue::new(Pace::new(1, 4), order);
+            for round in [5, 9, 2, 5] {
+                queue.push_round(Round(round), [Recipient::Http]);
+            }
+            assert_eq!([(); 3].map(|()| queue.pop_round(1_000).unwrap().0), expected.map(Round));
+        }
     }
 }

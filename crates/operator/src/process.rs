@@ -57,6 +57,10 @@ impl RoundSource for SharedState {
         self.operator.lock().get_due_round(get_unix_time_ms())
     }
 
+    fn can_obtain_round(&self, round: Round) -> bool {
+        self.operator.lock().can_serve_round(get_unix_time_ms(), round)
+    }
+
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
         Box::pin(async move {
             let mut request_interval = tokio::time::interval(REQUEST_INTERVAL);

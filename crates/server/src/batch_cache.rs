@@ -1,6 +1,6 @@
 //! Shares the decompressed batches among a node's readers.
 //!
-//! Concurrent readers of a batch wait for one load, and a reader of a cached position reads no block.
+//! Concurrent readers of a batch share one load and its failure, and a reader of a cached position reads no block.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 use wildgate_api::Problem;
 use wildgate_types::{BatchHeader, Height, Position};
@@ -34,6 +34,31 @@ pub(crate) struct BatchLocation {
 pub(crate) struct BatchSlot {
     pub location: BatchLocation,
     batch: OnceCell<Arc<LoadedBatch>>,
+    /// The error of the latest failed load.
+    failure: watch::Sender<Option<Problem>>,
+}
+
+impl BatchSlot {
+    pub fn watch_failure(&self) -> FailureWatch {
+        FailureWatch(self.failure.subscribe())
+    }
+}
+
+/// Receives the next failure of any reader's load of one batch. Each reader would otherwise repeat it in turn.
+pub(crate) struct FailureWatch(watch::Receiver<Option<Problem>>);
+
+impl FailureWatch {
+    /// Cancels `read` at that failure.
+    pub async fn run_read<T, Error: From<Problem>>(
+        mut self,
+        read: impl Future<Output = Result<T, Error>>,
+    ) -> Result<T, Error> {
+        tokio::select! {
+            biased;
+            result = read => result,
+            Ok(()) = self.0.changed() => Err(self.0.borrow().clone().expect("only errors are sent").into()),
+        }
+    }
 }
 
 struct CacheEntry {
@@ -85,7 +110,7 @@ impl BatchCache {
             tokio::spawn(expire_entries(self.state.clone()));
         }
         let entry = state.entries.entry(location.positions.start).or_insert_with(|| CacheEntry {
-            slot: Arc::new(BatchSlot { location, batch: OnceCell::new() }),
+            slot: Arc::new(BatchSlot { location, batch: OnceCell::new(), failure: watch::Sender::default() }),
             use_time: Instant::now(),
         });
         let slot = entry.slot.clone();
@@ -93,15 +118,21 @@ impl BatchCache {
         slot
     }
 
+    /// Whether `load_batch` would wait for other nodes.
+    pub fn needs_fetch(&self, slot: &BatchSlot) -> bool {
+        !slot.batch.initialized() && !self.source.has_batch(slot.location.height, slot.location.batch_index)
+    }
+
     pub async fn load_batch(&self, slot: &BatchSlot) -> Result<Arc<LoadedBatch>, Problem> {
         let mut is_new = false;
         let decode_batch = async || {
             let BatchLocation { height, batch_index, header, positions } = &slot.location;
-            let records = self.source.load_batch(*height, *batch_index, header).await?;
+            let records = self.source.load_batch(*height, *batch_index, header).await;
+            let records = records.inspect_err(|problem| _ = slot.failure.send(Some(problem.clone())))?;
             is_new = true;
             Ok::<_, Problem>(Arc::new(LoadedBatch::new(*height, positions.start, records)))
         };
-        let batch = slot.batch.get_or_try_init(decode_batch).await?.clone();
+        let batch = slot.watch_failure().run_read(slot.batch.get_or_try_init(decode_batch)).await?.clone();
         if is_new {
             let mut state = self.state.lock();
             let mut cached_bytes: usize = state.entries.values().map(CacheEntry::count_bytes).sum();

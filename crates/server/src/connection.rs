@@ -118,6 +118,7 @@ impl Connection<'_> {
         plain_path: Option<&str>,
         answer: &impl Fn(Request<Body>) -> Answer,
     ) -> Result<(), ConnectionEnd> {
+        let header_deadline = Instant::now() + IDLE_TIMEOUT;
         if self.input.is_empty() && !self.read_until(1, IDLE_TIMEOUT).await? {
             return Err(ConnectionEnd::Closed);
         }
@@ -144,7 +145,8 @@ impl Connection<'_> {
         }
         let input = Bytes::from(std::mem::take(&mut self.input));
         // Boxed, because every connection reserves space for this function's future.
-        self.input = Box::pin(serve_exchange(&mut self.stream, input, admission, answer)).await?;
+        self.input =
+            Box::pin(serve_exchange(&mut self.stream, input, header_deadline, admission, answer)).await?;
         Ok(())
     }
 

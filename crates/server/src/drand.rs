@@ -34,6 +34,9 @@ pub trait RoundSource: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Whether a failed `fetch_past_round` of `round`, which is below the latest one, may succeed when it is repeated.
+    fn can_obtain_round(&self, round: Round) -> bool;
+
     /// Obtains an unpublished round that is or will be at most the latest one. The caller applies a timeout.
     fn fetch_past_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
         Box::pin(async move {
@@ -72,7 +75,13 @@ impl DrandState {
             Some(signature) => Some(signature),
             None => self.obtain_signature(round, latest_round).await,
         };
+        self.source.check_readable()?;
         let signature = signature.ok_or_else(|| {
+            if Some(round) < self.source.get_latest_round() && self.source.can_obtain_round(round) {
+                return Problem::create_unavailable(format!(
+                    "the operators have not supplied past round {round} in time"
+                ));
+            }
             let detail =
                 format!("round {round} is not published; round {} is due", self.source.get_due_round());
             Problem::new(StatusCode::NOT_FOUND, detail)

@@ -3,36 +3,51 @@
 use std::error::Error as _;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
-use std::pin::Pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use axum::body::{Body, Bytes, HttpBody};
-use axum::http::{HeaderMap, Request, Version, header};
-use axum::response::Response;
+use axum::http::{HeaderMap, Request, StatusCode, Version, header};
+use axum::response::{IntoResponse, Response};
 use futures::FutureExt;
 use hyper::body::{Frame, Incoming, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use wildgate_api::Problem;
 
+use crate::budget::StreamBudget;
 use crate::connection::{
     ConnectionAdmission, ConnectionEnd, IDLE_TIMEOUT, MAX_CONNECTION_BUFFER_BYTES, check_reset,
+    configure_socket,
 };
-use crate::plain_request::is_keep_alive;
+use crate::plain_request::{encode_response, is_keep_alive};
+
+/// For the rest of a request that was answered early. A write's body has as long.
+const LINGER_TIMEOUT: Duration = Duration::from_secs(60);
+/// See `LentStream::poll_stall`.
+const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Of the latest request. hyper does not tell when it is between two.
 #[derive(Default)]
 struct ExchangeProgress {
+    has_request: bool,
     is_persistent: bool,
     is_request_read: bool,
     /// hyper has taken the whole response.
     is_response_taken: bool,
     /// It has written all that it had taken.
     is_flushed: bool,
+    /// hyper could not parse the next request, and its response, which has no body, was not sent.
+    is_error_response_dropped: bool,
+    stream_budget: Option<StreamBudget>,
 }
 
 type SharedProgress = Arc<Mutex<ExchangeProgress>>;
@@ -43,12 +58,14 @@ type SharedProgress = Arc<Mutex<ExchangeProgress>>;
 pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     stream: &mut TcpStream,
     input: Bytes,
+    header_deadline: Instant,
     admission: ConnectionAdmission,
     answer: &impl Fn(Request<Body>) -> Answer,
 ) -> Result<Vec<u8>, ConnectionEnd> {
     let (progress, is_accepted) = (SharedProgress::default(), admission == ConnectionAdmission::Accepted);
     let service = service_fn(|request: Request<Incoming>| {
         *progress.lock() = ExchangeProgress {
+            has_request: true,
             is_persistent: is_accepted
                 && request.version() == Version::HTTP_11
                 && is_persistent(request.headers()),
@@ -58,6 +75,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         let request = request.map(|body| Body::new(RequestBody { body, progress: progress.clone() }));
         answer(request).map(|response| {
             progress.lock().is_persistent &= is_persistent(response.headers());
+            progress.lock().stream_budget = response.extensions().get().cloned();
             Ok::<_, ConnectionEnd>(
                 check_reset(response)?.map(|body| ResponseBody { body, progress: progress.clone() }),
             )
@@ -68,18 +86,66 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
-        .serve_connection(TokioIo::new(LentStream { input, stream, progress: progress.clone() }), service);
-    poll_fn(|context| match connection.poll_unpin(context) {
-        Poll::Ready(result) => {
-            let end = result.err().and_then(|error| error.source()?.downcast_ref().copied());
-            Poll::Ready(Err(end.unwrap_or(ConnectionEnd::Closed)))
+        .serve_connection(
+            TokioIo::new(LentStream { input, stream, progress: progress.clone(), stall_timer: None }),
+            service,
+        );
+    // hyper's own timeout starts only now, and serves the later requests for which it keeps the connection.
+    let mut header_timer = pin!(sleep_until(header_deadline));
+    let result = poll_fn(|context| match connection.poll_unpin(context) {
+        Poll::Pending if progress.lock().is_complete() => Poll::Ready(Ok(None)),
+        Poll::Pending if !progress.lock().has_request => {
+            header_timer.poll_unpin(context).map(|()| Err(ConnectionEnd::Closed))
         }
-        Poll::Pending if progress.lock().is_complete() => Poll::Ready(Ok(())),
-        Poll::Pending => Poll::Pending,
+        poll => poll.map(|result| Ok(Some(result))),
     })
     .await?;
-    let parts = connection.into_parts();
-    Ok([parts.read_buf, parts.io.into_inner().input].concat())
+    let Some(result) = result else {
+        let parts = connection.into_parts();
+        let LentStream { input, stream, stall_timer, .. } = parts.io.into_inner();
+        if stall_timer.is_some() {
+            configure_socket(SockRef::from(&*stream));
+        }
+        return Ok([parts.read_buf, input].concat());
+    };
+    drop(connection);
+    let progress = std::mem::take(&mut *progress.lock());
+    Err(close_connection(stream, result, progress).await)
+}
+
+/// hyper has ended the connection with `result`.
+async fn close_connection(
+    stream: &mut TcpStream,
+    result: hyper::Result<()>,
+    progress: ExchangeProgress,
+) -> ConnectionEnd {
+    let has_unread_input = match result {
+        Ok(()) => !progress.is_request_read,
+        Err(error) if progress.is_error_response_dropped => {
+            let bytes = encode_response(describe_parse_error(&error)).expect("a problem is not a stream");
+            stream.write_all(&bytes).await.is_ok()
+        }
+        Err(error) => {
+            let end = error.source().and_then(|source| source.downcast_ref().copied());
+            return end.unwrap_or(ConnectionEnd::Closed);
+        }
+    };
+    // Closing with unread input resets the connection, and a client that is still sending would miss the response.
+    if stream.shutdown().await.is_ok() && has_unread_input {
+        let _ = timeout(LINGER_TIMEOUT, tokio::io::copy(stream, &mut tokio::io::sink())).await;
+    }
+    ConnectionEnd::Closed
+}
+
+fn describe_parse_error(error: &hyper::Error) -> Response {
+    let problem = if error.is_parse_too_large() {
+        let detail =
+            format!("the request line and headers exceed {MAX_CONNECTION_BUFFER_BYTES} bytes or 100 headers");
+        Problem::new(StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE, detail)
+    } else {
+        Problem::new(StatusCode::BAD_REQUEST, format!("the request line or a header is malformed: {error}"))
+    };
+    ([(header::CONNECTION, "close")], problem).into_response()
 }
 
 fn is_persistent(headers: &HeaderMap) -> bool {
@@ -89,6 +155,10 @@ fn is_persistent(headers: &HeaderMap) -> bool {
 impl ExchangeProgress {
     fn is_complete(&self) -> bool {
         self.is_persistent && self.is_request_read && self.is_response_taken && self.is_flushed
+    }
+
+    fn is_response_due(&self) -> bool {
+        self.has_request && !(self.is_response_taken && self.is_flushed)
     }
 }
 
@@ -156,6 +226,21 @@ struct LentStream<'a> {
     input: Bytes,
     stream: &'a mut TcpStream,
     progress: SharedProgress,
+    /// Set once a write of a stream's response has blocked.
+    stall_timer: Option<Pin<Box<Sleep>>>,
+}
+
+impl LentStream<'_> {
+    /// TCP shows no progress until a client has read much of its receive buffer, so a slow reader looks like a stalled
+    /// one. A blocked stream is therefore exempt from `IDLE_TIMEOUT`, except while other readers need its memory.
+    fn poll_stall(&mut self, context: &mut Context<'_>) {
+        let Some(StreamBudget(budget)) = self.progress.lock().stream_budget.clone() else { return };
+        while self.stall_timer.as_mut().is_none_or(|timer| timer.poll_unpin(context).is_ready()) {
+            let user_timeout = budget.is_under_pressure().then_some(IDLE_TIMEOUT);
+            let _ = SockRef::from(&*self.stream).set_tcp_user_timeout(user_timeout);
+            self.stall_timer = Some(Box::pin(sleep(STALL_CHECK_INTERVAL)));
+        }
+    }
 }
 
 impl AsyncRead for LentStream<'_> {
@@ -183,8 +268,18 @@ impl AsyncWrite for LentStream<'_> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.progress.lock().is_flushed = false;
-        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+        let mut progress = self.progress.lock();
+        if !progress.is_response_due() {
+            progress.is_error_response_dropped = true;
+            return Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()));
+        }
+        progress.is_flushed = false;
+        drop(progress);
+        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
+        if result.is_pending() {
+            self.poll_stall(context);
+        }
+        result
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -197,7 +292,8 @@ impl AsyncWrite for LentStream<'_> {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+    /// Left to `close_connection`.
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context<'_>) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
     }
 }

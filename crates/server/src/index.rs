@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::{RwLock, RwLockReadGuard};
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
+use wildgate_api::Problem;
 use wildgate_beacon::BeaconLedger;
 use wildgate_types::{Block, Committee, Height, PageStore, Position, ValidatorIndex, View};
 
@@ -28,6 +29,7 @@ pub struct ChainIndex {
     committee: Arc<Committee>,
     state: RwLock<IndexState>,
     readiness: RwLock<Readiness>,
+    readiness_replaced: Notify,
     committed_height: watch::Sender<Height>,
     pub(crate) signer_counts: SignerCounts,
 }
@@ -62,6 +64,7 @@ impl ChainIndex {
             committee,
             state: RwLock::new(state),
             readiness: RwLock::new(Readiness::CatchingUp("starting".to_owned())),
+            readiness_replaced: Notify::new(),
             committed_height: watch::Sender::new(Height(0)),
             signer_counts: SignerCounts::default(),
         }
@@ -102,6 +105,21 @@ impl ChainIndex {
 
     pub fn set_readiness(&self, readiness: Readiness) {
         *self.readiness.write() = readiness;
+        self.readiness_replaced.notify_waiters();
+    }
+
+    /// Cancels `wait` once the node refuses reads, because its log may then never advance.
+    pub(crate) async fn wait_while_readable<T>(&self, wait: impl Future<Output = T>) -> Result<T, Problem> {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            let replaced = self.readiness_replaced.notified();
+            self.read_readiness().check_readable()?;
+            tokio::select! {
+                biased;
+                output = &mut wait => return Ok(output),
+                () = replaced => {}
+            }
+        }
     }
 
     /// See [`Readiness::set_store_error`].

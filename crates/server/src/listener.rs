@@ -5,7 +5,6 @@ use std::net::{TcpListener, TcpStream};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::FutureExt;
 use rustix::io::Errno;
 use rustix::net::{SocketFlags, accept_with};
 use socket2::SockRef;
@@ -13,6 +12,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use wildgate_transport::read_send_idle_time;
 
 use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG};
 use crate::connection::{ConnectionAdmission, configure_socket};
@@ -20,7 +20,10 @@ use crate::thread_pool::ThreadPool;
 
 /// The connections beyond the limit that are being told so. Further ones wait in the kernel's backlog.
 const MAX_REFUSAL_COUNT: usize = 16;
+/// Includes the wait in the backlog, so that the timeouts of idle connections overlap.
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// For a request that has arrived during that wait.
+const MIN_REFUSAL_TIMEOUT: Duration = Duration::from_millis(10);
 /// The accepted connections that wait for their first turn on a serving thread. An overloaded thread thus finishes
 /// the requests of its connections first, and the clients that time out meanwhile cost only the kernel's backlog.
 const MAX_UNSTARTED_COUNT: usize = 64;
@@ -102,9 +105,13 @@ pub(crate) async fn accept_connections<Task: Future<Output = Option<TcpStream>> 
             );
         } else {
             let permit = refusals.clone().acquire_owned().await;
-            let refusal =
-                tokio::time::timeout(REFUSAL_TIMEOUT, serve(stream, ConnectionAdmission::Refused, placement));
-            tokio::spawn(refusal.map(|_| drop(permit)));
+            let backlog_wait = read_send_idle_time(&stream).unwrap_or_default();
+            let timeout = REFUSAL_TIMEOUT.saturating_sub(backlog_wait).max(MIN_REFUSAL_TIMEOUT);
+            let refusal = serve(stream, ConnectionAdmission::Refused, placement);
+            tokio::spawn(async move {
+                let _ = tokio::time::timeout(timeout, refusal).await;
+                drop(permit);
+            });
         }
     }
     Ok(())

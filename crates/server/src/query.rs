@@ -4,8 +4,8 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use axum::extract::{FromRequestParts, Query};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, Uri};
 use wildgate_api::Problem;
 use wildgate_payload::LabelFilter;
 use wildgate_types::Position;
@@ -16,18 +16,22 @@ pub const DEFAULT_PAGE_LIMIT: u64 = 1_000;
 /// Longer waits are shortened, so that a request does not outlive the proxies on its path.
 const MAX_WAIT: Duration = Duration::from_secs(60);
 
-pub(crate) struct QueryParameters(Vec<(String, String)>);
+pub struct QueryParameters(Vec<(String, String)>);
 
 impl<S: Sync> FromRequestParts<S> for QueryParameters {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
-        let Query(pairs) = Query::try_from_uri(&parts.uri).map_err(create_bad_request)?;
-        Ok(Self(pairs))
+        Self::parse_uri(&parts.uri)
     }
 }
 
 impl QueryParameters {
+    pub fn parse_uri(uri: &Uri) -> Result<Self, Problem> {
+        let Query(pairs) = Query::try_from_uri(uri).map_err(create_bad_request)?;
+        Ok(Self(pairs))
+    }
+
     /// A misspelled parameter would otherwise select the default silently.
     pub fn check_names(&self, expected: &[&str]) -> Result<(), Problem> {
         for (index, (name, _)) in self.0.iter().enumerate() {
@@ -43,7 +47,7 @@ impl QueryParameters {
         Ok(())
     }
 
-    fn get_value(&self, name: &str) -> Option<&str> {
+    pub fn get_value(&self, name: &str) -> Option<&str> {
         self.0.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str())
     }
 
@@ -62,7 +66,11 @@ impl QueryParameters {
     }
 
     /// The scan for a page of at most `max_limit` entries.
-    pub fn parse_page_scan(&self, format: &'static ScanFormat, max_limit: usize) -> Result<Scan, Problem> {
+    pub(crate) fn parse_page_scan(
+        &self,
+        format: &'static ScanFormat,
+        max_limit: usize,
+    ) -> Result<Scan, Problem> {
         self.check_names(&["from", "limit", "key", "kind"])?;
         let (from, limit) = self.parse_page(max_limit)?;
         Ok(Scan { format, filter: self.parse_filter(), position: Position(from), limit })

@@ -13,7 +13,7 @@ use wildgate_types::{BatchHeader, Block, Height, Position};
 use crate::batch_cache::{BatchCache, BatchLocation, BatchSlot};
 use crate::budget::ResponseBudget;
 use crate::loaded_batch::{EntryKind, LoadedBatch};
-use crate::scheduler::{ReadScheduler, ReadSize};
+use crate::scheduler::{BatchAccess, ReadScheduler, ReadSize};
 use crate::shared_scan::SharedScans;
 use crate::{ChainIndex, LogSource, ReadLimits};
 
@@ -29,7 +29,21 @@ pub(crate) struct ReadState {
     pub shared_scans: Arc<SharedScans>,
     pub scheduler: Arc<ReadScheduler>,
     pub budget: Arc<ResponseBudget>,
-    pub proof_permits: Arc<Semaphore>,
+    /// By `BatchAccess`.
+    proof_permits: [Arc<Semaphore>; 2],
+    access: BatchAccess,
+}
+
+pub(crate) enum ReadError {
+    Failed(Problem),
+    /// A read with `BatchAccess::Local` has reached this batch.
+    FetchRequired(Arc<BatchSlot>),
+}
+
+impl From<Problem> for ReadError {
+    fn from(problem: Problem) -> Self {
+        Self::Failed(problem)
+    }
 }
 
 impl ReadState {
@@ -41,7 +55,8 @@ impl ReadState {
             shared_scans: Arc::default(),
             scheduler: Arc::new(ReadScheduler::new(limits.runtime, limits.concurrency)),
             budget: Arc::new(ResponseBudget::new(limits.max_response_bytes)),
-            proof_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PROOF_COUNT)),
+            proof_permits: std::array::from_fn(|_| Arc::new(Semaphore::new(MAX_CONCURRENT_PROOF_COUNT))),
+            access: BatchAccess::Local,
         }
     }
 
@@ -56,7 +71,53 @@ impl ReadState {
         size: ReadSize,
         read: impl FnOnce(Self) -> Read,
     ) -> T {
-        self.scheduler.run_read(size, read(self.clone())).await
+        self.scheduler.run_read(self.access, size, read(self.clone())).await
+    }
+
+    /// Runs `read` with local access, and again with remote access if it needs that. In between it holds no permit
+    /// and no output.
+    pub async fn read_batches<T, Read: Future<Output = Result<T, ReadError>>>(
+        &self,
+        read: impl Fn(Self) -> Read,
+    ) -> Result<T, Problem> {
+        let mut result = read(self.clone()).await;
+        loop {
+            match result {
+                Ok(output) => return Ok(output),
+                Err(ReadError::Failed(problem)) => return Err(problem),
+                Err(ReadError::FetchRequired(slot)) => {
+                    // A queued read must not keep the batch in the cache.
+                    let failure = slot.watch_failure();
+                    drop(slot);
+                    let reader = Self { access: BatchAccess::Remote, ..self.clone() };
+                    result = failure.run_read(read(reader)).await;
+                }
+            }
+        }
+    }
+
+    /// `schedule_read` within `read_batches`.
+    pub async fn schedule_batch_read<
+        T: Send + 'static,
+        Read: Future<Output = Result<T, ReadError>> + Send + 'static,
+    >(
+        &self,
+        size: ReadSize,
+        read: impl Fn(Self) -> Read,
+    ) -> Result<T, Problem> {
+        self.read_batches(|reader| self.scheduler.run_read(reader.access, size, read(reader))).await
+    }
+
+    pub fn get_proof_permits(&self) -> Arc<Semaphore> {
+        self.proof_permits[self.access as usize].clone()
+    }
+
+    /// Call it within `read_batches`.
+    pub async fn load_batch(&self, slot: &Arc<BatchSlot>) -> Result<Arc<LoadedBatch>, ReadError> {
+        if self.access == BatchAccess::Local && self.cache.needs_fetch(slot) {
+            return Err(ReadError::FetchRequired(slot.clone()));
+        }
+        Ok(self.cache.load_batch(slot).await?)
     }
 
     /// A response that counts against the budget.
@@ -95,8 +156,8 @@ impl ReadState {
     }
 
     /// The batch that contains `position`.
-    pub async fn load_batch_at(&self, position: Position) -> Result<Arc<LoadedBatch>, Problem> {
-        self.cache.load_batch(&*self.locate_batch_at(position).await?).await
+    pub async fn load_batch_at(&self, position: Position) -> Result<Arc<LoadedBatch>, ReadError> {
+        self.load_batch(&self.locate_batch_at(position).await?).await
     }
 
     pub async fn locate_batch_at(&self, position: Position) -> Result<Arc<BatchSlot>, Problem> {

@@ -7,7 +7,7 @@ use wildgate_types::Position;
 
 use crate::ResponseEditor;
 use crate::loaded_batch::{EntryKind, LoadedBatch};
-use crate::reader::ReadState;
+use crate::reader::{ReadError, ReadState};
 use crate::scheduler::ReadSize;
 
 /// Bounds the time for which a scan holds entries back, or holds a permit of the scheduler.
@@ -68,7 +68,7 @@ pub(crate) struct Chunk {
 
 impl Scan {
     /// Reads one page or chunk by itself. Without a filter, each batch that it loads gives it entries.
-    pub async fn read_unfiltered(mut self, reader: ReadState) -> Result<Chunk, Problem> {
+    pub async fn read_unfiltered(mut self, reader: ReadState) -> Result<Chunk, ReadError> {
         let (mut output, max_bytes) = (ScanOutput::default(), reader.budget.get_page_limit(1));
         let (editor, end_position) = (reader.source.get_editor(), reader.get_end_position());
         while !output.is_overdue() {
@@ -76,12 +76,12 @@ impl Scan {
                 self.position = self.position.max(end_position);
                 break;
             };
-            let batch = reader.cache.load_batch(&slot).await?;
+            let batch = reader.load_batch(&slot).await?;
             if self.append_matches(&reader, editor.as_deref(), &batch, &mut output, max_bytes) {
                 break;
             }
         }
-        self.finish_output(&reader, output)
+        Ok(self.finish_output(&reader, output)?)
     }
 
     pub fn estimate_unfiltered_size(&self, reader: &ReadState) -> ReadSize {

@@ -53,8 +53,12 @@ impl ScanCursor {
         Ok(response)
     }
 
-    /// Waits for a stream's next events.
+    /// Waits for a stream's next events. Fails once the node refuses reads.
     pub async fn wait_for_events(&mut self) -> Result<Bytes, Problem> {
+        self.reader.index.clone().wait_while_readable(self.read_events()).await?
+    }
+
+    async fn read_events(&mut self) -> Result<Bytes, Problem> {
         loop {
             if self.scan.filter.is_empty() {
                 self.reader.wait_for_position(self.scan.position).await;
@@ -74,7 +78,7 @@ impl ScanCursor {
         let Self { reader, scan, subscription, .. } = self;
         let chunk = if scan.filter.is_empty() {
             let size = scan.estimate_unfiltered_size(reader);
-            reader.schedule_read(size, |reader| scan.clone().read_unfiltered(reader)).await?
+            reader.schedule_batch_read(size, |reader| scan.clone().read_unfiltered(reader)).await?
         } else {
             loop {
                 let subscribe = || reader.shared_scans.subscribe_scan(reader, scan.clone());

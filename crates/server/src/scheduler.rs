@@ -1,5 +1,6 @@
 //! Bounds the reads of the log that run at once, and keeps them off the threads that answer writes.
 
+use std::array::from_fn;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -13,7 +14,7 @@ const MAX_SMALL_ENTRY_COUNT: u64 = 256;
 pub struct ReadLimits {
     /// Runs every read of the log.
     pub runtime: Handle,
-    /// The unfiltered reads of each size that run at once. Each holds one page and one batch.
+    /// The unfiltered reads of each size and `BatchAccess` that run at once. Each holds one page and one batch.
     pub concurrency: usize,
     /// The total of the responses that clients have not read yet.
     pub max_response_bytes: usize,
@@ -34,15 +35,22 @@ impl ReadSize {
     }
 }
 
+/// Reads that wait for other nodes have their own queues, so that they delay no other read.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum BatchAccess {
+    Local,
+    Remote,
+}
+
 pub(crate) struct ReadScheduler {
     runtime: Handle,
-    /// By `ReadSize`.
-    permits: [Arc<Semaphore>; 2],
+    /// By `BatchAccess` and `ReadSize`.
+    permits: [[Arc<Semaphore>; 2]; 2],
 }
 
 impl ReadScheduler {
     pub fn new(runtime: Handle, concurrency: usize) -> Self {
-        Self { runtime, permits: std::array::from_fn(|_| Arc::new(Semaphore::new(concurrency))) }
+        Self { runtime, permits: from_fn(|_| from_fn(|_| Arc::new(Semaphore::new(concurrency)))) }
     }
 
     pub fn get_runtime(&self) -> &Handle {
@@ -52,10 +60,11 @@ impl ReadScheduler {
     /// Dropping the result cancels `read`.
     pub fn run_read<T: Send + 'static>(
         &self,
+        access: BatchAccess,
         size: ReadSize,
         read: impl Future<Output = T> + Send + 'static,
     ) -> impl Future<Output = T> {
-        let permits = self.permits[size as usize].clone();
+        let permits = self.permits[access as usize][size as usize].clone();
         let (task, result) = async move {
             let _permit = permits.acquire().await;
             read.await
@@ -77,9 +86,13 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn bulk_reads_delay_only_bulk_reads_and_only_until_they_are_dropped() {
         let scheduler = ReadScheduler::new(Handle::current(), 2);
-        let is_served =
-            async |size| timeout(Duration::from_secs(1), scheduler.run_read(size, async {})).await.is_ok();
-        let running = [(); 2].map(|()| scheduler.run_read(ReadSize::Bulk, std::future::pending::<()>()));
+        let is_served = async |size| {
+            timeout(Duration::from_secs(1), scheduler.run_read(BatchAccess::Local, size, async {}))
+                .await
+                .is_ok()
+        };
+        let running = [(); 2]
+            .map(|()| scheduler.run_read(BatchAccess::Local, ReadSize::Bulk, std::future::pending::<()>()));
         assert!(!is_served(ReadSize::Bulk).await);
         assert!(is_served(ReadSize::Small).await);
         drop(running);

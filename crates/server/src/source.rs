@@ -22,10 +22,20 @@ pub trait LogSource: History + Send + Sync + 'static {
         header: &'a BatchHeader,
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>>;
 
+    /// Whether `load_batch` needs no other node for this batch.
+    fn has_batch(&self, _height: Height, _batch_index: usize) -> bool {
+        false
+    }
+
     /// A position from `position` on, such that no record in between passes `filter`. A call does bounded work, so
     /// only a result equal to `position` means that its batch must be examined.
     fn find_candidate(&self, position: Position, _filter: &LabelFilter) -> Position {
         position
+    }
+
+    /// Whether the node implements `fetch_skipped_round`.
+    fn can_fetch_skipped_rounds(&self) -> bool {
+        false
     }
 
     /// The verified signature of a past round that the chain has skipped. The caller applies a timeout.

@@ -102,6 +102,10 @@ impl LogSource for TestLog {
         })
     }
 
+    fn has_batch(&self, height: Height, _: usize) -> bool {
+        *self.damaged_height.lock() != Some(height)
+    }
+
     fn find_candidate(&self, position: Position, filter: &LabelFilter) -> Position {
         let Some(page_batch_count) = *self.index_page_batch_count.lock() else { return position };
         let blocks = self.blocks.lock();

@@ -8,7 +8,7 @@ use axum::Router;
 use axum::body::Body;
 use axum::routing::get;
 use futures::StreamExt;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use wildgate_node::HttpAccess;
@@ -90,4 +90,15 @@ async fn connection_beyond_the_limit_gets_503_until_another_closes() {
     let request = "GET / HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
     let retry = async { while !read_until_closed(send_text(address, request)).await.ends_with("read") {} };
     timeout(Duration::from_secs(60), retry).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn first_byte_does_not_restart_the_header_timeout() {
+    let (mut stream, start_time) = (send_text(start_server(10), ""), tokio::time::Instant::now());
+    for _ in 0..100 {
+        sleep(Duration::from_secs(1)).await;
+    }
+    stream.write_all(b"G").await.unwrap();
+    assert_eq!(read_until_closed(stream).await, "");
+    assert!(start_time.elapsed() < Duration::from_secs(200), "closed after {:?}", start_time.elapsed());
 }

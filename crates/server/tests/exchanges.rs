@@ -247,3 +247,42 @@ fn connection_with_a_light_load_moves_to_the_first_thread() {
     stream.write_all(format_get("/small").as_bytes()).unwrap();
     assert_eq!(read_response(&mut stream).1, "read");
 }
+
+#[test]
+fn early_response_reaches_a_client_that_sends_its_whole_body_first() {
+    let (server, body) = (start_server(), "x".repeat(16 << 20));
+    for (target, headers, status) in [
+        ("/write", "Origin: http://other.invalid\r\n", "403"),
+        ("/write", "Wildgate-Instance: other\r\n", "421"),
+        ("/write", "Bad Name: 1\r\n", "400"),
+        ("/unknown", "", "404"),
+        ("/small", "", "405"),
+    ] {
+        let mut stream = open_stream(&server);
+        stream.write_all(format_post(target, headers, &body).as_bytes()).unwrap();
+        assert_eq!(&read_response(&mut stream).0[9..12], status);
+    }
+}
+
+#[test]
+fn unparsable_request_gets_a_problem_after_the_earlier_responses() {
+    let server = start_server();
+    for (request, status) in [
+        (format_get("/small?key=table 7"), 400),
+        (format_post("/write", "Content-Length: 2\r\n", "x"), 400),
+        (format_post("/write", &format!("Cookie: {}\r\n", "a".repeat(200_000)), "x"), 431),
+        (format_post("/write", &"X-Padding: 1\r\n".repeat(101), "x"), 431),
+    ] {
+        for earlier in [None, Some(format_get("/large")), Some(format_post("/ignore", "", "x"))] {
+            let mut stream = open_stream(&server);
+            let (mut writer, text) =
+                (stream.try_clone().unwrap(), earlier.clone().unwrap_or_default() + &request);
+            let sender = std::thread::spawn(move || writer.write_all(text.as_bytes()).unwrap());
+            assert!(earlier.is_none() || read_response(&mut stream).0.starts_with("http/1.1 200"));
+            let (head, body) = read_response(&mut stream);
+            assert!(head.contains("application/problem+json"), "after {earlier:?}: {head}");
+            assert_eq!(serde_json::from_str::<wildgate_api::Problem>(&body).unwrap().status, status);
+            sender.join().unwrap();
+        }
+    }
+}

@@ -123,6 +123,11 @@ impl LogReader {
         self.read_valid_data(height, Some)
     }
 
+    /// Whether the index has data for `height`. Only a read detects damage.
+    pub fn has_data(&self, height: Height) -> bool {
+        self.read_entry(height).is_some_and(|entry| entry.data != MISSING_DATA)
+    }
+
     /// Like [`Self::read_data`]. Data for which `validate_data` returns `None` becomes missing too, until the next start.
     pub fn read_valid_data<T>(
         &self,

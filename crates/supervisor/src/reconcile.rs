@@ -206,7 +206,10 @@ impl Supervisor {
         }
         self.sampler.get_or_init(|| {
             tracing::info!("coordinating the network");
-            wildgate_report::Sampler::start(&self.get_network_state())
+            wildgate_report::Sampler::start(
+                &self.get_network_state(),
+                self.get_settings().control_token.clone(),
+            )
         });
         Ok(())
     }

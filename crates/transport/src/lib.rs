@@ -60,7 +60,7 @@ use crate::link_table::LinkTable;
 use crate::poller::MAX_QUEUED_NOTICE_COUNT;
 pub use crate::poller::Poller;
 pub use crate::rate_limit::{PeerBudget, RateLimits};
-pub use crate::round_trip::RoundTripSampler;
+pub use crate::round_trip::{RoundTripSampler, read_send_idle_time};
 use crate::traffic::Traffic;
 pub use crate::traffic::TrafficCount;
 

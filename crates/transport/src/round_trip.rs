@@ -55,6 +55,17 @@ pub(crate) fn read_unsent_bytes(stream: &impl AsRawFd) -> Option<usize> {
     Some(read_tcp_info(stream)?.tcpi_notsent_bytes as usize)
 }
 
+/// The time since the connection last sent data, or else since its handshake.
+#[cfg(target_os = "linux")]
+pub fn read_send_idle_time(stream: &impl AsRawFd) -> Option<Duration> {
+    Some(Duration::from_millis(read_tcp_info(stream)?.tcpi_last_data_sent.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_send_idle_time(_stream: &impl AsRawFd) -> Option<Duration> {
+    None
+}
+
 #[cfg(not(target_os = "linux"))]
 pub(crate) fn read_unsent_bytes(_stream: &impl AsRawFd) -> Option<usize> {
     None

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, MissedTickBehavior};
-use wildgate_api::HeightPage;
 use wildgate_api::activity::ACTIVITY_PATH;
+use wildgate_api::{CONTROL_TOKEN_HEADER, HeightPage};
 use wildgate_control::attribution::AttributionLog;
 use wildgate_control::control_client::build_http_client;
 use wildgate_control::timeline::{LeaderTurn, Outage};
@@ -44,6 +44,7 @@ struct Observations {
 
 struct Shared {
     client: reqwest::Client,
+    control_token: String,
     start_time: Instant,
     start_unix_ms: u64,
     /// Held during a poll, so that nothing is read twice.
@@ -57,7 +58,7 @@ pub struct Sampler(Arc<Shared>);
 
 impl Sampler {
     /// Call inside a Tokio runtime, when the network becomes ready.
-    pub fn start(state: &NetworkState) -> Self {
+    pub fn start(state: &NetworkState, control_token: String) -> Self {
         let client = build_http_client().build();
         // A gateway is ready once its own first batch is committed, which follows all earlier records.
         let ready_height = state.gateways.iter().map(|gateway| gateway.report.committed_height).max();
@@ -74,6 +75,7 @@ impl Sampler {
         };
         let sampler = Self(Arc::new(Shared {
             client: client.expect("a client without TLS has no initialization that can fail"),
+            control_token,
             start_time: Instant::now(),
             start_unix_ms: get_unix_time_ms(),
             poll_lock: Default::default(),
@@ -156,7 +158,8 @@ impl Sampler {
 
     async fn read_activity(&self, index: u16, url: &str) -> Option<()> {
         let cursor = self.0.observations.lock().activities.entry(index).or_default().cursor;
-        let page = read_json(self.0.client.get(format!("{url}{ACTIVITY_PATH}")), &cursor).await?;
+        let request = self.0.client.get(format!("{url}{ACTIVITY_PATH}"));
+        let page = read_json(request.header(CONTROL_TOKEN_HEADER, &self.0.control_token), &cursor).await?;
         let Observations { activities, series, turns, attribution, .. } = &mut *self.0.observations.lock();
         activities.get_mut(&index)?.apply_page(page, self.get_elapsed_ms(), series, turns, attribution);
         Some(())

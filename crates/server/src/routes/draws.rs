@@ -58,7 +58,7 @@ pub(super) async fn get_draw(
     let is_ready = || {
         reader.index.read_ledger(|ledger| ledger.get_draw_state(draw.round, position, height).value.is_some())
     };
-    reader.index.wait_until(is_ready, wait).await;
+    reader.index.wait_while_readable(reader.index.wait_until(is_ready, wait)).await?;
     reader.encode_response(&load_draw(&reader, position).await?.0)
 }
 
@@ -70,7 +70,7 @@ async fn load_draw(reader: &ReadState, position: Position) -> Result<(Draw, Heig
         })?;
         Ok((draw, batch.height))
     };
-    reader.schedule_read(ReadSize::Small, read).await
+    reader.schedule_batch_read(ReadSize::Small, read).await
 }
 
 /// Reads the draws at or after position `from`.

@@ -6,6 +6,8 @@ mod proofs;
 mod records;
 mod rounds;
 mod status;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 

@@ -12,7 +12,7 @@ use super::draws::resolve_draw;
 use crate::RoundSource;
 use crate::loaded_batch::LoadedBatch;
 use crate::query::parse_integer;
-use crate::reader::{ReadState, create_unreadable};
+use crate::reader::{ReadError, ReadState, create_unreadable};
 use crate::scheduler::ReadSize;
 
 /// Reads a proof of one record, and of its outcome if it is a ready draw. It verifies offline against `GET /v1/genesis`.
@@ -26,15 +26,19 @@ pub(super) async fn get_proof(
 ) -> Result<Response, Problem> {
     let position = Position(parse_integer("position", &position)?);
     reader.check_readable()?;
+    reader.read_batches(|reader| read_proof(reader, position)).await
+}
+
+async fn read_proof(reader: ReadState, position: Position) -> Result<Response, ReadError> {
     // The permit moves to the thread, which goes on if the client disconnects.
-    let permit = reader.proof_permits.clone().acquire_owned().await;
+    let permit = reader.get_proof_permits().acquire_owned().await;
     let read = move |reader: ReadState| async move {
         let batch = reader.load_batch_at(position).await?;
         let task = tokio::task::spawn_blocking(move || {
             let _permit = permit;
             reader.encode_response(&build_proof(&reader, &batch, position)?)
         });
-        task.await.map_err(Problem::create_unavailable)?
+        Ok(task.await.map_err(Problem::create_unavailable)??)
     };
     reader.schedule_read(ReadSize::Small, read).await
 }

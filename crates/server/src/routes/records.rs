@@ -15,6 +15,7 @@ use wildgate_api::schema::{FilterParameters, PageParameters, RecordPageSchema};
 use wildgate_payload::write_positioned_record;
 use wildgate_types::{Height, Position};
 
+use crate::budget::StreamBudget;
 use crate::event_source::EVENT_STREAM_HEADERS;
 use crate::loaded_batch::EntryKind;
 use crate::query::{QueryParameters, parse_integer};
@@ -98,6 +99,7 @@ pub(super) async fn stream_records(
     }
     reader.check_readable()?;
     let scan = Scan { format: &STREAM_FORMAT, filter: query.parse_filter(), position, limit: usize::MAX };
+    let budget = Extension(StreamBudget(reader.budget.as_ref().clone()));
     let mut cursor = ScanCursor::new(reader, scan);
     let extension = Extension(cursor.share_position());
     // The connection pulls each chunk, so a slow reader has no growing queue and delays nobody.
@@ -112,7 +114,7 @@ pub(super) async fn stream_records(
             .unwrap_or(Some(KEEP_ALIVE_COMMENT))?;
         Some((Ok::<_, Infallible>(chunk), events))
     });
-    Ok((EVENT_STREAM_HEADERS, extension, Body::from_stream(chunks)).into_response())
+    Ok((EVENT_STREAM_HEADERS, extension, budget, Body::from_stream(chunks)).into_response())
 }
 
 #[cfg(test)]

@@ -33,6 +33,10 @@ impl RoundSource for ReadState {
         ReadState::check_readable(self)
     }
 
+    fn can_obtain_round(&self, _: Round) -> bool {
+        self.source.can_fetch_skipped_rounds()
+    }
+
     fn fetch_past_round(&self, round: Round) -> BoxFuture<'_, Option<BlsSignature>> {
         Box::pin(async move {
             let is_committed = || self.index.read_ledger(|ledger| ledger.contains_round(round));

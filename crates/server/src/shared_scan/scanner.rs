@@ -15,6 +15,7 @@ use super::queue::{ScanQueue, Subscribers};
 use super::read_ahead::ReadAhead;
 use crate::loaded_batch::LoadedBatch;
 use crate::reader::ReadState;
+use crate::scheduler::ReadSize;
 
 /// One step in this many takes the position that has waited longest, so that no scan starves. The others take the
 /// lowest position, so that a scan that lags reaches the others and then moves with them.
@@ -23,6 +24,7 @@ const FAIR_STEP_INTERVAL: u64 = 8;
 const TIME_SLICE: Duration = Duration::from_millis(10);
 /// A load that takes longer is waiting for other nodes, and the other scans go on meanwhile.
 const SLOW_LOAD_DURATION: Duration = Duration::from_millis(100);
+/// Further fetches wait in the queue of the scheduler.
 const MAX_SLOW_LOAD_COUNT: usize = 4;
 
 type LoadResult = Result<Arc<LoadedBatch>, Problem>;
@@ -105,6 +107,15 @@ impl Scanner {
             self.read_ahead.update_loads(&self.reader, &self.queue, &subscribers, positions.end).await;
         }
         let cache = self.reader.cache.clone();
+        if self.slow_loads.len() >= MAX_SLOW_LOAD_COUNT
+            && slot.as_ref().is_ok_and(|slot| cache.needs_fetch(slot))
+        {
+            let reader = self.reader.clone();
+            let load = move |reader: ReadState| async move { reader.load_batch_at(position).await };
+            self.slow_loads
+                .spawn(async move { (subscribers, reader.schedule_batch_read(ReadSize::Bulk, load).await) });
+            return;
+        }
         let mut load = Box::pin(async move { cache.load_batch(&*slot?).await });
         match timeout(SLOW_LOAD_DURATION, &mut load).await {
             Ok(result) => self.serve_subscribers(subscribers, result).await,

@@ -1,0 +1,73 @@
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::http::Request;
+use axum::response::Response;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+use tower::ServiceExt;
+use wildgate_types::Height;
+
+use super::*;
+use crate::Readiness;
+use crate::test_log::TestLog;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// The log has a pending draw at each of heights 1 and 2.
+fn create_router() -> (Arc<TestLog>, Arc<ChainIndex>, Router) {
+    let (log, reader) = TestLog::create_reader();
+    let record = r#"{"kind":"d","data":0,"draw":{"id":"a","round":9,"type":"shuffle","size":4,"count":1}}"#;
+    (0..2).for_each(|_| log.append_batch([record.to_owned()]));
+    let runtime = tokio::runtime::Handle::current();
+    let limits = ReadLimits { runtime, concurrency: 1, max_response_bytes: 32 << 20, max_cached_bytes: 0 };
+    (log.clone(), reader.index.clone(), build_read_router(reader.index, log, limits))
+}
+
+fn spawn_read(router: &Router, path: &str) -> JoinHandle<Response> {
+    let response = router.clone().oneshot(Request::get(path).body(Body::empty()).unwrap());
+    tokio::spawn(async { response.await.unwrap() })
+}
+
+#[tokio::test(start_paused = true)]
+async fn supersession_ends_streams_and_waits_for_draws() {
+    let (_log, index, router) = create_router();
+    let draw = spawn_read(&router, "/v1/draws/0?wait=60s");
+    let mut streams = Vec::new();
+    for path in ["/v1/records/stream", "/v1/records/stream?kind=d"] {
+        let body = spawn_read(&router, path).await.unwrap().into_body();
+        streams.push(tokio::spawn(to_bytes(body, usize::MAX)));
+    }
+    sleep(SECOND).await;
+    index.set_readiness(Readiness::Superseded("generation 2".to_owned()));
+    for stream in streams {
+        assert!(timeout(SECOND, stream).await.unwrap().unwrap().unwrap().starts_with(b"id: 0"));
+    }
+    assert_eq!(timeout(SECOND, draw).await.unwrap().unwrap().status(), 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn readers_of_an_unavailable_batch_fail_together_and_delay_no_other_read() {
+    let list_paths = |position| {
+        ["records?from=", "records?kind=d&from=", "draws?from=", "draws/", "proofs/"]
+            .map(|route| format!("/v1/{route}{position}"))
+    };
+    let (log, _, router) = create_router();
+    *log.damaged_height.lock() = Some(Height(1));
+    let (start_time, mut blocked_reads) = (Instant::now(), Vec::new());
+    for _ in 0..10 {
+        blocked_reads.extend(list_paths(0).map(|path| spawn_read(&router, &path)));
+        sleep(SECOND).await;
+    }
+    for path in list_paths(1).iter().map(String::as_str).chain(["/v1/genesis"]) {
+        assert_eq!(
+            timeout(SECOND, spawn_read(&router, path)).await.expect(path).unwrap().status(),
+            200,
+            "{path}"
+        );
+    }
+    for read in blocked_reads {
+        assert_eq!(read.await.unwrap().status(), 503);
+    }
+    assert!(start_time.elapsed() < 61 * SECOND);
+}
