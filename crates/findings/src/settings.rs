@@ -1,7 +1,10 @@
 //! The `[findings]` table of a scenario.
 
+use std::collections::BTreeMap;
+
 use schemars::JsonSchema;
 use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::value::RawValue;
 use wildgate_payload::RecordFields;
 
 use crate::{FindingName, compute_fingerprint};
@@ -58,11 +61,22 @@ impl FindingSettings {
 
     /// A hash of the value at the first pointer of `scope` that the record has.
     pub(crate) fn hash_scope_value(&self, fields: &RecordFields) -> Option<u64> {
-        if self.scope.is_empty() {
-            return None;
-        }
-        let data: serde_json::Value = serde_json::from_str(fields.data.get()).ok()?;
-        let value = self.scope.iter().find_map(|pointer| data.pointer(pointer))?;
-        Some(compute_fingerprint(value.to_string().as_bytes()))
+        let text = self.scope.iter().find_map(|pointer| resolve_pointer(fields.data.get(), pointer))?;
+        let normalized = serde_json::from_str::<serde_json::Value>(text).map(|value| value.to_string());
+        Some(compute_fingerprint(normalized.as_deref().unwrap_or(text).as_bytes()))
     }
+}
+
+/// `Value::pointer` for any JSON text. `Value` rejects some, such as `1e999` or an object with a key that it reserves.
+fn resolve_pointer<'a>(text: &'a str, pointer: &str) -> Option<&'a str> {
+    pointer.split('/').skip(1).try_fold(text, |text, token| {
+        let value = match serde_json::from_str::<Vec<&RawValue>>(text) {
+            Ok(elements) => *elements.get(token.parse::<usize>().ok()?)?,
+            Err(_) => {
+                let mut members: BTreeMap<String, &RawValue> = serde_json::from_str(text).ok()?;
+                members.remove(&token.replace("~1", "/").replace("~0", "~"))?
+            }
+        };
+        Some(value.get())
+    })
 }

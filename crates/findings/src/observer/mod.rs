@@ -25,7 +25,7 @@ pub use self::open_writes::WriteIdentity;
 use self::readers::ReaderTable;
 pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
-pub use self::refusals::{Refusal, RefusedRequest};
+pub use self::refusals::{MAX_LOOP_INTERVAL, MAX_LOOP_REFUSAL_COUNT, Refusal, RefusedRequest};
 use crate::{FaultId, FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
 
 /// The `User-Agent` of Wildgate's own clients.

@@ -1,6 +1,7 @@
 //! `retry_storm`: how often the app repeats a refused request before it may.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use wildgate_payload::{RecordFields, parse_request_body};
 
@@ -13,6 +14,11 @@ use crate::{FaultId, Finding, FindingName, Observation, compute_fingerprint};
 
 /// Of one idempotency key. A backoff that doubles from 10 ms and ignores `Retry-After` stays below it in one second.
 const KEY_REPEAT_COUNT: u32 = 8;
+/// The refusals that expose a slow loop: the first, one that may count as a concurrent request, and the repeats.
+pub const MAX_LOOP_REFUSAL_COUNT: u32 = KEY_REPEAT_COUNT + 2;
+/// Attempts with one idempotency key at shorter intervals are one loop, however long a busy machine makes it take.
+/// Two tasks that share a key and each wait for a `Retry-After` of 1 s have a longer one in every second.
+pub const MAX_LOOP_INTERVAL: Duration = Duration::from_millis(500);
 /// Of equal requests on one connection. It is higher, because the tasks of an app share their connections.
 const CONNECTION_REPEAT_COUNT: u32 = 50;
 /// A request on another connection within this time of the refusal is a concurrent duplicate, and no repeat.
@@ -40,9 +46,11 @@ pub struct Refusal {
     pub unix_ms: u64,
 }
 
-/// A refusal, and the attempts within its `Retry-After`.
+/// A refusal, and the attempts within its `Retry-After` or in the same loop.
 struct RetryPeriod {
     first: Refusal,
+    /// The loop continues if there is an attempt before this time.
+    loop_end_unix_ms: u64,
     repeat_count: u32,
     is_reported: bool,
 }
@@ -53,11 +61,26 @@ pub(super) struct RefusalTable(RecentMap<u64, RetryPeriod, { 1 << 14 }>);
 
 impl RefusalTable {
     /// Returns the period's first refusal when the request's repeats reach `storm_count` for the first time.
-    fn count_attempt(&mut self, request_hash: u64, refusal: Refusal, storm_count: u32) -> Option<Refusal> {
+    fn count_attempt(
+        &mut self,
+        request_hash: u64,
+        refusal: Refusal,
+        storm_count: u32,
+        loop_interval: Duration,
+    ) -> Option<Refusal> {
         let first = Refusal { retry_after_s: 0, ..refusal };
-        let period =
-            self.0.get_or_insert(request_hash, || RetryPeriod { first, repeat_count: 0, is_reported: false });
-        if refusal.unix_ms >= period.first.unix_ms + u64::from(period.first.retry_after_s) * 1_000 {
+        let period = self.0.get_or_insert(request_hash, || RetryPeriod {
+            first,
+            loop_end_unix_ms: 0,
+            repeat_count: 0,
+            is_reported: false,
+        });
+        let is_in_loop = refusal.unix_ms < period.loop_end_unix_ms && period.first.retry_after_s > 0;
+        period.loop_end_unix_ms =
+            refusal.unix_ms + u64::from(refusal.retry_after_s > 0) * loop_interval.as_millis() as u64;
+        if !is_in_loop
+            && refusal.unix_ms >= period.first.unix_ms + u64::from(period.first.retry_after_s) * 1_000
+        {
             (period.first, period.repeat_count) = (refusal, 0);
             return None;
         }
@@ -84,11 +107,13 @@ impl NodeObserver {
             let (fingerprints, filters) = (vec![content_hash], Vec::new());
             self.record_event(Event::WriteDeferred { fingerprints, filters, unix_ms: refusal.unix_ms });
         }
-        let (request_hash, storm_count) = match is_keyed {
-            true => (content_hash, KEY_REPEAT_COUNT),
-            false => (content_hash ^ refusal.connection_id, CONNECTION_REPEAT_COUNT),
+        let (request_hash, storm_count, loop_interval) = match is_keyed {
+            true => (content_hash, KEY_REPEAT_COUNT, MAX_LOOP_INTERVAL),
+            false => (content_hash ^ refusal.connection_id, CONNECTION_REPEAT_COUNT, Duration::ZERO),
         };
-        let Some(first) = self.refusals.lock().count_attempt(request_hash, refusal, storm_count) else {
+        let Some(first) =
+            self.refusals.lock().count_attempt(request_hash, refusal, storm_count, loop_interval)
+        else {
             return;
         };
         let create_finding = |subject: &str| {

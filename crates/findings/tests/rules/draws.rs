@@ -282,3 +282,12 @@ fn awaited_draw_hides_no_redraw_of_another_one() {
     network.save_record(create_draw("repeated", 6));
     assert_eq!(network.finish_app(), [(Redraw, vec![1, 2])]);
 }
+
+#[test]
+fn scope_is_found_beside_a_key_that_serde_json_reserves() {
+    let mut network = Network::with_settings(json!({"scope": "/a~1b/1"}));
+    let create_data = |hand| json!({"$serde_json::private::RawValue": 1, "a/b": [0, hand]});
+    network.save_record(change_field(create_draw("a", 2), "/data", create_data("first")));
+    network.save_records("bets", &["other", "first"].map(|hand| create_bet("t", create_data(hand))));
+    assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, 2])]);
+}
