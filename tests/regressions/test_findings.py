@@ -259,13 +259,20 @@ def test_other_traffic_hides_duplicate_write(run):
     assert "duplicate_write" in report["finding_counts"] or report["unchecked_request_count"], "the app passed"
 
 
-@pytest.mark.parametrize(("interval_s", "expected_counts"), [(0.15, {"retry_storm": 1}), (1, {})])
+@pytest.mark.parametrize(
+    ("interval_s", "expected_counts"),
+    [
+        (0.15, {"retry_storm": 1}),
+        pytest.param(0.6, {"retry_storm": 1}, marks=pytest.mark.open_bug("interval_s=0.6")),
+        (1, {}),
+    ],
+)
 def test_slow_retry_loop_is_no_retry_storm(run, interval_s, expected_counts):
-    """The short interval stands for a loop without a delay on a busy machine. The long one is the `Retry-After`."""
+    """An interval below the `Retry-After` of 1 s stands for a loop without a delay on a busy machine."""
     run.inject_fault("refuse_write", retry_window="900ms", count=1)
     while run.write_records(key="bet").status == 429:
         time.sleep(interval_s)
-    assert run.finish_run()["finding_counts"] == expected_counts
+    assert run.finish_run()["finding_counts"] == expected_counts, f"{interval_s=}"
 
 
 def test_final_query_hides_later_abandoned_write(network):
