@@ -15,6 +15,8 @@ struct GatewayEvents {
     file: Arc<File>,
     /// Replayed since the gateway's last start.
     observer: Option<Arc<NodeObserver>>,
+    /// The size of `file` at that replay. A process that was just starting then has changed it since.
+    replayed_bytes: u64,
 }
 
 /// Like the gateways, the files end with the supervisor's process.
@@ -33,7 +35,7 @@ pub(crate) fn prepare_start(node: Peer) -> io::Result<Vec<Arc<File>>> {
     let counters = ensure_file(counter_file.clone())?;
     *counter_file = Some(counters.clone());
     let file = ensure_file(events.remove(&node).map(|events| events.file))?;
-    events.insert(node, GatewayEvents { file: file.clone(), observer: None });
+    events.insert(node, GatewayEvents { file: file.clone(), observer: None, replayed_bytes: 0 });
     Ok(vec![file, counters])
 }
 
@@ -43,8 +45,11 @@ pub(crate) fn replay_observer(
     settings: &FindingSettings,
 ) -> anyhow::Result<Option<Arc<NodeObserver>>> {
     let mut events = EVENTS.lock();
-    let Some(GatewayEvents { file, observer }) = events.get_mut(&node) else { return Ok(None) };
-    if observer.is_none() {
+    let Some(GatewayEvents { file, observer, replayed_bytes }) = events.get_mut(&node) else {
+        return Ok(None);
+    };
+    let byte_count = file.metadata()?.len();
+    if std::mem::replace(replayed_bytes, byte_count) != byte_count || observer.is_none() {
         *observer = NodeObserver::replay_events(settings.clone(), &read_event_lines(file)?.1)?.map(Arc::new);
     }
     Ok(observer.clone())
