@@ -15,13 +15,20 @@ use crate::draw_rounds::DrawRounds;
 use crate::draws::DrawTracker;
 use crate::latency::WriteStatistics;
 use crate::ledger::Ledger;
-use crate::workload::RecordGenerator;
+use crate::workload::{GeneratedRequest, RecordGenerator};
 
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Without a backoff, the requests that pile up in an outage would keep a starting gateway busy refusing them.
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The share of saved requests that are sent again, and must then get the same receipt.
 const REPEAT_PROBABILITY: f64 = 0.01;
+/// How long the first record is sent again with later rounds.
+const FIRST_RECORD_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Whether the round of the request's draws fell due. An app would then name a later one.
+fn is_round_refused(request: &GeneratedRequest, status: Option<u16>) -> bool {
+    status == Some(422) && !request.draws.is_empty()
+}
 
 fn parse_receipt(WriteResponse { status, body }: &WriteResponse) -> Result<Receipt> {
     if *status == 200 {
@@ -71,8 +78,16 @@ impl Load {
 
     /// Saves one record outside of the statistics.
     pub async fn save_first_record(&self, client: &Client) -> Result<()> {
-        let request = self.generator.generate_request(1, self.rounds.get_next_round());
-        let receipt = client.submit_body(&generate_idempotency_key(), request.body.into()).await?;
+        let (deadline, seed) = (Instant::now() + FIRST_RECORD_TIMEOUT, rand::random());
+        let (request, receipt) = loop {
+            let request = self.generator.generate_request(1, self.rounds.get_next_round(), seed);
+            match client.submit_body(&generate_idempotency_key(), request.body.clone().into()).await {
+                Err(error) if is_round_refused(&request, error.get_status()) && Instant::now() < deadline => {
+                    self.rounds.wait_for_later_round(request.draws[0].request.round).await;
+                }
+                result => break (request, result?),
+            }
+        };
         self.ledger.add_receipt(&receipt, &request.record_hashes);
         self.rounds.record_saved_draws(&request.draws);
         Ok(())
@@ -84,17 +99,18 @@ impl Load {
         if Instant::now() >= scheduled.deadline {
             return self.finish_request(scheduled, None);
         }
-        let earlier_end = self.get_saved_end();
+        let (earlier_end, seed) = (self.get_saved_end(), rand::random());
         let (key, request, receipt) = loop {
             let request =
-                self.generator.generate_request(scheduled.record_count, self.rounds.get_next_round());
+                self.generator.generate_request(scheduled.record_count, self.rounds.get_next_round(), seed);
             let key = generate_idempotency_key();
             match self.submit_with_retries(pool, &scheduled, &key, &request.body).await {
                 Some(Ok(receipt)) => break (key, request, receipt),
-                // The draws' round fell due during the retries. An app would name a later one.
                 Some(Err(error))
-                    if error.downcast_ref().is_some_and(|problem: &Problem| problem.status == 422)
-                        && !request.draws.is_empty() =>
+                    if is_round_refused(
+                        &request,
+                        error.downcast_ref().map(|problem: &Problem| problem.status),
+                    ) =>
                 {
                     self.statistics.lock().retry_count += 1;
                     self.rounds.wait_for_later_round(request.draws[0].request.round).await;

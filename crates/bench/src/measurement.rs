@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, sleep_until};
 use wildgate_control::{NetworkState, NodeState, Timeline};
 use wildgate_node::get_unix_time_ms;
-use wildgate_sdk::Network;
+use wildgate_sdk::{Client, Network};
 use wildgate_types::{Height, Position};
 
 use crate::load::Load;
@@ -43,8 +43,14 @@ pub(crate) fn print_progress(text: impl std::fmt::Display) {
     let _ = writeln!(std::io::stderr(), "{text}");
 }
 
+/// No fault selects its reads, and they resolve no write of an app on the same network.
+pub(crate) fn create_internal_client(network: &Network) -> Client {
+    network.get_client().clone().with_internal_reads()
+}
+
 pub(crate) async fn measure_load(network: &Network, load: &Arc<Load>) -> Result<Measurement> {
-    let (client, mut monitor) = (network.get_client(), ResourceMonitor::new(network.get_data_dir()));
+    let (client, mut monitor) =
+        (create_internal_client(network), ResourceMonitor::new(network.get_data_dir()));
     let start_state = network.get_control().get_state().await?;
     let status = client.get_status().await?;
     let start_height = status.committed_height;

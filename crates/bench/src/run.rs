@@ -15,7 +15,7 @@ use crate::deposed_leaders::{count_honest_timeouts, read_timed_out_views};
 use crate::draw_rounds::DrawRounds;
 use crate::ledger::LogScope;
 use crate::load::Load;
-use crate::measurement::{Measurement, measure_load, print_progress};
+use crate::measurement::{Measurement, create_internal_client, measure_load, print_progress};
 use crate::report::is_behind_schedule;
 use crate::{BenchReport, LoadOptions, host};
 
@@ -75,8 +75,7 @@ async fn measure_network(
     cores: &[usize],
     launch_time: Option<Instant>,
 ) -> Result<BenchReport> {
-    // Reading the log back must not resolve the writes of an app on the same network.
-    let (client, control) = (&network.get_client().clone().with_internal_reads(), network.get_control());
+    let (client, control) = (&create_internal_client(network), network.get_control());
     let earlier_state = if launch_time.is_none() { Some(control.get_state().await?) } else { None };
     let committee = Arc::new(Committee::new(client.get_genesis().await?)?);
     let status = client.get_status().await?;
@@ -128,7 +127,7 @@ async fn run_load(
     is_owned: bool,
 ) -> Result<Measurement> {
     let (client, task_committee, task_load) =
-        (network.get_client().clone().with_internal_reads(), committee.clone(), load.clone());
+        (create_internal_client(network), committee.clone(), load.clone());
     let mut draw_task = tokio::spawn(async move {
         if let Err(error) = task_load.draws.check_outcomes(&client, &task_committee).await {
             task_load.ledger.report_violation(format!("a draw failed its check: {error:#}"));
@@ -161,15 +160,13 @@ async fn build_report(
     load: &Load,
     measurement: &Measurement,
 ) -> Result<BenchReport> {
+    let client = &create_internal_client(network);
     let hostile_validators = measurement.list_hostile_validators();
-    let chain =
-        summarize_chain(network.get_client(), committee, measurement.heights, &hostile_validators).await?;
+    let chain = summarize_chain(client, committee, measurement.heights, &hostile_validators).await?;
     let timed_out_views =
         read_timed_out_views(&measurement.end_state, measurement.load_unix_ms.clone()).await?;
     let honest_timeout_certificates = match &timed_out_views {
-        Some(views) => {
-            Some(count_honest_timeouts(network.get_client(), committee, views, &measurement.timeline).await?)
-        }
+        Some(views) => Some(count_honest_timeouts(client, committee, views, &measurement.timeline).await?),
         None => None,
     };
     let (statistics, options) = (load.statistics.lock(), &load.options);

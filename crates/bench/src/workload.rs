@@ -61,10 +61,11 @@ impl RecordGenerator {
         &self.tag
     }
 
-    pub fn generate_request(&self, record_count: usize, draw_round: Round) -> GeneratedRequest {
+    /// Requests with one `seed` differ only in their `draw_round`, so a fault with `per_key` takes one for a retry.
+    pub fn generate_request(&self, record_count: usize, draw_round: Round, seed: u64) -> GeneratedRequest {
         let mut body = Vec::with_capacity(record_count * self.record_size.max(320) + 64);
         body.extend_from_slice(b"{\"records\":[");
-        let mut writer = RecordWriter { generator: self, rng: SmallRng::from_rng(&mut rand::rng()), body };
+        let mut writer = RecordWriter { generator: self, rng: SmallRng::seed_from_u64(seed), body };
         let (mut record_hashes, mut draws) = (Vec::with_capacity(record_count), Vec::new());
         for index in 0..record_count {
             let start = writer.body.len();
@@ -218,7 +219,8 @@ mod tests {
     use super::*;
 
     fn generate_sizes(workload: Workload, record_size: Option<u32>) -> Vec<usize> {
-        let request = RecordGenerator::new(workload, record_size).generate_request(20_000, Round(9));
+        let request =
+            RecordGenerator::new(workload, record_size).generate_request(20_000, Round(9), rand::random());
         let records = parse_request_body(&request.body).unwrap();
         let hashes: Vec<_> = records.iter().map(|record| hash_record(&record.as_bytes()[1..])).collect();
         assert_eq!(hashes, request.record_hashes, "the generated text is canonical");
@@ -240,7 +242,9 @@ mod tests {
 
     #[test]
     fn first_table_has_its_zipf_share() {
-        let body = RecordGenerator::new(Workload::Mixed, None).generate_request(20_000, Round(9)).body;
+        let body = RecordGenerator::new(Workload::Mixed, None)
+            .generate_request(20_000, Round(9), rand::random())
+            .body;
         // 1 / H(5,000) is 11% of the records.
         assert!((1_900..2_500).contains(&memchr::memmem::find_iter(&body, br#""table/1""#).count()));
     }
