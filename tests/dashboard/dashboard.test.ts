@@ -279,6 +279,25 @@ test("a fault lists the requests that it selected, also after its end", async ()
   await row.getByText('kind "bet", key "<b>7</b>", idempotency_key "bet-7", test "pays out"').waitFor();
 });
 
+test("the form keeps the spaces of a key, and ignores those around a duration", async () => {
+  for (const key of ["a  b ", " "]) {
+    const [request] = await Promise.all([
+      page.waitForRequest("**/v1/faults"),
+      injectFault("refuse_write", { key, duration: " 1m " }),
+    ]);
+    await network.healFaults();
+    assert.deepEqual(request.postDataJSON(), { type: "refuse_write", key, duration: "1m" });
+  }
+});
+
+test("a fault says that it lists only its first requests", async () => {
+  await injectFault("refuse_read", { key: "many", count: "130" });
+  for (let index = 0; index < 130; index++)
+    await (await fetch(`${descriptor.gateway_url}/v1/records?key=many`)).text();
+  const row = faultRows.filter({ hasText: "130 requests", has: page.locator("li:nth-child(100)") });
+  assert.match((await row.textContent()) ?? "", /Only the first 100 are listed/);
+});
+
 test("the page has no errors and loads nothing from another origin", () => {
   assert.deepEqual(pageErrors, []);
   assert.deepEqual([...requestedOrigins], [descriptor.control_url]);

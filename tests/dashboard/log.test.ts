@@ -212,3 +212,11 @@ test("an unreadable log says why in a sentence", async () => {
   );
   assert.deepEqual(errors, []);
 });
+
+test("the table keeps repeated spaces", async () => {
+  await client.submitRecords([{ kind: "bet", key: "a  b", data: "c   d" }]);
+  await page.reload();
+  await submitSearch({ key: "a  b" });
+  await waitForRow("last", "c d");
+  assert.deepEqual(await rows.last().locator(".text").allInnerTexts(), ["bet", "a  b", '"c   d"']);
+});

@@ -1,7 +1,7 @@
 /** What the dashboard says while the network cannot save writes, and across a stop and a resume. */
 
 import assert from "node:assert/strict";
-import { mkdtemp, rm } from "node:fs/promises";
+import { cp, mkdtemp, rename, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -95,4 +95,23 @@ test("an open page says that the network stopped, and comes back when it resumes
   await page.getByText("after the resume").waitFor();
   assert(await page.getByRole("button", { name: "Inject fault" }).isEnabled());
   assert.deepEqual(errors, []);
+});
+
+test("a search drops its records when another log takes the address", async () => {
+  await network.close();
+  await cp(dataDir, `${dataDir}-backup`, { recursive: true });
+  network = await Network.start({ dataDir });
+  await network.client.submitRecords([{ kind: "bet", key: "table", data: "after the backup" }]);
+  await page.reload();
+  await waitForHealth("live", "passed");
+  await page.locator("#log-key").fill("table");
+  await page.getByRole("button", { name: "Find", exact: true }).click();
+  await page.getByText("after the backup").waitFor();
+
+  await network.close();
+  await rm(dataDir, { recursive: true });
+  await rename(`${dataDir}-backup`, dataDir);
+  network = await Network.start({ dataDir });
+  await page.getByText("No matching records.").waitFor();
+  assert.equal(await page.getByText("after the backup").count(), 0);
 });

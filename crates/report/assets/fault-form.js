@@ -42,6 +42,7 @@ function describeField(name) {
   return {
     help: property.description ?? "",
     isList: Boolean(schema.items),
+    isVerbatim: !schema.name && [schema.type].flat().includes("string"),
     choices: listChoices(schema.items ? resolveSchema(schema.items) : schema),
     placeholder: isSelector && SELECTOR_EXAMPLES,
     parseText: isSelector ? parseSelector : isNumeric ? parseNumber : String,
@@ -92,15 +93,15 @@ export async function loadFaultForm(choiceDescriptions) {
   select.onchange();
 }
 
-/** An empty field is left out. */
+/** An empty field is left out. A key or kind keeps its spaces. */
 export function readFault() {
   const formData = new FormData(getElement("fault-form"));
   const fault = { type: getElement("fault-type").value };
-  for (const [name, text] of formData) {
-    const { isList, choices, parseText } = describeField(name);
+  for (const [name, value] of formData) {
+    const { isList, isVerbatim, choices, parseText } = describeField(name);
+    const text = isVerbatim ? value : value.trim();
     if (isList) fault[name] = formData.getAll(name);
-    else if (text.trim())
-      fault[name] = choices.find((choice) => `${choice}` === text) ?? parseText(text.trim());
+    else if (text) fault[name] = choices.find((choice) => `${choice}` === text) ?? parseText(text);
   }
   return fault;
 }

@@ -93,6 +93,7 @@ function createDescription({ id, description, request_count: requestCount, selec
     { id: elementId, open: Boolean(document.getElementById(elementId)?.open) },
     createElement("summary", {}, text),
     createElement("ol", {}, ...requests.map((request) => createElement("li", {}, describeRequest(request)))),
+    requestCount > requests.length ? `Only the first ${requests.length} are listed.` : "",
   );
 }
 

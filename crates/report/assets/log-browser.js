@@ -134,6 +134,12 @@ function showSelection(...fields) {
   refreshLog();
 }
 
+/** Discards all items that were read, and reads the same selection again. */
+export function resetLog() {
+  getElement("details").close();
+  showSelection(selection.name, selection.from, selection.filter);
+}
+
 function submitSearch(event) {
   event.preventDefault();
   const terms = ["key", "kind"]

@@ -10,7 +10,7 @@ import {
 } from "./common.js";
 import { initializeFaultControls, renderFaults } from "./faults.js";
 import { refreshFindings } from "./findings.js";
-import { initializeLogBrowser, refreshLog } from "./log-browser.js";
+import { initializeLogBrowser, refreshLog, resetLog } from "./log-browser.js";
 import { refreshDetails } from "./log-details.js";
 import { initializeValidatorGrid, renderNodes } from "./nodes.js";
 
@@ -19,6 +19,7 @@ const STATE_TIMEOUT_MS = 5000;
 
 let lastAnswerTime = null;
 let requestCount = 0;
+let lastReadyUnixMs = null;
 
 function renderFigures(snapshot) {
   const { recent, validators, voter_count: voterCount, quorum, failed_write_text: failedText } = snapshot;
@@ -48,6 +49,9 @@ async function renderSnapshot(snapshot) {
   const { network_id: networkId, seed, elapsed_ms: elapsedMs } = snapshot;
   getElement("network").textContent =
     `network ${networkId.slice(0, 12)} · seed ${seed} · up ${formatNumber(elapsedMs / 1000, " s")}`;
+  // Another launch on this address may have another log.
+  if (lastReadyUnixMs !== null && lastReadyUnixMs !== snapshot.ready_unix_ms) resetLog();
+  lastReadyUnixMs = snapshot.ready_unix_ms;
   renderFigures(snapshot);
   renderNodes(snapshot);
   // The server's template escapes all text in the chart.

@@ -113,10 +113,11 @@ fn describe_fault(record: &FaultRecord, now_unix_ms: u64) -> Value {
 
 /// The latest ended faults that have selected a request, and then the faults in force.
 fn describe_faults(records: &[FaultRecord], now_unix_ms: u64) -> Vec<Value> {
-    let (ended, active): (Vec<_>, Vec<_>) = records
+    let (mut ended, active): (Vec<_>, Vec<_>) = records
         .iter()
         .filter(|record| record.end_unix_ms.is_none() || !record.selected_requests.is_empty())
         .partition(|record| record.end_unix_ms.is_some());
+    ended.sort_by_key(|record| record.end_unix_ms);
     let listed = ended[ended.len().saturating_sub(ENDED_FAULT_COUNT)..].iter().chain(&active);
     listed.map(|record| describe_fault(record, now_unix_ms)).collect()
 }
@@ -138,7 +139,8 @@ fn summarize_recent_samples(history: &RunHistory) -> Value {
 /// The body of `GET /dashboard/state`.
 pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeline) -> Value {
     let now_ms = sampler.get_elapsed_ms();
-    let now_unix_ms = timeline.ready_unix_ms.unwrap_or_default() + now_ms;
+    let ready_unix_ms = timeline.ready_unix_ms.unwrap_or_default();
+    let now_unix_ms = ready_unix_ms + now_ms;
     let window_ms = now_ms.saturating_sub(CHART_WINDOW_MS)..now_ms.max(MIN_CHART_WINDOW_MS);
     let health = assess_health(state, &timeline, now_ms);
     let failed_write_count: u64 =
@@ -151,6 +153,7 @@ pub fn render_snapshot(sampler: &Sampler, state: &NetworkState, timeline: Timeli
     json!({
         "network_id": state.network_id,
         "seed": state.seed.to_string(),
+        "ready_unix_ms": ready_unix_ms,
         "elapsed_ms": now_ms,
         "health": health,
         "committed_height": state.committed_height,

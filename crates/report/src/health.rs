@@ -1,8 +1,11 @@
 //! Says in one line whether the network can save a write at present, and if not, why.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use wildgate_control::timeline::OutageCause;
-use wildgate_control::{NetworkState, Timeline};
+use wildgate_control::{Effect, FaultRecord, NetworkState, Timeline};
+use wildgate_node::{RequestAction, RequestFilter, RequestLimit};
 
 use crate::Verdict;
 use crate::events::describe_outage;
@@ -19,6 +22,26 @@ pub(crate) struct Health {
     pub text: String,
 }
 
+/// If the fault refuses or holds writes or drops their receipts: whether it does so to every write to its gateways.
+fn selects_all_writes(record: &FaultRecord) -> Option<bool> {
+    use RequestAction::{HoldWrite, LoseResponse, RefuseWrite};
+    let Effect::Request {
+        action: HoldWrite { .. } | LoseResponse { .. } | RefuseWrite { .. }, filter, ..
+    } = &record.fault.effect
+    else {
+        return None;
+    };
+    let limit = filter.limit.filter(|limit| *limit != RequestLimit::Probability(1.0));
+    (!record.is_exhausted()).then(|| RequestFilter { limit, ..filter.clone() } == RequestFilter::default())
+}
+
+/// The types of the faults in force that select every write or, without `is_total`, only some.
+fn describe_write_faults(state: &NetworkState, is_total: bool) -> String {
+    let records = state.faults.iter().filter(|record| selects_all_writes(record) == Some(is_total));
+    let names: BTreeSet<_> = records.map(|record| record.fault.get_type().to_string()).collect();
+    Vec::from_iter(names).join(", ")
+}
+
 pub(crate) fn assess_health(state: &NetworkState, timeline: &Timeline, now_ms: u64) -> Health {
     let measure_stall_s = |start_ms: u64| {
         now_ms.checked_sub(start_ms).filter(|ms| *ms >= STALL_THRESHOLD_MS).map(|ms| ms / 1000)
@@ -28,6 +51,8 @@ pub(crate) fn assess_health(state: &NetworkState, timeline: &Timeline, now_ms: u
     let commit_note = commit_note.unwrap_or_default();
     let commit_age_ms = now_ms.saturating_sub(timeline.last_commit_ms);
     let causes = list_outage_causes(state);
+    let [total_fault_names, partial_fault_names] =
+        [true, false].map(|is_total| describe_write_faults(state, is_total));
     let (severity, text) = match (causes.first(), timeline.oldest_pending_write_ms.and_then(measure_stall_s))
     {
         (Some(OutageCause::NoQuorum { voter_count, quorum }), _) => {
@@ -36,6 +61,9 @@ pub(crate) fn assess_health(state: &NetworkState, timeline: &Timeline, now_ms: u
         (Some(cause @ OutageCause::GatewayUnavailable { .. }), _) => {
             (Verdict::Failed, describe_outage(cause))
         }
+        _ if !total_fault_names.is_empty() => {
+            (Verdict::Failed, format!("writes fail or wait: {total_fault_names}"))
+        }
         (_, Some(wait_s)) => {
             (Verdict::Failed, format!("stalled: a write has waited {wait_s} s{commit_note}"))
         }
@@ -43,6 +71,9 @@ pub(crate) fn assess_health(state: &NetworkState, timeline: &Timeline, now_ms: u
             (Verdict::Failed, format!("no commit for {} s", commit_age_ms / 1000))
         }
         (Some(cause @ OutageCause::NodeLost { .. }), _) => (Verdict::Inconclusive, describe_outage(cause)),
+        _ if !partial_fault_names.is_empty() => {
+            (Verdict::Passed, format!("live, except for writes selected by {partial_fault_names}"))
+        }
         (Some(OutageCause::Restart { .. }) | None, None) => (Verdict::Passed, "live".to_owned()),
     };
     Health { severity, text }
@@ -50,7 +81,7 @@ pub(crate) fn assess_health(state: &NetworkState, timeline: &Timeline, now_ms: u
 
 #[cfg(test)]
 mod tests {
-    use wildgate_control::{Effect, ProcessState};
+    use wildgate_control::ProcessState;
 
     use super::*;
     use crate::fixtures::{create_fault, create_state, create_timeline};

@@ -125,7 +125,7 @@ impl Supervisor {
                 .map(|node| node.report.committed_height)
                 .max()
                 .unwrap_or_default(),
-            view: view.unwrap_or_default(),
+            view: view.or(validators.iter().map(|node| node.report.view).max()).unwrap_or_default(),
             leader,
             validators,
             gateways,

@@ -52,6 +52,11 @@ impl Behavior {
     pub fn list_even_mix() -> Vec<Self> {
         Self::VARIANTS.iter().copied().filter(|&behavior| behavior <= Self::HideBlock).collect()
     }
+
+    /// Whether an honest leader gets no valid vote from a validator with this behavior.
+    pub fn withholds_votes(&self) -> bool {
+        matches!(self, Self::Silent | Self::InvalidSignatures | Self::HideBlock | Self::SplitViews)
+    }
 }
 
 /// What one validator does wrong at present. The default is an honest validator.

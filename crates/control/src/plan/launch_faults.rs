@@ -21,10 +21,8 @@ impl Fault {
     }
 
     fn withholds_votes(&self) -> bool {
-        use Behavior::{HideBlock, InvalidSignatures, Silent, SplitViews};
         matches!(self.get_type(), FaultType::Crash | FaultType::Pause)
-            || (self.list_behaviors().iter())
-                .any(|behavior| matches!(behavior, Silent | InvalidSignatures | HideBlock | SplitViews))
+            || self.list_behaviors().iter().any(Behavior::withholds_votes)
     }
 }
 

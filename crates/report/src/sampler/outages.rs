@@ -12,19 +12,19 @@ fn is_serving(node: &NodeState) -> bool {
     node.process == ProcessState::Running && node.report.is_ready
 }
 
-/// A hostile validator need not report that it is ready.
+fn withholds_votes(node: &NodeState) -> bool {
+    node.behaviors.iter().any(Behavior::withholds_votes)
+}
+
+/// A validator that withholds its votes need not ever report that it is ready.
 pub(crate) fn is_restarting(node: &NodeState) -> bool {
     matches!(node.process, ProcessState::Starting | ProcessState::Running)
-        && (node.report.pending.is_some() || !node.report.is_ready)
-        && node.behaviors.is_empty()
+        && !node.report.is_settled()
+        && !withholds_votes(node)
 }
 
 fn can_vote(validator: &NodeState) -> bool {
-    let gives_no_vote =
-        |behavior: &Behavior| matches!(behavior, Behavior::Silent | Behavior::InvalidSignatures);
-    validator.process == ProcessState::Running
-        && !is_restarting(validator)
-        && !validator.behaviors.iter().any(gives_no_vote)
+    validator.process == ProcessState::Running && !is_restarting(validator) && !withholds_votes(validator)
 }
 
 /// The largest group of voters that reach each other: those on the same side of every partition.
