@@ -100,7 +100,14 @@ fn audit_network(
         check_confirmations(&confirmations, &chain, logs.as_ref())?;
 
         let mut inspector = LogInspector::new(read_finding_settings(&data_dir), start_height);
-        let mut totals = verify_records(logs.as_ref(), &chain, &mut inspector, &mut output)?;
+        let mut totals = verify_records(
+            logs.as_ref(),
+            &chain,
+            start_height,
+            &mut report.run_draws,
+            &mut inspector,
+            &mut output,
+        )?;
         report.findings = inspector.list_findings();
         totals.add_to_report(report);
         let detail = format!("{} batches were restored from the validators' shards", report.batch_count);
@@ -179,6 +186,8 @@ fn compare_heads(chain: &VerifiedChain, heads: &[Head]) -> Result<String, AuditE
 fn verify_records(
     logs: &dyn NetworkLogs,
     chain: &VerifiedChain,
+    start_height: Height,
+    run_draws: &mut crate::DrawTotals,
     inspector: &mut LogInspector,
     output: &mut ExportWriter,
 ) -> Result<RecordTotals, AuditError> {
@@ -191,7 +200,12 @@ fn verify_records(
         };
         let (batch_totals, records): (Vec<_>, Vec<_>) =
             payloads.into_par_iter().with_max_len(1).map(verify).unzip();
-        batch_totals.into_iter().for_each(|batch_totals| totals.append_batch(batch_totals));
+        for (batch, batch_totals) in locate_batches(blocks).zip(batch_totals) {
+            if batch.height > start_height {
+                run_draws.append_totals(&batch_totals.draws);
+            }
+            totals.append_batch(batch_totals);
+        }
         let batches: Vec<_> = locate_batches(blocks).zip(records).collect();
         batches.iter().for_each(|(batch, records)| inspect_batch(inspector, chain, batch, records));
         output.write_records(chain, &batches)?;

@@ -70,12 +70,26 @@ pub struct RecordTotals {
     record_count: u64,
     batch_count: u64,
     undecodable_batch_count: u64,
-    draws: DrawTotals,
+    pub draws: DrawTotals,
     key_uses: Vec<KeyUse>,
 }
 
 fn extend_hash(hash: &mut Digest, bytes: &[u8]) {
     *hash = hash_parts(&[&hash.0, bytes]);
+}
+
+impl DrawTotals {
+    /// `added` must be the totals of the next batch in the log.
+    pub(crate) fn append_totals(&mut self, added: &Self) {
+        if added.count > 0 {
+            self.count += added.count;
+            self.pending_count += added.pending_count;
+            self.forced_count += added.forced_count;
+            self.late_count += added.late_count;
+            self.late.extend(added.late.iter().take(MAX_LISTED_LATE_DRAW_COUNT - self.late.len()).cloned());
+            extend_hash(&mut self.outcomes_hash, &added.outcomes_hash.0);
+        }
+    }
 }
 
 impl RecordTotals {
@@ -111,15 +125,7 @@ impl RecordTotals {
         self.batch_count += batch.batch_count;
         self.undecodable_batch_count += batch.undecodable_batch_count;
         self.key_uses.extend(batch.key_uses);
-        let (draws, added) = (&mut self.draws, batch.draws);
-        if added.count > 0 {
-            draws.count += added.count;
-            draws.pending_count += added.pending_count;
-            draws.forced_count += added.forced_count;
-            draws.late_count += added.late_count;
-            draws.late.extend(added.late.into_iter().take(MAX_LISTED_LATE_DRAW_COUNT - draws.late.len()));
-            extend_hash(&mut draws.outcomes_hash, &added.outcomes_hash.0);
-        }
+        self.draws.append_totals(&batch.draws);
     }
 
     /// Returns the number of keys that were used once. Sorting needs 24 bytes per key, which is half of a hash table's.

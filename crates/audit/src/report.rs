@@ -79,6 +79,9 @@ pub struct AuditReport {
     pub missing_height_count: u64,
     pub leaders: LeaderTotals,
     pub draws: DrawTotals,
+    /// The draws after the `start_height` of `audit_run`.
+    #[serde(skip)]
+    pub run_draws: DrawTotals,
     pub promises: Vec<PromiseResult>,
     /// Observations that break no promise, such as a validator with a damaged log.
     pub notes: Vec<String>,

@@ -5,6 +5,7 @@
 
 mod arguments;
 mod blocking_stream;
+mod command_reaper;
 mod commands;
 mod gateway_arguments;
 mod init_process;

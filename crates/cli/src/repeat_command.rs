@@ -4,8 +4,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use wildgate_control::{NetworkState, Scenario};
+use wildgate_report::is_forbidden_character;
 
-const SCENARIO_FILE_NAME: &str = "repeat-scenario.toml";
+use crate::run_report::print_if_failed;
+
+pub const SCENARIO_FILE_NAME: &str = "repeat-scenario.toml";
 
 /// Removes `name VALUE` and `name=VALUE`, and appends the option again if it has a `value`.
 fn replace_option(options: &mut Vec<String>, name: &str, value: Option<String>) {
@@ -40,11 +43,27 @@ pub fn create_repeat_command(
         std::env::args_os().skip(1).map(|word| word.to_string_lossy().into_owned()).collect();
     let command = options.split_off(options.iter().position(|word| word == "--").unwrap_or(options.len()));
     replace_option(&mut options, "--data-dir", resumed_data_dir.map(format_path));
-    if let Some(report_directory) = resumed_data_dir.and(report_directory) {
-        replace_option(&mut options, "--scenario", Some(write_scenario(&state.scenario, report_directory)?));
+    if let Some(report_directory) = resumed_data_dir.and(report_directory)
+        && let Some(path) = print_if_failed(write_scenario(&state.scenario, report_directory))
+    {
+        replace_option(&mut options, "--scenario", Some(path));
     }
     replace_option(&mut options, "--seed", Some(state.seed.to_string()));
-    Ok(shlex::try_join(["wildgate"].into_iter().chain(options.iter().chain(&command).map(String::as_str)))?)
+    let words: Vec<_> = options.iter().chain(&command).map(|word| quote_word(word)).collect::<Result<_>>()?;
+    Ok(format!("wildgate {}", words.join(" ")))
+}
+
+/// Has `printf` produce the characters that HTML and XML forbid or normalize.
+fn quote_word(word: &str) -> Result<String> {
+    let (mut quoted, mut start) = (String::new(), 0);
+    for (index, text) in
+        word.match_indices(|character| character == '\r' || is_forbidden_character(character))
+    {
+        let escapes: String = text.bytes().map(|byte| format!("\\{byte:03o}")).collect();
+        quoted += &format!("{}\"$(printf '{escapes}')\"", shlex::try_quote(&word[start..index])?);
+        start = index + text.len();
+    }
+    Ok(quoted + &*shlex::try_quote(&word[start..])?)
 }
 
 #[cfg(test)]

@@ -2,13 +2,15 @@
 
 use std::path::Path;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use wildgate_audit::AuditReport;
-use wildgate_control::{DataDir, NetworkState, NodeState, Timeline};
+use wildgate_control::timeline::{Outage, OutageCause, Sample};
+use wildgate_control::{DataDir, NetworkSnapshot, NetworkState, NodeState, Role, Timeline};
 use wildgate_findings::{FindingList, FindingName};
+use wildgate_node::data_dir::{remove_empty_directory, remove_file};
 use wildgate_report::{Check, CheckKind, Interruption, RunInput, RunReport, Verdict};
 
-use crate::repeat_command::create_repeat_command;
+use crate::repeat_command::{SCENARIO_FILE_NAME, create_repeat_command};
 use crate::run_checks::list_coverage_checks;
 
 const LOG_DIRECTORY_NAME: &str = "node-logs";
@@ -25,9 +27,65 @@ pub struct FinishedRun<'a> {
     /// The length of the log when the command started.
     pub initial_record_count: u64,
     pub fails_on_findings: bool,
+    /// Why the supervisor gave no state after the command.
+    pub supervisor_error: Option<anyhow::Error>,
     pub state: &'a NetworkState,
     pub timeline: &'a Timeline,
     pub audit: &'a Result<AuditReport>,
+}
+
+/// For an error that must not hide the verdict.
+pub fn print_if_failed<T>(result: Result<T>) -> Option<T> {
+    result.map_err(|error| crate::print_error(format!("{error:#}"))).ok()
+}
+
+/// Whether `file_name` is like `validator-1.log`.
+fn is_node_log(file_name: &str) -> bool {
+    let has_role = |role: Role| {
+        let index = file_name.strip_prefix(&format!("{role}-")).and_then(|rest| rest.strip_suffix(".log"));
+        index.is_some_and(|index| index.parse::<u16>().is_ok())
+    };
+    [Role::Validator, Role::Gateway, Role::Operator].into_iter().any(has_role)
+}
+
+/// Creates `directory` and removes the files of an earlier run, except one that is this run's `scenario_path`.
+pub fn prepare_report_directory(directory: &Path, scenario_path: Option<&Path>) -> Result<()> {
+    RunReport::prepare_directory(directory)
+        .with_context(|| format!("cannot use --report-dir {}", directory.display()))?;
+    let stored_scenario_path = directory.join(SCENARIO_FILE_NAME);
+    if scenario_path.and_then(|path| path.canonicalize().ok()) != stored_scenario_path.canonicalize().ok() {
+        remove_file(&stored_scenario_path)?;
+    }
+    let log_directory = directory.join(LOG_DIRECTORY_NAME);
+    for entry in std::fs::read_dir(&log_directory).into_iter().flatten().flatten() {
+        if is_node_log(&entry.file_name().to_string_lossy()) {
+            remove_file(&entry.path())?;
+        }
+    }
+    remove_empty_directory(&log_directory)
+}
+
+/// What is known without the supervisor: the initial `state`, and that the gateways were lost with their observations.
+/// The one sample takes the records that the audit finds.
+pub fn create_unobserved_snapshot(
+    state: NetworkState,
+    initial_record_count: u64,
+    duration_ms: u64,
+) -> NetworkSnapshot {
+    let indexes = state.gateways.iter().map(|gateway| gateway.index).collect();
+    let cause = OutageCause::NodeLost { role: Role::Gateway, indexes };
+    let timeline = Timeline {
+        earlier_record_count: Some(initial_record_count),
+        samples: vec![Sample { end_ms: duration_ms, ..Sample::default() }],
+        outages: vec![Outage { cause, start_ms: duration_ms, end_ms: None }],
+        ..Timeline::default()
+    };
+    NetworkSnapshot { state, timeline, findings: FindingList::default(), is_stopped: true }
+}
+
+fn check_supervisor(error: &anyhow::Error) -> Check {
+    let detail = format!("the run's findings, faults and chart are lost: {error:#}");
+    Check::new(CheckKind::Process, "supervisor", Verdict::Failed, detail)
 }
 
 fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
@@ -73,9 +131,10 @@ fn check_process(run: &FinishedRun, node: &NodeState) -> Option<Check> {
 }
 
 pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
-    let draws = run.audit.as_ref().map(|audit| audit.draws.clone()).unwrap_or_default();
+    let draws = run.audit.as_ref().map(|audit| audit.run_draws.clone()).unwrap_or_default();
     let mut checks = list_promise_checks(run.audit);
     checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
+    checks.extend(run.supervisor_error.as_ref().map(check_supervisor));
     checks.extend(list_coverage_checks(run));
     let mut findings = run.findings.clone();
     if let Ok(audit) = run.audit {

@@ -1,16 +1,21 @@
 //! The command of `wildgate run`: its environment, its signals and its exit.
 
 use std::ffi::OsString;
-use std::io::IsTerminal;
 use std::os::unix::process::ExitStatusExt;
 use std::process::ExitStatus;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use wildgate_control::access::{CONTROL_URL_VARIABLE, WRITE_TOKEN_VARIABLE};
 use wildgate_control::signals::SIGNAL_GRACE_PERIOD;
-use wildgate_control::{LaunchedNetwork, StopSignals, signal_process_and_group};
+use wildgate_control::{LaunchedNetwork, StopSignals};
+
+use crate::command_reaper::{KILL_REQUEST, REAPER_COMMAND, create_subcommand, set_parent_exit_signal};
+
+/// A killed process can hang in the kernel, and must not hold up the reports. The reaper keeps waiting for it.
+const KILL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub enum CommandOutcome {
     Exited(u8),
@@ -28,52 +33,51 @@ pub fn convert_exit_status(status: ExitStatus) -> u8 {
     status.signal().map_or(status.code().unwrap_or(1) as u8, convert_signal)
 }
 
-fn spawn_command(words: &[OsString], network: &LaunchedNetwork, has_own_group: bool) -> Result<Child> {
-    let (program, arguments) = words.split_first().context("COMMAND is empty")?;
+fn spawn_reaper(words: &[OsString], network: &LaunchedNetwork) -> Result<Child> {
     let descriptor = network.get_descriptor();
-    let mut command = Command::new(program);
+    let mut command = create_subcommand(REAPER_COMMAND);
     command
-        .args(arguments)
+        .arg("--")
+        .args(words)
         .env("WILDGATE_URL", &descriptor.gateway_url)
         .env("WILDGATE_DATA_DIR", network.get_data_dir());
     // The URL of another network would misdirect the command.
     command.env_remove(CONTROL_URL_VARIABLE);
     command.envs(descriptor.instance_id.iter().map(|id| ("WILDGATE_INSTANCE", id)));
     command.envs(descriptor.write_token.iter().map(|token| (WRITE_TOKEN_VARIABLE, token)));
-    if has_own_group {
-        command.process_group(0);
-    }
-    network.spawn_owned_process(command).with_context(|| format!("cannot run {}", program.display()))
+    set_parent_exit_signal(&mut command, KILL_REQUEST);
+    Command::from(command).spawn().context("cannot start the command's parent process")
 }
 
-/// Returns once the command, and what it left in its process group, has been ended.
+/// Sends `signal` unless `reaper` was reaped, and waits for its exit for at most `timeout`.
+async fn stop_reaper(reaper: &mut Child, signal: Signal, timeout: Duration) {
+    if let Some(pid) = reaper.id().and_then(|pid| Pid::from_raw(pid.cast_signed())) {
+        let _ = kill_process(pid, signal);
+        let _ = tokio::time::timeout(timeout, reaper.wait()).await;
+    }
+}
+
+/// Returns once the command and its descendants have been ended.
 pub async fn run_user_command(
     words: &[OsString],
     network: &mut LaunchedNetwork,
     signals: &mut StopSignals,
 ) -> Result<CommandOutcome> {
-    // Its own group lets its descendants be killed with it, but a background group cannot read the terminal.
-    let has_own_group = !std::io::stdin().is_terminal();
-    let spawn_result = spawn_command(words, network, has_own_group);
-    if spawn_result.is_err() {
-        let _ = network.release_owned_process().await;
-    }
-    let mut child = spawn_result?;
-    let pid = child.id().context("the command has no pid")?;
+    let mut reaper = spawn_reaper(words, network)?;
+    // A signal to the whole process tree can reach the supervisor first.
+    let wait_for_stop = async {
+        let _ = network.wait_for_stop().await;
+        tokio::time::sleep(SIGNAL_GRACE_PERIOD).await;
+    };
     let outcome = tokio::select! {
         biased;
         stop = signals.receive_signal() => {
-            if has_own_group || !stop.is_from_terminal {
-                signal_process_and_group(pid, stop.signal);
-            }
-            let _ = tokio::time::timeout(SIGNAL_GRACE_PERIOD, child.wait()).await;
+            stop_reaper(&mut reaper, stop.signal, SIGNAL_GRACE_PERIOD).await;
             Ok(CommandOutcome::Interrupted(stop.signal))
         }
-        status = child.wait() => status.map(|status| CommandOutcome::Exited(convert_exit_status(status))),
-        _ = network.wait_for_exit() => Ok(CommandOutcome::NetworkStopped),
+        status = reaper.wait() => status.map(|status| CommandOutcome::Exited(convert_exit_status(status))),
+        () = wait_for_stop => Ok(CommandOutcome::NetworkStopped),
     };
-    signal_process_and_group(pid, Signal::KILL);
-    // A supervisor that has exited cannot take this message; `wait_for_exit` reports that.
-    let _ = network.release_owned_process().await;
+    stop_reaper(&mut reaper, KILL_REQUEST, KILL_TIMEOUT).await;
     Ok(outcome?)
 }

@@ -3,11 +3,8 @@
 //! The launcher writes JSON lines to the supervisor's standard input: a `LaunchRequest`, then
 //! `LauncherMessage`s. The supervisor answers with one `LaunchResult`. Unless it was detached, it stops
 //! the network at the end of its input, which also covers a launcher that was killed. A launcher that has
-//! sent `OwnProcess` gets a `NetworkSnapshot` as the rest of the output.
+//! sent `ExpectSnapshot` gets a `NetworkSnapshot` as the last line of the output.
 
-use std::fs::File;
-use std::io::{Cursor, Write};
-use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
@@ -66,8 +63,8 @@ pub struct LaunchRequest {
 #[derive(Serialize, Deserialize)]
 pub enum LauncherMessage {
     Detach,
-    /// The pid of a process that, with the group it leads, must not outlive the network.
-    OwnProcess(Option<u32>),
+    /// After a stop, the supervisor sends its last state, and leaves a temporary directory for the launcher's audit.
+    ExpectSnapshot,
 }
 
 pub type LaunchResult = Result<NetworkDescriptor, String>;
@@ -167,24 +164,17 @@ impl LaunchedNetwork {
         &self.control
     }
 
-    /// Has the supervisor kill the process and its group when the network stops, even if this process is killed.
-    /// The child sends its own pid before it runs `command`, so that no kill can come in between.
-    #[expect(unsafe_code)]
-    pub fn spawn_owned_process(&self, mut command: Command) -> std::io::Result<Child> {
-        let input = File::from(self.input.as_fd().try_clone_to_owned()?);
-        let send_pid = move || {
-            let mut line = Cursor::new([0; 64]);
-            serde_json::to_writer(&mut line, &LauncherMessage::OwnProcess(Some(std::process::id())))?;
-            Write::write_all(&mut line, b"\n")?;
-            (&input).write_all(&line.get_ref()[..line.position() as usize])
-        };
-        // SAFETY: `send_pid` neither allocates nor locks, and calls only `getpid` and `write`.
-        unsafe { command.pre_exec(send_pid) }.spawn()
+    /// Makes `take_snapshot` and the data directory available after something else has stopped the network.
+    pub async fn request_final_snapshot(&mut self) -> Result<()> {
+        Ok(self.input.write_all(&encode_line(&LauncherMessage::ExpectSnapshot)).await?)
     }
 
-    /// Call it when that process has ended, or has failed to start.
-    pub async fn release_owned_process(&mut self) -> Result<()> {
-        Ok(self.input.write_all(&encode_line(&LauncherMessage::OwnProcess(None))).await?)
+    /// Returns when the supervisor has stopped the nodes and sent its last state, or has exited. Cancel-safe.
+    pub async fn wait_for_stop(&mut self) -> Result<()> {
+        if !self.final_output.ends_with(b"\n") {
+            self.output.read_until(b'\n', &mut self.final_output).await?;
+        }
+        Ok(())
     }
 
     /// Leaves the network running until `stop_network`.
@@ -199,8 +189,11 @@ impl LaunchedNetwork {
         omit_temporary_log(result, self.temporary_dir.as_ref())
     }
 
-    /// The present state or, after `spawn_owned_process`, the last one of a network that was stopped.
+    /// The present state or, after `request_final_snapshot`, the last one of a network that was stopped.
     pub async fn take_snapshot(&mut self) -> Result<NetworkSnapshot> {
+        if let Ok(snapshot) = serde_json::from_slice(&self.final_output) {
+            return Ok(snapshot);
+        }
         let control = &self.control;
         let read_snapshot = async {
             // This also collects the faults' last request counts.
@@ -212,8 +205,14 @@ impl LaunchedNetwork {
             Ok(snapshot) => return Ok(snapshot),
             Err(error) => error,
         };
-        let _ = tokio::time::timeout(EXIT_TIMEOUT, self.wait_for_exit()).await;
-        serde_json::from_slice(&self.final_output).map_err(|_| error)
+        let read_final_snapshot = async {
+            self.wait_for_stop().await?;
+            match serde_json::from_slice(&self.final_output) {
+                Ok(snapshot) => Ok(Some(snapshot)),
+                Err(_) => self.wait_for_exit().await.map(|()| None),
+            }
+        };
+        tokio::time::timeout(EXIT_TIMEOUT, read_final_snapshot).await.unwrap_or(Ok(None))?.ok_or(error)
     }
 
     /// Returns once every process has exited and a temporary directory is removed.

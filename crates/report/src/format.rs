@@ -28,14 +28,17 @@ pub(crate) fn format_nodes(role: &str, indexes: &BTreeSet<u16>) -> String {
     format!("{role}{} {}", if indexes.len() == 1 { "" } else { "s" }, ranges.join(", "))
 }
 
-/// Spells out the characters that XML 1.0 or HTML forbid even as references, as in `\u{1b}`.
+/// Whether XML 1.0 or HTML forbids `character` even as a reference.
+pub fn is_forbidden_character(character: char) -> bool {
+    let is_control = character.is_control() && !matches!(character, '\t' | '\n' | '\r');
+    is_control || matches!(character, '\u{fdd0}'..='\u{fdef}') || u32::from(character) & 0xfffe == 0xfffe
+}
+
+/// Spells out each forbidden character, as in `\u{1b}`.
 pub(crate) fn escape_forbidden_characters(text: &str) -> String {
     let mut output = String::with_capacity(text.len());
     for character in text.chars() {
-        let is_control = character.is_control() && !matches!(character, '\t' | '\n' | '\r');
-        let is_noncharacter =
-            matches!(character, '\u{fdd0}'..='\u{fdef}') || u32::from(character) & 0xfffe == 0xfffe;
-        if is_control || is_noncharacter {
+        if is_forbidden_character(character) {
             output.extend(character.escape_unicode());
         } else {
             output.push(character);

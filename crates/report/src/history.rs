@@ -164,7 +164,7 @@ impl RunHistory {
             end_ms: record.end_unix_ms.map(to_elapsed_ms),
             request_count: record.request_count,
             selected_requests: record.selected_requests.clone(),
-            is_unmatched: record.is_unmatched(),
+            is_unmatched: record.is_unmatched(&timeline.faults),
             selection_times_ms: record
                 .selected_requests
                 .iter()

@@ -21,6 +21,7 @@ mod spikes;
 mod test_diagnostics;
 
 pub use dashboard::{create_asset_router, describe_fault_types, render_snapshot};
+pub use format::is_forbidden_character;
 pub use gateway_proxy::forward_read;
 pub use run_report::{
     Check, CheckKind, HostileValidator, Interruption, LateDraw, RunInput, RunReport, Verdict,

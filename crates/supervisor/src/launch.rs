@@ -7,7 +7,6 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;
-use rustix::process::Signal;
 use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::unix::pipe;
 use tokio::sync::{Notify, watch};
@@ -21,7 +20,7 @@ use wildgate_control::lock::acquire_lock;
 use wildgate_control::network_copy::{copy_network, remove_interrupted_copy};
 use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
-use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals, signal_process_and_group};
+use wildgate_control::signals::{SIGNAL_GRACE_PERIOD, StopSignals};
 use wildgate_control::temporary_dir::TemporaryDataDir;
 use wildgate_node::data_dir::{
     DataDir, KeyFile, ignore_not_found, is_present, open_log, remove_empty_directory, remove_file,
@@ -42,12 +41,13 @@ use crate::node::NodeEnvironment;
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
 use crate::{LifecyclePhase, NetworkClock, State, Supervisor, control};
 
+/// Covers the time in which `wildgate run` ends its command, which must not see `wildgate down` return.
+const LAUNCHER_CLOSE_TIMEOUT: std::time::Duration = SIGNAL_GRACE_PERIOD.saturating_mul(2);
 const MAX_LISTED_PENDING_COUNT: usize = 5;
 
 /// The supervisor's end of the pipe from its launcher.
 struct Launcher {
     lines: Lines<BufReader<pipe::Receiver>>,
-    owned_pid: Option<u32>,
     expects_snapshot: bool,
 }
 
@@ -57,10 +57,7 @@ impl Launcher {
         let Ok(Some(line)) = self.lines.next_line().await else { return false };
         match serde_json::from_str(&line) {
             Ok(LauncherMessage::Detach) => std::future::pending().await,
-            Ok(LauncherMessage::OwnProcess(pid)) => {
-                self.owned_pid = pid;
-                self.expects_snapshot = true;
-            }
+            Ok(LauncherMessage::ExpectSnapshot) => self.expects_snapshot = true,
             Err(error) => {
                 tracing::error!(%error, "invalid message from the launcher");
                 return false;
@@ -71,15 +68,7 @@ impl Launcher {
 
     async fn wait_for_close(&mut self) {
         while self.handle_message().await {}
-    }
-
-    /// A signal to the whole process tree has also reached the launcher, which lets its command clean up.
-    async fn end_owned_process(&mut self) {
-        let wait_for_release = async { while self.owned_pid.is_some() && self.handle_message().await {} };
-        let _ = tokio::time::timeout(SIGNAL_GRACE_PERIOD, wait_for_release).await;
-        if let Some(pid) = self.owned_pid {
-            signal_process_and_group(pid, Signal::KILL);
-        }
+        self.expects_snapshot = false;
     }
 }
 
@@ -98,8 +87,7 @@ pub async fn run_supervisor() -> Result<()> {
     let mut signals = StopSignals::new()?;
     let input = pipe::Receiver::from_owned_fd(rustix::io::dup(std::io::stdin())?)
         .context("standard input is not a launcher's pipe")?;
-    let mut launcher =
-        Launcher { lines: BufReader::new(input).lines(), owned_pid: None, expects_snapshot: false };
+    let mut launcher = Launcher { lines: BufReader::new(input).lines(), expects_snapshot: false };
     let request: LaunchRequest =
         serde_json::from_str(&launcher.lines.next_line().await?.context("no launch request")?)?;
     let temporary_dir = request
@@ -125,12 +113,16 @@ pub async fn run_supervisor() -> Result<()> {
         findings,
         is_stopped: true,
     });
-    tokio::join!(launcher.end_owned_process(), supervisor.stop_nodes(request.is_temporary));
-    drop(temporary_dir);
+    supervisor.stop_nodes(request.is_temporary && snapshot.is_none()).await;
     if let Some(snapshot) = snapshot {
         send_to_launcher(&snapshot);
+        if tokio::time::timeout(LAUNCHER_CLOSE_TIMEOUT, launcher.wait_for_close()).await.is_err() {
+            // The launcher is still auditing the directory, and removes it afterwards.
+            std::mem::forget(temporary_dir);
+        }
         return result;
     }
+    drop(temporary_dir);
     result.inspect_err(|error| send_launch_result(Err(error)))
 }
 

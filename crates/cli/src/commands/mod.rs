@@ -26,6 +26,8 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 
+use crate::command_reaper;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Start a network, or resume the one in the data directory
@@ -78,6 +80,10 @@ pub enum Command {
     Supervise(internal::LogArguments),
     #[command(name = wildgate_node::NODE_COMMAND, hide = true)]
     Node(internal::NodeArguments),
+    #[command(name = command_reaper::REAPER_COMMAND, hide = true)]
+    Reap(command_reaper::Arguments),
+    #[command(name = command_reaper::PROBE_COMMAND, hide = true)]
+    ProbeSignals,
 }
 
 /// Parses a node's command line by itself. The parser of all commands would leave 300 KiB of stack resident in each node.
@@ -93,7 +99,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         return block_on(crate::init_process::run_as_init());
     }
     // The user's command must inherit the user's limit, so `run` raises it later.
-    if !matches!(command, Command::Run(_)) {
+    if !matches!(command, Command::Run(_) | Command::Reap(_)) {
         wildgate_node::raise_descriptor_limit()?;
     }
     match command {
@@ -126,6 +132,8 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
             block_on(internal::run_supervisor(arguments))
         }
         Command::Node(arguments) => block_on(internal::run_node(arguments)),
+        Command::Reap(arguments) => block_on(command_reaper::run_reaper(arguments)),
+        Command::ProbeSignals => command_reaper::run_probe(),
     }
 }
 

@@ -4,23 +4,27 @@ use std::ffi::OsString;
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Result, anyhow};
 use rustix::process::Signal;
 use wildgate_audit::{AuditReport, audit_run};
-use wildgate_control::{ConfirmedBlock, DataDir, LaunchedNetwork, NetworkSnapshot, StopSignals};
+use wildgate_control::{ConfirmedBlock, DataDir, LaunchedNetwork, StopSignals};
 use wildgate_node::raise_descriptor_limit;
 use wildgate_report::{CheckKind, Interruption, RunReport, Verdict};
 use wildgate_types::Height;
 
 use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::output::print_diagnostic;
-use crate::run_report::{FinishedRun, create_report};
+use crate::run_report::{
+    FinishedRun, create_report, create_unobserved_snapshot, prepare_report_directory, print_if_failed,
+};
 use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
 
 /// After a stop signal, a CI runner waits only a few seconds before it sends SIGKILL.
 const INTERRUPTED_AUDIT_TIMEOUT: Duration = Duration::from_millis(500);
+/// The network broke a promise, or its supervisor failed.
+const FAILURE_EXIT_CODE: u8 = 1;
 /// With `--fail-on-inconclusive`. The audit uses 1 and 2.
 pub(super) const INCONCLUSIVE_EXIT_CODE: u8 = 3;
 /// With `--fail-on-findings`.
@@ -52,14 +56,21 @@ pub struct Arguments {
     is_resumed: bool,
 }
 
+impl Arguments {
+    /// Returns the report directory, which then exists and has no file of an earlier run.
+    fn prepare_reports(&self) -> Result<Option<&Path>> {
+        let Some(directory) = &self.report_dir else { return Ok(None) };
+        let scenario = self.launch.create_options(None).network.scenario;
+        prepare_report_directory(directory, scenario.as_ref().map(Path::new))?;
+        Ok(Some(directory))
+    }
+}
+
 pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     if let Some(path) = &arguments.data_dir.data_dir {
         arguments.is_resumed = DataDir::new(path)?.get_genesis_path().exists();
     }
-    if let Some(report_dir) = &arguments.report_dir {
-        RunReport::prepare_directory(report_dir)
-            .with_context(|| format!("cannot use --report-dir {}", report_dir.display()))?;
-    }
+    arguments.prepare_reports()?;
     let mut signals = StopSignals::new()?;
     let options = arguments.launch.create_options(arguments.data_dir.data_dir.clone());
     let mut network = tokio::select! {
@@ -74,19 +85,31 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     }
     let result = run_and_audit(&arguments, &mut network, &mut signals).await;
     let stop_result = network.stop().await;
-    result.and_then(|exit_code| stop_result.map(|()| exit_code.into()))
+    let (report, mut exit_code) = result?;
+    if print_if_failed(stop_result).is_none() {
+        exit_code = exit_code.max(FAILURE_EXIT_CODE);
+    }
+    print_verdict(&report, exit_code);
+    // A closed standard output must not hide the exit code.
+    if arguments.json {
+        let _ = crate::output::print_text(&(serde_json::to_string(&report)? + "\n"));
+    }
+    Ok(exit_code.into())
 }
 
+/// Returns the report and the exit code of the run.
 async fn run_and_audit(
     arguments: &Arguments,
     network: &mut LaunchedNetwork,
     signals: &mut StopSignals,
-) -> Result<u8> {
+) -> Result<(RunReport, u8)> {
+    let start_time = Instant::now();
     // If the network has stopped already, the command's outcome says so.
+    let _ = network.request_final_snapshot().await;
     let initial_state = network.get_control().get_state().await.ok();
+    let confirmed_block = initial_state.as_ref().and_then(|state| state.confirmed_block);
+    let initial_record_count = confirmed_block.map_or(0, |block| block.record_count);
     let start_height = initial_state.as_ref().map_or(Height(0), |state| state.committed_height);
-    let initial_record_count =
-        initial_state.and_then(|state| state.confirmed_block).map_or(0, |block| block.record_count);
     let (command_exit_code, interruption, mut stop_signal) =
         match run_user_command(&arguments.command, network, signals).await? {
             CommandOutcome::Exited(exit_code) => (exit_code, None, None),
@@ -99,7 +122,13 @@ async fn run_and_audit(
                 (convert_signal(Signal::KILL.as_raw()), Some(Interruption::NetworkStopped), None)
             }
         };
-    let snapshot = network.take_snapshot().await?;
+    let duration_ms = start_time.elapsed().as_millis() as u64;
+    let (snapshot, supervisor_error) = match (network.take_snapshot().await, initial_state) {
+        (Err(error), Some(state)) => {
+            (create_unobserved_snapshot(state, initial_record_count, duration_ms), Some(error))
+        }
+        (snapshot, _) => (snapshot?, None),
+    };
     let audit =
         audit_network(network, start_height, snapshot.state.confirmed_block, signals, &mut stop_signal).await;
     // The command's exit can be noticed before the signal or the stop that caused it.
@@ -107,16 +136,25 @@ async fn run_and_audit(
         stop_signal.map(Signal::as_raw).filter(|signal| convert_signal(*signal) == command_exit_code);
     let interruption = (interruption.or(fatal_signal.map(Interruption::Signal)))
         .or((snapshot.is_stopped && command_exit_code != 0).then_some(Interruption::NetworkStopped));
-    let exit_code = report_run(
+    let (report, exit_code) = report_run(
         arguments,
-        network.get_data_dir(),
-        command_exit_code,
-        interruption,
-        initial_record_count,
-        &snapshot,
-        &audit,
+        &FinishedRun {
+            data_dir: network.get_data_dir(),
+            is_resumed: arguments.is_resumed,
+            // The command may have removed it.
+            report_directory: print_if_failed(arguments.prepare_reports()).flatten(),
+            command_exit_code,
+            interruption,
+            findings: &snapshot.findings,
+            initial_record_count,
+            fails_on_findings: arguments.fail_on_findings,
+            supervisor_error,
+            state: &snapshot.state,
+            timeline: &snapshot.timeline,
+            audit: &audit,
+        },
     )?;
-    Ok(stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw())))
+    Ok((report, stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw()))))
 }
 
 /// Has a timeout from the first stop signal on, which it records in `stop_signal`.
@@ -142,17 +180,9 @@ async fn audit_network(
     }
 }
 
-/// Prints and writes the reports, and returns the exit code of the run.
-fn report_run(
-    arguments: &Arguments,
-    data_dir: &Path,
-    command_exit_code: u8,
-    interruption: Option<Interruption>,
-    initial_record_count: u64,
-    NetworkSnapshot { state, timeline, findings, .. }: &NetworkSnapshot,
-    audit: &Result<AuditReport>,
-) -> Result<u8> {
-    let audit_exit_code = match audit {
+/// Prints the audit and writes the reports. Returns the report and the exit code of the run.
+fn report_run(arguments: &Arguments, run: &FinishedRun) -> Result<(RunReport, u8)> {
+    let audit_exit_code = match run.audit {
         Ok(audit) => {
             // The run knows more about the app than its log shows.
             print_diagnostic(AuditReport { findings: Default::default(), ..audit.clone() });
@@ -163,38 +193,23 @@ fn report_run(
             2
         }
     };
-    let (is_resumed, report_directory) = (arguments.is_resumed, arguments.report_dir.as_deref());
-    let run = FinishedRun {
-        data_dir,
-        is_resumed,
-        report_directory,
-        command_exit_code,
-        interruption,
-        findings,
-        initial_record_count,
-        fails_on_findings: arguments.fail_on_findings,
-        state,
-        timeline,
-        audit,
+    let report = create_report(run)?;
+    let has_failed_check = report.checks.iter().any(|check| check.verdict == Verdict::Failed);
+    let exit_code = match report.verdict {
+        _ if run.command_exit_code != 0 => run.command_exit_code,
+        Verdict::Failed if has_failed_check => FAILURE_EXIT_CODE,
+        Verdict::Failed => FINDINGS_EXIT_CODE,
+        Verdict::Inconclusive if audit_exit_code == 0 && arguments.fail_on_inconclusive => {
+            INCONCLUSIVE_EXIT_CODE
+        }
+        Verdict::Inconclusive | Verdict::Passed => audit_exit_code,
     };
-    let report = create_report(&run)?;
-    let is_inconclusive = report.checks.iter().any(|check| check.verdict != Verdict::Passed);
-    let exit_code = match (command_exit_code, audit_exit_code) {
-        (0, 0) if arguments.fail_on_inconclusive && is_inconclusive => INCONCLUSIVE_EXIT_CODE,
-        (0, 0) if arguments.fail_on_findings && report.findings.count_findings() > 0 => FINDINGS_EXIT_CODE,
-        (0, _) => audit_exit_code,
-        _ => command_exit_code,
-    };
-    if let Some(report_dir) = &arguments.report_dir {
-        report.write_files(report_dir)?;
+    if let Some(report_dir) = run.report_directory
+        && print_if_failed(report.write_files(report_dir)).is_some()
+    {
         print_diagnostic(format_args!("wildgate: report at {}", report_dir.join("report.html").display()));
     }
-    print_verdict(&report, exit_code);
-    // A closed standard output must not hide the exit code.
-    if arguments.json {
-        let _ = crate::output::print_text(&(serde_json::to_string(&report)? + "\n"));
-    }
-    Ok(exit_code)
+    Ok((report, exit_code))
 }
 
 /// The reports list each fault's first 100 requests.

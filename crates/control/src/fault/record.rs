@@ -34,10 +34,14 @@ impl FaultRecord {
         filter.get_max_count().is_some_and(|max_count| self.request_count >= Some(max_count))
     }
 
-    /// Whether the fault had to select a request to test anything, and has selected none.
-    pub fn is_unmatched(&self) -> bool {
+    /// Whether the fault had to select a request to test anything, and neither it nor one of its repetitions in
+    /// `records` has selected one.
+    pub fn is_unmatched(&self, records: &[Self]) -> bool {
+        let mut repetitions =
+            records.iter().filter(|record| self.fault.every.is_some() && record.fault == self.fault);
         matches!(self.fault.effect, Effect::Request { is_optional: false, .. })
             && self.request_count == Some(0)
+            && repetitions.all(|record| record.request_count == Some(0))
     }
 
     pub fn has_target(&self, role: Role, index: u16) -> bool {

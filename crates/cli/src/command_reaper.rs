@@ -1,0 +1,153 @@
+//! The process between `wildgate run` and its command, which outlives a killed `run` and ends the command's descendants.
+//!
+//! `run` sends it a stop signal to forward, or `KILL_REQUEST`, which the kernel also sends when `run` exits. It exits with
+//! the command's code. It signals only its own children and the command's group, and only before it has reaped
+//! them, so no pid can have been reused.
+//!
+//! On a terminal the command stays in the process group of `run`, as job control requires. Otherwise it has its own.
+
+use std::ffi::OsString;
+use std::fs::File;
+use std::io::{self, IsTerminal};
+use std::os::unix::process::{CommandExt, ExitStatusExt};
+use std::process::{Child, Command, ExitCode, Stdio};
+
+use anyhow::{Context, Result};
+use rustix::process::{
+    Pid, Signal, WaitId, WaitIdOptions, WaitOptions, getpgid, getpid, getppid, kill_process,
+    set_child_subreaper, set_parent_process_death_signal, setpgid, waitid, waitpid,
+};
+use tokio::signal::unix::{SignalKind, signal};
+use wildgate_control::{StopSignals, signal_process_and_group};
+
+use crate::user_command::convert_exit_status;
+
+pub const REAPER_COMMAND: &str = "reap-command";
+pub const PROBE_COMMAND: &str = "probe-signals";
+pub const KILL_REQUEST: Signal = Signal::USR1;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+/// The process is named `subcommand`, so a signal to all processes named `wildgate` does not reach it.
+pub fn create_subcommand(subcommand: &str) -> Command {
+    let mut command = Command::new("/proc/self/exe");
+    command.arg0(subcommand).arg(subcommand);
+    command
+}
+
+/// The child gets `signal` when the calling thread exits, and does not start if this process has exited already.
+#[expect(unsafe_code)]
+pub fn set_parent_exit_signal(command: &mut Command, signal: Signal) {
+    let parent_pid = getpid();
+    let set_signal = move || {
+        set_parent_process_death_signal(Some(signal))?;
+        if getppid() == Some(parent_pid) { Ok(()) } else { Err(rustix::io::Errno::SRCH.into()) }
+    };
+    // SAFETY: `set_signal` neither allocates nor locks.
+    unsafe { command.pre_exec(set_signal) };
+}
+
+/// The body of a process that a stop signal to its group ends. The signal itself does not say what its target was.
+pub fn run_probe() -> Result<ExitCode> {
+    io::read_to_string(io::stdin())?;
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Whether `signal` was sent to the group of `probe`, and `command_pid` is still a member. Ends `probe`.
+fn has_group_delivered(mut probe: Child, command_pid: Pid, signal: Signal) -> Result<bool> {
+    let probe_pid = Pid::from_child(&probe);
+    let is_member = getpgid(Some(command_pid))? == getpgid(Some(probe_pid))?;
+    kill_process(probe_pid, Signal::CONT)?;
+    Ok(probe.wait()?.signal() == Some(signal.as_raw()) && is_member)
+}
+
+/// Returns the command and, if that shares the group of `run`, a probe in the group. This process leaves the group.
+#[expect(unsafe_code)]
+fn spawn_command(words: &[OsString]) -> Result<(Child, Option<Child>)> {
+    let (program, arguments) = words.split_first().context("COMMAND is empty")?;
+    let mut command = Command::new(program);
+    set_parent_exit_signal(command.args(arguments), Signal::KILL);
+    let describe_failure = || format!("cannot run {}", program.display());
+    if !io::stdin().is_terminal() && File::open("/dev/tty").is_err() {
+        setpgid(None, None)?;
+        return Ok((command.process_group(0).spawn().with_context(describe_failure)?, None));
+    }
+    let probe =
+        create_subcommand(PROBE_COMMAND).stdin(Stdio::piped()).spawn().with_context(describe_failure)?;
+    let child = command.spawn().with_context(describe_failure)?;
+    // A parent elsewhere in the session would let Ctrl-Z stop an orphaned group, which no shell continues.
+    // SAFETY: the call takes no argument. It cannot fail, because this process leads no group.
+    unsafe { libc::setsid() };
+    Ok((child, Some(probe)))
+}
+
+/// Does not reap `pid`, and fails if it is no child of this process.
+fn has_exited(pid: Pid) -> rustix::io::Result<bool> {
+    let options = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    Ok(waitid(WaitId::Pid(pid), options)?.is_some())
+}
+
+fn list_children() -> Result<Vec<Pid>> {
+    let entries = std::fs::read_dir("/proc").context("cannot read /proc")?.flatten();
+    let pids = entries.filter_map(|entry| Pid::from_raw(entry.file_name().to_str()?.parse().ok()?));
+    Ok(pids.filter(|pid| has_exited(*pid).is_ok()).collect())
+}
+
+/// Repeats for the orphans that this process inherits. Skips another user's process, which it may not signal.
+fn kill_children() -> Result<()> {
+    loop {
+        let mut pids = list_children()?;
+        pids.retain(|pid| kill_process(*pid, Signal::KILL).is_ok());
+        if pids.is_empty() {
+            return Ok(());
+        }
+        for pid in pids {
+            waitpid(Some(pid), WaitOptions::empty())?;
+        }
+    }
+}
+
+/// The parent of `run` may have blocked SIGCHLD or `KILL_REQUEST`.
+#[expect(unsafe_code)]
+fn unblock_signals() {
+    // SAFETY: zeros are the empty set, and the previous set is not requested.
+    unsafe { libc::sigprocmask(libc::SIG_SETMASK, &std::mem::zeroed(), std::ptr::null_mut()) };
+}
+
+pub async fn run_reaper(arguments: Arguments) -> Result<ExitCode> {
+    let (mut stop_signals, mut child_exits) = (StopSignals::new()?, signal(SignalKind::child())?);
+    let mut kill_requests = signal(SignalKind::from_raw(KILL_REQUEST.as_raw()))?;
+    unblock_signals();
+    // What a user starts from an interactive command, such as an editor or an agent, may outlive it.
+    if !io::stdin().is_terminal() {
+        // User-mode emulators lack this call. The command's group is still killed there.
+        let _ = set_child_subreaper(Some(getpid()));
+    }
+    let (mut child, mut probe) = spawn_command(&arguments.command)?;
+    let (command_pid, mut is_signaled) = (Pid::from_child(&child), false);
+    while !has_exited(command_pid)? {
+        tokio::select! {
+            _ = kill_requests.recv() => break,
+            stop = stop_signals.receive_signal(), if !is_signaled => {
+                is_signaled = true;
+                let delivery = probe.take().map(|probe| has_group_delivered(probe, command_pid, stop.signal));
+                if !matches!(delivery, Some(Ok(true))) {
+                    signal_process_and_group(child.id(), stop.signal);
+                }
+            }
+            _ = child_exits.recv() => for pid in list_children()? {
+                if pid != command_pid && Some(pid) != probe.as_ref().map(Pid::from_child) {
+                    waitpid(Some(pid), WaitOptions::NOHANG)?;
+                }
+            },
+        }
+    }
+    signal_process_and_group(child.id(), Signal::KILL);
+    let status = child.wait()?;
+    kill_children()?;
+    Ok(convert_exit_status(status).into())
+}

@@ -1,0 +1,140 @@
+"""What the report of a run and the dashboard's state say."""
+
+import html
+import json
+import os
+import re
+import signal
+import subprocess
+
+import pytest
+
+from harness.conditions import require_setup, wait_until
+from harness.processes import BINARY, run_process, run_tool
+
+
+def get_dashboard_state(network):
+    return network.call_control("/dashboard/state").require_body()
+
+
+def assert_health(network, prefix):
+    has_prefix = wait_until(lambda: get_dashboard_state(network)["health"]["text"].startswith(prefix), 30)
+    assert has_prefix, get_dashboard_state(network)["health"]
+
+
+@pytest.mark.parametrize("is_command_finished", [False, True])
+def test_killed_supervisor_leaves_no_report(tmp_path, start_run, is_command_finished):
+    run = start_run(options=["--report-dir", "report"])
+    run.save_records()
+    os.kill(run.descriptor["supervisor_pid"], signal.SIGKILL)
+    if is_command_finished:
+        run.exit_app()
+
+    assert run.process.wait(60) in (1, 128 + signal.SIGKILL)
+    assert run.error_path.read_text().splitlines()[-1].startswith("wildgate: run failed")
+    report = json.loads((tmp_path / "report/report.json").read_text())
+    assert ("supervisor", "failed") in [(check["name"], check["verdict"]) for check in report["checks"]]
+    assert report["record_count"] == 1
+    assert not run.directory.exists()
+
+
+def test_stopped_run_has_false_counts(run):
+    run.save_values(range(3))
+    run.assert_command("down")
+    report = json.loads(run.process.stdout.read())
+
+    assert report["record_count"] == 3
+    assert {check["verdict"] for check in report["checks"] if check["kind"] == "promise"} == {"passed"}
+    assert run.process.wait(60) == 128 + signal.SIGKILL
+    assert not run.directory.exists()
+
+
+def test_unusable_report_directory_keeps_the_verdict(tmp_path, start_run):
+    run = start_run(options=["--report-dir", "report"])
+    (tmp_path / "report").rmdir()
+    (tmp_path / "report").touch()
+    run.exit_app(7)
+
+    assert run.process.returncode == 7
+    assert "error: cannot use --report-dir" in run.error_path.read_text()
+    assert run.error_path.read_text().splitlines()[-1].startswith("wildgate: run failed")
+
+
+def test_report_directory_keeps_other_files_and_the_selected_scenario(tmp_path):
+    (tmp_path / "node-logs").mkdir()
+    paths = [tmp_path / name for name in ["node-logs/gateway-0.log", "node-logs/app.log", "repeat-scenario.toml"]]
+    for path in paths:
+        path.write_text("validators = 4")
+    command = [BINARY, "run", "--validators", 4, "--report-dir", tmp_path]
+    run_tool(*command, "--scenario", paths[2], "--", "true")
+    assert [path.exists() for path in paths] == [False, True, True]
+    run_tool(*command, "--", "true")
+    assert [path.exists() for path in paths] == [False, True, False]
+
+
+def test_report_counts_draws_of_earlier_runs(start_network):
+    network = start_network("allow_forced_draws = true")
+    network.force_draw("table", [6]).require_body()
+    network.inject_fault("expire_round", mode="late", count=1)
+    draw = network.get_draw(network.save_draw("first"), wait_s=30)
+    require_setup(draw["late"] and draw["forced"], f"the draw is {draw}")
+    network.stop_nodes()
+
+    report = json.loads(run_tool(BINARY, "run", "--json", "--from", network.directory, "--", "true"))
+    assert [report[name] for name in ["late_draw_count", "late_draws", "forced_draw_count"]] == [0, [], 0]
+
+
+def test_repeat_command_changes_control_characters(tmp_path):
+    word = "\x1b[0m it's\r\n\r"
+    run_process(BINARY, "run", "--validators", 4, "--report-dir", tmp_path, "--", "true", word)
+    command = html.unescape(re.search("<pre>(wildgate run.*?)</pre>", (tmp_path / "report.html").read_text(), re.S)[1])
+    print_last_argument = 'wildgate() { shift $(($# - 1)); printf %s "$1"; }; '
+    assert subprocess.check_output(["sh", "-c", print_last_argument + command]) == word.encode()
+
+
+@pytest.mark.parametrize("behavior", ["hide_block", "split_views"])
+def test_lost_quorum_is_missed(network, behavior):
+    network.inject_fault("hostile", validators=[3], behaviors=[behavior])
+    network.inject_fault("crash", validators=[0])
+    assert_health(network, "no quorum: 2 of 3")
+    assert wait_until(lambda: "no_quorum" in json.dumps(network.call_control("/v1/timeline").body["outages"]), 30)
+
+
+def test_wiped_hostile_validators_count_as_voters(network):
+    network.inject_fault("hostile", validators=[3], behaviors=["withhold_data"])
+    network.inject_fault("crash", validators=[0])
+    network.inject_fault("crash", validators=[3], disk="wipe", duration="1s")
+    is_restarted = wait_until(lambda: get_dashboard_state(network)["validators"][3]["process"] == "running", 30)
+    require_setup(is_restarted, "validator 3 did not restart")
+
+    assert_health(network, "no quorum: 2 of 3")
+    assert get_dashboard_state(network)["validators"][3]["is_restarting"]
+
+
+@pytest.mark.parametrize("fault_type", ["refuse_write", "hold_write", "lose_response"])
+def test_dashboard_is_live_while_writes_fail(network, fault_type):
+    network.inject_fault(fault_type, key="table")
+    assert_health(network, f"live, except for writes selected by {fault_type}")
+    network.inject_fault(fault_type)
+    assert_health(network, f"writes fail or wait: {fault_type}")
+
+
+def test_last_ended_fault_vanishes(network):
+    first_id = network.inject_fault("refuse_read", key="last", count=1)
+    for _ in range(20):
+        fault_id = network.inject_fault("refuse_write")
+        require_setup(network.write_records().status != 200, "the write was not refused")
+        network.end_fault(fault_id)
+    network.call_node("/v1/records?key=last")
+    is_ended = wait_until(lambda: all(fault["end_unix_ms"] for fault in network.list_started_faults()), 30)
+    has_requests = wait_until(lambda: all(fault["selected_requests"] for fault in network.list_started_faults()), 30)
+    require_setup(is_ended and has_requests, "a fault is in force or lists no request")
+    assert get_dashboard_state(network)["faults"][-1]["id"] == first_id
+
+
+def test_view_is_zero_without_running_validators(network):
+    network.inject_fault("crash", validators="leader")
+    network.retry_write().require_body()
+    require_setup(wait_until(lambda: any(network.get_state()["view"].values()), 30), "the view did not change")
+    network.inject_fault("crash", validators="all")
+    assert any(network.get_state()["view"].values())
