@@ -9,6 +9,8 @@ use crate::deadline::PendingBatch;
 
 /// An upload counts as running for this long after its latest progress, which covers a retransmission by TCP.
 pub(crate) const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A completed upload counts as running for this share of its time more, since a change of leader would repeat all of it.
+const COMPLETED_UPLOAD_FACTOR: f64 = 0.5;
 const GROWTH_FACTOR: u32 = 2;
 /// Each commit lowers the timeout by this factor, but not below `GROWTH_FACTOR` times its own transfer's time.
 const DECAY_PER_COMMIT: f64 = 0.9;
@@ -42,7 +44,10 @@ impl TransferTimer {
     pub fn record_unsent_bytes(&mut self, now: Duration, unsent_bytes: usize) {
         match (std::mem::replace(&mut self.unsent_bytes, unsent_bytes), unsent_bytes) {
             (0, 0) => {}
-            (_, 0) => self.end_time = self.end_time.min(now),
+            (_, 0) => {
+                let end_time = self.end_time.min(now);
+                self.end_time = end_time + (end_time - self.start_time).mul_f64(COMPLETED_UPLOAD_FACTOR);
+            }
             (previous, _) if previous == 0 || unsent_bytes < previous => {
                 self.record_progress(now, UPLOAD_IDLE_TIMEOUT)
             }
@@ -70,5 +75,25 @@ impl TransferTimer {
 
     fn compute_min_timeout(&self, now: Duration) -> Duration {
         (self.end_time.min(now) - self.start_time) * GROWTH_FACTOR
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn completed_upload_leaves_time_for_its_commit_within_the_timeout() {
+        let start_times = [10, 20].map(|timeout_s| {
+            let mut timer = TransferTimer { timeout: Duration::from_secs(timeout_s), ..Default::default() };
+            (0..=80).for_each(|step| {
+                timer.record_unsent_bytes(Duration::from_millis(100 * step), 80 - step as usize)
+            });
+            timer
+                .postpone_batch(PendingBatch { start_time: Duration::ZERO, backlog_bytes: 0 })
+                .start_time
+                .as_secs()
+        });
+        assert_eq!(start_times, [10, 12]);
     }
 }
