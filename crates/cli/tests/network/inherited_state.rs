@@ -66,6 +66,6 @@ fn detached_network_holds_no_descriptor_of_its_launcher() {
 
 #[test]
 fn run_and_its_command_survive_an_ignored_sighup() {
-    let command = r#"sh -c 'kill -HUP $PPID $$ && "$0" status' "$0""#;
+    let command = r#"sh -c 'kill -HUP $(cut -d" " -f4 /proc/$PPID/stat) $PPID $$ && "$0" status' "$0""#;
     TestNetwork::new().run_script(&format!(r#"trap '' HUP; "$0" run --validators 4 -- {command}"#));
 }
