@@ -6,7 +6,7 @@
 
 **Cause:** No process updates the `network.json` of that directory.
 
-**Fix:** On several machines, `submit`, `tail` and `draw` take the gateway's URL from the control API.
+**Fix:** On several machines, `submit`, `tail`, `draw` and `bench` take the gateway's URL from the control API.
 
 **Cost:** None.
 

@@ -5,5 +5,5 @@
 - **Cause:** The file names no owner, and a shard was missing only if its checksum failed.
 - **Fix:** At its start a validator checks the Merkle paths of a sample of its shards. It refuses a log that has only another validator's, and repairs the foreign part of one that an earlier release has continued.
 - **Rejected:** Treating the log as wiped would destroy both logs after a swap of two directories.
-- **Cost:** A few reads per start. With `data_shards = 1` all logs have the same shards, so the copy is accepted: it loses no record, and acts as a rollback.
+- **Cost:** A few reads per start. With `data_shards = 1` all logs have the same shards, which took [another fix](peer-directory-accepted-with-one-data-shard.md).
 - **Tests:** `test_copied_validator_log_loses_shards`.

@@ -12,7 +12,7 @@ import pytest
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.disks import mount_fuse
 from harness.network import Network
-from harness.processes import BINARY, is_running, kill_at_exit, run_process, start_process
+from harness.processes import BINARY, is_running, kill_at_exit, run_process, run_tool, start_process
 from harness.records import build_bet
 
 
@@ -197,6 +197,13 @@ def test_replaced_lock_file_defeats_down(stack, network):
     assert wait_until(lambda: not is_running(network.get_pid()), 3)
 
 
+@pytest.mark.needs("flock")
+def test_flock_on_directory_blocks_first_launch(tmp_path, create_network):
+    network = create_network(prefix=["flock", "--close", tmp_path / "network"])
+    network.directory.mkdir()
+    network.assert_launch("--validators", 4)
+
+
 def test_export_replaces_lock_file(stack, network):
     stack.enter_context(kill_at_exit(network.descriptor["supervisor_pid"]))
     assert network.run_command("export", network.directory / "supervisor.lock").returncode != 0
@@ -255,6 +262,20 @@ def test_launch_as_root_locks_out_owner(create_network, public_directory):
 
     owner.assert_launch()
     assert owner.read_values() == expected_values
+
+
+@pytest.mark.needs("root")
+def test_root_resume_cannot_start_private_binary(start_network, public_directory):
+    binary = public_directory / "wildgate"
+    binary.chmod(0o700)
+    network = start_network(binary=binary)
+    network.stop_nodes()
+    run_tool("chown", "-R", "61003:61003", network.directory)
+
+    network.assert_launch()
+    network.restart_gateway(disk="wipe")
+    network.wait_for_gateway()
+    assert (network.directory / "gateways/0/chain.log").stat().st_uid == 61003
 
 
 def test_bench_writes_nothing_to_another_network_on_its_port(stack, network, create_network):

@@ -154,6 +154,76 @@ def test_copied_validator_log_loses_shards(start_network):
     assert network.read_values() == list(range(20))
 
 
+def test_exchanged_directories_are_refused_with_one_data_shard(network):
+    network.save_values(range(5))
+    network.stop_nodes()
+
+    def exchange_directories():
+        for source, target in [("0", "old"), ("1", "0"), ("old", "1")]:
+            (network.directory / "validators" / source).rename(network.directory / "validators" / target)
+
+    exchange_directories()
+    assert "is that of validator" in network.launch_nodes().stderr
+    exchange_directories()
+    network.assert_launch()
+    assert network.read_values() == list(range(5))
+
+
+def test_gateway_log_in_validator_loses_shards(start_network):
+    network = start_network("epoch_length = 8")
+    network.save_values(range(5))
+    for index in range(4):
+        network.stop_nodes()
+        shutil.copy(network.directory / "gateways/0/chain.log", network.directory / f"validators/{index}")
+        network.assert_launch()
+        require_setup(network.wait_for_recovery(90), f"validator {index} is pending")
+    network.stop_nodes()
+    network.assert_command("audit")
+
+
+def test_restart_during_repair_keeps_foreign_shards(start_network):
+    """Only the first and largest batch is sampled, and the log is cut where its repair is complete."""
+    network = start_network("epoch_length = 8")
+    network.save_values([os.urandom(20_000).hex(), *range(20)])
+    network.stop_nodes()
+    log_path = Path(shutil.copy(network.directory / "gateways/0/chain.log", network.directory / "validators/0"))
+    offset = log_path.stat().st_size
+    network.start_nodes()
+    require_setup(network.wait_for_recovery(90), "validator 0 is pending")
+    network.stop_nodes()
+    content, body_size = log_path.read_bytes(), 0
+    while body_size < 20_000:
+        body_size = struct.unpack_from("<I", content, offset + 2)[0]
+        offset += 14 + body_size
+    os.truncate(log_path, offset)
+
+    network.start_nodes()
+
+    def count_repairs():
+        return network.get_state()["validators"][0]["report"]["counters"].get("heights_repaired", 0)
+
+    assert wait_until(lambda: count_repairs() >= 20, 60)
+
+
+def test_overwritten_log_keeps_voting(tmp_path, start_network):
+    network = start_network("epoch_length = 8")
+    network.stop_nodes()
+    shutil.copytree(network.directory / "validators", tmp_path / "backup")
+    network.start_nodes()
+    network.save_values(range(20))
+    for index in (0, 1):
+        shutil.copy(tmp_path / f"backup/{index}/chain.log", network.directory / f"validators/{index}")
+
+        def has_restarted(index=index):
+            return network.get_state()["validators"][index]["pid"] not in (None, network.get_pid("validators", index))
+
+        assert wait_until(has_restarted, 30)
+        require_setup(network.wait_for_recovery(90), f"validator {index} is pending")
+    network.stop_nodes()
+    network.assert_launch()
+    assert network.read_values() == list(range(20))
+
+
 def test_diverged_gateway_log_hangs(network, create_network):
     """A gateway rebuilds the log of a diverged copy, or `status` names the file."""
     network.save_records([build_bet("common")], "common")
@@ -283,3 +353,25 @@ def test_full_disk_replays_log_per_read(stack, start_network):
         assert status == 200, page
         assert time.monotonic() <= deadline, f"{len(missing_positions)} records took over 5 s"
         missing_positions -= {record["position"] for record in page["records"]}
+
+
+@pytest.mark.needs("root")
+@pytest.mark.parametrize("is_deleted", [True, False])
+def test_full_disk_reopens_shorter_log(stack, network, is_deleted):
+    """The gateway's log fills its disk, and is deleted or damaged in its first block before the disk is enlarged."""
+    move_gateway_to_tmpfs(stack, network, "8m")
+    is_full = wait_until(
+        lambda: "No space left" in str(network.write_records([build_bet(os.urandom(250_000).hex())])), 60
+    )
+    require_setup(is_full, "the gateway did not report its full disk")
+    log_path = network.directory / "gateways/0/chain.log"
+    if is_deleted:
+        log_path.unlink()
+    else:
+        with log_path.open("r+b") as file:
+            os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, 80)[0] ^ 1]), 80)
+    run_tool("mount", "-o", "remount,size=256m", log_path.parent)
+
+    assert wait_until(
+        lambda: network.write_records().status == network.call_node("/v1/records?limit=1").status == 200, 30
+    )

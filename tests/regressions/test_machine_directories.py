@@ -47,6 +47,7 @@ def test_client_commands_use_old_gateway_url(start_cluster):
     cluster.machines[0].kill_processes()
     cluster.adopt_gateway(cluster.machines[2])
     cluster.assert_command("tail", "--from", 0, "--no-follow", timeout_s=50)
+    cluster.assert_command("bench", "--duration", "1s", "--rate", 100, timeout_s=50)
 
 
 def test_fault_starts_once_while_own_machine_is_paused(start_cluster):

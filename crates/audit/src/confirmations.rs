@@ -11,11 +11,15 @@ use crate::report::AuditError;
 /// Those of gateway processes that have ended. Call it before the logs are opened, so that it lists no block
 /// that is newer than they are.
 pub(crate) fn read_confirmations(data_dir: &DataDir) -> anyhow::Result<Vec<ConfirmedBlock>> {
+    Ok(read_history(data_dir)?.confirmed_blocks.into_iter().collect())
+}
+
+pub(crate) fn read_history(data_dir: &DataDir) -> anyhow::Result<MachineHistory> {
     // A directory for clients has no supervisor, and so no history.
     if !data_dir.get_history_path().exists() {
-        return Ok(Vec::new());
+        return Ok(MachineHistory::default());
     }
-    Ok(MachineHistory::read_from(data_dir)?.confirmed_blocks.into_iter().collect())
+    MachineHistory::read_from(data_dir)
 }
 
 pub(crate) fn check_confirmations(

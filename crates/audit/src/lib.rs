@@ -15,7 +15,6 @@ mod export_records;
 mod export_writer;
 mod hostile_validators;
 mod local_logs;
-mod log_chain;
 mod network_audit;
 mod network_logs;
 mod receipt_height;

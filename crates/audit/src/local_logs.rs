@@ -12,14 +12,13 @@ use anyhow::anyhow;
 use rayon::prelude::*;
 use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_payload::restore_payload;
-use wildgate_storage::{LogReader, StorageError};
+use wildgate_storage::{LogChain, LogReader, StorageError};
 use wildgate_types::{
     Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Recovery, Shard,
     ValidatorIndex,
 };
 
 use crate::Promise;
-use crate::log_chain::LogChain;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::receipt_height::{PROOF_TIMEOUT, fetch_gateway_heights};
 use crate::report::AuditError;

@@ -5,9 +5,11 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use wildgate_api::Status;
-use wildgate_control::NetworkDescriptor;
 use wildgate_control::control_client::{create_http_client, wait_for_lookup};
+use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_types::Height;
+
+use crate::confirmations::read_history;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the logs may lag behind a receipt. A gateway normally writes its own every 250 ms.
@@ -17,7 +19,7 @@ pub(crate) const PROOF_TIMEOUT: Duration = Duration::from_secs(10);
 pub(crate) struct GatewayHeights {
     /// Of the gateways that have answered.
     pub max_height: Height,
-    /// Whether every gateway has answered or was stopped with its network. Otherwise only the votes bound the receipts.
+    /// Whether every gateway has answered or was stopped with its network.
     pub is_complete: bool,
 }
 
@@ -27,7 +29,9 @@ pub(crate) fn fetch_gateway_heights(
 ) -> anyhow::Result<GatewayHeights> {
     let is_local =
         descriptor.gateways.iter().chain(&descriptor.validators).all(|node| node.data_dir.is_some());
-    let is_stopped = is_local && descriptor.supervisor_pid.is_none();
+    let is_stopped = is_local
+        && descriptor.supervisor_pid.is_none()
+        && !read_history(&DataDir::new(data_dir)?)?.lacks_clean_stop;
     if is_stopped || NetworkDescriptor::read_running(data_dir).is_err() {
         return Ok(GatewayHeights { max_height: Height(0), is_complete: is_stopped });
     }

@@ -102,6 +102,11 @@ impl NetworkDescriptor {
         Ok(descriptor)
     }
 
+    /// Whether `data_dir`, from which this was read, is a copy that was made before its network had stopped.
+    pub fn is_running_copy(&self, data_dir: &Path) -> bool {
+        self.supervisor_pid.is_some() && Self::read_running(data_dir).is_err()
+    }
+
     pub fn is_from_other_device(&self, data_dir: &DataDir) -> Result<bool> {
         let device = data_dir.read_device()?.to_string();
         Ok(self.directory_device.as_ref().is_some_and(|stored| *stored != device))

@@ -39,11 +39,23 @@ pub struct MachineHistory {
     /// The last confirmed block of each gateway process that has ended. The chain must contain them all.
     #[serde(default)]
     pub confirmed_blocks: BTreeSet<ConfirmedBlock>,
+    /// Whether a validator has fsynced the commit proof behind every receipt. Releases up to 0.3.0 did not wait for
+    /// that, so in their networks it holds once a gateway of a later one has been ready.
+    #[serde(default)]
+    pub has_durable_proofs: bool,
+    /// Set from a launch on one machine until the clean stop of a network that has become ready.
+    #[serde(default)]
+    pub lacks_clean_stop: bool,
 }
 
 impl MachineHistory {
     pub fn new() -> Self {
-        Self { format_version: HISTORY_FORMAT_VERSION, incarnation: rand::random(), ..Self::default() }
+        Self {
+            format_version: HISTORY_FORMAT_VERSION,
+            incarnation: rand::random(),
+            has_durable_proofs: true,
+            ..Self::default()
+        }
     }
 
     /// A launch that ended before any commit may have started nodes that stored nothing. They start as new

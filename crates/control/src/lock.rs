@@ -124,7 +124,8 @@ fn is_running(data_dir: &DataDir) -> Result<bool> {
             }
             is_acquired(file.try_lock_shared())?
         }
-        None => is_acquired(directory.try_lock())?,
+        // A supervisor's lock is shared, so an exclusive one is another program's.
+        None => is_acquired(directory.try_lock())? || !is_acquired(directory.try_lock_shared())?,
     };
     Ok(!is_free || !matches!(find_supervisor(data_dir)?, SupervisorProcess::Absent))
 }

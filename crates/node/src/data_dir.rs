@@ -15,6 +15,8 @@ use crate::working_directory::enter_directory;
 
 /// The version of `network.json`, `settings.json` and the key files.
 pub const FORMAT_VERSION: u32 = 1;
+/// In a validator's directory. It only describes the log, and so is no data of its own.
+pub const OWNER_FILE_NAME: &str = "owner.json";
 const FSYNC_THREAD_COUNT: usize = 8;
 /// For secrets, and for whatever is locked: a user who can open a file or directory can also lock it.
 pub const PRIVATE_FILE_MODE: u32 = 0o600;
@@ -195,7 +197,7 @@ impl DataDir {
     }
 
     pub fn has_node_data(&self, identity: Peer) -> Result<bool> {
-        Ok(!list_directory(&self.get_node_dir(identity))?.is_empty())
+        Ok(list_directory(&self.get_node_dir(identity))?.iter().any(|path| !path.ends_with(OWNER_FILE_NAME)))
     }
 
     /// Makes the files that were written once, or copied from another machine, survive a power loss.

@@ -144,6 +144,8 @@ fn report_failure(mut socket: &UnixStream, create_event: fn(String) -> NodeEvent
 
 /// Runs `run_role` for the node that the supervisor describes, until it returns.
 pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> Result<()> {
+    // First, because a change of the user id clears the parent death signal.
+    crate::ownership::restore_network_owner()?;
     // This also kills a paused node. If the supervisor died earlier, the socket is already closed.
     rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?;
     // With a handler, a write beyond RLIMIT_FSIZE fails with an error that names the file.

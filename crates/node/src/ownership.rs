@@ -2,11 +2,15 @@
 
 use std::fs;
 use std::os::unix::fs::MetadataExt;
+use std::os::unix::process::CommandExt as _;
+use std::process::Command;
 
 use anyhow::{Context, Result};
-use nix::unistd::{geteuid, setegid, seteuid};
+use nix::unistd::{geteuid, getuid, setegid, seteuid};
 
 use crate::data_dir::{DataDir, is_present};
+
+const OWNER_VARIABLE: &str = "WILDGATE_NODE_OWNER_UID";
 
 /// Makes a process of root, and its children, create files as the user who owns the network and its directory.
 /// The real user id stays, so that the process can still signal the command of a run.
@@ -23,4 +27,17 @@ pub fn switch_to_network_owner(data_dir: &DataDir) -> Result<()> {
     setegid(history.gid().into()).and_then(|()| seteuid(history.uid().into())).with_context(|| {
         format!("cannot switch to user {}, who owns {}", history.uid(), data_dir.get_path().display())
     })
+}
+
+/// After [`switch_to_network_owner`], lets `command` start as root, since the owner may not be allowed to execute the
+/// binary. The child must call [`restore_network_owner`] before it opens a file.
+pub fn execute_as_root(command: &mut Command) {
+    if getuid().is_root() && !geteuid().is_root() {
+        command.uid(0).env(OWNER_VARIABLE, geteuid().to_string());
+    }
+}
+
+pub(crate) fn restore_network_owner() -> Result<()> {
+    let Ok(uid) = std::env::var(OWNER_VARIABLE) else { return Ok(()) };
+    seteuid(uid.parse::<u32>()?.into()).with_context(|| format!("cannot switch to user {uid}"))
 }

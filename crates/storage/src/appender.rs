@@ -5,7 +5,7 @@ use std::io::{self, IoSlice};
 use std::os::unix::fs::FileExt as _;
 
 use crate::frame::FrameFile;
-use crate::tail::{PAGE_BYTES, Page, Tail};
+use crate::tail::{PAGE_BYTES, Page, Tail, find_page_start};
 
 /// An fsync that extends the file also changes its extents, which costs more than writing zeros ahead once per chunk.
 const ZEROED_CHUNK_PAGE_COUNT: u64 = 64;
@@ -25,10 +25,6 @@ pub struct Appender {
     end_offset: u64,
     /// The file has zeros from `written_offset` up to here, if this is higher.
     zeroed_offset: u64,
-}
-
-fn find_page_start(offset: u64) -> u64 {
-    offset - offset % PAGE_BYTES as u64
 }
 
 impl Appender {

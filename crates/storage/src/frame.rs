@@ -242,6 +242,11 @@ impl FrameFile {
         if let Some(bytes) = self.tail.read().get_bytes(offset, size) {
             return Ok(bytes.to_vec());
         }
+        self.read_file_bytes(offset, size)
+    }
+
+    /// Like [`Self::read_bytes`], but bypasses the tail.
+    fn read_file_bytes(&self, offset: u64, size: usize) -> Result<Vec<u8>, StorageError> {
         let mut bytes = vec![0; size];
         match self.file.read_exact_at(&mut bytes, offset) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(Vec::new()),
@@ -253,6 +258,12 @@ impl FrameFile {
     pub fn has_frame(&self, offset: u64) -> Result<bool, StorageError> {
         let bytes = self.read_bytes(offset, FRAME_HEADER_BYTES)?;
         Ok(FrameHeader::verify_fields(self.salt, offset, &bytes).is_some())
+    }
+
+    /// Whether the file has lost the frame header that was written at `offset`. An IO error is no loss.
+    pub fn has_lost_frame(&self, offset: u64) -> bool {
+        self.read_file_bytes(offset, FRAME_HEADER_BYTES)
+            .is_ok_and(|bytes| FrameHeader::verify_fields(self.salt, offset, &bytes).is_none())
     }
 
     /// The header and the body of the frame at `location`, with both checksums verified.

@@ -7,6 +7,7 @@ use wildgate_types::{Block, CommitProof, Digest, Height, QuorumCertificate, Voti
 
 use crate::frame::{Entry, Location};
 use crate::height_table::{HeightEntry, HeightTable};
+use crate::overwrite_check::OverwriteCheck;
 
 pub const NO_BATCHES: Location = Location { offset: 0, body_size: 0 };
 pub const MISSING_DATA: Location = Location { offset: 0, body_size: 1 };
@@ -33,6 +34,7 @@ pub struct Index {
     missing_floor: Height,
     /// Consensus bounds these; each is dropped when its height is committed.
     uncommitted: BTreeMap<(Height, Digest), Box<UncommittedBlock>>,
+    pub overwrite_check: OverwriteCheck,
 }
 
 impl Index {
@@ -45,6 +47,7 @@ impl Index {
             missing_count: 0,
             missing_floor: Height(1),
             uncommitted: BTreeMap::new(),
+            overwrite_check: OverwriteCheck::default(),
         }
     }
 
@@ -89,6 +92,7 @@ impl Index {
         entry: Entry,
         visit_block: impl FnMut(&Block),
     ) -> Result<(), EntryError> {
+        self.overwrite_check.record_frame(location.offset);
         match entry {
             Entry::Block(block) => self.insert_block(location, block),
             Entry::Data { height, block } => {

@@ -79,7 +79,10 @@ impl LogReader {
             Ok(header) => header.salt != *salt,
             Err(error) => !matches!(error, StorageError::Io { .. }),
         };
-        if is_unlinked || is_overwritten {
+        let final_offset = self.0.frames.tail.read().get_final_offset();
+        let probes = self.0.index.lock().overwrite_check.select_probes(final_offset);
+        let is_rolled_back = probes.into_iter().flatten().any(|offset| self.0.frames.has_lost_frame(offset));
+        if is_unlinked || is_overwritten || is_rolled_back {
             Some(StorageError::Replaced { path: path.clone() })
         } else if let Some(&offset) = self.0.damaged_block_offset.get() {
             Some(StorageError::DamagedFrame { path: path.clone(), offset })

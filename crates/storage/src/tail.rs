@@ -11,6 +11,10 @@ const RETAINED_PAGE_COUNT: usize = 8;
 #[repr(C, align(4096))]
 pub struct Page(pub [u8; PAGE_BYTES]);
 
+pub fn find_page_start(offset: u64) -> u64 {
+    offset - offset % PAGE_BYTES as u64
+}
+
 /// The default is empty, and serves no reads.
 #[derive(Default)]
 pub struct Tail {
@@ -19,6 +23,8 @@ pub struct Tail {
     /// The bytes before this offset only complete their page, and reads of them go to the file.
     readable_offset: u64,
     end_offset: u64,
+    /// The file has the bytes before this offset, and no later write covers them.
+    final_offset: u64,
     /// Zeros follow `end_offset`.
     pages: Vec<Page>,
 }
@@ -27,8 +33,13 @@ impl Tail {
     /// `partial_page` is the file's content from the last page boundary to `end_offset`.
     pub fn new(end_offset: u64, partial_page: &[u8]) -> Self {
         let page_offset = end_offset - partial_page.len() as u64;
-        let mut tail =
-            Self { page_offset, readable_offset: end_offset, end_offset: page_offset, pages: Vec::new() };
+        let mut tail = Self {
+            page_offset,
+            readable_offset: end_offset,
+            end_offset: page_offset,
+            final_offset: page_offset,
+            pages: Vec::new(),
+        };
         tail.push_bytes(partial_page);
         tail
     }
@@ -52,8 +63,13 @@ impl Tail {
         is_present.then(|| &self.get_padded_bytes(offset)[..size])
     }
 
+    pub fn get_final_offset(&self) -> u64 {
+        self.final_offset
+    }
+
     /// All bytes must be in the file.
     pub fn drop_old_pages(&mut self) {
+        self.final_offset = find_page_start(self.end_offset);
         let dropped_count = self.pages.len().saturating_sub(RETAINED_PAGE_COUNT);
         // Several at once, so that the retained ones are seldom moved.
         if dropped_count >= RETAINED_PAGE_COUNT / 2 {

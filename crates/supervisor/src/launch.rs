@@ -35,7 +35,7 @@ use wildgate_types::Peer;
 
 use crate::findings::FindingState;
 use crate::limits::check_stored_validators;
-use crate::log_alignment::align_logs;
+use crate::log_alignment::prepare_logs;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
 use crate::sockets::{Listeners, bind_listeners, create_control_request, create_node_requests};
@@ -166,7 +166,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let data_dir = &request.data_dir.enter_directory()?;
     switch_to_network_owner(data_dir)?;
     let lock = acquire_lock(data_dir).await?;
-    let (stored_settings, history) = load_settings(data_dir, request)?;
+    let (stored_settings, mut history) = load_settings(data_dir, request)?;
     lock.record_owner(data_dir)?;
     separate_hard_links(data_dir, &stored_settings.scenario)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
@@ -183,9 +183,8 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     remove_file(&data_dir.get_findings_path())?;
     remove_empty_directory(&data_dir.get_observation_dir())?;
     check_stored_validators(data_dir, &settings, &history)?;
-    let previous = NetworkDescriptor::read_from(request.from_dir.as_ref().unwrap_or(data_dir).get_path());
-    if !settings.is_spread() && previous.is_ok_and(|descriptor| descriptor.supervisor_pid.is_some()) {
-        align_logs(data_dir, &history)?;
+    if !settings.is_spread() {
+        prepare_logs(data_dir, request.from_dir.as_ref().unwrap_or(data_dir), &mut history)?;
     }
     let plan = FaultPlan::from_history(&settings.scenario, &history);
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());

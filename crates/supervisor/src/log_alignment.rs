@@ -5,13 +5,17 @@
 //! certificate. So a validator is safe once it has the chain up to the highest one, and has voted at its rank.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 use std::path::PathBuf;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rayon::prelude::*;
+use wildgate_control::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
 use wildgate_node::data_dir::DataDir;
-use wildgate_storage::{Log, LogReader, truncate_from_height};
+use wildgate_storage::{
+    LOG_FILE_NAME, Log, LogChain, LogReader, StorageError, truncate_at_zero_gap, truncate_from_height,
+};
 use wildgate_types::{
     Block, BlockData, Committee, Height, History, LogRecord, Peer, QuorumCertificate, Recovery, VotingState,
 };
@@ -27,10 +31,20 @@ struct NodeLog {
 }
 
 impl NodeLog {
-    /// `None` for a log that cannot be opened, which its node reports or replaces.
-    fn open_log(committee: &Committee, data_dir: &DataDir, owner: Peer) -> Option<Self> {
+    /// `None` for a log that is absent or invalid, which its node reports or replaces. One that cannot be read now is an
+    /// error, because it may have shards that the others lack.
+    fn open_log(committee: &Committee, data_dir: &DataDir, owner: Peer) -> Result<Option<Self>> {
         let directory = data_dir.get_node_dir(owner);
-        let reader = LogReader::open(&directory, committee.get_network_id()).ok()?;
+        let reader = match LogReader::open(&directory, committee.get_network_id()) {
+            Ok(reader) => reader,
+            Err(error) => {
+                ensure!(
+                    !matches!(&error, StorageError::Io { cause, .. } if cause.kind() != ErrorKind::NotFound),
+                    error
+                );
+                return Ok(None);
+            }
+        };
         let mut certificates: Vec<_> = (reader.list_uncommitted_blocks().into_iter())
             .map(|block| block.parent_certificate)
             .chain(reader.get_voting_state().map(|state| state.highest_certificate))
@@ -39,7 +53,11 @@ impl NodeLog {
         certificates.sort_by_key(|certificate| certificate.vote.rank);
         let certificate =
             certificates.into_iter().rfind(|certificate| certificate.verify_quorum(committee).is_ok());
-        Some(Self { owner, directory, reader, certificate })
+        Ok(Some(Self { owner, directory, reader, certificate }))
+    }
+
+    fn is_honest(&self, hostile: &BTreeSet<u16>) -> bool {
+        !matches!(self.owner, Peer::Validator(index) if hostile.contains(&index.0))
     }
 
     fn get_intact_state(&self) -> Option<VotingState> {
@@ -94,15 +112,16 @@ fn has_lost_vote(logs: &[NodeLog], hostile: &BTreeSet<u16>) -> bool {
     logs.iter().any(|log| {
         let (Peer::Validator(index), Some(state)) = (log.owner, log.get_intact_state()) else { return false };
         let mut certificates = logs.iter().flat_map(|log| &log.certificate);
-        !hostile.contains(&index.0)
+        log.is_honest(hostile)
             && certificates
                 .any(|stored| stored.vote.rank > state.last_voted && stored.aggregate.signers.contains(index))
     })
 }
 
-fn has_records(committee: &Committee, logs: &[NodeLog], block: &Block) -> bool {
+/// A hostile validator may withhold its shards.
+fn has_records(committee: &Committee, logs: &[NodeLog], hostile: &BTreeSet<u16>, block: &Block) -> bool {
     let (height, hash) = (block.get_height(), block.compute_hash());
-    let stored = logs.iter().filter_map(|log| {
+    let stored = logs.iter().filter(|log| log.is_honest(hostile)).filter_map(|log| {
         log.reader.read_data(height).or_else(|| log.reader.read_uncommitted_data(height, hash))
     });
     block.batches.is_empty()
@@ -111,29 +130,100 @@ fn has_records(committee: &Committee, logs: &[NodeLog], block: &Block) -> bool {
         })
 }
 
-/// Changes nothing if the logs are from one moment, as after a SIGKILL or a power loss.
-pub(crate) fn align_logs(data_dir: &DataDir, history: &MachineHistory) -> Result<()> {
+/// The height that a quorum of honest validators has committed, or all of them if they are fewer.
+/// `None` without a quorum of intact logs.
+fn find_quorum_height(committee: &Committee, logs: &[NodeLog], hostile: &BTreeSet<u16>) -> Option<Height> {
+    let intact_logs = logs.iter().filter(|log| log.get_intact_state().is_some());
+    let honest_logs = intact_logs.clone().filter(|log| log.is_honest(hostile));
+    let mut heights: Vec<_> = honest_logs.map(|log| log.reader.get_committed_height()).collect();
+    heights.sort();
+    let height = heights.get(heights.len().saturating_sub(committee.get_quorum()));
+    height.copied().filter(|_| intact_logs.count() >= committee.get_quorum())
+}
+
+/// A copy of the network has the same keys, so its certificates are valid after the two have diverged.
+fn check_common_history(committee: &Committee, logs: &[NodeLog], source: &NodeLog) -> Result<()> {
+    let build_chain = |log: &NodeLog| LogChain::new(committee, log.reader.clone());
+    let source_chain = build_chain(source);
+    let conflicting: Vec<_> =
+        logs.iter().filter(|log| build_chain(log).conflicts_with(&source_chain)).collect();
+    let Some(&first) = conflicting.first() else { return Ok(()) };
+    let (foreign, other) = if 2 * conflicting.len() > logs.len() { (source, first) } else { (first, source) };
+    bail!(
+        "the {LOG_FILE_NAME} of {} has another history than that of {}, as that of a copy of this network would; \
+         restore the directory of {0}, or delete it so that the node recovers",
+        foreign.owner,
+        other.owner
+    )
+}
+
+/// Returns whether a log has changed.
+fn truncate_zero_gaps(logs: &[NodeLog]) -> Result<bool> {
+    let mut has_changed = false;
+    for log in logs {
+        if let Some(offset) = log.reader.get_damage().corrupt_offset
+            && truncate_at_zero_gap(&log.directory, offset)?
+        {
+            tracing::warn!("the log of {} was copied while it grew; it ends at offset {offset}", log.owner);
+            has_changed = true;
+        }
+    }
+    Ok(has_changed)
+}
+
+/// Aligns the logs of a network on one machine unless its stop was clean, and marks `history` as not stopped.
+/// `source_dir` has the `network.json` of the last launch.
+pub(crate) fn prepare_logs(
+    data_dir: &DataDir,
+    source_dir: &DataDir,
+    history: &mut MachineHistory,
+) -> Result<()> {
+    let previous = NetworkDescriptor::read_from(source_dir.get_path()).ok();
+    // After an unclean stop of a release up to 0.3.0, only the descriptor shows that.
+    let was_stopped = !std::mem::replace(&mut history.lacks_clean_stop, true)
+        && previous.as_ref().is_some_and(|descriptor| descriptor.supervisor_pid.is_none());
+    if was_stopped || history.started_nodes.is_empty() {
+        return Ok(());
+    }
+    let is_running_copy =
+        previous.is_some_and(|descriptor| descriptor.is_running_copy(source_dir.get_path()));
+    align_logs(data_dir, history, is_running_copy)?;
+    history.write_to(data_dir)
+}
+
+/// Changes nothing if the logs are from one moment, as after a SIGKILL or a power loss. The `history` of a running copy
+/// may be newer than its logs, so that loses the confirmations beyond them.
+fn align_logs(data_dir: &DataDir, history: &mut MachineHistory, is_running_copy: bool) -> Result<()> {
     let committee = Committee::new(data_dir.read_genesis()?)?;
     let (hostile, pool) =
         (history.lasting.list_hostile(), rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?);
     loop {
-        let open_log = |&owner: &Peer| NodeLog::open_log(&committee, data_dir, owner);
-        let logs: Vec<_> = pool.install(|| history.started_nodes.par_iter().filter_map(open_log).collect());
-        let intact_logs = logs.iter().filter(|log| log.get_intact_state().is_some());
-        let mut heights: Vec<_> = intact_logs.map(|log| log.reader.get_committed_height()).collect();
-        heights.sort();
+        let open_log = |&owner: &Peer| NodeLog::open_log(&committee, data_dir, owner).transpose();
+        let logs: Vec<_> =
+            pool.install(|| history.started_nodes.par_iter().filter_map(open_log).collect::<Result<_>>())?;
+        if truncate_zero_gaps(&logs)? {
+            continue;
+        }
         let certified = logs.iter().filter_map(|log| Some((log, log.certificate.as_ref()?)));
-        let (true, Some(&quorum_height), Some((source, certificate))) = (
-            has_lost_vote(&logs, &hostile),
-            heights.iter().nth_back(committee.get_quorum() - 1),
-            certified.max_by_key(|(_, certificate)| certificate.vote.rank),
-        ) else {
+        let Some((source, certificate)) = certified.max_by_key(|(_, certificate)| certificate.vote.rank)
+        else {
             return Ok(());
         };
+        if is_running_copy {
+            history.confirmed_blocks.retain(|confirmed| confirmed.height < certificate.vote.height);
+        }
+        let (true, Some(quorum_height)) =
+            (has_lost_vote(&logs, &hostile), find_quorum_height(&committee, &logs, &hostile))
+        else {
+            return Ok(());
+        };
+        check_common_history(&committee, &logs, source)?;
         // A block whose shards too few logs have was proposed after the copy began.
         let blocks = source.read_blocks(quorum_height, certificate)?;
-        let Some(height) =
-            blocks.iter().find(|block| !has_records(&committee, &logs, block)).map(Block::get_height)
+        let Some(height) = blocks
+            .iter()
+            .find(|block| !has_records(&committee, &logs, &hostile, block))
+            .map(Block::get_height)
         else {
             tracing::warn!(
                 "the logs are from different moments; all are completed up to height {}",
@@ -144,7 +234,7 @@ pub(crate) fn align_logs(data_dir: &DataDir, history: &MachineHistory) -> Result
             });
         };
         ensure!(
-            history.confirmed_blocks.iter().all(|confirmed| confirmed.height < height),
+            is_running_copy || history.confirmed_blocks.iter().all(|confirmed| confirmed.height < height),
             "the network cannot recover: too few logs have the confirmed records of height {height}"
         );
         tracing::warn!("the logs are from different moments; the heights from {height} on are dropped");

@@ -22,6 +22,7 @@ use wildgate_node::data_dir::{
 };
 use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
+use wildgate_node::ownership::execute_as_root;
 use wildgate_node::role::Role;
 use wildgate_node::working_directory::expand_working_directory;
 use wildgate_node::{
@@ -311,7 +312,9 @@ impl NodeTask {
         )?;
         let (role, index) = Role::split_identity(identity);
         // /proc/self/exe remains valid if the binary is rebuilt while the network runs.
-        let child = Command::new("/proc/self/exe")
+        let mut command = Command::new("/proc/self/exe");
+        execute_as_root(command.as_std_mut());
+        let child = command
             .arg0("wildgate")
             .args([NODE_COMMAND, &role.to_string(), &index.to_string()])
             .env(TUNABLES_VARIABLE, build_heap_tunables(identity, std::env::var_os(TUNABLES_VARIABLE)))

@@ -80,7 +80,10 @@ impl State {
     /// The history, with the last blocks of the gateway processes that have ended.
     fn collect_history(&self) -> MachineHistory {
         let mut history = self.build_history(&self.plan);
-        for status in self.nodes.values().map(|node| node.handle.status.borrow()) {
+        for (identity, node) in &self.nodes {
+            let status = node.handle.status.borrow();
+            // The proof of a gateway's fence covers all earlier receipts.
+            history.has_durable_proofs |= matches!(identity, Peer::Producer(_)) && status.report.is_ready;
             history.has_committed |= status.report.committed_height.0 > 0;
             if let Some(block) = status.past_confirmed {
                 history.record_confirmation(block);
@@ -382,7 +385,8 @@ impl Supervisor {
         self.phase.send_replace(LifecyclePhase::Stopped);
         if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();
-            let history = state.collect_history();
+            let mut history = state.collect_history();
+            history.lacks_clean_stop &= !has_descriptor;
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
         }
         if let Err(error) = result {

@@ -45,6 +45,6 @@ fn replay_log(
         chain_index.append_block(block);
         owner_check.visit_block(block);
     })?;
-    owner_check.verify_owner(&log, committee, owner)?;
+    owner_check.verify_owner(directory, &log, committee, owner)?;
     Ok(RestoredLog { log, chain, chain_index })
 }

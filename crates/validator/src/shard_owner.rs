@@ -1,7 +1,22 @@
-//! Recognizes another validator's log by its shards, since the file does not name its owner.
+//! Recognizes another validator's log by its shards or by `owner.json`, since the log does not name its owner.
 
-use wildgate_storage::{LOG_FILE_NAME, LogReader};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use wildgate_node::data_dir::{FORMAT_VERSION, OWNER_FILE_NAME, read_versioned_json, write_json_durably};
+use wildgate_storage::{LOG_FILE_NAME, Log, LogReader};
 use wildgate_types::{Block, BlockData, Committee, Height, History, ValidatorIndex};
+
+/// Exists where the samples do not suffice: with `data_shards = 1`, under which all validators have equal shards, and
+/// once foreign data was found, whose samples may be repaired before the rest. A damaged file is written again.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct OwnerFile {
+    format_version: u32,
+    validator: ValidatorIndex,
+    /// Identifies the log that the file describes.
+    log_salt: u32,
+    has_foreign_data: bool,
+}
 
 /// Samples each block whose payload is larger than all before it. Several validators can have equal shards of a
 /// small payload, and a check of all shards would slow every start.
@@ -27,36 +42,70 @@ impl OwnerCheck {
         }
     }
 
-    /// Refuses a log with only another validator's shards. An earlier release continued such a log with the shards of
-    /// `owner`; then the foreign ones become missing, and are repaired.
+    /// Refuses another validator's log. An earlier release continued such a log, or a gateway's, with the shards of
+    /// `owner`; then the foreign data becomes missing, and is repaired.
     pub fn verify_owner(
+        self,
+        directory: &Path,
+        log: &Log,
+        committee: &Committee,
+        owner: ValidatorIndex,
+    ) -> anyhow::Result<()> {
+        let (path, log_salt) = (directory.join(OWNER_FILE_NAME), log.get_salt());
+        let stored = read_versioned_json(&path).ok().filter(|file: &OwnerFile| file.log_salt == log_salt);
+        if let Some(source) = stored.map(|file| file.validator).filter(|&source| source != owner) {
+            return Err(create_owner_error(source, owner));
+        }
+        let needs_scan = self.has_foreign_sample(log, committee, owner)?
+            || stored.is_some_and(|file| file.has_foreign_data);
+        let has_foreign_data = needs_scan && discard_foreign_data(log, committee, owner);
+        let file = OwnerFile { format_version: FORMAT_VERSION, validator: owner, log_salt, has_foreign_data };
+        let is_required = has_foreign_data || committee.get_parameters().data_shards == 1;
+        if stored.map_or(is_required, |stored| stored != file) {
+            write_json_durably(&path, &file)?;
+        }
+        Ok(())
+    }
+
+    /// Fails if all shards are those of one other validator.
+    fn has_foreign_sample(
         self,
         log: &LogReader,
         committee: &Committee,
         owner: ValidatorIndex,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<bool> {
         let read_height = |height| Some((log.read_data(height)?, log.read_block(height)?));
         let samples = self.sample_heights.into_iter().rev().filter_map(read_height);
-        let source = samples.filter(|(data, block)| !has_owner(committee, block, data, owner)).find_map(
-            |(data, block)| {
+        for (data, block) in samples.filter(|(data, block)| !has_owner(committee, block, data, owner)) {
+            if matches!(data, BlockData::Payloads(_)) {
+                return Ok(true);
+            }
+            if let Some(source) =
                 committee.list_validators().find(|&source| has_owner(committee, &block, &data, source))
-            },
-        );
-        let Some(source) = source else { return Ok(()) };
-        let heights = (1..=log.get_committed_height().0).map(Height);
-        anyhow::ensure!(
-            !heights
-                .clone()
-                .filter_map(read_height)
-                .all(|(data, block)| has_owner(committee, &block, &data, source)),
-            "its {LOG_FILE_NAME} is that of validator {source}; restore the directory of validator {owner}, or delete it so \
-             that the validator recovers"
-        );
-        for block in heights.filter_map(|height| log.read_block(height)) {
-            log.read_valid_data(block.get_height(), |data| {
-                has_owner(committee, &block, &data, owner).then_some(())
-            });
+            {
+                let mut stored = (1..=log.get_committed_height().0).map(Height).filter_map(read_height);
+                let is_foreign = stored.all(|(data, block)| has_owner(committee, &block, &data, source));
+                return if is_foreign { Err(create_owner_error(source, owner)) } else { Ok(true) };
+            }
         }
-        Ok(())
+        Ok(false)
     }
+}
+
+fn create_owner_error(source: ValidatorIndex, owner: ValidatorIndex) -> anyhow::Error {
+    anyhow::anyhow!(
+        "its {LOG_FILE_NAME} is that of validator {source}; restore the directory of validator {owner}, or delete it so \
+         that the validator recovers"
+    )
+}
+
+/// Marks all data but the shards of `owner` as missing, until the next start. Returns whether there was any.
+fn discard_foreign_data(log: &LogReader, committee: &Committee, owner: ValidatorIndex) -> bool {
+    let missing_count = log.count_missing_heights();
+    for block in (1..=log.get_committed_height().0).filter_map(|height| log.read_block(Height(height))) {
+        log.read_valid_data(block.get_height(), |data| {
+            has_owner(committee, &block, &data, owner).then_some(())
+        });
+    }
+    log.count_missing_heights() > missing_count
 }

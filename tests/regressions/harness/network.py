@@ -2,12 +2,13 @@
 
 import json
 import os
+import signal
 import time
 import uuid
 
 from harness.conditions import SetupError, require_setup, wait_until
 from harness.connections import send_request
-from harness.processes import BINARY, require_success, run_process
+from harness.processes import BINARY, is_running, list_process_tree, require_success, run_process, send_signal
 from harness.records import BET, build_bet, build_draw
 
 
@@ -52,6 +53,12 @@ class Network:
 
     def stop_nodes(self):
         return self.run_command("down")
+
+    def kill_nodes(self):
+        """Sends SIGKILL to the supervisor and all its nodes."""
+        pids = list_process_tree(self.descriptor["supervisor_pid"])
+        send_signal(pids, signal.SIGKILL)
+        require_setup(wait_until(lambda: not any(map(is_running, pids)), 30), f"one of {pids} survived SIGKILL")
 
     def read_descriptor(self):
         self.descriptor = json.loads((self.directory / "network.json").read_text())

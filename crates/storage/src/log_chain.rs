@@ -5,8 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use wildgate_storage::LogReader;
 use wildgate_types::{Block, CommitProof, Committee, Digest, Height, History};
+
+use crate::LogReader;
 
 pub struct LogChain {
     reader: LogReader,
@@ -44,6 +45,13 @@ impl LogChain {
 
     pub fn get_height(&self) -> Height {
         self.get_proof().map_or(Height(0), CommitProof::get_committed_height)
+    }
+
+    /// Whether the two chains have different blocks at the highest height that both prove.
+    pub fn conflicts_with(&self, other: &Self) -> bool {
+        let height = self.get_height().min(other.get_height());
+        let [own, other] = [self, other].map(|chain| Some(chain.read_block(height)?.compute_hash()));
+        own.zip(other).is_some_and(|(own, other)| own != other)
     }
 
     pub fn read_block(&self, height: Height) -> Option<Block> {

@@ -1,0 +1,105 @@
+"""Copies of a running network, whose files are from different moments."""
+
+import contextlib
+import itertools
+import shutil
+import socket
+import struct
+import time
+
+import pytest
+
+from harness.conditions import repeat_in_background, require_setup
+
+FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 52, 14
+
+
+def copy_files(source, target, pattern="*", log_delay_s=0.0):
+    """Copies the files that match `pattern` in alphabetical order."""
+    for path in sorted(path for path in source.directory.rglob(pattern) if path.is_file()):
+        output_path = target.directory / path.relative_to(source.directory)
+        output_path.parent.mkdir(parents=True, exist_ok=True)
+        time.sleep(log_delay_s * (path.name == "chain.log"))
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copy(path, output_path)
+
+
+def copy_under_load(network, copy):
+    network.save_values(range(5))
+    with repeat_in_background(network.write_records, 0.005, thread_count=3):
+        copy_files(network, copy, log_delay_s=0.2)
+    network.stop_nodes()
+    return copy
+
+
+def assert_copy_resumes(copy):
+    copy.assert_launch()
+    assert copy.read_values()[:5] == list(range(5))
+    copy.save_values(range(20))
+    copy.stop_nodes()
+    copy.assert_command("audit")
+
+
+def test_running_copy_with_hostile_validator_never_starts(start_network, create_network):
+    network = start_network('[[faults]]\ntype = "hostile"\nvalidators = [3]\nbehaviors = ["withhold_data"]')
+    assert_copy_resumes(copy_under_load(network, create_network("copy")))
+
+
+def test_running_copy_without_descriptor_does_not_start(start_network, create_network):
+    copy = copy_under_load(start_network(validator_count=7), create_network("copy"))
+    (copy.directory / "network.json").unlink()
+    assert_copy_resumes(copy)
+
+
+def test_gateway_restart_during_copy_fails_audit(network, create_network):
+    copy = create_network("copy")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    network.save_values(range(5, 10))
+    network.restart_gateway()
+    copy_files(network, copy, "history.json")
+    network.stop_nodes()
+    assert_copy_resumes(copy)
+
+
+def find_end_offset(content):
+    offset = FILE_HEADER_BYTES
+    while offset + FRAME_HEADER_BYTES <= len(content) and content[offset]:
+        offset += FRAME_HEADER_BYTES + struct.unpack_from("<I", content, offset + 2)[0]
+    return offset
+
+
+def test_slow_running_copy_has_corrupt_logs(network, create_network):
+    """Each log is read up to 1 KiB beyond its last frame, and its remainder after further writes."""
+    copy, prefixes = create_network("copy"), {}
+    network.save_values(range(5))
+    for name in (f"validators/{index}/chain.log" for index in range(4)):
+        content = (network.directory / name).read_bytes()
+        prefixes[name] = content[: find_end_offset(content) + 1024]
+    network.save_values(range(5, 15))
+    copy_files(network, copy)
+    network.stop_nodes()
+    for name, prefix in prefixes.items():
+        with (copy.directory / name).open("r+b") as file:
+            file.write(prefix)
+    assert_copy_resumes(copy)
+
+
+@pytest.mark.needs("strace")
+@pytest.mark.parametrize(("file_name", "system_call"), [("chain.new", "fsync"), ("chain.log", "pwrite64")])
+def test_kill_during_log_alignment_loses_nothing(stack, start_network, create_network, file_name, system_call):
+    """Only the last log has the latest shards, so the supervisor truncates it, and then extends the earlier ones."""
+    original = copy_under_load(start_network("data_shards = 2"), create_network("copy"))
+    # An occupied port ends each launch after the alignment.
+    kill_count, port = 0, stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    for index, call_number in itertools.product(range(4), (1, 4)):
+        copy = create_network(f"copy-{index}-{call_number}")
+        copy_files(original, copy)
+        injection = f"inject={system_call}:signal=KILL:when={call_number}"
+        path = copy.directory / f"validators/{index}/{file_name}"
+        prefix = ["strace", "-f", "-o", "/dev/null", "-P", path, "-e", injection]
+        result = create_network(copy.directory, prefix=prefix).launch_nodes("--port", port)
+        if "in use" not in result.stderr:
+            kill_count += 1
+            assert_copy_resumes(copy)
+    require_setup(kill_count, f"no supervisor called {system_call} for {file_name}")
