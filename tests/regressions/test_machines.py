@@ -11,8 +11,10 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.cluster import Cluster
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection, send_request
+from harness.disks import fill_disk, mount_tmpfs
 from harness.namespaces import run_ip_commands
 from harness.records import build_bet
 
@@ -47,17 +49,17 @@ def test_concurrent_wipes_exceed_limit(start_cluster):
 def test_reboot_repeats_launch_wipe(start_cluster):
     scenario = """faults = [
         { type = "crash", disk = "wipe", validators = [3, 7, 11, 15], duration = "1s", every = "10m" },
-        { type = "crash", disk = "wipe", validators = [2, 6, 10, 14], at = "15s", duration = "5s", every = "10m" },
     ]"""
     cluster = start_cluster(4, scenario)
     for _ in range(20):
         cluster.retry_write().require_body()
     assert wait_until(lambda: [3, 7, 11, 15] in [fault["targets"] for fault in cluster.list_started_faults()], 10)
-    require_setup(wait_until(lambda: not cluster.list_lost_validators(), 5), "the first wipe was not repaired")
-    time.sleep(1)
+    require_setup(wait_until(lambda: not cluster.list_lost_validators(), 120), "the first wipe was not repaired")
+    # This returns once every machine has the plan with that recovery.
+    cluster.end_fault(cluster.list_started_faults()[0]["id"])
     cluster.machines[3].kill_processes()
-    require_setup(not cluster.list_lost_validators(), "the second wipe started before the power loss")
-    require_setup(wait_until(lambda: cluster.list_lost_validators() == [2, 6, 10, 14], 30), "no second wipe started")
+    cluster.inject_fault("crash", disk="wipe", validators=[2, 6, 10, 14], duration="5s")
+    require_setup(cluster.list_lost_validators() == [2, 6, 10, 14], "no second wipe started")
 
     cluster.start_machines([cluster.machines[3]])
     time.sleep(2)
@@ -102,6 +104,85 @@ def test_stale_minority_plan_wipes_validators(start_cluster):
     assert [fault["targets"] for fault in first.get_state()["faults"]] == [[4, 5, 6]]
     first.require_command("heal")
     assert cluster.retry_write(timeout_s=40, attempt_timeout_s=5).status == 200
+
+
+def create_marker(cluster, index):
+    """Creates a file that a wipe of validator `index` deletes."""
+    path = cluster.machines[index].directory / f"validators/{index}/marker"
+    path.touch()
+    return path
+
+
+def test_wipe_ignores_silently_lost_machine(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    first, *_, lost = cluster.machines
+    cluster.save_values(["confirmed"])
+    marker_path = create_marker(cluster, 2)
+    lost.signal_processes(signal.SIGSTOP)
+    first.inject_fault("crash", disk="wipe", validators=[2], duration="1s")
+    assert marker_path.exists()
+
+    lost.kill_processes()
+    cluster.install_fresh_copy(lost)
+    cluster.start_machines([lost])
+    assert cluster.retry_write([build_bet("later")]).status == 200
+    assert cluster.read_values() == ["confirmed", "later"]
+
+
+@pytest.mark.parametrize("index", [2, 3])
+def test_wipe_is_reported_but_never_applied(start_cluster, index):
+    cluster = start_cluster(4, "epoch_length = 4", validator_count=4)
+    first, *_, missing = cluster.machines
+    marker_path = create_marker(cluster, index)
+    missing.kill_processes()
+    output = first.require_command("fault", "crash", "--disk", "wipe", "--validators", index, "--duration", "1ms")
+    assert "has not changed any disk" in output
+    assert missing.name in first.require_command("heal")
+    response = first.request_fault("crash", disk="wipe", validators=[index], duration="1ms").require_body()
+    assert (response["is_disk_change_deferred"], response["unreachable_machines"]) == (True, [missing.name])
+    assert marker_path.exists()
+
+    cluster.start_machines([missing])
+    assert wait_until(lambda: not marker_path.exists(), 60)
+    cluster.wait_for_ready()
+    marker_path.touch()
+    assert list(first.request_fault("crash", disk="wipe", validators=[index]).require_body()) == ["id"]
+    assert not marker_path.exists()
+    assert [fault["is_disk_change_deferred"] for fault in first.list_started_faults()] == [True, False, False]
+
+
+def test_heal_returns_before_gateway_starts(start_cluster):
+    machine = start_cluster(4, validator_count=4).machines[0]
+    for has_id in [False, True] * 3:
+        fault_id = machine.inject_fault("gateway_crash")
+        machine.call_control(f"/v1/faults/{fault_id}" if has_id else "/v1/faults", method="DELETE").require_body()
+        assert json.loads((machine.directory / "network.json").read_text())["gateways"][0].get("pid")
+
+    machine.inject_fault("gateway_crash", disk="wipe")
+    (machine.directory / "gateways/0").touch()
+    for arguments in ["heal"], ["heal"], ["adopt-gateway", machine.directory / "keys/gateway-0.json"]:
+        result = machine.run_command(*arguments)
+        assert result.returncode == 1
+        assert "gateways/0" in result.stderr
+
+
+@pytest.mark.needs("root")
+@pytest.mark.parametrize("machine_count", [1, 4])
+def test_failed_heal_takes_effect_later(stack, tmp_path, machine_count):
+    """The end of the launch's crash needs a write, which records the first start of validator 1."""
+    mount_point = mount_tmpfs(stack, tmp_path / "disk", "32m")
+    cluster = Cluster(stack, mount_point, machine_count, has_namespaces=False)
+    cluster.init_network('validators = 4\nfaults = [{ type = "crash", validators = [1] }]')
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    fault_ids = [cluster.inject_fault("beacon_stall") for _ in range(4)]
+    with fill_disk(mount_point):
+        outputs = [cluster.run_command("heal", fault_id).stdout for fault_id in fault_ids]
+        result = cluster.run_command("heal", 1)
+    cluster.end_fault(fault_ids[0])
+
+    assert outputs == [f"Fault {fault_id} has ended.\n" for fault_id in fault_ids]
+    assert bool(cluster.get_state()["faults"]) == (result.returncode != 0), result.stderr
 
 
 def test_replacement_forgets_hostile_limit(start_cluster):

@@ -7,6 +7,8 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
+
 from harness.conditions import map_concurrently, require_setup, wait_until
 from harness.processes import BINARY, run_process
 from harness.records import build_bet
@@ -135,6 +137,90 @@ def test_up_cannot_resume_after_wipe_beside_hostile(start_network):
     assert wait_until(lambda: network.read_values() == ["confirmed"], 40), network.read_values()
 
 
+def test_resume_after_wipe_stalls_beside_delay(start_network):
+    network = start_network('seed = 1\nfaults = [{ type = "delay", delay = "20s", validators = [0] }]')
+    network.retry_write([build_bet("confirmed")]).require_body()
+    network.inject_fault("crash", disk="wipe", validators=[1])
+    network.stop_nodes()
+
+    network.assert_launch()
+    assert network.read_values() == ["confirmed"]
+    assert wait_until(lambda: network.get_state()["faults"], 60)
+    assert not network.list_lost_validators()
+
+
+def test_resume_never_restarts_suspended_hostility(start_network):
+    network = start_network("""faults = [
+        { type = "hostile", validators = [1], behaviors = ["censor"] },
+        { type = "crash", disk = "wipe", validators = [3], at = "0s", duration = "4s", every = "5s" },
+    ]""")
+    require_setup(wait_until(network.list_lost_validators, 30), "the wipe did not start")
+    network.stop_nodes()
+    network.start_nodes()
+
+    assert wait_until(lambda: network.get_state()["validators"][1]["behaviors"], 45)
+
+
+def test_stall_leader_blocks_launch(create_network):
+    """Validator 0 votes, but its turn ends only with a timeout of the crashed validator."""
+
+    def check_launch(seed):
+        network = create_network(f"network-{seed}")
+        network.assert_launch(
+            *network.write_scenario(f"""validators = 4
+                seed = {seed}
+                faults = [
+                    {{ type = "hostile", validators = [0], behaviors = ["stall_leader"] }},
+                    {{ type = "crash", validators = [1] }},
+                ]""")
+        )
+        assert [fault["targets"] for fault in network.get_state()["faults"]] == [[0], [1]]
+        return len(network.list_started_faults()) > 2
+
+    require_setup(any(map_concurrently(check_launch, range(1, 5))), "validator 0 led in no launch")
+
+
+def test_withheld_shards_block_resume(start_network):
+    """Validators 4 and 5 miss the batch, and the launch's faults affect four of the other five."""
+    network = start_network(
+        """seed = 1
+        data_shards = 3
+        faults = [
+            { type = "hostile", validators = [0, 1], behaviors = ["withhold_data"] },
+            { type = "crash", validators = [2, 3] },
+        ]""",
+        validator_count=7,
+    )
+    network.heal_faults().require_body()
+    network.require_command("status", "--wait", "60s")
+    network.inject_fault("crash", validators=[4, 5])
+    network.save_values(["confirmed"])
+    network.stop_nodes()
+    shutil.rmtree(network.directory / "gateways/0")
+
+    network.assert_launch()
+    assert network.read_values() == ["confirmed"]
+    assert len(network.get_state()["faults"]) == 2
+
+
+@pytest.mark.parametrize("process_state", ["failed", "paused"])
+def test_wipe_ignores_deleted_directory_of_failed_validator(network, process_state):
+    network.save_values(["confirmed"])
+    if process_state == "paused":
+        network.inject_fault("pause", validators=[1])
+    else:
+        os.kill(network.get_pid("validators", 1), signal.SIGKILL)
+    has_stopped = wait_until(lambda: network.get_state()["validators"][1]["process"] == process_state, 30)
+    require_setup(has_stopped, f"validator 1 is not {process_state}")
+    for path in (network.directory / "validators/1").iterdir():
+        path.unlink()
+
+    assert is_clear_refusal(network.request_fault("crash", disk="wipe", validators=[2]))
+    network.heal_faults().require_body()
+    assert wait_until(lambda: not network.list_lost_validators(), 60)
+    assert network.read_values() == ["confirmed"]
+
+
 def test_up_hangs_with_recovering_validator(start_network):
     network = start_network("epoch_length = 500")
     network.save_records()
@@ -187,3 +273,15 @@ def test_status_wait_ignores_lagging_validator(start_network):
         old_receipts = [receipt for receipt in receipts if receipt["height"] <= receipts[-1]["height"] - 64]
         assert status == 200, body
         assert body["record_count"] > old_receipts[-1]["first_position"]
+
+
+def test_status_wait_ignores_lag_beside_other_partition(start_network):
+    network = start_network(validator_count=7)
+    network.inject_fault("partition", validators=[6])
+    network.inject_fault("delay", validators="all", delay="1ms")
+    for record_count in 40, 80, 120:
+        fault_id = network.inject_fault("partition", validators=[5])
+        network.save_values(range(40))
+        network.end_fault(fault_id)
+        network.assert_command("status", "--wait", "60s")
+        assert network.call_node("/v1/status", role="validators", index=5).body["record_count"] == record_count

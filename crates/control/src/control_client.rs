@@ -20,7 +20,7 @@ use wildgate_node::data_dir::KeyFile;
 use wildgate_node::{INSTANCE_HEADER, resolve_host};
 
 use crate::descriptor::NetworkDescriptor;
-use crate::fault::{Fault, FaultId};
+use crate::fault::{Fault, FaultChange, FaultId};
 use crate::state::NetworkState;
 use crate::timeline::Timeline;
 
@@ -128,18 +128,17 @@ impl ControlClient {
     }
 
     /// Returns once the fault is in force.
-    pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
-        let response: Value = self.request_json(Method::POST, "/v1/faults", Some(json!(fault))).await?;
-        response["id"].as_u64().context("the control API returned no fault id")
+    pub async fn start_fault(&self, fault: &Fault) -> Result<FaultChange> {
+        self.request_json(Method::POST, "/v1/faults", Some(json!(fault))).await
     }
 
-    pub async fn end_fault(&self, id: FaultId) -> Result<()> {
-        self.request_json::<Value>(Method::DELETE, &format!("/v1/faults/{id}"), None).await.map(drop)
+    pub async fn end_fault(&self, id: FaultId) -> Result<FaultChange> {
+        self.request_json(Method::DELETE, &format!("/v1/faults/{id}"), None).await
     }
 
     /// Ends all faults, cancels scheduled ones, and returns once every process runs again.
-    pub async fn heal_network(&self) -> Result<()> {
-        self.request_json::<Value>(Method::DELETE, "/v1/faults", None).await.map(drop)
+    pub async fn heal_network(&self) -> Result<FaultChange> {
+        self.request_json(Method::DELETE, "/v1/faults", None).await
     }
 
     /// Closes the next on-demand round, which the operators then release.

@@ -59,6 +59,7 @@ pub(crate) fn create_fault(effect: Effect, targets: Range<u16>, start_unix_ms: u
         request_count: None,
         selected_requests: Vec::new(),
         is_from_scenario: true,
+        is_disk_change_deferred: false,
     }
 }
 

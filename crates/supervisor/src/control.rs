@@ -14,7 +14,8 @@ use axum::{Json, Router};
 use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
-use wildgate_control::fault::{Fault, FaultFields, FaultId};
+use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
+use wildgate_control::plan::FaultPlan;
 use wildgate_control::{ProcessState, Timeline, translate_type_names};
 use wildgate_node::working_directory::expand_working_directory;
 
@@ -80,6 +81,10 @@ fn create_problem(status: StatusCode, error: &anyhow::Error) -> Problem {
     Problem::new(status, expand_working_directory(&format!("{error:#}")))
 }
 
+fn create_server_problem(error: anyhow::Error) -> Problem {
+    create_problem(StatusCode::INTERNAL_SERVER_ERROR, &error)
+}
+
 async fn require_token(
     State(supervisor): SupervisorExtractor,
     request: Request,
@@ -139,9 +144,46 @@ async fn forward_to_coordinator(
 }
 
 impl Supervisor {
-    async fn apply_plan_everywhere(&self) -> Result<(), Problem> {
-        let (result, ()) = tokio::join!(self.apply_plan(), self.replicate_plan());
-        result.map_err(|error| create_problem(StatusCode::INTERNAL_SERVER_ERROR, &error))
+    pub(crate) async fn apply_plan_everywhere(&self) -> Result<()> {
+        tokio::join!(self.apply_plan(), self.replicate_plan()).0
+    }
+
+    fn find_fault(&self, id: FaultId) -> Option<FaultRecord> {
+        self.state.lock().fault_log.iter().rfind(|record| record.id == id).cloned()
+    }
+
+    fn describe_change(&self, id: Option<FaultId>) -> FaultChange {
+        let get_host = |machine: usize| self.get_settings().placement.hosts[machine].clone();
+        let unreachable_machines = self.state.lock().links.list_unreachable().map(get_host).collect();
+        FaultChange { id, unreachable_machines, ..FaultChange::default() }
+    }
+
+    /// Puts the new fault `id` in force, and returns it if its change of disks is still deferred.
+    async fn apply_new_fault(self: &Arc<Self>, id: FaultId) -> Result<Option<FaultRecord>> {
+        let find_deferred = || self.find_fault(id).filter(|record| record.is_disk_change_deferred);
+        let was_deferred = find_deferred().is_some();
+        self.apply_plan_everywhere().await?;
+        if was_deferred {
+            self.protect_recovery();
+            self.apply_plan().await?;
+            if find_deferred().is_none() {
+                self.apply_plan_everywhere().await?;
+            }
+        }
+        Ok(find_deferred())
+    }
+
+    /// As `change_plan`, for a change that ends faults. The plan stays as it is if the history cannot be stored.
+    fn end_faults<T>(&self, change: impl FnOnce(&mut FaultPlan) -> T) -> Result<T> {
+        let fault_log = self.state.lock().fault_log.clone();
+        let plan = self.state.lock().plan.clone();
+        let result = self.change_plan(|plan, _| change(plan));
+        let state = &mut *self.state.lock();
+        if let Err(error) = self.update_directives(state) {
+            (state.plan, state.fault_log) = (plan, fault_log);
+            return Err(error.context("no fault has ended"));
+        }
+        Ok(result)
     }
 }
 
@@ -172,7 +214,10 @@ fn parse_fault_fields(body: &[u8]) -> Result<FaultFields> {
     serde_path_to_error::deserialize(value).map_err(|error| anyhow!(translate_type_names(&error.to_string())))
 }
 
-async fn start_fault(State(supervisor): SupervisorExtractor, body: Bytes) -> Result<Json<Value>, Problem> {
+async fn start_fault(
+    State(supervisor): SupervisorExtractor,
+    body: Bytes,
+) -> Result<Json<FaultChange>, Problem> {
     let fields =
         parse_fault_fields(&body).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))?;
     let fault =
@@ -183,42 +228,61 @@ async fn start_fault(State(supervisor): SupervisorExtractor, body: Bytes) -> Res
             plan.start_requested(&supervisor.get_settings().scenario, fault.clone(), now)
         })
         .await
-        .map_err(|error| create_problem(StatusCode::INTERNAL_SERVER_ERROR, &error))?
+        .map_err(create_server_problem)?
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
-    if let Err(problem) = supervisor.apply_plan_everywhere().await {
+    let deferred = supervisor.apply_new_fault(id).await.map_err(|error| {
         // The caller gets no id with which to end the fault.
         supervisor.change_plan(|plan, _| plan.end_fault(id));
         supervisor.spawn_replication();
-        return Err(problem);
+        create_server_problem(error)
+    })?;
+    if deferred.as_ref().is_some_and(|record| record.end_unix_ms.is_some()) {
+        let detail = format!(
+            "fault {id} has ended without changing a disk: it was healed, or the losses that other machines \
+             have reported since do not permit it"
+        );
+        return Err(Problem::new(StatusCode::UNPROCESSABLE_ENTITY, detail));
     }
-    Ok(Json(json!({"id": id})))
+    Ok(Json(FaultChange {
+        is_disk_change_deferred: deferred.is_some(),
+        ..supervisor.describe_change(Some(id))
+    }))
 }
 
 async fn end_fault(
     State(supervisor): SupervisorExtractor,
     Path(id): Path<FaultId>,
-) -> Result<Json<Value>, Problem> {
+) -> Result<Json<FaultChange>, Problem> {
     supervisor.refresh_statuses().await;
-    if !supervisor.change_plan(|plan, _| plan.end_fault(id)) {
+    if !supervisor.end_faults(|plan| plan.end_fault(id)).map_err(create_server_problem)? {
         return Err(Problem::new(StatusCode::NOT_FOUND, format!("no fault has id {id}")));
     }
-    supervisor.apply_plan_everywhere().await?;
-    Ok(Json(json!({"id": id})))
+    let convert_error = |error| create_server_problem(anyhow!("fault {id} has ended, but {error:#}"));
+    supervisor.apply_plan_everywhere().await.map_err(convert_error)?;
+    if let Some(record) =
+        supervisor.find_fault(id).filter(|record| record.fault.get_type() == FaultType::GatewayCrash)
+    {
+        supervisor
+            .wait_for_gateway_starts(|index| record.targets.contains(&index))
+            .await
+            .map_err(convert_error)?;
+    }
+    Ok(Json(supervisor.describe_change(Some(id))))
 }
 
-async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<Value>, Problem> {
+async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<FaultChange>, Problem> {
     supervisor.refresh_statuses().await;
-    supervisor.change_plan(|plan, _| plan.heal_all());
-    supervisor.apply_plan_everywhere().await?;
+    supervisor.end_faults(FaultPlan::heal_all).map_err(create_server_problem)?;
+    let convert_error = |error| create_server_problem(anyhow!("all faults have ended, but {error:#}"));
+    supervisor.apply_plan_everywhere().await.map_err(convert_error)?;
+    supervisor.wait_for_gateway_starts(|_| true).await.map_err(convert_error)?;
     if let Some(node) =
         supervisor.get_network_state().list_nodes().find(|node| node.process == ProcessState::Failed)
     {
         let cause = node.failure.as_deref().unwrap_or_default();
-        let detail =
-            format!("all faults have ended, but {} {} did not restart: {cause}", node.role, node.index);
-        return Err(Problem::new(StatusCode::INTERNAL_SERVER_ERROR, detail));
+        return Err(convert_error(anyhow!("{} {} did not restart: {cause}", node.role, node.index)));
     }
-    Ok(Json(json!({})))
+    Ok(Json(supervisor.describe_change(None)))
 }
 
 /// Answers once this machine's nodes have exited.

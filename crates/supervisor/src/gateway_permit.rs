@@ -5,6 +5,9 @@
 
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
+use tokio::time::Instant;
+use wildgate_control::fault::FaultType;
 use wildgate_control::plan::Adoption;
 use wildgate_control::state::ProcessState;
 use wildgate_node::SUPERSESSION_COUNTER;
@@ -15,6 +18,9 @@ use crate::node::NodeStatus;
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
+/// How long a command waits for a permit.
+const START_TIMEOUT: Duration = Duration::from_secs(8);
+const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct GatewayPermit {
@@ -57,6 +63,36 @@ impl Supervisor {
             .iter()
             .filter(|(_, node)| node.permit.as_ref().is_some_and(|permit| permit.is_needed));
         nodes.map(|(identity, _)| *identity).collect()
+    }
+
+    /// The index of a selected gateway that should run on a machine that answers, and has no process yet.
+    fn find_unstarted_gateway(&self, is_selected: impl Fn(u16) -> bool) -> Option<u16> {
+        let mut network = self.get_network_state();
+        network.faults.retain(|record| record.fault.get_type() == FaultType::GatewayCrash);
+        let gateway = network.gateways.iter().find(|node| {
+            is_selected(node.index)
+                && matches!(node.process, ProcessState::Starting | ProcessState::Crashed)
+                && !network.faults.iter().any(|record| record.has_target(node.role, node.index))
+        });
+        gateway.map(|node| node.index)
+    }
+
+    /// Returns once the selected gateways have started or failed. A machine confirms a plan before that, since a
+    /// permit needs the answers of others.
+    pub(crate) async fn wait_for_gateway_starts(&self, is_selected: impl Fn(u16) -> bool) -> Result<()> {
+        if self.find_unstarted_gateway(&is_selected).is_none() {
+            return Ok(());
+        }
+        let start_time = Instant::now();
+        while let Some(index) = self.find_unstarted_gateway(&is_selected) {
+            ensure!(
+                start_time.elapsed() < START_TIMEOUT,
+                "gateway {index} has not started within {START_TIMEOUT:?}; it starts once its machine reaches \
+                 machines with more than half of the validators"
+            );
+            tokio::join!(self.refresh_statuses(), tokio::time::sleep(START_POLL_INTERVAL));
+        }
+        self.apply_plan_everywhere().await
     }
 
     pub(crate) async fn grant_permits(&self) {

@@ -92,6 +92,8 @@ struct LocalNode {
     crash_ids: Vec<FaultId>,
     /// The number of the last wipe or rollback that the directive accounts for.
     loss_number: u64,
+    /// `NodeEffects::can_lag` of the directive.
+    can_lag: bool,
     /// Only for a gateway on one of several machines.
     permit: Option<gateway_permit::GatewayPermit>,
 }

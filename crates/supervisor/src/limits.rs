@@ -7,9 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use tokio::time::Instant;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::plan::{FaultPlan, FaultStart, LastingState, Moment, StartStep};
 use wildgate_control::settings::Settings;
+use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::DataDir;
 use wildgate_node::role::Role;
 use wildgate_types::Peer;
@@ -58,9 +60,13 @@ impl State {
         for (identity, node) in &self.nodes {
             let Some(index) = get_validator_index(*identity) else { continue };
             let (status, directive) = (node.handle.status.borrow(), node.handle.directive.borrow());
-            // A validator that is down cannot report that its directory is gone.
+            let is_creating_log = directive.should_run
+                && directive.is_first_start
+                && !status.was_ready
+                && status.process != ProcessState::Failed;
+            // A validator that is down or paused cannot report that its files are gone, and a running one does so late.
             let is_lost = status.is_state_lost
-                || (!directive.should_run
+                || (!is_creating_log
                     && self.history.started_nodes.contains(identity)
                     && matches!(data_dir.has_node_data(*identity), Ok(false)));
             if is_lost || (status.revision == directive.revision && status.report.is_settled()) {
@@ -82,12 +88,12 @@ impl Supervisor {
     /// A duty of the coordinator: adapts the faults in force to the losses that have become known since their start.
     pub(crate) fn protect_recovery(self: &Arc<Self>) {
         let (settings, state) = (self.get_settings(), self.state.lock());
-        let missing = state.links.list_missing_validators(settings);
+        let missing = state.links.list_missing_validators(settings, state.links.deferral_time);
         let can_resolve = state.plan.can_resolve_deferred_losses(&settings.scenario, &missing);
-        let is_blocked = state.plan.is_recovery_blocked(&settings.scenario);
+        let is_blocked = state.plan.is_recovery_blocked(&settings.scenario, state.clock.get_time_ms());
         drop(state);
         if can_resolve {
-            self.change_plan(|plan, now| plan.resolve_deferred_losses(&settings.scenario, now));
+            self.change_plan(|plan, now| plan.resolve_deferred_losses(&settings.scenario, &missing, now));
         }
         if is_blocked {
             self.change_plan(|plan, _| plan.suspend_launch_faults());
@@ -110,12 +116,11 @@ impl Supervisor {
                 let now = Moment { is_in_minority, ..self.get_moment(state, leader) };
                 let step = start.advance_start(&mut state.plan, now, &change);
                 if let StartStep::Finish(mut plan, result) = step {
-                    let settings = self.get_settings();
-                    plan.defer_new_losses(
-                        &state.plan,
-                        &settings.scenario,
-                        &state.links.list_missing_validators(settings),
-                    );
+                    let (settings, start_time) = (self.get_settings(), Instant::now());
+                    let missing = state.links.list_missing_validators(settings, start_time);
+                    if plan.defer_new_losses(&state.plan, &settings.scenario, &missing) {
+                        state.links.deferral_time = start_time;
+                    }
                     self.store_history(state, state.build_history(&plan))?;
                     state.plan = *plan;
                     state.plan.version.record_change(now.machine, state.links.majority_clock_ms);

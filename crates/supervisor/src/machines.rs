@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use axum::body::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -64,7 +64,8 @@ pub(crate) struct PlanResponse {
 #[derive(Default)]
 struct RemoteMachine {
     is_reachable: bool,
-    is_witness: bool,
+    /// The start of the latest exchange that the machine has answered as a witness.
+    witness_time: Option<Instant>,
     statuses: BTreeMap<Peer, NodeStatus>,
 }
 
@@ -76,6 +77,8 @@ pub(crate) struct MachineLinks {
     confirmed_height: Height,
     /// When this machine last sent a plan that machines with more than half of the validators answered.
     pub majority_clock_ms: u64,
+    /// No deferred loss of the plan has started after this time.
+    pub deferral_time: Instant,
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
     remotes: BTreeMap<usize, RemoteMachine>,
@@ -96,6 +99,7 @@ impl MachineLinks {
             own_rank,
             confirmed_height: Height(0),
             majority_clock_ms: 0,
+            deferral_time: Instant::now(),
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
         }
@@ -120,11 +124,15 @@ impl MachineLinks {
         self.remotes.entry(machine).and_modify(|remote| *remote = RemoteMachine::default());
     }
 
-    /// The validators of other machines that may have lost their disks without this machine's knowledge.
-    pub fn list_missing_validators(&self, Settings { scenario, placement, .. }: &Settings) -> BTreeSet<u16> {
+    /// The validators of other machines that may have lost their disks before `time` without this machine's knowledge.
+    pub fn list_missing_validators(
+        &self,
+        Settings { scenario, placement, .. }: &Settings,
+        time: Instant,
+    ) -> BTreeSet<u16> {
         let is_missing = |index: &u16| {
             let remote = self.remotes.get(&placement.get_machine(Role::Validator.to_identity(*index)));
-            remote.is_some_and(|remote| !(remote.is_reachable && remote.is_witness))
+            remote.is_some_and(|remote| !(remote.is_reachable && remote.witness_time >= Some(time)))
         };
         (0..scenario.get_node_count(Role::Validator)).filter(is_missing).collect()
     }
@@ -168,6 +176,7 @@ impl State {
     ) {
         let has_same_version = self.plan.version == plan.version;
         if self.plan.merge_from(plan) || (is_from_coordinator && has_same_version) {
+            self.links.deferral_time = Instant::now();
             self.clock = NetworkClock::new(clock_ms);
             // The clock of a later launch is behind.
             self.links.majority_clock_ms = self.links.majority_clock_ms.min(clock_ms);
@@ -253,19 +262,22 @@ impl Supervisor {
     }
 
     pub(crate) fn spawn_replication(self: &Arc<Self>) {
-        let supervisor = Arc::clone(self);
-        tokio::spawn(async move { supervisor.replicate_plan().await });
+        // A short fault may expire before the task runs.
+        let (supervisor, update) = (Arc::clone(self), self.state.lock().build_update());
+        tokio::spawn(async move { supervisor.exchange_plan(update, || {}).await });
     }
 
     /// Returns once the plan is in force on every machine that responds.
     pub(crate) async fn replicate_plan(&self) {
-        self.exchange_plan(|| {}).await;
+        let update = self.state.lock().build_update();
+        self.exchange_plan(update, || {}).await;
     }
 
     /// Returns `true` as soon as machines with more than half of the validators have stored the plan.
     pub(crate) async fn replicate_to_majority(&self) -> bool {
         let (sender, mut has_majority) = watch::channel(false);
-        let exchange = self.exchange_plan(|| _ = sender.send_replace(true));
+        let update = self.state.lock().build_update();
+        let exchange = self.exchange_plan(update, || _ = sender.send_replace(true));
         tokio::select! {
             biased;
             _ = tokio::time::timeout(MAJORITY_TIMEOUT, exchange) => {}
@@ -275,15 +287,14 @@ impl Supervisor {
     }
 
     /// Calls `on_majority` once the machines that have answered, and this one, are a majority.
-    async fn exchange_plan(&self, on_majority: impl Fn()) {
+    async fn exchange_plan(&self, update: PlanUpdate, on_majority: impl Fn()) {
         let Settings { scenario, placement, machine, .. } = self.get_settings();
         if placement.hosts.len() == 1 {
             return on_majority();
         }
         let (validator_count, start_time) = (scenario.get_node_count(Role::Validator), Instant::now());
         let majority = Mutex::new(MajorityCount::new(placement, validator_count));
-        let (own_machine, update) = (*machine, self.state.lock().build_update());
-        let sent_version = update.plan.version;
+        let (own_machine, sent_version) = (*machine, update.plan.version);
         let count_machine = |state: &mut State, machine, is_witness| {
             if majority.lock().add_machine(machine, is_witness) {
                 // A response may have set the clock since the plan was sent.
@@ -302,7 +313,8 @@ impl Supervisor {
             let remote = state.links.remotes.entry(machine).or_default();
             remote.is_reachable = response.is_some();
             let Some(PlanResponse { update, statuses, is_witness }) = response else { return };
-            (remote.statuses, remote.is_witness) = (statuses.into_iter().collect(), is_witness);
+            remote.statuses = statuses.into_iter().collect();
+            remote.witness_time = remote.witness_time.max(Some(start_time)).filter(|_| is_witness);
             if let Some(update) = update {
                 state.merge_update(update, false);
             }
@@ -378,6 +390,13 @@ impl Supervisor {
         }
         self.apply_plan().await?;
         self.replicate_plan().await;
+        self.wait_for_gateway_starts(|other| other == index).await.context("the gateway is adopted")?;
+        let gateway = self.get_network_state().gateways.swap_remove(index.into());
+        let cause = gateway.failure.unwrap_or_default();
+        ensure!(
+            gateway.process != ProcessState::Failed,
+            "gateway {index} is adopted, but did not start: {cause}"
+        );
         Ok(self.addresses.get_node_url(identity, &self.state.lock().plan.lasting))
     }
 }

@@ -14,7 +14,7 @@ use wildgate_control::plan::{FaultPlan, Moment};
 use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{remove_file, write_json_durably};
 use wildgate_node::role::Role;
-use wildgate_node::{AddressBook, LinkFaults, NodeConfig, NodeFaults, get_unix_time_ms};
+use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
 use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
 
 use crate::gateway_permit::GatewayPermit;
@@ -39,13 +39,10 @@ impl LocalNode {
         heal_count: u64,
         confirmed_height: Height,
     ) -> Height {
-        let can_lag = |is_paused: bool, faults: &NodeFaults| {
-            is_paused || faults.links != LinkFaults::default() || !faults.hostility.behaviors.is_empty()
-        };
         let previous = self.handle.directive.borrow();
-        if can_lag(effects.is_paused, &effects.faults) {
+        if effects.can_lag {
             Height(0)
-        } else if can_lag(previous.is_paused, &previous.faults) || previous.heal_count != heal_count {
+        } else if self.can_lag || previous.heal_count != heal_count {
             confirmed_height
         } else {
             previous.faults.catch_up_height
@@ -62,6 +59,7 @@ impl LocalNode {
         }
         self.crash_ids = effects.crashes.iter().map(|(id, _)| *id).collect();
         self.loss_number = losses.iter().map(|(number, _)| *number).fold(self.loss_number, u64::max);
+        self.can_lag = effects.can_lag;
         (next.is_paused, next.faults) = (effects.is_paused, effects.faults);
         self.handle.directive.send_if_modified(|directive| {
             let is_changed = *directive != next;
@@ -98,7 +96,8 @@ impl State {
         let mut started: BTreeMap<_, _> =
             self.plan.list_records().map(|record| (record.id, record)).collect();
         for record in self.fault_log.iter_mut().filter(|record| record.end_unix_ms.is_none()) {
-            if started.get(&record.id).is_some_and(|active| active.fault == record.fault) {
+            if let Some(active) = started.get(&record.id).filter(|active| active.fault == record.fault) {
+                record.is_disk_change_deferred = active.is_disk_change_deferred;
                 started.remove(&record.id);
             } else {
                 tracing::info!("fault {} ended: {record}", record.id);
@@ -143,10 +142,10 @@ impl Supervisor {
         let needs_permit =
             matches!(identity, Peer::Producer(_)) && self.get_settings().placement.hosts.len() > 1;
         let permit = needs_permit.then(GatewayPermit::default);
-        self.state
-            .lock()
-            .nodes
-            .insert(identity, LocalNode { handle, crash_ids: Vec::new(), loss_number: 0, permit });
+        self.state.lock().nodes.insert(
+            identity,
+            LocalNode { handle, crash_ids: Vec::new(), loss_number: 0, can_lag: false, permit },
+        );
     }
 
     /// Runs until a lock file is removed, alone or with the data directory.
@@ -258,6 +257,8 @@ impl Supervisor {
         let may_start =
             state.history.is_replacement.is_some() && *self.phase.borrow() < LifecyclePhase::Stopping;
         let mut history = state.build_history(&state.plan);
+        // No directive depends on this version, so faults can end on a full disk. `store_statuses` stores it.
+        history.lasting.majority_version = state.history.lasting.majority_version;
         history.was_ready |= state.plan.ready_clock_ms.is_some();
         let (plan, mut updates) = (&state.plan, Vec::new());
         for (&identity, node) in &mut state.nodes {

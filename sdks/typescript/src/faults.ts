@@ -92,6 +92,8 @@ export interface FaultRecord {
   targets: number[];
   start_unix_ms: number;
   end_unix_ms: number | null;
+  /** This wipe or rollback has crashed its targets, and has not changed their disks. */
+  is_disk_change_deferred: boolean;
   request_count: number | null;
   selected_requests: SelectedRequest[];
 }

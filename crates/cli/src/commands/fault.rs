@@ -3,7 +3,6 @@
 use std::process::ExitCode;
 
 use anyhow::Result;
-use serde_json::json;
 use wildgate_control::{Fault, FaultFields};
 
 use crate::arguments::TargetArguments;
@@ -21,8 +20,18 @@ pub struct Arguments {
 
 pub async fn run_fault(Arguments { fields, target, output }: Arguments) -> Result<ExitCode> {
     let fault = Fault::try_from(fields)?;
-    let id = target.connect_control().await?.start_fault(&fault).await?;
-    let end =
-        fault.duration.map_or(format!("until `wildgate heal {id}`"), |duration| format!("for {duration}"));
-    output.print_result(&json!({"id": id}), format!("Fault {id} ({}) is in force {end}.", fault.get_type()))
+    let change = target.connect_control().await?.start_fault(&fault).await?;
+    let id = change.get_id()?;
+    let state = match fault.duration {
+        _ if change.is_disk_change_deferred => format!(
+            "has not changed any disk. Its targets stay down until the missing machines answer, or until \
+             `wildgate heal {id}`"
+        ),
+        Some(duration) => format!("is in force for {duration}"),
+        None => format!("is in force until `wildgate heal {id}`"),
+    };
+    output.print_result(
+        &change,
+        change.qualify_statement(&format!("Fault {id} ({}) {state}", fault.get_type())),
+    )
 }

@@ -21,10 +21,13 @@ pub struct Arguments {
 
 pub async fn run_heal(Arguments { id, target, output }: Arguments) -> Result<ExitCode> {
     let control = target.connect_control().await?;
-    match id {
-        Some(id) => control.end_fault(id).await?,
-        None => control.heal_network().await?,
+    let (change, statement) = match id {
+        Some(id) => (control.end_fault(id).await?, format!("Fault {id} has ended")),
+        None => (control.heal_network().await?, "All faults have ended".into()),
+    };
+    let mut result = json!({"healed": true});
+    if !change.unreachable_machines.is_empty() {
+        result["unreachable_machines"] = json!(change.unreachable_machines);
     }
-    let text = id.map_or("All faults have ended.".into(), |id| format!("Fault {id} has ended."));
-    output.print_result(&json!({"healed": true}), text)
+    output.print_result(&result, change.qualify_statement(&statement))
 }

@@ -269,7 +269,7 @@ fn gateway_restarts_only_with_a_majority() {
     cluster.kill_machine(2);
     cluster.kill_machine(3);
     // The machines that do not answer may have adopted the gateway.
-    machine.run_successfully(&["heal"]);
+    expect_failure(machine.run_command(&["heal"]), "all faults have ended, but gateway 0 has not started");
     assert_eq!(machine.read_descriptor().gateways[0].pid, None);
     let key_path = cluster.get_original_dir(0).join("keys/gateway-0.json");
     let adoption = cluster.machines[1].run_command(&["adopt-gateway", key_path.to_str().unwrap()]);

@@ -17,7 +17,7 @@ use wildgate_types::Behavior;
 
 pub use self::fields::FaultFields;
 pub use self::names::{Disk, DurationOrigin, FaultType, Mode};
-pub use self::record::{FaultRecord, UnfiredFault};
+pub use self::record::{FaultChange, FaultRecord, UnfiredFault};
 pub use self::selector::Selector;
 use crate::input::TimeSpan;
 use crate::role::Role;

@@ -1,5 +1,6 @@
 //! What became of a fault: its targets and times, or the reason that it never started.
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 use wildgate_api::activity::SelectedRequest;
 
@@ -25,6 +26,39 @@ pub struct FaultRecord {
     /// `false` for a fault from the control API.
     #[serde(default)]
     pub is_from_scenario: bool,
+    /// The targets of this wipe or rollback have crashed, and it has not changed their disks.
+    #[serde(default)]
+    pub is_disk_change_deferred: bool,
+}
+
+/// The response to the start or the end of faults.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct FaultChange {
+    /// `None` after the end of all faults.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<FaultId>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_disk_change_deferred: bool,
+    /// The hosts that have not confirmed the change.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unreachable_machines: Vec<String>,
+}
+
+impl FaultChange {
+    pub fn get_id(&self) -> anyhow::Result<FaultId> {
+        self.id.context("the control API returned no fault id")
+    }
+
+    /// Completes `statement` to a sentence that names the machines on which it may not hold yet.
+    pub fn qualify_statement(&self, statement: &str) -> String {
+        if self.unreachable_machines.is_empty() {
+            return format!("{statement}.");
+        }
+        let hosts = self.unreachable_machines.join(", ");
+        format!(
+            "{statement}, but these machines have not confirmed it, and follow once they answer: {hosts}."
+        )
+    }
 }
 
 impl FaultRecord {
@@ -51,7 +85,8 @@ impl FaultRecord {
 
 impl std::fmt::Display for FaultRecord {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.write_str(&self.fault.describe_on(&Selector::Indexes(self.targets.clone())))
+        formatter.write_str(&self.fault.describe_on(&Selector::Indexes(self.targets.clone())))?;
+        formatter.write_str(if self.is_disk_change_deferred { " (disks unchanged)" } else { "" })
     }
 }
 

@@ -15,6 +15,8 @@ pub struct NodeEffects {
     /// The node is down while there is one. For a validator's disk, see `FaultPlan::list_due_losses`.
     pub crashes: Vec<(FaultId, Disk)>,
     pub is_paused: bool,
+    /// The validator is paused, hostile or cut off from every quorum, so it need not have the latest commits.
+    pub can_lag: bool,
     pub faults: NodeFaults,
 }
 
@@ -43,9 +45,22 @@ pub fn compute_effects(records: &[FaultRecord], identity: Peer, scenario: &Scena
     if role == Role::Validator {
         effects.faults.links.blocked_validators =
             list_blocked_validators(records, index, scenario.get_node_count(role));
+        effects.can_lag = effects.is_paused
+            || !effects.faults.hostility.behaviors.is_empty()
+            || count_separated_validators(records, index, scenario) > scenario.get_fault_limit().into();
     }
     effects.faults.requests = list_request_faults(records, role, index, scenario.get_seed());
     effects
+}
+
+/// Counts those that a partition separates from validator `index` in either direction.
+fn count_separated_validators(records: &[FaultRecord], index: u16, scenario: &Scenario) -> usize {
+    let partitions: Vec<_> =
+        records.iter().filter(|record| matches!(record.fault.effect, Effect::Partition { .. })).collect();
+    let is_target = |record: &FaultRecord, index| record.targets.binary_search(&index).is_ok();
+    let is_separated =
+        |other: &u16| partitions.iter().any(|record| is_target(record, index) != is_target(record, *other));
+    (0..scenario.get_node_count(Role::Validator)).filter(is_separated).count()
 }
 
 /// The targets of one partition still reach each other.

@@ -56,7 +56,7 @@ pub struct LastingState {
     reservations: BTreeMap<usize, Reservation>,
     /// The highest version of the plan that a majority has held. A lower one is outdated, also after a restart.
     #[serde(default)]
-    pub(super) majority_version: PlanVersion,
+    pub majority_version: PlanVersion,
     /// On several machines, the highest id of a fault that started after a launch.
     #[serde(default)]
     pub(super) last_fault_id: FaultId,

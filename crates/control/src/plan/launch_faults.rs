@@ -14,6 +14,10 @@ use crate::scenario::Scenario;
 pub const READY_TIMEOUT: Duration = Duration::from_secs(120);
 /// The messages in sequence from a leader's proposal to its commit proof.
 const COMMIT_MESSAGE_COUNT: u32 = 5;
+/// How long a launch may depend on hostile validators. Most behaviors vote, so most such launches succeed.
+const HOSTILE_LAUNCH_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long it may depend on delayed validators, which make progress slowly.
+const DELAYED_LAUNCH_TIMEOUT: Duration = Duration::from_secs(70);
 
 impl Fault {
     pub(super) fn outlasts_launch(&self) -> bool {
@@ -81,29 +85,40 @@ impl FaultPlan {
         &self.lasting.list_lost() - &crashes.flat_map(|record| record.targets.iter().copied()).collect()
     }
 
-    /// Whether lost validators and the launch's faults together may leave a resumed network without a quorum. It
-    /// would then never become ready, and so never take a `heal`.
-    pub fn is_recovery_blocked(&self, scenario: &Scenario) -> bool {
-        if !self.is_resumed || self.ready_clock_ms.is_some() {
+    /// Whether the launch's faults, with the lost validators, leave no quorum of honest and prompt validators, and
+    /// may thus keep the network from becoming ready. It would then never take a `heal`.
+    pub fn is_recovery_blocked(&self, scenario: &Scenario, clock_ms: u64) -> bool {
+        if self.ready_clock_ms.is_some() || !self.active.iter().any(ActiveFault::is_suspendable) {
             return false;
         }
         let mut excluded = self.list_recovering();
-        if excluded.is_empty() || !self.active.iter().any(ActiveFault::is_suspendable) {
+        let is_recovering = self.is_resumed && !excluded.is_empty();
+        let has_expired = |timeout| is_recovering || Duration::from_millis(clock_ms) >= timeout;
+        if !has_expired(HOSTILE_LAUNCH_TIMEOUT) {
             return false;
         }
-        let hostility =
-            self.list_long_records().filter(|record| record.fault.get_type() == FaultType::Hostile);
-        excluded.extend(hostility.flat_map(|record| &record.targets).chain(&self.list_nonvoting()));
+        let unreliable = self.list_long_records().filter(|record| match record.fault.get_type() {
+            FaultType::Hostile => true,
+            FaultType::Delay => has_expired(DELAYED_LAUNCH_TIMEOUT),
+            _ => false,
+        });
+        excluded.extend(unreliable.flat_map(|record| &record.targets).chain(&self.list_nonvoting()));
         let quorum = scenario.get_node_count(Role::Validator) - scenario.get_fault_limit();
         self.list_connected(scenario, &excluded).len() < quorum.into()
     }
 
-    /// Ends the launch's lasting faults on validators. They start again once the lost validators have recovered.
+    /// Ends the launch's lasting faults on validators. They start again once the network is ready and the lost
+    /// validators have recovered.
     pub fn suspend_launch_faults(&mut self) {
         let ended = self.active.extract_if(.., |active| active.is_suspendable());
         for index in ended.filter_map(|active| active.schedule_index) {
             self.schedule[index].postpone_until_ready();
-            self.schedule[index].awaited_validators = self.lasting.list_lost();
+            self.schedule[index].awaited_validators = self
+                .lasting
+                .list_lost()
+                .into_iter()
+                .map(|lost| (lost, self.lasting.get_loss_number(lost)))
+                .collect();
         }
     }
 }

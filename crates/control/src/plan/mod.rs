@@ -12,7 +12,7 @@ mod majority;
 mod reservation;
 mod validation;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use wildgate_types::ValidatorIndex;
@@ -56,8 +56,6 @@ pub struct ActiveFault {
     end_clock_ms: Option<u64>,
     /// For a wipe or rollback of validators, the number of that loss for each target.
     loss_numbers: Vec<u64>,
-    /// The targets are down, and still have their disks.
-    is_loss_deferred: bool,
     schedule_index: Option<usize>,
 }
 
@@ -70,8 +68,9 @@ struct ScheduledFault {
     retry_ms: u64,
     /// Why the fault has not started yet; `None` once it has.
     unfired_reason: Option<String>,
-    /// The fault is suspended until these validators have recovered.
-    awaited_validators: BTreeSet<u16>,
+    /// The fault is suspended until these validators have recovered from the losses with these numbers, or a later fault
+    /// has taken their state again.
+    awaited_validators: BTreeMap<u16, u64>,
 }
 
 /// Compared field by field. The higher version replaces the lower.
@@ -166,7 +165,7 @@ impl FaultPlan {
             next_start_ms: fault.at.or(fault.every).map(to_milliseconds),
             retry_ms: 0,
             unfired_reason: Some("its start time was not reached".into()),
-            awaited_validators: BTreeSet::new(),
+            awaited_validators: BTreeMap::new(),
             fault,
         };
         let schedule: Vec<_> = scenario.list_faults().into_iter().map(create_entry).collect();
@@ -238,7 +237,7 @@ impl FaultPlan {
     /// The wipes and rollbacks in force on validator `index`, each with its loss number. One from which the validator
     /// has recovered no longer counts toward the limit, so it is left out even if a merged plan has it again.
     pub fn list_due_losses(&self, index: u16) -> impl Iterator<Item = (u64, Disk)> {
-        let due_faults = self.active.iter().filter(|active| !active.is_loss_deferred);
+        let due_faults = self.active.iter().filter(|active| !active.record.is_disk_change_deferred);
         due_faults.filter_map(move |ActiveFault { record, loss_numbers, .. }| {
             let Effect::Crash { disk } = record.fault.effect else { return None };
             let loss_number =
@@ -398,11 +397,14 @@ impl FaultPlan {
     fn check_suspension(&mut self, index: usize) -> Result<(), Refusal> {
         let recovering = self.list_recovering();
         let awaited = &mut self.schedule[index].awaited_validators;
-        awaited.retain(|validator| recovering.contains(validator));
+        awaited.retain(|validator, loss_number| {
+            recovering.contains(validator) && self.lasting.get_loss_number(*validator) == *loss_number
+        });
         if awaited.is_empty() {
             return Ok(());
         }
-        let problem = format!("{:?} need a quorum to recover their state first", Vec::from_iter(&*awaited));
+        let problem =
+            format!("{:?} need a quorum to recover their state first", Vec::from_iter(awaited.keys()));
         Err(Refusal::Temporary(FieldError { field: "validators".into(), problem }))
     }
 
@@ -499,19 +501,14 @@ impl FaultPlan {
             request_count: matches!(fault.effect, Effect::Request { .. }).then_some(0),
             selected_requests: Vec::new(),
             is_from_scenario: false,
+            is_disk_change_deferred: false,
             fault,
             targets,
             scheduled_ms: None,
             start_unix_ms: now.unix_ms,
             end_unix_ms: None,
         };
-        self.active.push_mut(ActiveFault {
-            record,
-            end_clock_ms,
-            loss_numbers,
-            is_loss_deferred: false,
-            schedule_index: None,
-        })
+        self.active.push_mut(ActiveFault { record, end_clock_ms, loss_numbers, schedule_index: None })
     }
 
     /// Each of several machines has its own residue of the ids, so that the sides of a partition share none.

@@ -296,9 +296,9 @@ fn launch_faults_are_suspended_only_while_they_could_block_a_recovery() {
         parse_scenario(json!({"validators": 10, "faults": [hostility, partition, {"type": "beacon_stall"}]}));
     let mut plan = resume_plan(&scenario, LastingState::default());
     plan.lasting.set_state_lost(2, true);
-    assert!(!plan.is_recovery_blocked(&scenario));
+    assert!(!plan.is_recovery_blocked(&scenario, 0));
     plan.lasting.set_state_lost(3, true);
-    assert!(plan.is_recovery_blocked(&scenario));
+    assert!(plan.is_recovery_blocked(&scenario, 0));
     plan.suspend_launch_faults();
     plan.ready_clock_ms = Some(0);
     advance_clock(&mut plan, &scenario, 1_000);
@@ -306,6 +306,26 @@ fn launch_faults_are_suspended_only_while_they_could_block_a_recovery() {
     recover_validators(&mut plan);
     advance_clock(&mut plan, &scenario, 2_000);
     assert_eq!((plan.active.len(), plan.list_unfired()), (3, Vec::new()));
+}
+
+#[test]
+fn overdue_launch_suspends_only_faults_that_leave_no_honest_and_prompt_quorum() {
+    let hostility = json!({"type": "hostile", "validators": [0], "behaviors": ["stall_leader"]});
+    let delay = json!({"type": "delay", "validators": [0], "delay": "20s"});
+    let crash = json!({"type": "crash", "validators": [1]});
+    for (faults, expected) in [
+        (json!([hostility, delay]), [false, false, false]),
+        (json!([hostility, crash]), [false, true, true]),
+        (json!([delay, crash]), [false, false, true]),
+    ] {
+        let scenario = parse_scenario(json!({"validators": 4, "faults": faults}));
+        let plan = FaultPlan::new(&scenario, LastingState::default());
+        assert_eq!(
+            [0, 30_000, 90_000].map(|clock_ms| plan.is_recovery_blocked(&scenario, clock_ms)),
+            expected
+        );
+        assert!(!create_ready_plan(&scenario).is_recovery_blocked(&scenario, 90_000));
+    }
 }
 
 #[test]

@@ -19,12 +19,19 @@ pub(super) struct ProblemBody {
 
 #[derive(JsonSchema)]
 #[schemars(rename = "Empty")]
-pub(super) struct EmptyBody {}
+pub(super) struct EmptyBody {
+    /// The hosts that have not confirmed the change, if any.
+    unreachable_machines: Option<Vec<String>>,
+}
 
 #[derive(JsonSchema)]
 #[schemars(rename = "FaultReference")]
 pub(super) struct FaultReferenceBody {
     id: i64,
+    /// True if a wipe or rollback has crashed its targets, and waits for a machine before it changes their disks.
+    is_disk_change_deferred: Option<bool>,
+    /// The hosts that have not confirmed the change, if any.
+    unreachable_machines: Option<Vec<String>>,
 }
 
 #[derive(JsonSchema)]
@@ -52,6 +59,8 @@ struct FaultRecordBody {
     start_unix_ms: i64,
     /// Null while the fault is in force.
     end_unix_ms: Option<i64>,
+    /// This wipe or rollback has crashed its targets, and has not changed their disks.
+    is_disk_change_deferred: bool,
     /// The count of requests that the fault has selected; null for a fault on nodes.
     request_count: Option<i64>,
     /// The first 100 of them.

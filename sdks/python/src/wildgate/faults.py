@@ -108,5 +108,6 @@ class FaultRecord(TypedDict):
     targets: list[int]
     start_unix_ms: int
     end_unix_ms: int | None
+    is_disk_change_deferred: bool
     request_count: int | None
     selected_requests: list[SelectedRequest]
