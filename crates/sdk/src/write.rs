@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -58,6 +59,21 @@ struct Write<'a> {
     record_count: Option<usize>,
     allow_late: bool,
     draw_round: Option<Round>,
+    /// An attempt may be saved. It stays set if a concurrent call's receipt removes `key` from `UnresolvedRounds`.
+    is_unresolved: AtomicBool,
+}
+
+/// Marks `write` as unresolved when it is dropped, which includes the cancellation of its attempt.
+struct AttemptGuard<'a> {
+    write: &'a Write<'a>,
+    unresolved_rounds: &'a UnresolvedRounds,
+}
+
+impl Drop for AttemptGuard<'_> {
+    fn drop(&mut self) {
+        self.write.is_unresolved.store(true, Ordering::Relaxed);
+        self.unresolved_rounds.lock().insert(self.write.key.to_owned(), self.write.draw_round);
+    }
 }
 
 impl<'a> Write<'a> {
@@ -71,7 +87,14 @@ impl<'a> Write<'a> {
                 format!("the request body has {} bytes; the limit is {MAX_REQUEST_BYTES}", body.len());
             return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail).into());
         }
-        Ok(Self { key, body, record_count: None, allow_late: false, draw_round: None })
+        Ok(Self {
+            key,
+            body,
+            record_count: None,
+            allow_late: false,
+            draw_round: None,
+            is_unresolved: false.into(),
+        })
     }
 
     fn from_records(key: &'a str, records: &[Record], allow_late: bool) -> Result<Self, Error> {
@@ -153,12 +176,12 @@ impl Client {
         let error = match submit_batches.await {
             Ok(()) => return Ok(receipts),
             Err(error) if error.get_unresolved_write().is_some() => {
-                // The repeated call resends the saved requests, and a refusal must not report them as unsaved.
-                self.unresolved_rounds.lock().extend(saved_keys.into_iter().map(|key| (key, None)));
                 error.with_write(self.get_url(), key, None)
             }
             Err(error) => error.offset_record_index(saved_count),
         };
+        // A repeated call resends the saved requests, and a refusal must not report them as unsaved.
+        self.unresolved_rounds.lock().extend(saved_keys.into_iter().map(|key| (key, None)));
         Err(if saved_count == 0 {
             error
         } else {
@@ -302,7 +325,7 @@ impl Client {
 
     async fn submit_write(&self, write: &Write<'_>, deadline: Deadline) -> Result<Receipt, Error> {
         retry_request(self.get_url(), deadline, || self.send_attempt(write)).await.map_err(|error| {
-            let is_resend = write.allow_late || self.unresolved_rounds.lock().contains_key(write.key);
+            let is_resend = self.is_resend(write);
             if matches!(error, Error::RetryTimeout { .. }) || (is_resend && !error.is_content_refused()) {
                 return error.with_write(self.get_url(), write.key, write.draw_round.filter(|_| is_resend));
             }
@@ -310,18 +333,27 @@ impl Client {
         })
     }
 
+    fn is_resend(&self, write: &Write<'_>) -> bool {
+        if self.unresolved_rounds.lock().contains_key(write.key) {
+            write.is_unresolved.store(true, Ordering::Relaxed);
+        }
+        write.allow_late || write.is_unresolved.load(Ordering::Relaxed)
+    }
+
     async fn send_attempt(&self, write: &Write<'_>) -> Result<Receipt, Error> {
-        let &Write { key, allow_late, draw_round, .. } = write;
-        // Recorded first, because the attempt may be cancelled.
-        let was_unresolved = self.unresolved_rounds.lock().insert(key.to_owned(), draw_round).is_some();
-        let path = if allow_late || was_unresolved { "/v1/records?allow_late=true" } else { "/v1/records" };
+        let key = write.key;
+        let path = if self.is_resend(write) { "/v1/records?allow_late=true" } else { "/v1/records" };
+        let guard = AttemptGuard { write, unresolved_rounds: &self.unresolved_rounds };
         let request =
             self.endpoint.build_request(Method::POST, path).header(IDEMPOTENCY_KEY_HEADER, key.as_bytes());
         let result =
             fetch_json(request.header(header::CONTENT_TYPE, "application/json").body(write.body.clone()))
                 .await
                 .and_then(|receipt| check_receipt(receipt, write.record_count));
-        if !result.as_ref().is_err_and(|error| was_unresolved || error.is_outcome_unknown()) {
+        if !result.as_ref().is_err_and(Error::is_outcome_unknown) {
+            std::mem::forget(guard);
+        }
+        if result.is_ok() {
             self.unresolved_rounds.lock().remove(key);
         }
         result

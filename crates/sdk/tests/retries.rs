@@ -218,3 +218,30 @@ async fn a_truncated_422_is_an_unknown_outcome() {
     let (client, _) = serve_responses(&["422 Reused\r\n\r\n{\"deta"]).await;
     assert!(client.submit_records(&[create_bet()]).await.unwrap_err().get_unresolved_write().is_some());
 }
+
+#[tokio::test]
+async fn a_concurrent_refusal_keeps_the_other_call_unresolved() {
+    let (client, _) = serve_responses(&[UNAUTHORIZED, "500 Error\r\n\r\n"]).await;
+    let submit_bet = async || client.submit_records_with_key("bet", &[create_bet()]).await.unwrap_err();
+    let errors = <[Error; 2]>::from(tokio::join!(submit_bet(), submit_bet()));
+    assert!(errors.iter().any(|error| error.get_unresolved_write().is_some()), "{errors:?}");
+}
+
+#[tokio::test]
+async fn a_concurrent_receipt_keeps_the_other_call_unresolved() {
+    let (client, _) =
+        serve_responses(&["504 Timeout\r\nRetry-After: 1\r\n\r\n", RECEIPT, UNAUTHORIZED]).await;
+    let submit_bet = async || client.submit_records_with_key("bet", &[create_bet()]).await;
+    let (first, second) = tokio::join!(submit_bet(), submit_bet());
+    assert!(first.and(second).unwrap_err().get_unresolved_write().is_some());
+}
+
+#[tokio::test]
+async fn a_refused_repeat_of_a_partial_write_is_an_unknown_outcome() {
+    let records = vec![Record::new("bet", &"x".repeat(3 << 20)).unwrap(); 2];
+    let (client, _) = serve_responses(&[RECEIPT, UNAUTHORIZED, UNAUTHORIZED]).await;
+    for is_repeat in [false, true] {
+        let error = client.submit_in_batches_with_key("import", records.clone()).await.unwrap_err();
+        assert_eq!(error.get_unresolved_write().is_some(), is_repeat, "{error}");
+    }
+}

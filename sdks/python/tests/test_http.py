@@ -11,6 +11,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import SimpleNamespace
 from typing import Any, NamedTuple
 
 import pytest
@@ -187,6 +188,36 @@ def test_batches_are_repeated_with_the_key_of_their_unknown_outcome() -> None:
     keys = [request.headers["Idempotency-Key"] for request in requests]
     assert keys[0] != keys[1]
     assert keys[:2] == keys[3:]
+
+
+@pytest.mark.parametrize("record_count", [0, 2])
+def test_partial_write_error_omits_unresolved_request(record_count: int) -> None:
+    def generate_records() -> Iterator[Record]:
+        yield from [LARGE_BET] * record_count
+        raise OSError("the source failed")
+
+    with serve_responses(RECEIPT, "500 Error\r\n\r\n", *[RECEIPT] * (record_count // 2)) as (client, _):
+        for records in [LARGE_BET] * 2, generate_records():
+            with pytest.raises(UnknownOutcomeError):
+                client.submit_in_batches(records, idempotency_key="import")
+
+
+def test_refused_repeat_of_a_partial_write_is_an_unknown_outcome() -> None:
+    with serve_responses(RECEIPT, UNAUTHORIZED, UNAUTHORIZED) as (client, _):
+        for expected_error in PartialWriteError, UnknownOutcomeError:
+            with pytest.raises(expected_error):
+                client.submit_in_batches([LARGE_BET] * 2, idempotency_key="import")
+
+
+def test_concurrent_receipt_keeps_the_other_call_unresolved(monkeypatch: pytest.MonkeyPatch) -> None:
+    """The second call runs during the backoff of the first."""
+    with serve_responses(CLOSE, RECEIPT, UNAUTHORIZED) as (client, _):
+        clock = SimpleNamespace(
+            monotonic=time.monotonic, sleep=lambda _: client.submit_records([BET], idempotency_key="bet")
+        )
+        monkeypatch.setattr("wildgate._retry.time", clock)
+        with pytest.raises(UnknownOutcomeError):
+            client.submit_records([BET], idempotency_key="bet")
 
 
 def test_refused_connection_is_not_an_unknown_result() -> None:

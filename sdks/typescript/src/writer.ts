@@ -121,7 +121,9 @@ export class Writer {
     if (byteCount > MAX_REQUEST_BYTES)
       throw new ApiError(413, `the request body has ${byteCount} bytes; the limit is ${MAX_REQUEST_BYTES}`);
     const request = { method: "POST", body, headers: { "idempotency-key": key } } as const;
-    const isResend = () => options.allowLate || this.#unresolvedRounds.has(key);
+    // It stays true if a concurrent call's receipt removes `key` from `#unresolvedRounds`.
+    let isUnresolved = false;
+    const isResend = () => options.allowLate || (isUnresolved ||= this.#unresolvedRounds.has(key));
     const sendAttempt = async (timeoutMs: number) => {
       try {
         const path = isResend() ? "/v1/records?allow_late=true" : "/v1/records";
@@ -134,7 +136,10 @@ export class Writer {
       } catch (error) {
         // Only the body of a 422 tells whether the key's write is saved, and a proxy may have cut it.
         const isTruncated = error instanceof ApiError && error.status === 422 && !isContentRefused(error);
-        if (isTruncated || isOutcomeUnknown(error)) this.#unresolvedRounds.set(key, drawRound);
+        if (isTruncated || isOutcomeUnknown(error)) {
+          this.#unresolvedRounds.set(key, drawRound);
+          isUnresolved = true;
+        }
         throw error;
       }
     };
@@ -155,21 +160,26 @@ export class Writer {
     const key = selectIdempotencyKey(callerKey);
     const receiptsByKey = new Map<string, Receipt>();
     let savedCount = 0;
+    let idempotencyKey = key;
     try {
       for (const batch of splitBatches(records)) {
-        const idempotencyKey = savedCount > 0 ? `${key}#${savedCount}` : key;
         receiptsByKey.set(
           idempotencyKey,
           await this.submitRequest(batch, { idempotencyKey }, new Deadline(timeoutMs)),
         );
         savedCount += batch.length;
+        idempotencyKey = `${key}#${savedCount}`;
       }
     } catch (error) {
       const receipts = [...receiptsByKey.values()];
-      if (error instanceof UnknownOutcomeError) {
-        // The repeated call resends the saved requests, and a refusal must not report them as unsaved.
-        for (const savedKey of receiptsByKey.keys()) this.#unresolvedRounds.set(savedKey, undefined);
-        throw Object.assign(new UnknownOutcomeError(key, error.cause as Error), { receipts });
+      // A repeated call resends the saved requests, and a refusal must not report them as unsaved.
+      for (const savedKey of receiptsByKey.keys()) this.#unresolvedRounds.set(savedKey, undefined);
+      // `records` may have thrown `error` before the resend of an earlier call's request.
+      const isUnresolved = this.#unresolvedRounds.has(idempotencyKey) && !isContentRefused(error);
+      if (isUnresolved || error instanceof UnknownOutcomeError) {
+        const thrown = error instanceof UnknownOutcomeError ? error.cause : error;
+        const cause = thrown instanceof Error ? thrown : new Error(inspect(thrown));
+        throw Object.assign(new UnknownOutcomeError(key, cause), { receipts });
       }
       if (savedCount === 0) throw error;
       throw new PartialWriteError(receipts, savedCount, offsetRecordIndex(error, savedCount));

@@ -193,6 +193,37 @@ test("batches are repeated with the key of their unknown outcome", async (contex
   assert.deepEqual(keys.slice(0, 2), keys.slice(3));
 });
 
+for (const recordCount of [0, 2]) {
+  test(`a source that fails after ${recordCount} records keeps an unknown outcome`, async (context) => {
+    function* generateRecords() {
+      yield* LARGE_BETS.slice(0, recordCount);
+      throw new Error("the source failed");
+    }
+    const { client } = await serveResponses(context, [RECEIPT, "500 Error\r\n\r\n", RECEIPT]);
+    for (const records of [LARGE_BETS, generateRecords()])
+      await assert.rejects(
+        client.submitInBatches(records, { idempotencyKey: "import" }),
+        UnknownOutcomeError,
+      );
+  });
+}
+
+test("a refused repeat of a partial write is an unknown outcome", async (context) => {
+  const { client } = await serveResponses(context, [RECEIPT, UNAUTHORIZED, UNAUTHORIZED]);
+  for (const name of ["PartialWriteError", "UnknownOutcomeError"])
+    await assert.rejects(client.submitInBatches(LARGE_BETS, { idempotencyKey: "import" }), { name });
+});
+
+test("a concurrent receipt keeps the other call unresolved", async (context) => {
+  const { client } = await serveResponses(context, [
+    "504 Timeout\r\nRetry-After: 1\r\n\r\n",
+    RECEIPT,
+    UNAUTHORIZED,
+  ]);
+  const submitBet = () => client.submitRecords([BET], { idempotencyKey: "bet" });
+  await assert.rejects(Promise.all([submitBet(), submitBet()]), UnknownOutcomeError);
+});
+
 test("an oversized write is refused without a request", async (context) => {
   const { client, requests } = await serveResponses(context, [RECEIPT]);
   await assert.rejects(client.submitRecords([...LARGE_BETS, ...LARGE_BETS, ...LARGE_BETS]), { status: 413 });

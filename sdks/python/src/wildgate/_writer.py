@@ -82,14 +82,19 @@ class Writer:
             detail = f"the request body has {len(body)} bytes; the limit is {MAX_REQUEST_BYTES}"
             raise ApiError(HTTPStatus.REQUEST_ENTITY_TOO_LARGE.value, detail)
 
+        # It stays true if a concurrent call's receipt removes `key` from `_unresolved_rounds`.
+        is_resend = allow_late
+
         def send_attempt(timeout_s: float) -> Receipt:
-            path = "/v1/records?allow_late=true" if allow_late or key in self._unresolved_rounds else "/v1/records"
+            nonlocal is_resend
+            is_resend = is_resend or key in self._unresolved_rounds
+            path = "/v1/records?allow_late=true" if is_resend else "/v1/records"
             try:
                 response = self._endpoint.request_json("POST", path, timeout_s, body, {"Idempotency-Key": key})
                 receipt = check_receipt(response, len(records))
             except BaseException as error:
                 if is_outcome_unknown(error):
-                    self._unresolved_rounds[key] = draw_round
+                    self._unresolved_rounds[key], is_resend = draw_round, True
                 raise
             self._unresolved_rounds.pop(key, None)
             return receipt
@@ -97,26 +102,28 @@ class Writer:
         try:
             return retry_request(send_attempt, deadline, f"POST {self._endpoint.url}/v1/records")
         except (TimeoutError, WildgateError) as error:
-            is_resend = allow_late or key in self._unresolved_rounds
+            is_resend = is_resend or key in self._unresolved_rounds
             if isinstance(error, TimeoutError) or (is_resend and not is_content_refused(error)):
                 raise UnknownOutcomeError(key, error, draw_round if is_resend else None) from error
             raise
 
     def submit_batches(self, records: Iterable[Record], key: str, timeout_s: float) -> list[Receipt]:
         receipts_by_key: dict[str, Receipt] = {}
-        saved_count = 0
+        saved_count, request_key = 0, key
         try:
             for batch in split_batches(records):
-                request_key = f"{key}#{saved_count}" if saved_count else key
                 receipts_by_key[request_key] = self.submit_request(batch, request_key, Deadline(timeout_s), False)
                 saved_count += len(batch)
-        except UnknownOutcomeError as request_error:
-            # The repeated call resends the saved requests, and a refusal must not report them as unsaved.
-            self._unresolved_rounds.update(dict.fromkeys(receipts_by_key))
-            call_error = UnknownOutcomeError(key, request_error.cause)
-            call_error.receipts = list(receipts_by_key.values())
-            raise call_error from request_error.cause
+                request_key = f"{key}#{saved_count}"
         except Exception as error:
+            # A repeated call resends the saved requests, and a refusal must not report them as unsaved.
+            self._unresolved_rounds.update(dict.fromkeys(receipts_by_key))
+            # `records` may have raised `error` before the resend of an earlier call's request.
+            is_unresolved = request_key in self._unresolved_rounds and not is_content_refused(error)
+            if is_unresolved or isinstance(error, UnknownOutcomeError):
+                call_error = UnknownOutcomeError(key, error.cause if isinstance(error, UnknownOutcomeError) else error)
+                call_error.receipts = list(receipts_by_key.values())
+                raise call_error from call_error.cause
             if not saved_count:
                 raise
             if isinstance(error, ApiError) and (match := RECORD_INDEX_PATTERN.match(str(error.detail))):
