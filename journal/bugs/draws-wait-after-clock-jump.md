@@ -4,14 +4,16 @@
 
 **Symptom:** All clocks were an hour ahead for 8 s. Afterwards `next_draw_round` was an hour away.
 
-**Cause:** The operators published the future round at once, and would sign any round below it. A fair draw must name a later
-one.
+**Cause:** The operators published the future round at once, and would sign any round below it. A fair draw must name a later one.
 
-**Fix:** A process follows a step forward of more than 15 s only once it has lasted for 60 s. A longer error, or one that is
-present when the processes start, still causes the wait: it cannot be told from a correction, and its rounds are then public.
-Admitting draws on those rounds would make them all late. Running the beacon on from the future round would break drand's
-mapping from time to rounds.
+**Fix:** An operator follows a step forward of more than 15 s only once it has lasted for 60 s. A writer follows it at once, and
+if the clock returns within that time, it reopens the rounds that the chain does not show to be public. A [longer
+error](draws-wait-after-long-clock-jump.md) still causes the wait.
 
-**Cost:** After a true correction forward, the beacon and all of a running network's times lag for 60 s.
+**Failed attempt:** The first fix delayed the step in every process, and [cleared a late flag](step-filter-clears-late-flag.md).
 
-**Tests:** `test_draws_wait_after_clock_jump` and the tests in `wall_clock.rs`.
+**Cost:** After a true correction forward, the operators lag for 60 s: heights show `missing`, and draws wait for up to that time.
+A draw that is saved during a brief jump still waits for its round.
+
+**Tests:** `test_draws_wait_after_clock_jump`, `test_rounds_published_in_a_brief_clock_jump_stay_closed` and the tests in
+`wall_clock.rs`.

@@ -31,7 +31,7 @@ pub struct DrawReadings {
     subjects: BTreeMap<ProducerId, Subject>,
     /// The clocks on this writer's draws that wait for the chain to reach their heights.
     waiting_clocks: Vec<CoveringClock>,
-    /// It never decreases, even if the clock does.
+    /// Only `limit_round` decreases it, even if the clock steps back.
     last_round: Round,
     /// The ledger's height at the last update.
     last_height: Height,
@@ -62,6 +62,11 @@ impl DrawReadings {
             has_forged_proof: [false; _],
             has_unsaved_clock: false,
         }
+    }
+
+    /// Lets the next reading state `max_round`. Earlier readings keep their rounds.
+    pub fn limit_round(&mut self, max_round: Round) {
+        self.last_round = self.last_round.min(max_round);
     }
 
     /// The round of a reading at `unix_ms`; `None` on demand. The margin allows for operators that are ahead.

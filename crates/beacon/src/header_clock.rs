@@ -39,6 +39,11 @@ impl HeaderClock {
         Some(WriterClock { round, verified_height: ledger.get_height() })
     }
 
+    /// Lets the next header state `max_round`, although an earlier one may have stated a higher round.
+    pub fn limit_round(&mut self, max_round: Round) {
+        self.last_round = self.last_round.map(|round| round.min(max_round));
+    }
+
     /// Whether no header closes `releasable_round` yet.
     pub fn is_closure_needed(&self, ledger: &BeaconLedger, releasable_round: Round) -> bool {
         self.last_round.is_some_and(|round| releasable_round > round.max(ledger.get_clock_round()))

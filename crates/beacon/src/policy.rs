@@ -73,7 +73,7 @@ impl RoundPolicy {
     }
 
     /// `get_clock_round` for an operator whose clock is `CLOCK_MARGIN_MS` ahead.
-    pub(crate) fn get_margin_round(&self, unix_ms: u64) -> Option<Round> {
+    pub fn get_margin_round(&self, unix_ms: u64) -> Option<Round> {
         self.get_clock_round(unix_ms.saturating_add(CLOCK_MARGIN_MS))
     }
 

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
-use wildgate_node::get_unix_time_ms;
+use wildgate_node::{ClockReturnDetector, get_confirmed_time_ms, get_unix_time_ms};
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
 use wildgate_producer::{Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
 use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEvent};
@@ -83,8 +83,12 @@ impl ClientDriver {
         let queue = self.queue.clone();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut round_trip_sampler = RoundTripSampler::default();
+        let mut return_detector = ClockReturnDetector::default();
         loop {
             let now = self.clock.read_time();
+            if let Some(confirmed_ms) = return_detector.detect_return(now.unix_ms, get_confirmed_time_ms()) {
+                self.producer.reopen_rounds(confirmed_ms, &mut &*queue);
+            }
             if let Some(round_trip) = round_trip_sampler.poll_sample(now.elapsed, &self.transport) {
                 self.producer.set_round_trip(round_trip);
             }

@@ -1,7 +1,8 @@
-//! The wall clock, without brief excursions into the future.
+//! The wall clock, and a *confirmed* time without its brief excursions into the future.
 //!
 //! A published round stays public. If the operators followed a clock that is an hour ahead for a moment, no fair draw
-//! could resolve for an hour. So a process follows a large step forward only once it has lasted.
+//! could resolve for an hour. So an operator follows a large step forward only once it has lasted. Writers admit and flag
+//! draws by the wall clock itself, since an operator that starts after the step follows it at once.
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicI64, Ordering};
@@ -32,11 +33,8 @@ impl StepFilter {
         {
             return expected_ms;
         }
-        // Each request reads the clock, so the usual call writes nothing.
-        if unix_ms > expected_ms || self.step_boot_ms.load(Ordering::Relaxed) != i64::MAX {
-            self.max_offset_ms.fetch_max(unix_ms - boot_ms, Ordering::Relaxed);
-            self.step_boot_ms.store(i64::MAX, Ordering::Relaxed);
-        }
+        self.max_offset_ms.fetch_max(unix_ms - boot_ms, Ordering::Relaxed);
+        self.step_boot_ms.store(i64::MAX, Ordering::Relaxed);
         unix_ms
     }
 }
@@ -44,14 +42,37 @@ impl StepFilter {
 /// The time since boot, which includes suspension, and Unix time, in milliseconds.
 fn read_clocks() -> (i64, i64) {
     let boot_time = clock_gettime(ClockId::Boottime);
-    let unix_time = std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-    (boot_time.tv_sec * 1_000 + boot_time.tv_nsec / 1_000_000, unix_time.as_millis() as i64)
+    (boot_time.tv_sec * 1_000 + boot_time.tv_nsec / 1_000_000, get_unix_time_ms() as i64)
 }
 
 /// The wall clock; 0 if it is set before 1970.
 pub fn get_unix_time_ms() -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+/// The wall clock, without a large step forward that has not lasted yet. The first call in a process confirms any time.
+pub fn get_confirmed_time_ms() -> u64 {
     static FILTER: LazyLock<StepFilter> = LazyLock::new(|| StepFilter::new(read_clocks()));
     FILTER.filter_time(read_clocks()).max(0) as u64
+}
+
+/// Detects the return of the wall clock from a step that was never confirmed.
+#[derive(Default)]
+pub struct ClockReturnDetector {
+    max_unix_ms: u64,
+    max_confirmed_ms: u64,
+}
+
+impl ClockReturnDetector {
+    /// Returns the highest confirmed time once per return. `confirmed_ms` must have been read after `unix_ms`.
+    pub fn detect_return(&mut self, unix_ms: u64, confirmed_ms: u64) -> Option<u64> {
+        self.max_unix_ms = self.max_unix_ms.max(unix_ms);
+        self.max_confirmed_ms = self.max_confirmed_ms.max(confirmed_ms);
+        (unix_ms <= confirmed_ms && self.max_unix_ms > self.max_confirmed_ms).then(|| {
+            self.max_unix_ms = self.max_confirmed_ms;
+            self.max_confirmed_ms
+        })
+    }
 }
 
 #[cfg(test)]
@@ -70,6 +91,14 @@ mod tests {
     fn follows_a_large_step_forward_only_once_it_has_lasted() {
         assert_eq!(filter_offsets([(1, 3_600), (50, 0), (70, 3_600), (129, 3_600)]), [0; 4]);
         assert_eq!(filter_offsets([(1, 3_600), (61, 3_600), (62, 7_200)]), [0, 3_600, 3_600]);
+    }
+
+    #[test]
+    fn detects_only_the_return_from_an_unconfirmed_step() {
+        let mut detector = ClockReturnDetector::default();
+        let samples = [(10, 10), (900, 11), (5, 5), (6, 6), (900, 12), (960, 960), (70, 70)];
+        let returns = samples.map(|(unix_ms, confirmed_ms)| detector.detect_return(unix_ms, confirmed_ms));
+        assert_eq!(returns, [None, None, Some(11), None, None, None, None]);
     }
 
     #[test]

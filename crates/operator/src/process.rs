@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, watch};
 use wildgate_node::{
-    NodeContext, NodeFaults, NodeReport, RequestFault, ThreadPriority, get_unix_time_ms,
+    NodeContext, NodeFaults, NodeReport, RequestFault, ThreadPriority, get_confirmed_time_ms,
     lower_thread_priority, start_blocking_thread,
 };
 use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
@@ -38,7 +38,7 @@ struct SharedState {
 
 impl SharedState {
     fn select_round(&self, fault: &RequestFault, round: Round) {
-        self.operator.lock().select_round(get_unix_time_ms(), fault, round);
+        self.operator.lock().select_round(get_confirmed_time_ms(), fault, round);
         // Wakes the event loop, which is awake anyway if the queue is full.
         let _ = self.requests.try_send(round);
     }
@@ -46,19 +46,19 @@ impl SharedState {
 
 impl RoundSource for SharedState {
     fn get_signature(&self, round: Round) -> Option<BlsSignature> {
-        self.operator.lock().read_round(get_unix_time_ms(), round)
+        self.operator.lock().read_round(get_confirmed_time_ms(), round)
     }
 
     fn get_latest_round(&self) -> Option<Round> {
-        self.operator.lock().get_latest_round(get_unix_time_ms())
+        self.operator.lock().get_latest_round(get_confirmed_time_ms())
     }
 
     fn get_due_round(&self) -> Round {
-        self.operator.lock().get_due_round(get_unix_time_ms())
+        self.operator.lock().get_due_round(get_confirmed_time_ms())
     }
 
     fn can_obtain_round(&self, round: Round) -> bool {
-        self.operator.lock().can_serve_round(get_unix_time_ms(), round)
+        self.operator.lock().can_serve_round(get_confirmed_time_ms(), round)
     }
 
     fn wait_for_round(&self, round: Round) -> BoxFuture<'_, ()> {
@@ -91,34 +91,34 @@ struct EventLoop {
 impl EventLoop {
     async fn run_forever(mut self) -> anyhow::Result<()> {
         let operator = &self.state.operator;
-        operator.lock().set_faults(get_unix_time_ms(), self.faults.borrow_and_update().beacon.clone());
+        operator.lock().set_faults(get_confirmed_time_ms(), self.faults.borrow_and_update().beacon.clone());
         self.publish_report();
         loop {
             let messages = operator.lock().take_messages();
             messages.iter().for_each(|(peer, message)| self.transport.send(*peer, message));
             self.state.progress.notify_waiters();
-            let delay = Duration::from_millis(operator.lock().get_timer_delay_ms(get_unix_time_ms()));
+            let delay = Duration::from_millis(operator.lock().get_timer_delay_ms(get_confirmed_time_ms()));
             tokio::select! {
                 () = tokio::time::sleep(delay) => self.publish_report(),
                 Some(round) = self.requests.recv() => {
-                    operator.lock().handle_request(get_unix_time_ms(), Recipient::Http, round);
+                    operator.lock().handle_request(get_confirmed_time_ms(), Recipient::Http, round);
                 }
                 Ok(()) = self.faults.changed() => {
                     let faults = self.faults.borrow_and_update();
                     operator.lock().retain_request_faults(&faults.requests);
-                    operator.lock().set_faults(get_unix_time_ms(), faults.beacon.clone());
+                    operator.lock().set_faults(get_confirmed_time_ms(), faults.beacon.clone());
                 }
                 event = self.events.recv() => match event.context("the transport has stopped")? {
                     TransportEvent::Message(peer @ Peer::Producer(_), Message::Readings(list)) => {
                         _ = self.reading_lists.try_send((peer, list));
                     }
-                    TransportEvent::Message(peer, message) => operator.lock().handle_message(get_unix_time_ms(), peer, &message),
-                    TransportEvent::Connected(peer) => operator.lock().handle_connection(get_unix_time_ms(), peer),
+                    TransportEvent::Message(peer, message) => operator.lock().handle_message(get_confirmed_time_ms(), peer, &message),
+                    TransportEvent::Connected(peer) => operator.lock().handle_connection(get_confirmed_time_ms(), peer),
                     TransportEvent::Disconnected(_) => {}
                 },
             }
             // After every input, so that a stream of messages cannot postpone a due round.
-            operator.lock().handle_timer(get_unix_time_ms());
+            operator.lock().handle_timer(get_confirmed_time_ms());
         }
     }
 
@@ -140,7 +140,7 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
         .with_context(|| format!("the bls key of operator {index} is not a valid threshold share"))?;
     lower_thread_priority(ThreadPriority::Read);
     start_blocking_thread(&Handle::current());
-    let mut operator = Operator::new(committee.clone(), index, Box::new(keys), get_unix_time_ms());
+    let mut operator = Operator::new(committee.clone(), index, Box::new(keys), get_confirmed_time_ms());
     let round_file =
         RoundFile { path: config.data_dir.join(ROUND_FILE_NAME), network_id: committee.get_network_id() };
     operator.highest_due_round = round_file.read_round()?;
@@ -159,7 +159,8 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
     let (store_state, file_state) = (state.clone(), state.clone());
-    let get_published_round = move || store_state.operator.lock().get_published_round(get_unix_time_ms());
+    let get_published_round =
+        move || store_state.operator.lock().get_published_round(get_confirmed_time_ms());
     tokio::spawn(store.serve_writers(list_receiver, transport.clone(), get_published_round));
     tokio::spawn(round_file.write_rounds(move || file_state.operator.lock().highest_due_round));
     let (selection_state, control_token) = (state.clone(), config.http_access.control_token.as_deref());

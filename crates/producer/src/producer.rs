@@ -6,7 +6,7 @@ mod reports;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::BeaconLedger;
+use wildgate_beacon::{BeaconLedger, DrawGate};
 use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::{
@@ -157,6 +157,16 @@ impl<Reply> Producer<Reply> {
         self.beacon.update_gate(now, self.light_client.get_chain().get_ledger(), &mut queue.gate);
         self.output.covering_clocks = self.beacon.readings.take_covering_clocks();
         std::mem::take(&mut self.output)
+    }
+
+    /// The clock has returned from a step beyond `confirmed_ms`, which running operators have not followed. The rounds
+    /// of that step reopen as after a restart: unless the chain shows that they are public.
+    pub fn reopen_rounds(&mut self, confirmed_ms: u64, queue: &mut impl QueueAccess<Reply>) {
+        let ledger = self.light_client.get_chain().get_ledger();
+        let Some(margin_round) = ledger.get_policy().get_margin_round(confirmed_ms) else { return };
+        self.beacon.clock.limit_round(ledger.get_due_round(confirmed_ms));
+        self.beacon.readings.limit_round(margin_round);
+        queue.lock_queue().gate = DrawGate::new(ledger, confirmed_ms);
     }
 
     /// The time until a beacon entry, the clock or a draw needs a header, even without records.
