@@ -10,7 +10,7 @@
 Letting the ledger ignore a second use was rejected: a proof has only the draw's own header, so it could have shown the
 ignored outcome, and stored chains would have needed a new version.
 
-**Cost:** A forced draw holds its gateway's writes for one or two commits. A claim of a stopped gateway blocks the
+**Cost:** A forced draw holds its gateway's writes for one commit. A claim of a stopped gateway blocks the
 instruction until that gateway restarts or the instruction is repeated. No format changed.
 
 **Tests:** `test_instruction_forces_two_consecutive_draws` and

@@ -16,6 +16,8 @@ const CLAIM_WAIT_HEIGHT_COUNT: u64 = 32;
 pub struct InstructionClaim {
     pub producer: ProducerId,
     height: Height,
+    /// A further instruction for its key has followed it.
+    is_repeated: bool,
 }
 
 impl InstructionClaim {
@@ -34,24 +36,30 @@ pub(crate) struct ForcedOutcomes {
 }
 
 impl ForcedOutcomes {
+    /// A claim expires once it is overdue and its instruction is repeated, in either order. If its use is still
+    /// committed, that is the use of the earlier instruction.
+    pub fn get_claim(&self, key: &str, height: Height) -> Option<InstructionClaim> {
+        self.claims.get(key).copied().filter(|claim| !(claim.is_repeated && claim.is_overdue(height)))
+    }
+
     pub fn append_header(&mut self, first_position: Position, height: Height, header: &BatchHeader) {
         // No use by the writer's earlier process can follow its fence.
         if header.number.sequence == 0 {
             self.claims.retain(|_, claim| claim.producer != header.producer);
         }
         for forced in &header.forced_outcomes {
-            let claim = self.claims.get(&forced.key).copied();
+            let claim = self.get_claim(&forced.key, height);
             let Some(record_index) = forced.record_index else {
-                if claim.is_some_and(|claim| claim.is_overdue(height)) {
-                    self.claims.remove(&forced.key);
+                if let Some(claim) = self.claims.get_mut(&forced.key) {
+                    claim.is_repeated = true;
                 }
                 self.pending.insert(forced.key.clone(), forced.clone());
                 continue;
             };
             if record_index == CLAIM_RECORD_INDEX {
                 if claim.is_none() && self.pending.contains_key(&forced.key) {
-                    self.claims
-                        .insert(forced.key.clone(), InstructionClaim { producer: header.producer, height });
+                    let claim = InstructionClaim { producer: header.producer, height, is_repeated: false };
+                    self.claims.insert(forced.key.clone(), claim);
                 }
                 continue;
             }

@@ -286,7 +286,7 @@ impl BeaconLedger {
 
     /// The claim on the pending instruction for `key`.
     pub fn get_instruction_claim(&self, key: &str) -> Option<InstructionClaim> {
-        self.forced.claims.get(key).copied()
+        self.forced.get_claim(key, self.height)
     }
 }
 

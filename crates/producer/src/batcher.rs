@@ -77,8 +77,8 @@ impl<Reply> Batcher<Reply> {
         self.sealed_batches.push_back(writes);
     }
 
-    pub fn peek_sealed_writes(&self) -> Option<&SealedWrites<Reply>> {
-        self.sealed_batches.front()
+    pub fn list_sealed_writes(&self) -> impl Iterator<Item = &SealedWrites<Reply>> {
+        self.sealed_batches.iter()
     }
 
     /// The next batch to send, and how long its first request had been queued.

@@ -19,12 +19,12 @@ pub(crate) fn list_draw_keys<'a>(records: impl Iterator<Item = &'a Record>) -> V
 }
 
 /// Gives each pending instruction to the first draw on its key, unless a header in flight has used it, or
-/// another writer's claim on it is overdue. A header may have these uses once `list_missing_claims` returns `None`.
+/// another writer's claim on it is overdue. A header may have these uses once `producer` holds their claims.
 pub(crate) fn assign_outcomes<'a>(
     ledger: &BeaconLedger,
     producer: ProducerId,
     in_flight: impl Iterator<Item = &'a BatchHeader>,
-    draw_keys: &[(u32, String)],
+    draw_keys: impl IntoIterator<Item = &'a (u32, String)>,
 ) -> Vec<ForcedOutcome> {
     let uses = in_flight
         .flat_map(|header| &header.forced_outcomes)
@@ -32,7 +32,7 @@ pub(crate) fn assign_outcomes<'a>(
     let mut used_keys: BTreeSet<_> = uses.map(|forced| forced.key.clone()).collect();
     let mut byte_count = 0;
     draw_keys
-        .iter()
+        .into_iter()
         .filter(|(_, key)| {
             ledger
                 .get_instruction_claim(key)
@@ -51,20 +51,19 @@ pub(crate) fn assign_outcomes<'a>(
         .collect()
 }
 
-/// `None` if `producer` holds the claim for each of `uses`. The list is empty if it only waits for other writers' uses.
-pub(crate) fn list_missing_claims(
+/// The claims for those of `uses` that have none in `ledger` or in flight.
+pub(crate) fn list_missing_claims<'a>(
     ledger: &BeaconLedger,
-    producer: ProducerId,
+    in_flight: impl Iterator<Item = &'a BatchHeader>,
     uses: Vec<ForcedOutcome>,
-) -> Option<Vec<ForcedOutcome>> {
-    let get_claimant = |forced: &ForcedOutcome| Some(ledger.get_instruction_claim(&forced.key)?.producer);
-    if uses.iter().all(|forced| get_claimant(forced) == Some(producer)) {
-        return None;
-    }
-    let build_claim = |ForcedOutcome { key, .. }| ForcedOutcome {
-        key,
-        outcome: Vec::new(),
-        record_index: Some(CLAIM_RECORD_INDEX),
-    };
-    Some(uses.into_iter().filter(|forced| get_claimant(forced).is_none()).map(build_claim).collect())
+) -> Vec<ForcedOutcome> {
+    let sent_keys: BTreeSet<_> = in_flight
+        .flat_map(|header| &header.forced_outcomes)
+        .filter_map(|forced| (forced.record_index == Some(CLAIM_RECORD_INDEX)).then_some(&forced.key))
+        .collect();
+    uses.into_iter()
+        .map(|forced| forced.key)
+        .filter(|key| ledger.get_instruction_claim(key).is_none() && !sent_keys.contains(key))
+        .map(|key| ForcedOutcome { key, outcome: Vec::new(), record_index: Some(CLAIM_RECORD_INDEX) })
+        .collect()
 }

@@ -316,19 +316,29 @@ impl<Reply> Producer<Reply> {
         self.send_batch(now, now.elapsed, sealed, Vec::new(), draws);
     }
 
-    fn list_forced_outcomes(&self, draws: &BatchDraws) -> Vec<ForcedOutcome> {
-        let in_flight = self.stream.list_in_flight().map(|sent| sent.get_header());
-        assign_outcomes(self.get_ledger(), self.producer, in_flight, &draws.keys)
+    fn list_uncommitted_headers(&self) -> impl Iterator<Item = &BatchHeader> {
+        self.stream.list_in_flight().map(|sent| sent.get_header())
     }
 
-    /// Returns whether this writer holds the claims that the next sealed batch needs. Requires an open window.
+    fn list_forced_outcomes(&self, draw_keys: &[(u32, String)]) -> Vec<ForcedOutcome> {
+        assign_outcomes(self.get_ledger(), self.producer, self.list_uncommitted_headers(), draw_keys)
+    }
+
+    /// Returns whether this writer holds the claims that the next sealed batch needs. Otherwise it claims for all sealed
+    /// batches, so that they wait for one commit together. Requires an open window.
     fn claim_instructions(&mut self, now: Now) -> bool {
-        let uses = self.batcher.peek_sealed_writes().map(|writes| self.list_forced_outcomes(&writes.draws));
-        let Some(claims) = list_missing_claims(self.get_ledger(), self.producer, uses.unwrap_or_default())
-        else {
-            return true;
+        let list_keys = || self.batcher.list_sealed_writes().map(|writes| &writes.draws.keys);
+        let (ledger, producer) = (self.get_ledger(), self.producer);
+        let has_claim = |forced: &ForcedOutcome| {
+            ledger.get_instruction_claim(&forced.key).is_some_and(|claim| claim.producer == producer)
         };
-        if !self.has_uncommitted_batch() {
+        if list_keys().next().is_none_or(|keys| self.list_forced_outcomes(keys).iter().all(has_claim)) {
+            return true;
+        }
+        let uses = assign_outcomes(ledger, producer, self.list_uncommitted_headers(), list_keys().flatten());
+        let claims = list_missing_claims(ledger, self.list_uncommitted_headers(), uses);
+        // Without claims, the batch adds one of the heights after which another writer's claim is overdue.
+        if !claims.is_empty() || !self.has_uncommitted_batch() {
             self.send_empty_batch(now, BatchDraws { instructions: claims, ..BatchDraws::default() });
         }
         false
@@ -350,7 +360,7 @@ impl<Reply> Producer<Reply> {
         self.counters.batches_sent += 1;
         let attachment = Attachment { payload: sealed.build_stored_payload(), replies };
         let (ledger, forced_outcomes) =
-            (self.light_client.get_chain().get_ledger(), self.list_forced_outcomes(&draws));
+            (self.light_client.get_chain().get_ledger(), self.list_forced_outcomes(&draws.keys));
         let complete_header = |header: &mut BatchHeader| {
             self.beacon.complete_header(now, ledger, draws.releasable_round, header);
             self.counters.beacon_entries_submitted += header.beacon_entries.len() as u64;

@@ -261,6 +261,11 @@ fn the_first_claim_holds_until_its_use_its_writers_fence_or_a_new_instruction_on
     assert_eq!(append_header(1, 1, &[claim]), Some(0));
     assert_eq!(append_header(1, 1, &[None, claim]), Some(1));
     assert_eq!(append_header(1, 1, &[Some(0)]), None);
+    // The new instruction precedes the height at which the claim is overdue.
+    assert_eq!(append_header(1, 1, &[None, claim, None]), Some(1));
+    assert!((1..32).all(|_| append_header(0, 1, &[claim]) == Some(1)));
+    assert_eq!(append_header(0, 1, &[]), None);
+    assert_eq!(append_header(0, 1, &[claim]), Some(0));
 }
 
 /// The entries of a block, and its header's producer, round and distance to the verified height.

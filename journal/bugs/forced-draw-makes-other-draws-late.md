@@ -1,0 +1,16 @@
+# Concurrent forced draws made other draws late
+
+**Found by:** the model tester `draws`. No release had it.
+
+**Symptom:** Under a delay of 100 ms, four clients with forced draws raised the median write from 0.78 s to 5.23 s, and 52 of 60
+draws were late.
+
+**Cause:** A writer claimed for one sealed batch at a time, and only with nothing in flight. Each of up to six batches took two
+serial commits.
+
+**Fix:** A writer claims for all its sealed batches at once, whatever is in flight.
+
+**Cost:** The one commit of a claim remains: in the same run the median is 1.34 s, and 2 of 60 draws were late. A network with one
+gateway needs claims too, because an embedded client can use a spare writer key.
+
+**Tests:** `test_forced_draw_makes_other_draws_late`.
