@@ -11,4 +11,4 @@ networks of two machines, which are useful in tests.
 
 **Cost:** None.
 
-**Tests:** `test_machine_computes_other_operator_share`.
+**Tests:** `test_machine_computes_other_operator_share`, and `test_one_of_two_machines_has_two_beacon_shares`, which is expected to fail.

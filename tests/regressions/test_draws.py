@@ -4,6 +4,7 @@ import email.utils
 import itertools
 import json
 import shutil
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -13,7 +14,7 @@ import wildgate
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection
-from harness.processes import REPOSITORY, is_running, run_process, run_tool
+from harness.processes import REPOSITORY, is_running, run_process, run_tool, send_signal
 from harness.records import HAND, build_draw, compute_shuffle
 
 
@@ -150,7 +151,116 @@ def test_draws_wait_after_clock_jump(start_network, clock_path):
 
     status, receipt = network.write_records([build_draw("draw", network.get_status()["next_draw_round"])])
     assert status == 200, receipt
-    assert network.get_draw(receipt["first_position"], wait_s=40)["status"] == "ready", "the draw is pending"
+    draw = network.get_draw(receipt["first_position"], wait_s=40)
+    assert draw["status"] == "ready", "the draw is pending"
+    timely_receipt = network.save_records([build_draw("timely", network.get_status()["next_draw_round"] + 2)])
+    draw = network.get_draw(timely_receipt["first_position"], wait_s=40)
+    assert (draw["status"], draw["late"]) == ("ready", False)
+
+    def get_beacon_status():
+        return network.get_json(f"/v1/heights?from={network.get_status()['committed_height']}")["heights"][0]["beacon"][
+            "status"
+        ]
+
+    assert wait_until(lambda: get_beacon_status() == "value", 30)
+    network.assert_command("audit")
+
+
+def get_latest_round(network):
+    """That of operator 0, or 0 if it serves none."""
+    status, body = network.call_node("/public/latest", role="operators")
+    return body["round"] if status == 200 else 0
+
+
+@pytest.mark.open_bug("next_draw_round is far ahead")
+@pytest.mark.parametrize("is_jump_at_start", [False, True])
+def test_draws_wait_after_long_clock_jump(start_network, clock_path, is_jump_at_start):
+    network = start_network(environment=build_clock_environment(clock_path))
+    set_clock_offset(clock_path, 3600)
+    if is_jump_at_start:
+        network.stop_nodes()
+        network.start_nodes()
+    is_ahead = wait_until(lambda: min(get_latest_round(network), network.get_status()["next_draw_round"]) > 1200, 120)
+    require_setup(is_ahead, "the network did not follow the jump")
+    network.get_draw(network.save_draw("draw"), wait_s=30)
+    set_clock_offset(clock_path, 0)
+
+    assert wait_until(lambda: network.get_status()["next_draw_round"] < 1000, 5), "next_draw_round is far ahead"
+
+
+@pytest.fixture
+def corrected_network(start_network, clock_path):
+    """Its clock has stepped 30 s forward, and two operators have restarted and published a round since."""
+    network = start_network(environment=build_clock_environment(clock_path))
+    set_clock_offset(clock_path, 30)
+    send_signal([network.get_pid("operators", index) for index in (0, 1)], signal.SIGKILL)
+    require_setup(wait_until(lambda: len(network.get_state()["pending"]) >= 2, 30), "the exits were not noticed")
+    network.require_command("heal")
+    require_setup(wait_until(lambda: get_latest_round(network) > 1, 30), "the operators published no round")
+    return network
+
+
+def test_clock_correction_makes_draws_late(corrected_network):
+    assert get_latest_round(corrected_network) < corrected_network.get_status()["next_draw_round"]
+
+
+def test_step_filter_clears_late_flag(corrected_network):
+    """Only the gateway's clock could flag this draw if the operators stopped, so it must refuse it."""
+    response = corrected_network.write_records([build_draw("known", get_latest_round(corrected_network))])
+    assert (response.status, response.body.get("code")) == (422, "round_due")
+
+
+def test_rounds_published_in_a_brief_clock_jump_stay_closed(corrected_network, clock_path):
+    network = corrected_network
+    public_round = network.get_draw(network.save_draw("first"), wait_s=30)["round"]
+    set_clock_offset(clock_path, 0)
+    network.save_values(range(2))
+    assert network.write_records([build_draw("known", public_round - 5)]).status == 422
+
+
+def assert_known_draw_is_late(network, round_number):
+    receipt = network.save_records([build_draw("known", round_number)], query="?allow_late=true")
+    position = receipt["first_position"]
+    require_setup(wait_until(lambda: network.get_draw(position)["status"] == "ready", 90), "the draw is pending")
+    assert network.get_draw(position)["late"], "a draw on a known value is not late"
+
+
+@pytest.mark.open_bug("a draw on a known value is not late")
+def test_round_of_ended_drift_is_not_late(network):
+    drift_id = network.inject_fault("beacon_drift", operators=[0, 1], offset="-30s")
+    is_ahead = wait_until(lambda: get_latest_round(network) > network.get_status()["next_draw_round"], 30)
+    require_setup(is_ahead, "the operators published no early round")
+    round_number = get_latest_round(network)
+    network.end_fault(drift_id)
+    assert_known_draw_is_late(network, round_number)
+
+
+@pytest.mark.open_bug("a draw on a known value is not late")
+def test_leaked_round_is_not_late(network):
+    network.inject_fault("leak_round", key="leak")
+    round_number = network.get_status()["next_draw_round"] + 8
+    network.save_records([build_draw("selected", round_number, "leak")])
+    path = f"/public/{round_number}"
+    require_setup(wait_until(lambda: network.call_node(path, role="operators").status == 200, 15), "no round leaked")
+    assert_known_draw_is_late(network, round_number)
+
+
+@pytest.mark.open_bug("a draw on a known value is not late")
+def test_format_1_draw_on_public_round_is_not_late(create_network):
+    """Round 1000 fell due while the fixture was stopped, so its chain lacks that round."""
+    network = create_network()
+    shutil.copytree(REPOSITORY / "crates/cli/tests/fixtures/version-1/data", network.directory)
+    network.start_nodes()
+    network.get_json("/public/1000", role="operators")
+    assert_known_draw_is_late(network, 1000)
+
+
+@pytest.mark.open_bug("one machine has two beacon shares")
+def test_one_of_two_machines_has_two_beacon_shares(create_network):
+    network, hosts = create_network(), ["127.0.0.1", "127.0.0.2"]
+    network.require_command("init", "--validators", 4, "--hosts", ",".join(hosts))
+    share_counts = [len(list((network.directory / host).glob("keys/operator-*.json"))) for host in hosts]
+    assert max(share_counts) < 2, "one machine has two beacon shares"
 
 
 def measure_clock_offset_s(url):
@@ -218,6 +328,50 @@ def test_instruction_forces_two_consecutive_draws(start_network):
     assert {count_forced_draws(network, positions) for positions in position_lists} == {1}
 
 
+def test_forced_draw_makes_other_draws_late(start_network):
+    """Each draw has its own batch. If they claim one by one, two commits of at least two heights separate any two."""
+    network, keys = start_network("allow_forced_draws = true"), [f"table/{index}" for index in range(6)]
+    map_concurrently(lambda key: network.force_draw(key, [1, 2, 3, 4, 5]).require_body(), keys)
+    network.inject_fault("delay", validators="all", delay="200ms")
+    network.save_values(range(4))
+
+    def save_draw(index):
+        time.sleep(0.3 * index)
+        return save_distant_draw(network, keys[index], 0)
+
+    positions = map_concurrently(save_draw, range(len(keys)))
+    require_setup(count_forced_draws(network, positions) == len(keys), "a draw was not forced")
+    heights = [record["height"] for record in network.get_json(f"/v1/records?from={min(positions)}")["records"]]
+    assert heights[-1] - heights[0] < 4 * (len(keys) - 1)
+
+
+def abandon_claim(network):
+    """Crashes gateway 1 while its claim on `table` is in the paused leader's socket."""
+    network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
+    network.save_records(index=1)
+    pause_id = network.inject_fault("pause", validators="all")
+    network.write_records([build_draw("lost", 1000, parameters=HAND)], index=1, timeout_s=2)
+    network.inject_fault("gateway_crash", gateways=[1])
+    network.end_fault(pause_id)
+    network.save_values(range(2))
+
+
+def test_repeated_instruction_ignored_after_claim(start_network):
+    network = start_network("gateways = 2\nallow_forced_draws = true")
+    abandon_claim(network)
+    network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
+    assert count_forced_draws(network, [save_distant_draw(network, "table", 0)]) == 1
+
+
+@pytest.mark.open_bug("the next draw is not forced")
+def test_claim_of_stopped_gateway_blocks_instruction(start_network):
+    """A change of the leader can drop the claim, so the test uses several networks."""
+    for index in range(5):
+        network = start_network("gateways = 2\nallow_forced_draws = true", directory=f"network-{index}")
+        abandon_claim(network)
+        assert count_forced_draws(network, [save_distant_draw(network, "table", 0)]) == 1, "the next draw is not forced"
+
+
 def test_forced_outcome_refused_by_control_api(start_network):
     network = start_network('seed = 1\nallow_forced_draws = true\nbeacon_mode = "on_demand"')
     outcome = list(range(100_000, 110_000))
@@ -252,6 +406,20 @@ def test_pending_draw_is_slow_after_resume(start_network):
     time.sleep(12)
     network.start_nodes()
     assert network.get_draw(position, wait_s=30, index=29)["status"] == "ready"
+
+
+@pytest.mark.open_bug("the draw is pending after 20 heights")
+def test_old_round_waits_for_stopped_gateways(start_network):
+    network = start_network("gateways = 20")
+    network.inject_fault("gateway_crash", gateways=list(range(19)))
+    stall_id = network.inject_fault("beacon_stall")
+    position = network.save_draw("draw", 19)
+    last_round = network.get_draw(position, index=19)["round"] + 6
+    require_setup(wait_until(lambda: network.get_status(index=19)["next_draw_round"] > last_round, 60), "no progress")
+    network.end_fault(stall_id)
+    last_height = network.get_status(index=19)["committed_height"] + 20
+    require_setup(wait_until(lambda: network.get_status(index=19)["committed_height"] >= last_height, 90), "no commits")
+    assert network.get_draw(position, index=19)["status"] == "ready", "the draw is pending after 20 heights"
 
 
 def test_withheld_rounds_stop_other_rounds(start_network):
