@@ -1,15 +1,33 @@
 """Wall clocks of single processes, shifted with libfaketime."""
 
+import functools
+import json
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
+
+
+@functools.cache
+def start_semaphore_owner(library_path):
+    """Returns a process that keeps libfaketime's semaphore until this one exits, and the variables that name it.
+
+    Otherwise the semaphore ends with `up`. A restarted node then creates one that is named for its pid, and exits if
+    a killed process with that pid has left one.
+    """
+    source = "import json, os, sys; print(json.dumps(dict(os.environ)), flush=True); sys.stdin.read()"
+    pipe, environment = subprocess.PIPE, {"LD_PRELOAD": str(library_path)}
+    owner = subprocess.Popen([sys.executable, "-c", source], env=environment, stdin=pipe, stdout=pipe)
+    variables = json.loads(owner.stdout.readline())
+    return owner, {name: value for name, value in variables.items() if name == "FAKETIME_SHARED"}
 
 
 def build_clock_environment(offset_path):
     library_paths = list(Path("/usr").glob("lib*/*/faketime/libfaketimeMT.so.1"))
     if not library_paths:
         pytest.skip("needs libfaketime")
-    return {
+    return start_semaphore_owner(library_paths[0])[1] | {
         "LD_PRELOAD": str(library_paths[0]),
         "FAKETIME_TIMESTAMP_FILE": str(offset_path),
         "FAKETIME_NO_CACHE": "1",
