@@ -39,21 +39,21 @@ fn generate_fault(generator: &mut StdRng) -> Value {
     fault
 }
 
+fn request_random_fault(network: &TestNetwork, generator: &mut StdRng) {
+    let (descriptor, fault) = (network.read_descriptor(), generate_fault(generator));
+    let request = create_http_client().post(format!("{}/v1/faults", descriptor.control_url));
+    let response = request.bearer_auth(&descriptor.control_token).json(&fault).send().unwrap();
+    assert!(matches!(response.status().as_u16(), 200 | 422), "{fault}: {:?}", response.text());
+}
+
 /// `restart_machines` restarts the machines whose bits are set in its argument.
 fn check_random_sequence(seed: u64, network: &TestNetwork, restart_machines: impl Fn(u8)) {
-    let (mut generator, client) = (StdRng::seed_from_u64(seed), create_http_client());
-    let (load, descriptor) = (Load::start(network), network.read_descriptor());
+    let (mut generator, load) = (StdRng::seed_from_u64(seed), Load::start(network));
     for step in 0..STEP_COUNT {
         if generator.random_ratio(1, 10) {
             restart_machines(generator.random());
         } else {
-            let request = client.post(format!("{}/v1/faults", descriptor.control_url));
-            let response = request
-                .bearer_auth(&descriptor.control_token)
-                .json(&generate_fault(&mut generator))
-                .send()
-                .unwrap();
-            assert!(matches!(response.status().as_u16(), 200 | 422), "step {step}: {:?}", response.text());
+            request_random_fault(network, &mut generator);
         }
         let lost_validators = network.get_state().lost_validators;
         assert!(lost_validators.len() <= FAULT_LIMIT, "step {step}: {lost_validators:?}");
@@ -84,5 +84,24 @@ fn random_faults_and_restarts_lose_nothing_on_several_machines() {
         let indexes = (0..cluster.machines.len()).filter(|index| mask & (1 << index) != 0);
         indexes.clone().for_each(|index| cluster.kill_machine(index));
         indexes.for_each(|index| cluster.start_machine(index));
+    });
+}
+
+/// Machine 2 has the target of the launch wipe, which does not repeat here.
+#[test]
+fn random_faults_that_a_rebooting_machine_misses_lose_nothing() {
+    let cluster = Cluster::initialize(&SCENARIO.replace(r#"every = "2s""#, r#"every = "1h""#));
+    cluster.start_all();
+    check_random_sequence(2, &cluster.machines[0], |seed| {
+        let mut generator = StdRng::seed_from_u64(seed.into());
+        cluster.kill_machine(2);
+        (0..5).for_each(|_| request_random_fault(&cluster.machines[0], &mut generator));
+        let marker_path = cluster.machines[2].get_data_dir().join("validators/6/marker");
+        let is_intact = !cluster.machines[0].get_state().lost_validators.contains(&6);
+        if is_intact {
+            std::fs::write(&marker_path, "").unwrap();
+        }
+        cluster.start_machine(2);
+        assert!(!is_intact || marker_path.exists(), "the reboot has wiped validator 6");
     });
 }

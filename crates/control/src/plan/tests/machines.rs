@@ -202,10 +202,14 @@ fn create_running_plan(scenario: &Scenario) -> FaultPlan {
 #[test]
 fn restarted_machine_takes_the_running_plan_even_after_its_own_changes_in_a_minority() {
     let scenario = parse_scenario(json!({"validators": 7}));
-    let mut running = create_running_plan(&scenario);
-    let mut restarted = resume_plan(&scenario, running.lasting.clone());
-    (0..10).for_each(|_| restarted.version.record_change(1, 0));
-    assert!(!running.merge_from(restarted.clone()) && restarted.merge_from(running));
+    // Only its term ranks a plan without changes above the restarted machine's.
+    let mut unchanged = create_ready_plan(&scenario);
+    unchanged.record_majority(unchanged.version, Some(0));
+    for mut running in [create_running_plan(&scenario), unchanged] {
+        let mut restarted = resume_plan(&scenario, running.lasting.clone());
+        (0..10).for_each(|_| restarted.version.record_change(1, 0));
+        assert!(!running.merge_from(restarted.clone()) && restarted.merge_from(running));
+    }
 }
 
 #[test]
