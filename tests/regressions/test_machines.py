@@ -60,8 +60,10 @@ def test_reboot_repeats_launch_wipe(start_cluster):
     cluster.machines[3].kill_processes()
     cluster.inject_fault("crash", disk="wipe", validators=[2, 6, 10, 14], duration="5s")
     require_setup(cluster.list_lost_validators() == [2, 6, 10, 14], "no second wipe started")
+    marker_path = create_marker(cluster, 3)
 
     cluster.start_machines([cluster.machines[3]])
+    assert marker_path.exists(), "the reboot has wiped validator 3"
     time.sleep(2)
     assert len(cluster.list_lost_validators()) <= 5
     time.sleep(5)
