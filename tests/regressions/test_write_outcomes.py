@@ -139,3 +139,12 @@ def test_submit_resumes_a_long_input_at_its_unresolved_request(network):
     network.require_command("submit", *options, input_text=text)
     assert read_values(network) == list(range(9_000))
     assert "--resume needs" in network.run_command("submit", *options, input_text=text.split("\n")[0]).stderr
+
+
+@pytest.mark.open_bug("a saved write got a definite error")
+def test_new_client_reports_saved_key_as_refused(network):
+    records = [{"kind": "bet", "data": 0}]
+    wildgate.Client(network.get_url()).submit_records(records, idempotency_key="bet")
+    with run_write_proxy(network, refuse_attempt) as url, pytest.raises(wildgate.WildgateError) as raised:
+        wildgate.Client(url).submit_records(records, idempotency_key="bet")
+    assert isinstance(raised.value, wildgate.UnknownOutcomeError), "a saved write got a definite error"
