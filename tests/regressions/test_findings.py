@@ -246,15 +246,20 @@ def test_undelivered_event_hides_abandoned_write(run):
 def test_other_traffic_hides_duplicate_write(run):
     """Correct players who read before each write send the same requests, so an unchecked request suffices."""
     payout = BET | {"kind": "payout"}
-    with (
-        repeat_in_background(lambda: run.get_json("/v1/records?key=table"), 0.2),
-        repeat_in_background(lambda: run.retry_write([BET | {"data": {"id": uuid.uuid4().hex}}]), 0.1),
-    ):
-        time.sleep(3)
-        lose_receipt(run, [payout], kind="payout")
-        time.sleep(0.5)
-        run.retry_write([payout]).require_body()
-        time.sleep(3)
+
+    def send_other_traffic(poll_count):
+        """A spectator polls once for every two bets, however long a write takes."""
+        for _ in range(poll_count):
+            run.get_json("/v1/records?key=table")
+            for _ in range(2):
+                time.sleep(0.1)
+                run.retry_write([BET | {"data": {"id": uuid.uuid4().hex}}]).require_body()
+
+    send_other_traffic(15)
+    lose_receipt(run, [payout], kind="payout")
+    send_other_traffic(2)
+    run.retry_write([payout]).require_body()
+    send_other_traffic(15)
     report = run.finish_run()
     assert "duplicate_write" in report["finding_counts"] or report["unchecked_request_count"], "the app passed"
 
@@ -299,3 +304,24 @@ def test_failed_run_exits_as_inconclusive(run):
     run.retry_write().require_body()
     run.inject_fault("refuse_write", key="unused")
     assert (run.finish_run()["verdict"], run.process.returncode) == ("failed", 4)
+
+
+@pytest.mark.parametrize("pause_s", [0, 1.2])
+def test_equal_bet_consumes_refusal(run, pause_s):
+    """A second stake is saved `pause_s` after the first one was refused, and before its retry."""
+    run.inject_fault("beacon_stall")
+    run.inject_fault("refuse_write", kind="bet", count=1)
+    require_setup(run.write_records().status == 429, "the first bet was not refused")
+    time.sleep(pause_s)
+    run.save_records()
+    run.save_draw("spin")
+    time.sleep(1)
+    run.save_records()
+    assert_no_finding(run)
+
+
+def test_validator_and_operator_count_as_comparison(run):
+    path = "/drand/public/latest"
+    require_setup(wait_until(lambda: run.call_node(path, role="validators").status == 200, 30), "no round is served")
+    run.get_json(f"/public/{run.get_json(path, role='validators')['round']}", role="operators")
+    assert run.finish_run()["finding_counts"] == {"unverified_read": 2}

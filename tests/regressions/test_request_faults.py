@@ -3,6 +3,8 @@
 import threading
 import time
 
+import pytest
+
 from harness.conditions import map_concurrently, require_setup
 from harness.records import BET
 
@@ -72,3 +74,24 @@ def test_idle_repetition_makes_run_inconclusive(start_run):
     report = run.finish_run()
     require_setup(any(fault["request_count"] for fault in report["faults"]), "the fault selected no request")
     assert report["verdict"] == "passed"
+
+
+@pytest.mark.needs("prlimit")
+def test_file_size_limit_skips_request_faults(start_network):
+    network = start_network(prefix=["prlimit", "--fsize=20000000"])
+    network.inject_fault("refuse_write", per_key=True, count=1)
+    statuses = [network.write_records([BET | {"key": f"table/{index}"}]).status for index in range(40)]
+    assert statuses == [429] * 40
+
+
+@pytest.mark.open_bug("the refusals exceed")
+@pytest.mark.parametrize("limit", [{"count": 1}, {"once_per_kind": True}], ids=["count", "once_per_kind"])
+def test_fault_count_exceeded_on_two_machines(start_cluster, limit):
+    """The pause extends the time in which the second machine has not heard of the first one's selection."""
+    cluster = start_cluster(4, "gateways = 2", validator_count=4)
+    for index in range(2):
+        cluster.retry_write(index=index).require_body()
+    cluster.inject_fault("refuse_write", **limit)
+    with cluster.pause_supervisors():
+        statuses = [cluster.write_records(index=index).status for index in range(2)]
+    assert statuses == [429, 200], f"the refusals exceed {limit}"

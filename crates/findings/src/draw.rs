@@ -14,7 +14,7 @@ pub(crate) const MAX_SCOPE_DRAW_COUNT: usize = 64;
 
 /// The records of one scope belong together, as the bets and the draw of one hand do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct Scope(u64);
+pub(crate) struct Scope(pub u64);
 
 impl Scope {
     /// `None` for a record with neither a key nor a scope value, which belongs with no other.
@@ -36,7 +36,7 @@ pub(crate) struct DrawSummary {
     /// Covers the scope too.
     pub id_hash: u64,
     /// Covers the record's kind and the draw's parameters.
-    shape_hash: u64,
+    pub shape_hash: u64,
     pub data_hash: u64,
 }
 

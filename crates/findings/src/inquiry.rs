@@ -19,6 +19,8 @@ pub struct Inquiry {
     /// The process that gave the last answer, and the number of its observations that have arrived.
     pub acknowledged: Option<(u64, u64)>,
     pub probes: Vec<ReadProbe>,
+    /// The node keeps the reads from this time on beyond their retention, because a later probe may concern them.
+    pub retained_unix_ms: Option<u64>,
     /// The late bets of other gateways. Only a gateway gets any.
     pub bets: Vec<BetProbe>,
     /// The records to describe. Only a gateway gets any.
@@ -42,6 +44,8 @@ pub struct InquiryAnswer {
     pub reads: Vec<ReadSummary>,
     /// The positions of the inquiry's bets whose first attempt this gateway got before their draw.
     pub deferred_bets: BTreeSet<Position>,
+    /// The positions of those whose first attempt may have found this gateway down before their draw.
+    pub unchecked_bets: BTreeSet<Position>,
     /// The requests that each fault has selected on this gateway.
     pub selection_counts: BTreeMap<FaultId, u64>,
     /// The writes that a crash has interrupted, and that the gateway has not searched its log for.
@@ -60,6 +64,7 @@ pub struct BetProbe {
     pub position: Position,
     /// Of the request and of the record.
     pub fingerprints: [u64; 2],
+    pub draw_position: Position,
     pub draw_saved_unix_ms: u64,
     pub arrival_unix_ms: u64,
 }

@@ -1,5 +1,7 @@
 //! The requests that a node reports because they may be a defect, or may explain one.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Position, Round};
@@ -55,7 +57,12 @@ pub enum Observation {
     },
     /// The gateway's process has ended, and with it every open attempt.
     GatewayRestarted,
-    /// The gateway lacks what it needs to tell whether a bet or a draw is a defect.
+    /// The process that crashed at `crash_height` had sent these records, so none is a retry after that crash.
+    BatchInterrupted {
+        positions: Range<u64>,
+        crash_height: Height,
+    },
+    /// The gateway lacks what it needs to tell whether a bet or a draw is a defect, or whether a fault selects a request.
     WriteUnchecked,
     /// The finding needs no further inquiry.
     RetryStorm {

@@ -53,14 +53,17 @@ pub(crate) struct WriteWatch<'a> {
 struct OpenWrite {
     observer: Arc<AppObserver>,
     request_hash: u64,
+    /// Whether the attempt has ended before the commit.
+    is_lost: bool,
 }
 
 impl Drop for OpenWrite {
     fn drop(&mut self) {
-        self.observer
-            .recorder
-            .observer
-            .end_write(self.request_hash, self.observer.chain_index.get_committed_height());
+        self.observer.recorder.observer.end_write(
+            self.request_hash,
+            self.observer.chain_index.get_committed_height(),
+            self.is_lost,
+        );
     }
 }
 
@@ -125,7 +128,8 @@ impl AppObserver {
         let records = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
         let key_hash = key.map(hash_key);
         let attempt_hash = key_hash.unwrap_or_else(|| compute_fingerprint(body));
-        let notable = self.recorder.observer.inspect_records(records, attempt_hash, self, unix_ms);
+        let notable =
+            self.recorder.observer.inspect_records(records, attempt_hash, key.is_some(), self, unix_ms);
         let start = Moment { unix_ms, height: self.chain_index.get_committed_height() };
         ArrivedWrite { key_hash, identity, start, notable }
     }
@@ -160,7 +164,7 @@ impl AppObserver {
         let (progress, cause) = (AttemptProgress::Admitted(admission.clone()), LossCause::Disconnect);
         let open_write = matches!(admission, Admission::New(_) | Admission::Deferred(_)).then(|| {
             self.recorder.observer.start_write(identity, &notable, start);
-            OpenWrite { observer: self.clone(), request_hash: identity.request_hash }
+            OpenWrite { observer: self.clone(), request_hash: identity.request_hash, is_lost: false }
         });
         WriteWatch {
             observer: self,
@@ -254,7 +258,11 @@ impl Drop for WriteWatch<'_> {
                 let hold = self.hold.filter(|(_, delay)| delay.is_none_or(|delay| delay >= wait / 2));
                 let cause = hold.map_or(self.cause, |(fault_id, _)| LossCause::Fault(fault_id));
                 let (observer, notable) = (self.observer.clone(), std::mem::take(&mut self.notable));
-                let open_write = self.open_write.take();
+                let mut open_write = self.open_write.take();
+                if let Some(write) = &mut open_write {
+                    observer.recorder.observer.observe_lost_attempt(write.request_hash, attempt, cause);
+                    write.is_lost = true;
+                }
                 tokio::spawn(async move {
                     let _open_write = open_write;
                     if let Ok(saved) = admission.wait_for_commit().await {
@@ -324,6 +332,7 @@ async fn observe_block(gateway: &Gateway, height: Height, reserve_fetch: &mut im
             let notable = observer.inspect_records(
                 batch.get_record(index).map(|text| (text, true)),
                 0,
+                false,
                 context,
                 unix_ms,
             );

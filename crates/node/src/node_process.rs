@@ -30,7 +30,7 @@ use tokio::sync::watch;
 use wildgate_findings::{FindingSettings, NodeObserver};
 use wildgate_types::{Committee, Peer};
 
-use self::event_file::EventFile;
+use self::event_file::{DrawFile, EventFile};
 use crate::app_recorder::AppCounters;
 use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
@@ -45,7 +45,7 @@ pub const NODE_COMMAND: &str = "node";
 /// For a node's files, and its connections to other nodes than validators.
 const SPARE_DESCRIPTOR_COUNT: usize = 48;
 const DESCRIPTOR_COUNT: usize = 3;
-const GATEWAY_DESCRIPTOR_COUNT: usize = 2;
+const GATEWAY_DESCRIPTOR_COUNT: usize = 3;
 const ANCILLARY_BYTES: usize = rustix::cmsg_space!(ScmRights(DESCRIPTOR_COUNT + GATEWAY_DESCRIPTOR_COUNT));
 
 #[derive(Serialize, Deserialize)]
@@ -193,9 +193,10 @@ async fn serve_role(
     let (report, reports) = watch::channel(NodeReport::default());
     let (peer_listener, http_listener) = (peer_listener.into(), http_listener.into());
     let (observer, counter_file) = match <[OwnedFd; GATEWAY_DESCRIPTOR_COUNT]>::try_from(gateway_files) {
-        Ok([events, counters]) => {
+        Ok([events, draws, counters]) => {
             let (log, lines) = EventFile::open_file(events.into()).context("cannot open the event file")?;
-            (NodeObserver::with_event_log(finding_settings, &lines, Box::new(log))?, Some(counters.into()))
+            let (log, draw_file) = (Box::new(log), Box::new(DrawFile(draws.into())));
+            (NodeObserver::with_event_log(finding_settings, &lines, log, draw_file)?, Some(counters.into()))
         }
         Err(_) => (NodeObserver::new(finding_settings), None),
     };

@@ -1,5 +1,6 @@
 """A network of several machines from `wildgate init`."""
 
+import contextlib
 import json
 import os
 import shutil
@@ -78,6 +79,17 @@ class Cluster(Network):
 
     def wait_for_ready(self):
         self.machines[0].require_command("status", "--wait", "80s")
+
+    @contextlib.contextmanager
+    def pause_supervisors(self):
+        """The nodes continue."""
+        paths = [machine.directory / "network.json" for machine in self.machines]
+        pids = [json.loads(path.read_text())["supervisor_pid"] for path in paths]
+        send_signal(pids, signal.SIGSTOP)
+        try:
+            yield
+        finally:
+            send_signal(pids, signal.SIGCONT)
 
     def set_partition(self, isolated_machines):
         """Drops all packets between `isolated_machines` and the rest. An empty list ends the partition."""

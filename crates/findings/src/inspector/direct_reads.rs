@@ -68,10 +68,10 @@ type ReadClass = (Option<String>, Peer, &'static str);
 
 #[derive(Default)]
 pub(super) struct DirectReads {
-    /// By the hash of a round or of a target's content, the nodes that have answered with it.
-    answering_nodes: RecentMap<u64, Vec<Peer>, { 1 << 15 }>,
-    /// The last read of an operator's latest round.
-    latest_read: Option<(Peer, u64)>,
+    /// By `is_operator` and the hash of a round or of a target's content, the nodes that have answered with it.
+    answering_nodes: RecentMap<(bool, u64), Vec<Peer>, { 1 << 15 }>,
+    /// The time of the last read of each node's latest round.
+    latest_reads: BTreeMap<Peer, u64>,
     /// The first read of each class; `None` once the app has checked one, by a comparison or by a proof.
     first_reads: BTreeMap<ReadClass, Option<DirectRead>>,
 }
@@ -98,12 +98,17 @@ impl DirectReads {
         let key = parsed.find_parameter("key");
         let create_class = |node| (key.clone(), node, parsed.resource);
         // A new round can fall between the reads of one comparison.
-        let previous =
-            parsed.path.ends_with("/latest").then(|| self.latest_read.replace((node, unix_ms))).flatten();
-        let previous = previous.filter(|(_, other_ms)| other_ms.abs_diff(unix_ms) < COMPARISON_TIME_MS);
-        let nodes =
-            self.answering_nodes.get_or_default(round.map_or_else(|| parsed.hash_content(), hash_value));
-        for node in previous.map(|(other, _)| other).into_iter().chain([node]) {
+        let is_latest = parsed.path.ends_with("/latest");
+        self.latest_reads.extend(is_latest.then_some((node, unix_ms)));
+        let previous = self.latest_reads.iter().filter(|(other, other_ms)| {
+            is_latest
+                && is_operator(**other) == is_operator(node)
+                && other_ms.abs_diff(unix_ms) < COMPARISON_TIME_MS
+        });
+        let content_hash = round.map_or_else(|| parsed.hash_content(), hash_value);
+        let nodes = self.answering_nodes.get_or_default((is_operator(node), content_hash));
+        let earlier_count = nodes.len();
+        for node in previous.map(|(other, _)| *other).chain([node]) {
             if !nodes.contains(&node) {
                 nodes.push(node);
             }
@@ -113,7 +118,7 @@ impl DirectReads {
         let threshold = if is_operator(node) { OPERATOR_THRESHOLD } else { fault_limit + 1 };
         if nodes.len() >= threshold || parsed.resource == "proofs" {
             // Beyond the threshold, the other nodes are checked already.
-            let checked_nodes = if nodes.len() == threshold { &nodes[..] } else { &[node][..] };
+            let checked_nodes = if earlier_count < threshold { &nodes[..] } else { &[node][..] };
             for class in checked_nodes.iter().copied().map(create_class) {
                 if has_space || self.first_reads.contains_key(&class) {
                     self.first_reads.insert(class, None);

@@ -10,7 +10,7 @@ use super::writes::LostWrites;
 use super::{Judgement, ListOptions, RECENT_AGE_MS, Subject};
 use crate::draw::{create_redraw_finding, create_repeated_id_finding};
 use crate::finding::MAX_POSITION_COUNT;
-use crate::{BetProbe, FaultId, Finding, FindingName, Observation, SavedDraw};
+use crate::{BetProbe, FaultId, Finding, FindingName, InquiryAnswer, Observation, SavedDraw};
 
 const MAX_SUSPICION_COUNT: usize = 20_000;
 const MAX_WITHHELD_WRITE_COUNT: usize = 1 << 16;
@@ -28,6 +28,8 @@ struct LateBet {
     height: Height,
     /// The gateways that have not seen an attempt of it before the draw.
     gateways: BTreeSet<Peer>,
+    /// Whether one of them may have been down at such an attempt.
+    is_unchecked: bool,
 }
 
 /// A draw, and the first later record that may be a defect.
@@ -122,7 +124,10 @@ impl SuspectDraws {
             }
             Observation::BetAfterDraw { draw, height, bet: probe, is_overdue } => {
                 let key = (draw.position, FindingName::BetAfterDraw);
-                let bet = (probe.position, LateBet { probe, height, gateways: [gateway].into() });
+                let bet = (
+                    probe.position,
+                    LateBet { probe, height, gateways: [gateway].into(), is_unchecked: false },
+                );
                 if let Some(SuspicionKind::LateBets { bets }) =
                     self.suspicions.get_mut(&(key, draw.position)).map(|known| &mut known.kind)
                 {
@@ -159,22 +164,23 @@ impl SuspectDraws {
         bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(|bet| bet.probe).collect()
     }
 
-    /// Of `probes`, `gateway` has refused or held the bets at `deferred` before their draws.
-    pub fn remove_deferred_bets(
-        &mut self,
-        gateway: Peer,
-        probes: &[BetProbe],
-        deferred: &BTreeSet<Position>,
-    ) {
+    /// Removes the bets among `probes` that `gateway` has refused or held before their draws.
+    pub fn remove_deferred_bets(&mut self, gateway: Peer, probes: &[BetProbe], answer: &InquiryAnswer) {
         let probed = BTreeSet::from_iter(probes.iter().map(|probe| probe.position));
         self.suspicions.retain(|_, Suspicion { kind, second, .. }| {
             let SuspicionKind::LateBets { bets } = kind else { return true };
             bets.retain(|position, bet| {
                 bet.gateways.extend(probed.contains(position).then_some(gateway));
-                !deferred.contains(position)
+                bet.is_unchecked |= answer.unchecked_bets.contains(position);
+                !answer.deferred_bets.contains(position)
             });
-            let Some((&first_position, bet)) = bets.first_key_value() else { return false };
-            if deferred.contains(&second.receipt.first_position) {
+            let Some((&first_position, bet)) = bets.iter().min_by_key(|(_, bet)| bet.is_unchecked) else {
+                return false;
+            };
+            if bets
+                .get(&second.receipt.first_position)
+                .is_none_or(|described| described.is_unchecked != bet.is_unchecked)
+            {
                 let receipt = Receipt { first_position, record_count: 1, height: bet.height };
                 *second =
                     Subject::new(second.gateway, receipt, bet.probe.arrival_unix_ms, second.observed_unix_ms);
@@ -269,7 +275,11 @@ impl SuspectDraws {
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }
             SuspicionKind::LateBets { bets } => {
-                let positions = Vec::from_iter(bets.keys().map(|position| position.0));
+                let checked_bets = bets.iter().filter(|(_, bet)| !bet.is_unchecked);
+                let positions = Vec::from_iter(checked_bets.map(|(position, _)| position.0));
+                if positions.is_empty() {
+                    return Judgement::Undecidable;
+                }
                 let event = format!(
                     "The bet at position {} was first sent after the draw at position {} on its key was saved, \
                      while that draw was pending",

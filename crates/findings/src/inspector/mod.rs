@@ -166,6 +166,8 @@ struct NodeProgress {
     observation_count: u64,
     dropped_count: u64,
     interrupted_count: u64,
+    /// The time of the last answer without an interrupted write.
+    resolved_unix_ms: u64,
     unix_ms: u64,
     committed_height: Height,
 }
@@ -242,13 +244,24 @@ impl Inspector {
         self.selection_counts.values().filter_map(|counts| counts.get(&fault_id)).sum()
     }
 
+    fn is_recent(&self, subject: &Subject) -> bool {
+        subject.probed_unix_ms.is_none()
+            || self.get_time(subject.gateway) < subject.observed_unix_ms + RECENT_AGE_MS
+    }
+
+    /// The start of the earliest write whose reads are still needed. A gateway reports the writes that its crash has
+    /// interrupted only after its restart.
+    fn find_retained_time(&self) -> Option<u64> {
+        let gateways = self.nodes.iter().filter(|(node, _)| matches!(node, Peer::Producer(_)));
+        let unreported =
+            gateways.map(|(_, progress)| progress.resolved_unix_ms.saturating_sub(READER_RETENTION_MS));
+        let reported = self.writes.list_subjects().filter(|subject| self.is_recent(subject));
+        unreported.chain(reported.map(|subject| subject.start_unix_ms)).min()
+    }
+
     /// The same for all nodes. Call with `includes_old` at least every 30 s, or a node may forget a read.
     pub fn list_probes(&self, includes_old: bool) -> Vec<ReadProbe> {
-        let is_due = |subject: &&Subject| {
-            includes_old
-                || subject.probed_unix_ms.is_none()
-                || self.get_time(subject.gateway) < subject.observed_unix_ms + RECENT_AGE_MS
-        };
+        let is_due = |subject: &&Subject| includes_old || self.is_recent(subject);
         let subjects = self.writes.list_subjects().chain(self.draws.list_awaited_subjects());
         subjects.filter(is_due).filter_map(Subject::create_probe).collect()
     }
@@ -257,7 +270,8 @@ impl Inspector {
     pub fn create_inquiry(&self, node: Peer, probes: Vec<ReadProbe>, reads_log: bool) -> Inquiry {
         let progress = self.nodes.get(&node);
         let acknowledged = progress.map(|progress| (progress.process_id, progress.observation_count));
-        let mut inquiry = Inquiry { acknowledged, probes, ..Inquiry::default() };
+        let retained_unix_ms = self.find_retained_time();
+        let mut inquiry = Inquiry { acknowledged, probes, retained_unix_ms, ..Inquiry::default() };
         if matches!(node, Peer::Producer(_)) {
             inquiry.bets = self.draws.list_bet_probes(node);
         }
@@ -284,7 +298,9 @@ impl Inspector {
             committed_height,
             ..
         } = answer;
+        let earlier_progress = self.nodes.get(&node).filter(|_| interrupted_count > 0);
         let progress = NodeProgress {
+            resolved_unix_ms: earlier_progress.map_or(unix_ms, |progress| progress.resolved_unix_ms),
             process_id,
             observation_count,
             dropped_count,
@@ -307,7 +323,7 @@ impl Inspector {
         }
         let inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
-        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer.deferred_bets);
+        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer);
         self.selection_counts.insert(node, answer.selection_counts);
         for (unix_ms, observation) in answer.observations {
             self.add_observation(node, observation, unix_ms);
@@ -347,6 +363,7 @@ impl Inspector {
             | Observation::RetryWithheld { .. }
             | Observation::RetryLost { .. }
             | Observation::GatewayRestarted
+            | Observation::BatchInterrupted { .. }
             | Observation::RetryAnswered { .. } => self.writes.add_observation(node, &observation, unix_ms),
             Observation::RoundWithheld { .. }
             | Observation::DrawIdRepeated { .. }

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use rangemap::RangeMap;
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position};
 
@@ -17,6 +18,9 @@ const MIN_TIMEOUT_MS: u64 = 1_000;
 const MIN_RETRY_WAIT_MS: u64 = 1_200;
 /// Equal records that are saved later than this after the last attempt are no retry.
 const COPY_PERIOD_MS: u64 = 60_000;
+
+/// By position, the gateway and the `crash_height` of each `Observation::BatchInterrupted`.
+type InterruptedBatches = RangeMap<u64, (Peer, Height)>;
 
 /// The attempts after the first with one idempotency key on one gateway.
 #[derive(Clone, Copy, Default)]
@@ -177,8 +181,19 @@ impl LostWrite {
         format!("The write at {positions} was saved although {cause}")
     }
 
+    /// Whether `copy` was in flight at the crash that ended the attempt.
+    fn is_concurrent(&self, copy: &RecordCopy, batches: &InterruptedBatches) -> bool {
+        self.cause == LossCause::GatewayCrash
+            && batches.get(&copy.position) == Some(&(self.subject.gateway, self.attempt.end_height))
+    }
+
     /// `copies` is by fingerprint, and in position order.
-    fn add_copies(&mut self, copies: &HashMap<u64, Vec<RecordCopy>>, searched_height: Height) {
+    fn add_copies(
+        &mut self,
+        copies: &HashMap<u64, Vec<RecordCopy>>,
+        batches: &InterruptedBatches,
+        searched_height: Height,
+    ) {
         let Receipt { first_position, record_count, .. } = self.subject.receipt;
         let own_positions = first_position.0..first_position.0 + u64::from(record_count);
         for index in 0..self.list_fingerprints().len() {
@@ -188,7 +203,9 @@ impl LostWrite {
             let is_unused = |copy: &&RecordCopy| {
                 !own_positions.contains(&copy.position) && !self.copies.values().any(|used| used == *copy)
             };
-            if let Some(copy) = candidates.iter().find(is_unused) {
+            if let Some(copy) =
+                candidates.iter().filter(|copy| !self.is_concurrent(copy, batches)).find(is_unused)
+            {
                 self.copies.entry(index).or_insert(*copy);
             }
         }
@@ -203,6 +220,7 @@ pub(super) struct LostWrites {
     positions: HashMap<(Peer, u64), Position>,
     /// The retries of other keys. One can end before the first attempt does.
     early_retries: RecentMap<(Peer, u64), Retries, { 1 << 17 }>,
+    interrupted_batches: InterruptedBatches,
 }
 
 impl LostWrites {
@@ -260,6 +278,16 @@ impl LostWrites {
                 Some(position) => _ = self.by_position.remove(&position),
                 None => self.get_retries((gateway, key_hash)).is_answered = true,
             },
+            Observation::BatchInterrupted { ref positions, crash_height } => {
+                self.interrupted_batches.insert(positions.clone(), (gateway, crash_height));
+                // A search that has taken one of these records for a copy starts again.
+                for write in self.by_position.values_mut() {
+                    if write.copies.values().any(|copy| write.is_concurrent(copy, &self.interrupted_batches))
+                    {
+                        (write.copies, write.searched_height) = (BTreeMap::new(), crash_height);
+                    }
+                }
+            }
             Observation::GatewayRestarted => {
                 // An app that was retrying has continued to, while no attempt reached the gateway.
                 for write in self.by_position.values_mut().filter(|write| write.subject.gateway == gateway) {
@@ -332,7 +360,7 @@ impl LostWrites {
                     .all(|(_, fingerprint)| search.fingerprints.contains(fingerprint))
         };
         for write in self.by_position.values_mut().filter(was_searched) {
-            write.add_copies(&by_fingerprint, searched_height);
+            write.add_copies(&by_fingerprint, &self.interrupted_batches, searched_height);
         }
     }
 

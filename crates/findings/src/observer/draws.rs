@@ -10,6 +10,7 @@ use wildgate_beacon::RoundPolicy;
 use wildgate_payload::Record;
 use wildgate_types::{Position, Round};
 
+use super::draw_slots::{DrawSlots, SlotFile};
 use super::events::Event;
 use super::{NodeObserver, ReadFilter};
 use crate::draw::{DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope};
@@ -17,6 +18,8 @@ use crate::recent_map::RecentMap;
 use crate::{BetProbe, FindingName, Observation, SavedDraw, compute_fingerprint};
 
 const MAX_PENDING_SCOPE_COUNT: usize = 1 << 20;
+/// Of one scope.
+const MAX_OVERFLOW_ROUND_COUNT: usize = 256;
 const MIN_SWEEP_SCOPE_COUNT: usize = 1 << 10;
 /// A draw that is still pending this long after its round fell due is overdue. Half of it is enough once the next round is due.
 const OVERDUE_AGE_MS: u64 = 2_000;
@@ -39,13 +42,19 @@ pub trait DrawContext {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct PendingDraw {
-    summary: DrawSummary,
-    saved: SavedDraw,
+pub(super) struct PendingDraw {
+    pub summary: DrawSummary,
+    pub saved: SavedDraw,
     /// The number of draws that the table had got before this one.
-    index: u64,
+    pub index: u64,
     /// Whether it names a later round than a draw needs to, as a lottery does.
-    is_scheduled: bool,
+    pub is_scheduled: bool,
+    /// Whether it is beyond the first `MAX_SCOPE_DRAW_COUNT` of its scope. The next such draw on its round replaces it.
+    pub is_overflow: bool,
+    /// Whether it has replaced a draw, which later draws are not compared with.
+    pub has_replaced_draw: bool,
+    #[serde(skip)]
+    pub slot_index: Option<u32>,
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -61,10 +70,16 @@ struct Deferral {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct DrawTable {
     /// It may still have draws that have become ready.
+    #[serde(skip)]
     pending: HashMap<Scope, Vec<PendingDraw>>,
+    #[serde(skip)]
+    slots: DrawSlots,
+    /// Whether a pending draw has got no slot, so that the next process lacks it.
+    pub has_unstored_draw: bool,
     /// The `draw_count` at which the ready draws are removed next.
     next_sweep_count: u64,
     draw_count: u64,
+    last_draw_position: Option<Position>,
     /// By `DrawSummary::id_hash`. The audit at the end of a run also finds the ids that this has forgotten.
     first_draws: RecentMap<u64, SavedDraw, { 1 << 13 }>,
     /// By the fingerprint of an idempotency key, of a body without one, or of a record.
@@ -73,17 +88,26 @@ pub(super) struct DrawTable {
     served_rounds: RecentMap<Round, (), { 1 << 10 }>,
     /// The bets of other gateways that a deferral has explained.
     explained_bets: RecentMap<Position, (), { 1 << 13 }>,
-    /// `draw_count` at the last restart, and its time.
-    restart: Option<(u64, u64)>,
+    restart: Option<Restart>,
+}
+
+/// The last restart, with the draws that preceded its outage.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Restart {
+    draw_count: u64,
+    last_draw_position: Option<Position>,
+    unix_ms: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-enum NotableRecord {
+pub(super) enum NotableRecord {
     /// With the pending and overdue draws that it may repeat.
     Draw {
         summary: DrawSummary,
         id: String,
         earlier_draws: Vec<PendingDraw>,
+        /// Whether it may also repeat a draw that the table has replaced.
+        is_unchecked: bool,
     },
     LateBet {
         draw: SavedDraw,
@@ -96,14 +120,14 @@ enum NotableRecord {
 /// The records of one attempt that matter once it is saved, each with its index in the write.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NotableRecords {
-    records: Vec<(u64, NotableRecord)>,
-    /// The deferrals that the write ends, if they exist by then: of its request and of each bet.
+    pub(super) records: Vec<(u64, NotableRecord)>,
+    /// The deferrals that the write ends: of its request and of its bets.
     #[serde(skip)]
-    fingerprints: Vec<u64>,
+    pub(super) fingerprints: Vec<u64>,
     /// `DrawTable::draw_count` at the arrival.
     pub(super) draw_count: u64,
     pub(super) attempt_hash: u64,
-    arrival_unix_ms: u64,
+    pub(super) arrival_unix_ms: u64,
 }
 
 fn is_overdue(draw: &SavedDraw, policy: &RoundPolicy, unix_ms: u64) -> bool {
@@ -119,15 +143,17 @@ impl DrawTable {
         })
     }
 
-    fn add_deferral(&mut self, fingerprint: u64, draw_count: u64, unix_ms: u64) {
-        let new_deferral = Deferral { draw_count, first_unix_ms: unix_ms, ..Deferral::default() };
+    fn add_deferral(&mut self, fingerprint: u64, draw_count: u64, first_unix_ms: u64, unix_ms: u64) {
+        let new_deferral = Deferral { draw_count, first_unix_ms, ..Deferral::default() };
         let deferral = self.find_deferral(fingerprint, unix_ms).unwrap_or(new_deferral);
         *self.deferrals.get_or_default(fingerprint) =
             Deferral { last_unix_ms: unix_ms, unsaved_count: deferral.unsaved_count + 1, ..deferral };
     }
 
     pub fn add_deferrals(&mut self, fingerprints: &[u64], unix_ms: u64) {
-        fingerprints.iter().for_each(|fingerprint| self.add_deferral(*fingerprint, self.draw_count, unix_ms));
+        fingerprints
+            .iter()
+            .for_each(|fingerprint| self.add_deferral(*fingerprint, self.draw_count, unix_ms, unix_ms));
     }
 
     pub fn end_deferrals(&mut self, fingerprints: &[u64]) {
@@ -137,16 +163,25 @@ impl DrawTable {
         }
     }
 
-    /// Each interrupted attempt has its `attempt_hash`, and `draw_count` at its arrival.
-    pub fn record_restart(&mut self, attempts: Vec<(u64, u64)>, unix_ms: u64) {
-        attempts.into_iter().for_each(|(hash, draw_count)| self.add_deferral(hash, draw_count, unix_ms));
-        self.restart = Some((self.find_restart_index(unix_ms).unwrap_or(self.draw_count), unix_ms));
+    /// Each interrupted attempt has its `attempt_hash`, and `draw_count` and the time at its arrival.
+    pub fn record_restart(&mut self, attempts: Vec<(u64, u64, u64)>, unix_ms: u64) {
+        for (hash, draw_count, arrival_unix_ms) in attempts {
+            self.add_deferral(hash, draw_count, arrival_unix_ms, unix_ms);
+        }
+        let restart =
+            Restart { draw_count: self.draw_count, last_draw_position: self.last_draw_position, unix_ms };
+        self.restart = Some(Restart { unix_ms, ..self.find_restart(unix_ms).unwrap_or(restart) });
     }
 
-    /// The index of the first draw that an attempt which found the gateway down can precede.
-    fn find_restart_index(&self, unix_ms: u64) -> Option<u64> {
-        let (index, restart_unix_ms) = self.restart?;
-        (unix_ms < restart_unix_ms + UNSEEN_RETRY_PERIOD_MS).then_some(index)
+    /// `None` if a write at `unix_ms` cannot be the retry of an attempt that found the gateway down.
+    fn find_restart(&self, unix_ms: u64) -> Option<Restart> {
+        self.restart.filter(|restart| unix_ms < restart.unix_ms + UNSEEN_RETRY_PERIOD_MS)
+    }
+
+    /// Whether an attempt of `bet`, which another gateway has saved, can have found this one down before the draw.
+    pub fn may_have_missed_attempt(&self, bet: &BetProbe) -> bool {
+        self.find_restart(bet.arrival_unix_ms)
+            .is_some_and(|restart| restart.last_draw_position < Some(bet.draw_position))
     }
 
     pub fn add_served_round(&mut self, round: Round) {
@@ -171,8 +206,7 @@ impl DrawTable {
         draws.filter(move |draw| is_relevant(draw) && self.is_pending(&draw.saved, context)).copied()
     }
 
-    /// Returns the number of pending draws in `scope`; `None` if there is no memory for another scope.
-    fn remove_ready_draws(&mut self, scope: Scope, context: &impl DrawContext) -> Option<usize> {
+    fn remove_ready_draws(&mut self, scope: Scope, context: &impl DrawContext) {
         let remove_ready =
             |draws: &mut Vec<PendingDraw>| draws.retain(|draw| context.is_pending(&draw.saved));
         // The interval grows with the table, so a sweep takes constant time per draw.
@@ -181,24 +215,57 @@ impl DrawTable {
                 remove_ready(draws);
                 !draws.is_empty()
             });
+            self.slots.retain_slots(self.pending.values().flatten().filter_map(|draw| draw.slot_index));
             self.pending.shrink_to(2 * self.pending.len().max(MIN_SWEEP_SCOPE_COUNT));
             self.next_sweep_count = self.draw_count + self.pending.len().max(MIN_SWEEP_SCOPE_COUNT) as u64;
         }
-        let count = self.pending.get_mut(&scope).map_or(0, |draws| {
-            remove_ready(draws);
-            draws.len()
-        });
-        (self.pending.len() < MAX_PENDING_SCOPE_COUNT).then_some(count)
+        self.pending.get_mut(&scope).into_iter().for_each(remove_ready);
     }
 
-    pub fn add_draw(&mut self, summary: DrawSummary, saved: SavedDraw, is_scheduled: bool, has_space: bool) {
-        self.first_draws.get_or_insert(summary.id_hash, || saved);
-        let Some(scope) = summary.scope else { return };
-        if has_space {
-            let draws = self.pending.entry(scope).or_insert_with(|| Vec::with_capacity(1));
-            draws.push(PendingDraw { summary, saved, index: self.draw_count, is_scheduled });
-        }
+    /// Returns false if there is no memory for `draw`.
+    fn add_draw(&mut self, scope: Scope, mut draw: PendingDraw) -> bool {
         self.draw_count += 1;
+        if self.pending.len() >= MAX_PENDING_SCOPE_COUNT {
+            return false;
+        }
+        let draws = self.pending.entry(scope).or_insert_with(|| Vec::with_capacity(1));
+        draw.is_overflow = draws.len() >= MAX_SCOPE_DRAW_COUNT;
+        let is_replaced = |other: &PendingDraw| {
+            draw.is_overflow
+                && other.is_overflow
+                && (other.saved.round, other.is_scheduled) == (draw.saved.round, draw.is_scheduled)
+        };
+        if let Some(index) = draws.iter().position(is_replaced) {
+            let replaced = draws.remove(index);
+            (draw.has_replaced_draw, draw.slot_index) = (true, replaced.slot_index);
+            draw.saved.due_unix_ms = replaced.saved.due_unix_ms;
+        } else if draws.len() >= MAX_SCOPE_DRAW_COUNT + MAX_OVERFLOW_ROUND_COUNT {
+            return false;
+        }
+        draw.slot_index = self.slots.write_draw(scope, &draw);
+        self.has_unstored_draw |= draw.slot_index.is_none();
+        draws.push(draw);
+        true
+    }
+
+    pub fn add_draw_ids(&mut self, draws: Vec<(u64, SavedDraw)>, draw_count: u64, has_unstored_draw: bool) {
+        for (id_hash, draw) in draws {
+            self.first_draws.get_or_insert(id_hash, || draw);
+            self.last_draw_position = self.last_draw_position.max(Some(draw.position));
+        }
+        self.draw_count = self.draw_count.max(draw_count);
+        self.has_unstored_draw |= has_unstored_draw;
+    }
+
+    pub fn load_pending_draws(&mut self, file: Box<dyn SlotFile>) -> std::io::Result<()> {
+        let draws;
+        (self.slots, draws) = DrawSlots::open_file(file)?;
+        for (scope, draw) in draws {
+            self.pending.entry(scope).or_insert_with(|| Vec::with_capacity(1)).push(draw);
+            self.draw_count = self.draw_count.max(draw.index + 1);
+        }
+        self.pending.values_mut().for_each(|draws| draws.sort_unstable_by_key(|draw| draw.index));
+        Ok(())
     }
 }
 
@@ -276,23 +343,30 @@ impl NodeObserver {
     }
 
     /// Call when an attempt arrives. Each record has its canonical text, and whether it is a draw. `attempt_hash`
-    /// is the fingerprint of the idempotency key, or else of the body.
+    /// is the fingerprint of the idempotency key, or of the body if `is_keyed` is false.
     pub fn inspect_records<'a>(
         &self,
         records: impl IntoIterator<Item = (&'a [u8], bool)>,
         attempt_hash: u64,
+        is_keyed: bool,
         context: &impl DrawContext,
         unix_ms: u64,
     ) -> NotableRecords {
-        let (draw_count, mut fingerprints) = (self.draws.lock().draw_count, Vec::new());
+        let table = self.draws.lock();
+        let is_retry = is_keyed && table.find_deferral(attempt_hash, unix_ms).is_some();
+        let (draw_count, mut fingerprints) = (table.draw_count, Vec::new());
+        drop(table);
         let inspect_record = |(index, (text, is_draw))| {
             // A bet that is itself a draw has its own outcome, which no earlier draw reveals.
             let record = if is_draw {
                 self.inspect_draw(text, context, unix_ms)
             } else {
                 let fingerprint = self.is_bet(text).then(|| compute_fingerprint(text))?;
-                fingerprints.push(fingerprint);
-                self.inspect_bet(text, [attempt_hash, fingerprint], context, unix_ms)
+                let (record, is_explained) =
+                    self.inspect_bet(text, [attempt_hash, fingerprint], context, unix_ms);
+                // Any other equal bet may be a second stake, beside a deferred one whose retry is still to come.
+                fingerprints.extend((is_retry || is_explained).then_some(fingerprint));
+                record
             };
             Some((index, record?))
         };
@@ -303,11 +377,16 @@ impl NodeObserver {
 
     fn inspect_draw(&self, text: &[u8], context: &impl DrawContext, unix_ms: u64) -> Option<NotableRecord> {
         let (summary, id) = DrawSummary::parse_record(text, &self.settings)?;
-        let overdue_draws =
-            Vec::from_iter(self.draws.lock().list_pending_draws(summary.scope, context, |first| {
-                summary.is_repetition_of(&first.summary)
-                    && is_overdue(&first.saved, context.get_policy(), unix_ms)
-            }));
+        let may_be_repeated = |first: &PendingDraw| {
+            (summary.is_repetition_of(&first.summary)
+                || first.has_replaced_draw && summary.round > first.saved.round)
+                && is_overdue(&first.saved, context.get_policy(), unix_ms)
+        };
+        let (replacements, overdue_draws): (Vec<_>, Vec<_>) = self
+            .draws
+            .lock()
+            .list_pending_draws(summary.scope, context, may_be_repeated)
+            .partition(|first| first.has_replaced_draw);
         let readers = self.readers.lock();
         let count_requests = |draw: &PendingDraw| readers.count_open_waits(draw.saved.position.0);
         let has_other_data = |draw: &PendingDraw| draw.summary.data_hash != summary.data_hash;
@@ -317,29 +396,31 @@ impl NodeObserver {
         earlier_draws.truncate(MAX_AWAITED_DRAW_COUNT);
         // The draws that nobody has requested differ only in their data.
         earlier_draws.extend(others.into_iter().min_by_key(has_other_data));
-        Some(NotableRecord::Draw { summary, id, earlier_draws })
+        Some(NotableRecord::Draw { summary, id, earlier_draws, is_unchecked: !replacements.is_empty() })
     }
 
+    /// Also returns whether the bet would be late for a draw without a deferral.
     fn inspect_bet(
         &self,
         text: &[u8],
         fingerprints: [u64; 2],
         context: &impl DrawContext,
         unix_ms: u64,
-    ) -> Option<NotableRecord> {
+    ) -> (Option<NotableRecord>, bool) {
         let scope = Scope::identify_record(text, &self.settings);
-        let table = self.draws.lock();
-        let is_late = |draw: &PendingDraw| {
-            (!draw.is_scheduled || unix_ms >= draw.saved.due_unix_ms)
-                && fingerprints
-                    .iter()
-                    .all(|fingerprint| !table.was_deferred_before(*fingerprint, draw, unix_ms))
-        };
-        let draw = table.list_pending_draws(scope, context, is_late).next()?;
-        Some(match table.find_restart_index(unix_ms).is_some_and(|index| index <= draw.index) {
-            true => NotableRecord::UncheckedBet,
-            false => NotableRecord::LateBet { draw: draw.saved, fingerprints },
-        })
+        let (table, mut is_explained) = (self.draws.lock(), false);
+        let closes_bets = |draw: &PendingDraw| !draw.is_scheduled || unix_ms >= draw.saved.due_unix_ms;
+        let draw = table.list_pending_draws(scope, context, closes_bets).find(|draw| {
+            let was_deferred =
+                fingerprints.iter().any(|fingerprint| table.was_deferred_before(*fingerprint, draw, unix_ms));
+            is_explained |= was_deferred;
+            !was_deferred
+        });
+        let record = draw.map(|draw| match table.find_restart(unix_ms) {
+            Some(restart) if restart.draw_count <= draw.index => NotableRecord::UncheckedBet,
+            _ => NotableRecord::LateBet { draw: draw.saved, fingerprints },
+        });
+        (record, is_explained)
     }
 
     /// Call when the attempt that had `notable` has saved its write.
@@ -351,15 +432,21 @@ impl NodeObserver {
         unix_ms: u64,
     ) {
         let (policy, arrival_unix_ms) = (context.get_policy(), notable.arrival_unix_ms);
-        let height = receipt.height;
+        let (height, mut draws) = (receipt.height, Vec::new());
         self.end_deferrals(notable.fingerprints, arrival_unix_ms);
         for (index, record) in notable.records {
             let position = Position(receipt.first_position.0 + index);
             match record {
                 NotableRecord::LateBet { draw, fingerprints } => {
                     let is_overdue = is_overdue(&draw, policy, arrival_unix_ms);
-                    let draw_saved_unix_ms = draw.saved_unix_ms;
-                    let bet = BetProbe { position, fingerprints, draw_saved_unix_ms, arrival_unix_ms };
+                    let (draw_position, draw_saved_unix_ms) = (draw.position, draw.saved_unix_ms);
+                    let bet = BetProbe {
+                        position,
+                        fingerprints,
+                        draw_position,
+                        draw_saved_unix_ms,
+                        arrival_unix_ms,
+                    };
                     self.record_observation(
                         Observation::BetAfterDraw { draw, height, bet, is_overdue },
                         unix_ms,
@@ -367,7 +454,7 @@ impl NodeObserver {
                 }
                 NotableRecord::UncheckedBet if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
                 NotableRecord::UncheckedBet => self.record_observation(Observation::WriteUnchecked, unix_ms),
-                NotableRecord::Draw { summary, id, earlier_draws } => {
+                NotableRecord::Draw { summary, id, earlier_draws, is_unchecked } => {
                     let round = summary.round;
                     let due_unix_ms = unix_ms.max(policy.get_due_time_ms(round).unwrap_or(0));
                     let second = SavedDraw {
@@ -379,6 +466,10 @@ impl NodeObserver {
                         due_unix_ms,
                     };
                     self.add_saved_draw(summary, id, second, context, unix_ms);
+                    draws.push((summary.id_hash, second));
+                    if is_unchecked && !self.settings.ignore.contains(&FindingName::Redraw) {
+                        self.record_observation(Observation::WriteUnchecked, unix_ms);
+                    }
                     for first in earlier_draws {
                         let has_equal_data = first.summary.data_hash == summary.data_hash;
                         let observation =
@@ -387,6 +478,10 @@ impl NodeObserver {
                     }
                 }
             }
+        }
+        if !draws.is_empty() {
+            let DrawTable { draw_count, has_unstored_draw, .. } = *self.draws.lock();
+            self.record_event(Event::DrawsSaved { draws, draw_count, has_unstored_draw });
         }
     }
 
@@ -400,7 +495,22 @@ impl NodeObserver {
     ) {
         let mut table = self.draws.lock();
         let other = *table.first_draws.get_or_insert(summary.id_hash, || draw);
-        let pending_count = summary.scope.map_or(Some(0), |scope| table.remove_ready_draws(scope, context));
+        // One round more than the earliest is a margin, and no schedule.
+        let is_scheduled =
+            draw.round > context.get_policy().get_first_draw_round(draw.arrival_unix_ms).get_next();
+        let pending = PendingDraw {
+            summary,
+            saved: draw,
+            index: table.draw_count,
+            is_scheduled,
+            is_overflow: false,
+            has_replaced_draw: false,
+            slot_index: None,
+        };
+        let has_space = summary.scope.is_none_or(|scope| {
+            table.remove_ready_draws(scope, context);
+            table.add_draw(scope, pending)
+        });
         drop(table);
         if other.position != draw.position {
             // The receipts of one block arrive in any order.
@@ -409,12 +519,7 @@ impl NodeObserver {
                 && is_overdue(&first, context.get_policy(), second.arrival_unix_ms);
             self.record_observation(Observation::DrawIdRepeated { first, second, id, is_overdue }, unix_ms);
         }
-        // One round more than the earliest is a margin, and no schedule.
-        let is_scheduled =
-            draw.round > context.get_policy().get_first_draw_round(draw.arrival_unix_ms).get_next();
-        let has_space = pending_count.is_some_and(|count| count < MAX_SCOPE_DRAW_COUNT);
-        self.record_event(Event::DrawSaved { summary, saved: draw, is_scheduled, has_space });
-        if pending_count.is_none() {
+        if !has_space {
             self.record_observation(Observation::WriteUnchecked, unix_ms);
         }
     }

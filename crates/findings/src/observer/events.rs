@@ -7,12 +7,11 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wildgate_types::{Height, Round};
 
-use super::draws::DrawTable;
-use super::open_writes::{OpenWrite, OpenWriteTable};
+use super::draws::{DrawTable, NotableRecord};
+use super::open_writes::OpenWriteTable;
 use super::readers::ReaderTable;
-use super::{Moment, NodeObserver, ObservationQueue, ReadFilter};
-use crate::draw::DrawSummary;
-use crate::{FaultId, FindingSettings, Observation, SavedDraw};
+use super::{Moment, NodeObserver, NotableRecords, ObservationQueue, ReadFilter, SlotFile};
+use crate::{Attempt, FaultId, FindingSettings, LossCause, Observation, SavedDraw};
 
 /// Lines that outlive the process.
 pub trait EventLog: Send {
@@ -22,29 +21,85 @@ pub trait EventLog: Send {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Event {
-    Observed { observation: Observation, unix_ms: u64 },
-    Inquired { acknowledged_count: u64, now: Moment },
-    Restarted { unix_ms: u64 },
-    RequestSelected { fault_id: FaultId },
-    PageServed { filter: ReadFilter, positions: Range<u64>, entry_end: u64, is_at_end: bool, now: Moment },
-    EventsServed { filter: ReadFilter, positions: Range<u64>, unix_ms: u64 },
-    PositionServed { position: u64, height: Height },
-    RoundServed { round: Round },
-    WaitStarted { position: u64, unix_ms: u64 },
-    WaitEnded { position: u64, unix_ms: u64 },
-    WriteDeferred { fingerprints: Vec<u64>, filters: Vec<ReadFilter>, unix_ms: u64 },
-    DeferralsEnded { fingerprints: Vec<u64> },
-    WriteStarted { request_hash: u64, write: OpenWrite, filters: [ReadFilter; 4] },
-    WriteEnded { request_hash: u64, height: Height },
+    Observed {
+        observation: Observation,
+        unix_ms: u64,
+    },
+    Inquired {
+        acknowledged_count: u64,
+        now: Moment,
+    },
+    Restarted {
+        unix_ms: u64,
+    },
+    RequestSelected {
+        fault_id: FaultId,
+    },
+    PageServed {
+        filter: ReadFilter,
+        positions: Range<u64>,
+        entry_end: u64,
+        is_at_end: bool,
+        now: Moment,
+    },
+    EventsServed {
+        filter: ReadFilter,
+        positions: Range<u64>,
+        unix_ms: u64,
+    },
+    PositionServed {
+        position: u64,
+        height: Height,
+    },
+    RoundServed {
+        round: Round,
+    },
+    WaitStarted {
+        position: u64,
+        unix_ms: u64,
+    },
+    WaitEnded {
+        position: u64,
+        unix_ms: u64,
+    },
+    WriteDeferred {
+        fingerprints: Vec<u64>,
+        filters: Vec<ReadFilter>,
+        unix_ms: u64,
+    },
+    DeferralsEnded {
+        fingerprints: Vec<u64>,
+    },
+    /// Every write has this event and `WriteEnded`, so they have no field names. The fields are the request's hash, its
+    /// time and height, its `attempt_hash`, `draw_count` and notable records, and the filters of its kind and key.
+    WriteStarted(u64, (u64, Height), (u64, u64, Vec<(u64, NotableRecord)>), [ReadFilter; 2]),
+    /// The request's hash, the log's height, and whether `AttemptLost` preceded it.
+    WriteEnded(u64, Height, bool),
+    AttemptLost {
+        request_hash: u64,
+        attempt: Attempt,
+        cause: LossCause,
+    },
+    InterruptedWriteFound {
+        request_hash: u64,
+    },
     InterruptedWritesResolved,
-    DrawSaved { summary: DrawSummary, saved: SavedDraw, is_scheduled: bool, has_space: bool },
+    /// Each draw has its `DrawSummary::id_hash`. The pending draws are in the `SlotFile`.
+    DrawsSaved {
+        draws: Vec<(u64, SavedDraw)>,
+        draw_count: u64,
+        has_unstored_draw: bool,
+    },
 }
 
 /// The first line of a log. Its first field is the process id.
 type Snapshot = (u64, ObservationQueue, DrawTable, ReaderTable, OpenWriteTable);
 
 fn encode_line(value: &impl Serialize) -> Vec<u8> {
-    (serde_json::to_string(value).expect("the keys of the observer's maps are integers") + "\n").into_bytes()
+    let mut line = Vec::with_capacity(256);
+    serde_json::to_writer(&mut line, value).expect("the keys of the observer's maps are integers");
+    line.push(b'\n');
+    line
 }
 
 impl NodeObserver {
@@ -67,17 +122,19 @@ impl NodeObserver {
         Ok(Some(observer))
     }
 
-    /// Continues from `lines`, which are the content of `log`.
+    /// Continues from `lines`, which are the content of `log`, and from `draw_file`.
     pub fn with_event_log(
         settings: FindingSettings,
         lines: &[u8],
         mut log: Box<dyn EventLog>,
-    ) -> serde_json::Result<Self> {
+        draw_file: Box<dyn SlotFile>,
+    ) -> std::io::Result<Self> {
         let observer = Self::replay_events(settings.clone(), lines)?.unwrap_or_else(|| {
             let observer = Self::new(settings);
             log.append_line(&observer.create_snapshot(), &|| observer.create_snapshot());
             observer
         });
+        observer.draws.lock().load_pending_draws(draw_file)?;
         Ok(Self { event_log: Some(Mutex::new(log)), ..observer })
     }
 
@@ -95,20 +152,25 @@ impl NodeObserver {
         log.append_line(&line, &|| self.create_snapshot());
     }
 
+    pub(super) fn interrupt_attempts(&self, restart_unix_ms: u64) {
+        let attempts = self.open_writes.lock().interrupt_writes();
+        self.draws.lock().record_restart(attempts, restart_unix_ms);
+    }
+
     fn apply_event(&self, event: Event) {
         match event {
             Event::Observed { observation, unix_ms } => {
                 self.queue.lock().add_observation(observation, unix_ms)
             }
             Event::Inquired { acknowledged_count, now } => {
+                self.open_writes.lock().advance_height(now.height);
                 self.queue.lock().remove_acknowledged(acknowledged_count, now)
             }
             Event::Restarted { unix_ms } => {
                 self.queue.lock().add_observation(Observation::GatewayRestarted, unix_ms);
                 let last_unix_ms = self.get_last_inquiry().map_or(unix_ms, |moment| moment.unix_ms);
                 self.readers.lock().interrupt_waits(last_unix_ms, unix_ms);
-                let attempts = self.open_writes.lock().interrupt_writes();
-                self.draws.lock().record_restart(attempts, unix_ms);
+                self.interrupt_attempts(unix_ms);
             }
             Event::RequestSelected { fault_id } => {
                 *self.queue.lock().selection_counts.entry(fault_id).or_default() += 1
@@ -128,16 +190,34 @@ impl NodeObserver {
                 self.draws.lock().add_deferrals(&fingerprints, unix_ms);
             }
             Event::DeferralsEnded { fingerprints } => self.draws.lock().end_deferrals(&fingerprints),
-            Event::WriteStarted { request_hash, write, filters } => {
+            Event::WriteStarted(
+                request_hash,
+                (unix_ms, height),
+                (attempt_hash, draw_count, records),
+                filters,
+            ) => {
                 self.readers.lock().count_write(filters);
-                self.open_writes.lock().start_write(request_hash, write);
+                let notable = NotableRecords {
+                    records,
+                    draw_count,
+                    attempt_hash,
+                    arrival_unix_ms: unix_ms,
+                    ..Default::default()
+                };
+                self.open_writes.lock().start_write(request_hash, Moment { unix_ms, height }, notable);
             }
-            Event::WriteEnded { request_hash, height } => {
-                self.open_writes.lock().end_write(request_hash, height)
+            Event::WriteEnded(request_hash, height, was_lost) => {
+                self.open_writes.lock().end_write(request_hash, height, was_lost)
+            }
+            Event::AttemptLost { request_hash, attempt, cause } => {
+                self.open_writes.lock().add_loss(request_hash, attempt, cause)
+            }
+            Event::InterruptedWriteFound { request_hash } => {
+                self.open_writes.lock().interrupted.remove(&request_hash);
             }
             Event::InterruptedWritesResolved => self.open_writes.lock().interrupted.clear(),
-            Event::DrawSaved { summary, saved, is_scheduled, has_space } => {
-                self.draws.lock().add_draw(summary, saved, is_scheduled, has_space)
+            Event::DrawsSaved { draws, draw_count, has_unstored_draw } => {
+                self.draws.lock().add_draw_ids(draws, draw_count, has_unstored_draw)
             }
         }
     }

@@ -1,5 +1,6 @@
 //! A node's part. It keeps state only for open writes, pending draws, recent refusals and recent readers, each with a limit.
 
+mod draw_slots;
 mod draws;
 mod events;
 mod open_writes;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_payload::LabelFilter;
 use wildgate_types::{Height, Round};
 
+pub use self::draw_slots::SlotFile;
 use self::draws::DrawTable;
 pub use self::draws::{DrawContext, NotableRecords};
 use self::events::Event;
@@ -146,6 +148,9 @@ impl NodeObserver {
     /// This gateway starts while the app may be running.
     pub fn observe_restart(&self, unix_ms: u64) {
         self.record_event(Event::Restarted { unix_ms });
+        if self.draws.lock().has_unstored_draw {
+            self.observe_skipped_draws(unix_ms);
+        }
     }
 
     pub fn observe_selection(&self, fault_id: FaultId) {
@@ -171,13 +176,17 @@ impl NodeObserver {
 
     /// The answer of a gateway whose process has ended, from its replayed events.
     pub fn answer_after_exit(&self, inquiry: &Inquiry) -> InquiryAnswer {
+        // The gateway was down at least until these bets arrived.
+        if let Some(unix_ms) = inquiry.bets.iter().map(|bet| bet.arrival_unix_ms).max() {
+            self.interrupt_attempts(unix_ms);
+        }
         let answer = self.answer_inquiry(inquiry, self.get_last_inquiry().unwrap_or_default());
         InquiryAnswer { interrupted_count: self.open_writes.lock().count_writes() as u64, ..answer }
     }
 
     /// The caller adds the parts that need the log.
     pub fn answer_inquiry(&self, inquiry: &Inquiry, now: Moment) -> InquiryAnswer {
-        let reads = self.readers.lock().answer_probes(&inquiry.probes, now.unix_ms);
+        let reads = self.readers.lock().answer_probes(inquiry, now.unix_ms);
         let acknowledged = inquiry.acknowledged.filter(|(process_id, _)| *process_id == self.process_id);
         self.record_event(Event::Inquired {
             acknowledged_count: acknowledged.map_or(0, |(_, count)| count),
@@ -185,6 +194,8 @@ impl NodeObserver {
         });
         let deferred_bets = inquiry.bets.iter().filter(|bet| self.answer_bet_probe(bet));
         let deferred_bets = deferred_bets.map(|bet| bet.position).collect();
+        let unchecked_bets = inquiry.bets.iter().filter(|bet| self.draws.lock().may_have_missed_attempt(bet));
+        let unchecked_bets = unchecked_bets.map(|bet| bet.position).collect();
         let interrupted_count = self.open_writes.lock().interrupted.len() as u64;
         let mut queue = self.queue.lock();
         queue.has_direct_read = false;
@@ -199,6 +210,7 @@ impl NodeObserver {
             dropped_count: queue.dropped_count,
             reads,
             deferred_bets,
+            unchecked_bets,
             selection_counts: queue.selection_counts.clone(),
             interrupted_count,
             committed_height: now.height,

@@ -16,7 +16,7 @@ use wildgate_types::Height;
 use super::events::Event;
 use super::{Moment, NodeObserver};
 use crate::recent_map::RecentMap;
-use crate::{DrawWait, ReadProbe, ReadSummary, compute_fingerprint};
+use crate::{DrawWait, Inquiry, ReadProbe, ReadSummary, compute_fingerprint};
 
 /// Longer than an attempt can wait, because a reader can get a record before its writer's attempt ends.
 pub(crate) const READER_RETENTION_MS: u64 = 60_000;
@@ -26,6 +26,8 @@ const MAX_PAGE_READER_COUNT: usize = 256;
 const MAX_SERVED_RANGE_COUNT: usize = 1 << 12;
 /// Of one reader.
 const MAX_PASS_COUNT: usize = 32;
+/// The pages of one reader that are kept beyond `READER_RETENTION_MS`.
+const MAX_RETAINED_READ_COUNT: usize = 1 << 12;
 /// A request that follows the log's last entries sooner than this only asks for the empty page that ends a pagination.
 const MIN_POLL_INTERVAL_MS: u64 = 20;
 /// A reader with this many polls that no refused write and no unknown outcome explains follows the log.
@@ -57,16 +59,18 @@ impl ReadFilter {
 
     /// The filters that the record with the canonical text `record` passes.
     pub(crate) fn list_matches(record: &[u8], is_draw: bool) -> impl Iterator<Item = Self> {
-        [false, is_draw]
-            .into_iter()
-            .flat_map(move |is_draws| Self::list_label_matches(Some(record), is_draws))
+        let filters = Self::combine_label_filters(Self::list_label_filters(Some(record)));
+        filters.into_iter().chain(filters.map(|filter| Self(filter.0 | u64::from(is_draw))))
     }
 
-    /// The filters of one route that `record` passes: none, its kind, its key, and both.
-    pub(super) fn list_label_matches(record: Option<&[u8]>, is_draws: bool) -> [Self; 4] {
-        let [kind, key] = record.map(read_labels).unwrap_or_default();
-        [[None, None], [kind, None], [None, key], [kind, key]]
-            .map(|labels| Self::hash_labels(labels.into_iter().flatten(), is_draws))
+    /// The filters of `record`'s kind and of its key, for a read of records.
+    pub(super) fn list_label_filters(record: Option<&[u8]>) -> [Self; 2] {
+        record.map(read_labels).unwrap_or_default().map(|label| Self::hash_labels(label, false))
+    }
+
+    /// The filters of one route that a record passes: none, its kind, its key, and both.
+    fn combine_label_filters([kind, key]: [Self; 2]) -> [Self; 4] {
+        [Self(0), kind, key, Self(kind.0 ^ key.0)]
     }
 
     fn is_for_draws(self) -> bool {
@@ -178,8 +182,6 @@ impl PageReader {
         }
         if !self.was_empty && entry_end > self.entry_end {
             self.entry_end = entry_end;
-            let is_expired = |read: &FirstRead| read.moment.unix_ms + READER_RETENTION_MS < now.unix_ms;
-            self.first_reads.drain(..self.first_reads.partition_point(is_expired));
             self.first_reads.push_back(FirstRead {
                 end_position: entry_end,
                 moment: now,
@@ -188,6 +190,14 @@ impl PageReader {
         }
         self.next_positions = entry_end..positions.end + 1;
         (self.is_at_end, self.last_unix_ms) = (is_at_end, now.unix_ms);
+    }
+
+    fn remove_expired_reads(&mut self, expiry_unix_ms: u64, unix_ms: u64) {
+        let count_expired = |unix_ms| {
+            self.first_reads.partition_point(|read| read.moment.unix_ms + READER_RETENTION_MS < unix_ms)
+        };
+        let excess_count = count_expired(unix_ms).saturating_sub(MAX_RETAINED_READ_COUNT);
+        self.first_reads.drain(..count_expired(expiry_unix_ms).max(excess_count));
     }
 
     /// A writer may read its whole state twice between writes, so polls that start over must be consecutive.
@@ -324,9 +334,17 @@ pub(super) struct ReaderTable {
     lookups: RecentMap<u64, Height, { 1 << 15 }>,
     /// By position, with the number of open requests.
     draw_waits: RecentMap<u64, (DrawWait, u32), { 1 << 15 }>,
+    /// Of the last inquiry.
+    retained_unix_ms: Option<u64>,
 }
 
 impl ReaderTable {
+    /// The time from which the age of a read is measured.
+    fn get_expiry_time(&self, unix_ms: u64) -> u64 {
+        self.retained_unix_ms
+            .map_or(unix_ms, |retained_ms| unix_ms.min(retained_ms + READER_RETENTION_MS - 1))
+    }
+
     fn get_readers(&mut self, filter: ReadFilter, unix_ms: u64) -> &mut FilterReaders {
         if self.by_filter.len() >= MAX_FILTER_COUNT && self.by_filter.len() == self.by_filter.capacity() {
             let mut times = Vec::from_iter(self.by_filter.values().map(|readers| readers.last_unix_ms));
@@ -348,9 +366,9 @@ impl ReaderTable {
         }
     }
 
-    /// `filters` is from `ReadFilter::list_label_matches`.
-    pub fn count_write(&mut self, filters @ [_, kind, ..]: [ReadFilter; 4]) {
-        for filter in &filters {
+    /// `filters` is from `ReadFilter::list_label_filters`.
+    pub fn count_write(&mut self, filters @ [kind, _]: [ReadFilter; 2]) {
+        for filter in &ReadFilter::combine_label_filters(filters) {
             for pass in self.list_page_readers(filter).filter_map(|reader| reader.passes.back_mut()) {
                 pass.write_count += 1;
                 if pass.write_kinds.len() < MAX_WRITE_KIND_COUNT && !pass.write_kinds.contains(&kind) {
@@ -368,9 +386,11 @@ impl ReaderTable {
         is_at_end: bool,
         now: Moment,
     ) {
+        let expiry_unix_ms = self.get_expiry_time(now.unix_ms);
         let readers = self.get_readers(filter, now.unix_ms);
         let mut reader = readers.take_page_reader(positions.start);
         reader.add_page(positions, entry_end, is_at_end, now);
+        reader.remove_expired_reads(expiry_unix_ms, now.unix_ms);
         readers.page_readers.push(reader);
     }
 
@@ -423,8 +443,10 @@ impl ReaderTable {
         }
     }
 
-    pub fn answer_probes(&mut self, probes: &[ReadProbe], unix_ms: u64) -> Vec<ReadSummary> {
-        self.by_filter.retain(|_, readers| readers.remove_expired(unix_ms));
+    pub fn answer_probes(&mut self, inquiry: &Inquiry, unix_ms: u64) -> Vec<ReadSummary> {
+        self.retained_unix_ms = inquiry.retained_unix_ms;
+        let (probes, expiry_unix_ms) = (&inquiry.probes, self.get_expiry_time(unix_ms));
+        self.by_filter.retain(|_, readers| readers.remove_expired(expiry_unix_ms));
         for probe in probes {
             for filter in &probe.filters {
                 self.list_page_readers(filter).for_each(|reader| reader.explain_polls(probe));

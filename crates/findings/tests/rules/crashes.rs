@@ -1,7 +1,7 @@
 //! A gateway that continues from the events of its earlier process.
 
 use wildgate_findings::FindingName::*;
-use wildgate_findings::Observation;
+use wildgate_findings::{LossCause, Observation};
 
 use crate::network::*;
 
@@ -82,4 +82,111 @@ fn retry_of_a_bet_that_was_in_flight_before_the_draw_and_the_crash_is_not_late()
     network.crash_gateway(100);
     network.save_records("first", &[bet]);
     assert_eq!(network.exit_app(), []);
+}
+
+#[test]
+fn snapshot_does_not_grow_with_the_pending_draws_and_their_slots_are_reused() {
+    let save_draws = |network: &mut Network, round| {
+        let draws = (network.count_records()..).take(4_096).map(|position| {
+            let mut draw = create_draw("a", round);
+            draw["key"] = position.to_string().into();
+            draw
+        });
+        network.save_records("draws", &Vec::from_iter(draws));
+        network.count_stored_bytes()
+    };
+    let mut network = Network::with_event_log(true);
+    network.save_record(create_draw("a", 2));
+    let sizes = Vec::from_iter((0..12).map(|_| save_draws(&mut network, 3)));
+    assert!(sizes[11].0 < sizes[3].0 * 5 / 4, "{sizes:?}");
+    network.crash_gateway(0);
+    network.ready_rounds.insert(3);
+    let later_sizes = Vec::from_iter((0..5).map(|_| save_draws(&mut network, 3)));
+    assert!(later_sizes[4].1 < sizes[0].1, "{later_sizes:?}");
+    network.crash_gateway(0);
+    let position = network.save_record(create_bet("t", 1)).first_position.0;
+    assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, position])]);
+}
+
+#[test]
+fn lookup_outlives_an_outage_of_the_gateway_that_had_the_write() {
+    for (node, reads_again) in [(GATEWAY, false), (OTHER_GATEWAY, false), (OTHER_GATEWAY, true)] {
+        let (mut network, bet) = (Network::with_event_log(false), create_bet("t", 1));
+        network.start_write("first", &bet);
+        network.save_records("first", std::slice::from_ref(&bet));
+        network.read_page(node, Some("t"), 0, false);
+        network.stop_gateway();
+        network.save_record(bet);
+        network.advance_time(200_000);
+        if reads_again {
+            network.read_page(node, Some("t"), 0, false);
+        }
+        network.crash_gateway(0);
+        assert_eq!(network.finish_app(), [], "{node}, reads_again={reads_again}");
+        network.advance_time(200_000);
+        assert_eq!(network.exit_app(), [], "{node}, reads_again={reads_again}");
+    }
+}
+
+#[test]
+fn attempt_that_ended_before_a_crash_keeps_its_cause() {
+    for (wait_ms, expected) in [(300, vec![]), (2_000, vec![(AbandonedWrite, vec![0])])] {
+        let (mut network, bet) = (Network::with_event_log(false), create_bet("t", 1));
+        network.start_write("first", &bet);
+        network.advance_time(wait_ms);
+        let attempt = network.create_attempt("first", wait_ms);
+        network.get_observer(GATEWAY).observe_lost_attempt(hash_key("first"), attempt, LossCause::Disconnect);
+        network.save_records("first", &[bet]);
+        network.crash_gateway(2_000);
+        assert_eq!(network.finish_app(), expected, "wait_ms={wait_ms}");
+    }
+}
+
+#[test]
+fn copy_may_be_committed_before_the_interrupted_write_unless_it_was_in_flight_too() {
+    for (is_concurrent, expected) in [(false, vec![(DuplicateWrite, vec![0, 1])]), (true, vec![])] {
+        let (mut network, bets) = (Network::with_event_log(false), [create_bet("t", 1)]);
+        network.start_write("first", &bets[0]);
+        network.stop_gateway();
+        network.save_records("second", &bets);
+        let height = network.save_records("first", &bets).height;
+        network.failover_heights.retain(|other| *other != height && !is_concurrent);
+        network.read_page(OTHER_GATEWAY, None, 0, false);
+        network.crash_gateway(100);
+        assert_eq!(network.finish_app(), expected, "is_concurrent={is_concurrent}");
+    }
+}
+
+#[test]
+fn bet_that_fails_over_is_late_only_if_the_draw_preceded_the_crash() {
+    for is_restarted in [false, true] {
+        for (is_in_flight, is_draw_first, expected) in
+            [(true, false, (0, 0)), (false, false, (0, 1)), (false, true, (1, 0))]
+        {
+            let (mut network, bet) = (Network::with_event_log(false), create_bet("t", 1));
+            if is_in_flight {
+                network.start_write("bet", &bet);
+            }
+            if !is_draw_first {
+                network.stop_gateway();
+            }
+            let receipt = network.save_record(create_draw("a", 2));
+            if is_draw_first {
+                // The other gateway reads the draw from the log.
+                let (observer, draw) =
+                    (network.get_observer(OTHER_GATEWAY), parse_record(&create_draw("a", 2)));
+                let notable =
+                    observer.inspect_records([(draw.as_bytes(), true)], 0, false, &network, network.unix_ms);
+                observer.observe_saved(notable, &receipt, &network, network.unix_ms);
+            }
+            network.stop_gateway();
+            network.save_records("bet", &[bet]);
+            if is_restarted {
+                network.crash_gateway(100);
+            }
+            let (list, _) = network.list_findings(None, false);
+            let counts = (list.findings.len(), list.unchecked_request_count);
+            assert_eq!(counts, expected, "is_restarted={is_restarted}, is_in_flight={is_in_flight}");
+        }
+    }
 }

@@ -228,7 +228,7 @@ fn bet_that_a_gateway_cannot_compare_is_unchecked() {
     let receipt = network.save_record(create_draw("a", 2));
     let (observer, unix_ms) = (network.get_observer(GATEWAY), network.unix_ms);
     // After a restart, the bet may be the retry of an earlier one.
-    let notable = observer.inspect_records([(bets[0].as_bytes(), false)], 0, &network, unix_ms);
+    let notable = observer.inspect_records([(bets[0].as_bytes(), false)], 0, false, &network, unix_ms);
     observer.observe_saved(notable, &receipt, &network, unix_ms);
     observer.check_skipped_draws(&bets, unix_ms);
     observer.observe_skipped_draws(unix_ms);
@@ -290,4 +290,30 @@ fn scope_is_found_beside_a_key_that_serde_json_reserves() {
     network.save_record(change_field(create_draw("a", 2), "/data", create_data("first")));
     network.save_records("bets", &["other", "first"].map(|hand| create_bet("t", create_data(hand))));
     assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, 2])]);
+}
+
+#[test]
+fn equal_bet_before_the_draw_leaves_the_refusal_to_its_retry() {
+    for key in [None, Some("refused")] {
+        let (mut network, bet) = (Network::new(), create_bet("t", 1));
+        network.get_observer(GATEWAY).observe_deferral(key, &[parse_record(&bet)], 0);
+        network.advance_time(1_500);
+        for record in [bet.clone(), create_draw("a", 2), bet.clone(), bet] {
+            network.save_record(record);
+        }
+        assert_eq!(network.exit_app(), [(BetAfterDraw, vec![1, 3])], "{key:?}");
+    }
+}
+
+#[test]
+fn draws_beyond_the_compared_ones_close_bets_and_make_a_later_draw_unchecked() {
+    let mut network = Network::new();
+    let draws = (0..70).map(|index| create_draw(&index.to_string(), if index < 64 { 2 } else { 3 }));
+    network.save_records("draws", &Vec::from_iter(draws));
+    network.ready_rounds.insert(2);
+    network.wait_for_draw(66, 10_000);
+    network.save_record(create_bet("t", 1));
+    assert_eq!(network.exit_app(), [(BetAfterDraw, vec![69, 70])]);
+    network.save_record(create_draw("repeated", 6));
+    assert_eq!(network.list_findings(None, true).0.unchecked_request_count, 1);
 }

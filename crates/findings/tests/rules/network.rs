@@ -1,6 +1,7 @@
 //! The observers and the inspector of a network, on a simulated clock. Each write has a block of its own.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, LazyLock};
 
@@ -63,6 +64,26 @@ impl EventLog for MemoryLog {
     }
 }
 
+#[derive(Clone, Default)]
+struct MemoryFile(Arc<Mutex<Vec<u8>>>);
+
+impl SlotFile for MemoryFile {
+    fn read_content(&self) -> io::Result<Vec<u8>> {
+        Ok(self.0.lock().clone())
+    }
+
+    fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut content = self.0.lock();
+        let mut cursor = io::Cursor::new(&mut *content);
+        cursor.set_position(offset);
+        cursor.write_all(bytes)
+    }
+
+    fn truncate_content(&mut self, byte_count: u64) {
+        self.0.lock().truncate(byte_count as usize);
+    }
+}
+
 pub struct Network {
     /// Round 1 is due at 0.
     pub unix_ms: u64,
@@ -77,6 +98,10 @@ pub struct Network {
     texts: Vec<Record>,
     streams: Vec<ReadFilter>,
     event_log: MemoryLog,
+    draw_file: MemoryFile,
+    is_gateway_down: bool,
+    /// The blocks whose batch `OTHER_GATEWAY` has sent.
+    pub failover_heights: BTreeSet<Height>,
 }
 
 impl DrawContext for Network {
@@ -113,6 +138,9 @@ impl Network {
             texts: Vec::new(),
             streams: Vec::new(),
             event_log: MemoryLog::default(),
+            draw_file: MemoryFile::default(),
+            is_gateway_down: false,
+            failover_heights: BTreeSet::new(),
         };
         network.inspect_nodes();
         network
@@ -135,16 +163,36 @@ impl Network {
 
     fn replay_gateway(&mut self) {
         let (lines, log) = (self.event_log.lines.lock().clone(), Box::new(self.event_log.clone()));
-        self.observers
-            .insert(GATEWAY, NodeObserver::with_event_log(self.settings.clone(), &lines, log).unwrap());
+        let draw_file = Box::new(self.draw_file.clone());
+        let observer = NodeObserver::with_event_log(self.settings.clone(), &lines, log, draw_file);
+        self.observers.insert(GATEWAY, observer.unwrap());
+    }
+
+    /// The sizes of the event log and of the draw file.
+    pub fn count_stored_bytes(&self) -> (usize, usize) {
+        (self.event_log.lines.lock().len(), self.draw_file.0.lock().len())
+    }
+
+    /// The supervisor answers for the gateway until `crash_gateway` restarts it.
+    pub fn stop_gateway(&mut self) {
+        let observer = NodeObserver::replay_events(self.settings.clone(), &self.event_log.lines.lock());
+        self.observers.insert(GATEWAY, observer.unwrap().unwrap());
+        self.is_gateway_down = true;
+    }
+
+    /// The gateway that saves writes and reads the log.
+    fn get_running_gateway(&self) -> Peer {
+        if self.is_gateway_down { OTHER_GATEWAY } else { GATEWAY }
     }
 
     pub fn crash_gateway(&mut self, outage_ms: u64) {
         self.unix_ms += outage_ms;
+        self.is_gateway_down = false;
         self.replay_gateway();
         let observer = self.get_observer(GATEWAY);
         observer.observe_restart(self.unix_ms);
-        for height in (1..=self.blocks.len() as u64).map(Height) {
+        let heights = (1..=self.blocks.len() as u64).map(Height);
+        for height in heights.filter(|height| !self.failover_heights.contains(height)) {
             observer.observe_earlier_batch(&self.locate_block(height), self, self.unix_ms);
         }
         observer.end_interrupted_writes();
@@ -154,7 +202,7 @@ impl Network {
     pub fn start_write(&self, idempotency_key: &str, record: &Value) {
         let (observer, records) = (self.get_observer(GATEWAY), [parse_record(record)]);
         let texts = [(records[0].as_bytes(), false)];
-        let notable = observer.inspect_records(texts, hash_key(idempotency_key), self, self.unix_ms);
+        let notable = observer.inspect_records(texts, hash_key(idempotency_key), true, self, self.unix_ms);
         observer.start_write(
             WriteIdentity::new(Some(idempotency_key), &records),
             &notable,
@@ -193,8 +241,14 @@ impl Network {
     pub fn save_records(&mut self, idempotency_key: &str, records: &[Value]) -> Receipt {
         let records = Vec::from_iter(records.iter().map(parse_record));
         let texts = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
-        let notable =
-            self.get_observer(GATEWAY).inspect_records(texts, hash_key(idempotency_key), self, self.unix_ms);
+        let gateway = self.get_running_gateway();
+        let notable = self.get_observer(gateway).inspect_records(
+            texts,
+            hash_key(idempotency_key),
+            true,
+            self,
+            self.unix_ms,
+        );
         self.advance_time(10);
         let (first_position, record_count) = (Position(self.count_records()), records.len() as u32);
         self.texts.extend(records.clone());
@@ -208,7 +262,8 @@ impl Network {
                 .observe_read(ReadCursor::Stream { filter, start: 0, position }, self.get_moment());
         }
         let receipt = Receipt { first_position, record_count, height: self.get_moment().height };
-        self.get_observer(GATEWAY).observe_saved(notable, &receipt, self, self.unix_ms);
+        self.get_observer(gateway).observe_saved(notable, &receipt, self, self.unix_ms);
+        self.failover_heights.extend(self.is_gateway_down.then_some(receipt.height));
         receipt
     }
 
@@ -285,6 +340,9 @@ impl Network {
     }
 
     fn answer_inquiry(&self, node: Peer, inquiry: &Inquiry) -> InquiryAnswer {
+        if node == GATEWAY && self.is_gateway_down {
+            return self.get_observer(node).answer_after_exit(inquiry);
+        }
         let mut answer = self.get_observer(node).answer_inquiry(inquiry, self.get_moment());
         let describe_write = |receipt: &Receipt| {
             Some(self.locate_block(receipt.height).describe_write(receipt, &self.settings))
@@ -303,7 +361,8 @@ impl Network {
         for _ in 0..3 {
             let probes = self.inspector.list_probes(true);
             for node in Vec::from_iter(self.observers.keys().copied()) {
-                let inquiry = self.inspector.create_inquiry(node, probes.clone(), node == GATEWAY);
+                let inquiry =
+                    self.inspector.create_inquiry(node, probes.clone(), node == self.get_running_gateway());
                 let answer = self.answer_inquiry(node, &inquiry);
                 self.inspector.apply_answer(node, &inquiry, answer);
             }

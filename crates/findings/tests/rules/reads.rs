@@ -73,3 +73,31 @@ fn latest_round_is_compared_only_with_the_same_round_or_at_the_same_time() {
         assert_eq!(network.exit_app().len(), finding_count, "{target} at {unix_ms}");
     }
 }
+
+#[test]
+fn validator_and_operator_are_no_comparison() {
+    for (target, round) in [("/public/1", 1), ("/public/latest", 2)] {
+        let mut network = Network::new();
+        let validator = network.get_observer(Peer::Validator(ValidatorIndex(0)));
+        validator.observe_direct_read("/drand/public/latest", Some(Round(1)), 0);
+        network.get_observer(Peer::Operator(OperatorIndex(0))).observe_direct_read(
+            target,
+            Some(Round(round)),
+            0,
+        );
+        assert_eq!(network.exit_app().len(), 2, "{target}");
+    }
+}
+
+#[test]
+fn new_round_may_fall_anywhere_in_a_comparison_of_three_validators() {
+    for rounds in [[1, 1, 2], [1, 2, 2], [2, 1, 1]] {
+        let mut network = Network::new();
+        network.inspector = wildgate_findings::Inspector::new(Default::default(), 2);
+        for (index, round) in (0..).zip(rounds) {
+            let validator = network.get_observer(Peer::Validator(ValidatorIndex(index)));
+            validator.observe_direct_read("/drand/public/latest", Some(Round(round)), 0);
+        }
+        assert_eq!(network.exit_app(), [], "{rounds:?}");
+    }
+}

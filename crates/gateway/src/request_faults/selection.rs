@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
+use wildgate_findings::Observation;
 use wildgate_node::node_process::counter_file::{CounterFile, Counters};
 use wildgate_node::{
     AppRecorder, FaultId, NodeFaults, RequestAction, RequestFault, RequestLimit, get_unix_time_ms,
@@ -79,11 +80,14 @@ impl RequestSelector {
         Self { faults, recorder, activity, counters: counters.into(), gateway_hash, state: Mutex::default() }
     }
 
-    /// `None` if the changes cannot be stored.
+    /// `None` if the changes cannot be stored. The request then counts as unchecked.
     fn change_counters<T>(&self, change: impl FnOnce(&mut Counters) -> T) -> Option<T> {
         let result = self.counters.lock().change_counters(change);
         result
-            .inspect_err(|error| tracing::warn!(%error, "cannot store the counters of the request faults"))
+            .inspect_err(|error| {
+                tracing::warn!(%error, "cannot store the counters of the request faults");
+                self.recorder.observer.record_observation(Observation::WriteUnchecked, get_unix_time_ms());
+            })
             .ok()
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use rustix::fs::{FlockOperation, MemfdFlags, fcntl_lock, memfd_create};
 use rustix::io::retry_on_intr;
+use rustix::process::{Resource, getrlimit};
 
 const BUCKET_COUNT: u64 = 1 << 16;
 /// A bucket has its most recently used counter first, and drops its last one for a new one.
@@ -22,11 +23,19 @@ pub fn create_memory_file() -> io::Result<File> {
     Ok(memfd_create(c"wildgate", MemfdFlags::CLOEXEC)?.into())
 }
 
+/// The file's length sets the number of buckets. `RLIMIT_FSIZE` also applies to a file in memory.
+pub fn create_counter_file() -> io::Result<File> {
+    let (file, limit_bytes) = (create_memory_file()?, getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX));
+    file.set_len(limit_bytes.min(BUCKET_COUNT * BUCKET_BYTES as u64))?;
+    Ok(file)
+}
+
 pub struct CounterFile(pub Arc<File>);
 
 /// Exclusive access to the counters.
 pub struct Counters<'a> {
     file: &'a File,
+    bucket_count: u64,
     /// By offset: as it was read, and as it is now.
     buckets: BTreeMap<u64, (Bucket, Bucket)>,
 }
@@ -34,8 +43,9 @@ pub struct Counters<'a> {
 impl CounterFile {
     /// No other process changes a counter during `change`.
     pub fn change_counters<T>(&mut self, change: impl FnOnce(&mut Counters) -> T) -> io::Result<T> {
+        let bucket_count = (self.0.metadata()?.len() / BUCKET_BYTES as u64).max(1);
         retry_on_intr(|| fcntl_lock(&self.0, FlockOperation::LockExclusive))?;
-        let mut counters = Counters { file: &self.0, buckets: BTreeMap::new() };
+        let mut counters = Counters { file: &self.0, bucket_count, buckets: BTreeMap::new() };
         let output = change(&mut counters);
         let mut changed = counters.buckets.iter().filter(|(_, (stored, bucket))| stored != bucket);
         let result = changed.try_for_each(|(offset, (_, bucket))| {
@@ -49,7 +59,7 @@ impl CounterFile {
 impl Counters<'_> {
     /// Returns the new count. `id` must be a hash.
     pub fn add_count(&mut self, id: u64, difference: i64) -> u64 {
-        let offset = id % BUCKET_COUNT * BUCKET_BYTES as u64;
+        let offset = id % self.bucket_count * BUCKET_BYTES as u64;
         let (_, bucket) = self.buckets.entry(offset).or_insert_with(|| {
             let mut bucket = Bucket::default();
             // A read beyond the file's end leaves the bucket empty.
@@ -78,7 +88,7 @@ mod tests {
 
     #[test]
     fn counter_in_use_outlives_any_number_of_others_in_its_bucket() {
-        let mut file = CounterFile(create_memory_file().unwrap().into());
+        let mut file = CounterFile(create_counter_file().unwrap().into());
         let mut add_count = |index, count| {
             file.change_counters(|counters| counters.add_count(7 + index * BUCKET_COUNT, count)).unwrap()
         };

@@ -1,4 +1,4 @@
-//! The event log of a gateway's observer, in a file that the supervisor keeps open while the gateway is down.
+//! The event log and the pending draws of a gateway's observer, in files that the supervisor keeps open while the gateway is down.
 //!
 //! The header is the offset of the first line. An offset at or beyond the file's end stands for `HEADER_BYTES`.
 
@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 
-use wildgate_findings::EventLog;
+use wildgate_findings::{EventLog, SlotFile};
 
 const HEADER_BYTES: u64 = 8;
 /// The lines are replaced by a snapshot once they exceed three times the last one by this.
@@ -19,10 +19,31 @@ pub struct EventFile {
     snapshot_bytes: u64,
 }
 
-/// Returns the offset of the first line, and the complete lines.
-pub fn read_event_lines(file: &File) -> io::Result<(u64, Vec<u8>)> {
+pub struct DrawFile(pub File);
+
+fn read_file(file: &File) -> io::Result<Vec<u8>> {
     let mut content = vec![0; file.metadata()?.len() as usize];
     file.read_exact_at(&mut content, 0)?;
+    Ok(content)
+}
+
+impl SlotFile for DrawFile {
+    fn read_content(&self) -> io::Result<Vec<u8>> {
+        read_file(&self.0)
+    }
+
+    fn write_bytes(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.0.write_all_at(bytes, offset)
+    }
+
+    fn truncate_content(&mut self, byte_count: u64) {
+        self.0.set_len(byte_count).expect("a file in memory can always be truncated");
+    }
+}
+
+/// Returns the offset of the first line, and the complete lines.
+pub fn read_event_lines(file: &File) -> io::Result<(u64, Vec<u8>)> {
+    let mut content = read_file(file)?;
     let offset = content.first_chunk().map(|header| u64::from_le_bytes(*header));
     let offset = offset.filter(|offset| *offset < content.len() as u64).unwrap_or(HEADER_BYTES);
     content.drain(..content.len().min(offset as usize));

@@ -1,5 +1,5 @@
 use wildgate_node::RequestFilter;
-use wildgate_node::node_process::counter_file::create_memory_file;
+use wildgate_node::node_process::counter_file::create_counter_file;
 use wildgate_types::ProducerId;
 
 use super::*;
@@ -11,7 +11,7 @@ fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> A
         vec![RequestFault { id: 1, seed, filter, action, is_from_scenario: false, is_exhausted: false }];
     let faults = watch::channel(NodeFaults { requests, ..Default::default() }).1;
     let (gateway, counters) =
-        (Peer::Producer(ProducerId(0)), CounterFile(create_memory_file().unwrap().into()));
+        (Peer::Producer(ProducerId(0)), CounterFile(create_counter_file().unwrap().into()));
     Arc::new(RequestSelector::new(gateway, faults, AppRecorder::default(), counters, ActivityLog::new()))
 }
 

@@ -1,0 +1,83 @@
+"""The verdict on a request that meets the crash of its gateway, or the loss of its machine."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.conditions import require_setup, wait_until
+
+
+def wait_for_records(network, record_count, index):
+    is_saved = wait_until(lambda: network.get_status(index=index)["record_count"] == record_count, 30)
+    require_setup(is_saved, f"gateway {index} did not reach {record_count=}")
+
+
+def crash_after_commit(run):
+    """Crashes gateway 0 while it withholds the receipt of a bet, and returns the fault's id."""
+    run.inject_fault("lose_response", mode="hang", count=1, gateways=[0])
+    with ThreadPoolExecutor(1) as executor:
+        attempt = executor.submit(run.write_records, key="bet")
+        wait_for_records(run, 1, index=1)
+        crash_id = run.inject_fault("gateway_crash", gateways=[0])
+        require_setup(attempt.result().status == 0, "the write got a response")
+    return crash_id
+
+
+def test_long_gateway_outage_forgets_lookup(start_run):
+    run = start_run("gateways = 2")
+    crash_id = crash_after_commit(run)
+    require_setup(run.get_json("/v1/records?key=table", index=1)["records"], "the lookup found no record")
+    time.sleep(63)
+    run.end_fault(crash_id)
+    run.wait_for_gateway()
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
+
+
+def test_cancelled_write_is_abandoned_after_crash(run):
+    """A busy machine can extend the attempt beyond a cancellation, but the crash is never the cause of its loss."""
+    pause_id = run.inject_fault("pause", validators="all")
+    require_setup(run.write_records(key="bet", timeout_s=0.3).status == 0, "the write got a response")
+    time.sleep(3)
+    crash_id = run.inject_fault("gateway_crash")
+    run.end_fault(pause_id)
+    run.end_fault(crash_id)
+    run.wait_for_gateway()
+    time.sleep(3)
+    details = [finding["detail"] for finding in run.finish_run()["findings"]]
+    assert [detail for detail in details if "its client stopped waiting" not in detail] == []
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_bet_after_failover_from_crashed_gateway(start_run, is_restarted):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    crash_id = run.inject_fault("gateway_crash", gateways=[0])
+    require_setup(run.write_records(key="bet", timeout_s=1).status == 0, "the first attempt got a response")
+    run.save_draw("spin", index=1)
+    if is_restarted:
+        run.end_fault(crash_id)
+        run.wait_for_gateway()
+    run.save_records(key="bet", index=1)
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 1)
+
+
+@pytest.mark.open_bug("the answered retry is forgotten")
+def test_false_abandoned_write_after_lost_machine(start_cluster):
+    """The pause extends the second in which the coordinator has not collected the answer to the retry."""
+    cluster = start_cluster(4, "gateways = 2", validator_count=4)
+
+    def is_abandoned():
+        return "abandoned_write" in cluster.call_control("/v1/findings").require_body()["finding_counts"]
+
+    cluster.retry_write(index=1).require_body()
+    cluster.inject_fault("lose_response", mode="504", count=1)
+    require_setup(cluster.write_records(key="bet", index=1).status == 504, "the write did not get 504")
+    require_setup(wait_until(is_abandoned, 30), "the write was not listed as abandoned")
+    with cluster.pause_supervisors():
+        time.sleep(0.5)
+        cluster.save_records(key="bet", index=1)
+        cluster.machines[1].kill_processes()
+    assert not wait_until(is_abandoned, 30), "the answered retry is forgotten"
