@@ -4,6 +4,7 @@ import fcntl
 import os
 import pty
 import select
+import shlex
 import signal
 import sys
 import termios
@@ -59,3 +60,68 @@ def test_sigkill_to_the_group_ends_detached_descendants(stack, start_session):
     pids = [*list_process_tree(run.pid), int(line)]
     os.killpg(run.pid, signal.SIGKILL)
     assert wait_until(lambda: not any(map(is_running, pids)), 30)
+
+
+def test_command_shares_group_despite_redirected_input(start_session):
+    run, _ = start_session("bash", "-c", """echo ready; trap 'trap "" TERM; kill 0' EXIT; sleep 600 &""")
+    assert run.wait(60) == 0
+
+
+def test_stop_signal_reaches_children_of_wrapper_script(start_session):
+    script = "(trap 'echo terminated' TERM; sleep 600 & echo ready; wait) & trap wait TERM; wait"
+    run, _ = start_session("bash", "-c", script)
+    run.terminate()
+    assert run.stdout.read() == "terminated\n"
+
+
+PROMPT_SOURCE = """import signal, sys
+signal.signal(signal.SIGINT, lambda *_: print("command", "interrupted", flush=True))
+for line in open("/dev/tty"):
+    print("command read", line.strip(), flush=True)
+    if line == "exit\\n":
+        sys.exit()"""
+PROMPT_RUN = shlex.join([str(BINARY), "run", "--validators", "4", "--", sys.executable, "-c", PROMPT_SOURCE])
+
+
+class TerminalSession:
+    """A bash script on its own controlling terminal."""
+
+    def __init__(self, stack, script):
+        self.controller, terminal = pty.openpty()
+        self.output = ""
+        streams = dict.fromkeys(["stdin", "stdout", "stderr"], terminal)
+        stack.enter_context(start_process("setsid", "--ctty", "bash", "-c", script, **streams))
+        for descriptor in (self.controller, terminal):
+            stack.callback(os.close, descriptor)
+
+    def assert_response(self, input_text, expected_text):
+        os.write(self.controller, input_text.encode())
+        while expected_text not in self.output:
+            assert select.select([self.controller], [], [], 60)[0], f"{expected_text!r} is not in {self.output!r}"
+            self.output += os.read(self.controller, 4_096).decode(errors="replace")
+
+
+def test_calling_script_gets_the_terminal_back(stack):
+    session = TerminalSession(stack, f'{PROMPT_RUN} </dev/null; code=$?; read line; echo "script read $line, $code"')
+    session.assert_response("exit\nnext\n", "script read next, 0")
+
+
+def test_ctrl_c_after_a_prompt_reaches_the_command_and_the_calling_script_once(stack):
+    session = TerminalSession(stack, f'trap "echo script interrupted" INT; {PROMPT_RUN} </dev/null; echo "code $?"')
+    session.assert_response("first\n", "command read first")
+    session.assert_response("\x03", "code 130")
+    assert [session.output.count(f"{name} interrupted") for name in ("command", "script")] == [1, 1]
+
+
+def test_ctrl_z_after_a_prompt_stops_the_job(stack):
+    session = TerminalSession(stack, f'set -m; {PROMPT_RUN} </dev/null; echo "code $?"; read line; fg; echo "code $?"')
+    session.assert_response("first\n", "command read first")
+    session.assert_response("\x1a", f"code {128 + signal.SIGTSTP}")
+    session.assert_response("shell\nexit\n", "code 0")
+    assert "command read shell" not in session.output
+
+
+def test_prompt_of_background_job_waits_for_the_foreground(stack):
+    session = TerminalSession(stack, f'set -m; {PROMPT_RUN} </dev/null & wait $!; echo "code $?"; fg; echo "code $?"')
+    session.assert_response("", f"code {128 + signal.SIGTTIN}")
+    session.assert_response("exit\n", "code 0")

@@ -4,10 +4,9 @@
 //! the command's code. It signals only its own children and the command's group, and only before it has reaped
 //! them, so no pid can have been reused.
 //!
-//! On a terminal the command stays in the process group of `run`, as job control requires. Otherwise it has its own.
+//! If standard input is a terminal, the command stays in the process group of `run`. Otherwise it has its own.
 
 use std::ffi::OsString;
-use std::fs::File;
 use std::io::{self, IsTerminal};
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::process::{Child, Command, ExitCode, Stdio};
@@ -20,6 +19,7 @@ use rustix::process::{
 use tokio::signal::unix::{SignalKind, signal};
 use wildgate_control::{StopSignals, signal_process_and_group};
 
+use crate::job_control::{FOREGROUND_POLL_INTERVAL, JobControl};
 use crate::user_command::convert_exit_status;
 
 pub const REAPER_COMMAND: &str = "reap-command";
@@ -57,12 +57,23 @@ pub fn run_probe() -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+pub fn create_probe_command() -> Command {
+    let mut command = create_subcommand(PROBE_COMMAND);
+    command.stdin(Stdio::piped());
+    command
+}
+
+/// Returns the signal that had ended `probe` or was pending, if any.
+pub fn stop_probe(mut probe: Child) -> Option<Signal> {
+    kill_process(Pid::from_child(&probe), Signal::CONT).ok()?;
+    Signal::from_named_raw(probe.wait().ok()?.signal()?)
+}
+
 /// Whether `signal` was sent to the group of `probe`, and `command_pid` is still a member. Ends `probe`.
-fn has_group_delivered(mut probe: Child, command_pid: Pid, signal: Signal) -> Result<bool> {
+fn has_group_delivered(probe: Child, command_pid: Pid, signal: Signal) -> Result<bool> {
     let probe_pid = Pid::from_child(&probe);
     let is_member = getpgid(Some(command_pid))? == getpgid(Some(probe_pid))?;
-    kill_process(probe_pid, Signal::CONT)?;
-    Ok(probe.wait()?.signal() == Some(signal.as_raw()) && is_member)
+    Ok(stop_probe(probe) == Some(signal) && is_member)
 }
 
 /// Returns the command and, if that shares the group of `run`, a probe in the group. This process leaves the group.
@@ -72,17 +83,23 @@ fn spawn_command(words: &[OsString]) -> Result<(Child, Option<Child>)> {
     let mut command = Command::new(program);
     set_parent_exit_signal(command.args(arguments), Signal::KILL);
     let describe_failure = || format!("cannot run {}", program.display());
-    if !io::stdin().is_terminal() && File::open("/dev/tty").is_err() {
+    if !io::stdin().is_terminal() {
         setpgid(None, None)?;
         return Ok((command.process_group(0).spawn().with_context(describe_failure)?, None));
     }
-    let probe =
-        create_subcommand(PROBE_COMMAND).stdin(Stdio::piped()).spawn().with_context(describe_failure)?;
+    let probe = create_probe_command().spawn().with_context(describe_failure)?;
     let child = command.spawn().with_context(describe_failure)?;
     // A parent elsewhere in the session would let Ctrl-Z stop an orphaned group, which no shell continues.
     // SAFETY: the call takes no argument. It cannot fail, because this process leads no group.
     unsafe { libc::setsid() };
     Ok((child, Some(probe)))
+}
+
+/// `None` if the group's leader is outside this PID namespace.
+#[expect(unsafe_code)]
+fn get_process_group() -> Option<Pid> {
+    // SAFETY: the call takes no argument and cannot fail. `rustix` assumes that its result is not 0.
+    Pid::from_raw(unsafe { libc::getpgrp() })
 }
 
 /// Does not reap `pid`, and fails if it is no child of this process.
@@ -127,8 +144,13 @@ pub async fn run_reaper(arguments: Arguments) -> Result<ExitCode> {
         // User-mode emulators lack this call. The command's group is still killed there.
         let _ = set_child_subreaper(Some(getpid()));
     }
+    let run_group = get_process_group();
     let (mut child, mut probe) = spawn_command(&arguments.command)?;
     let (command_pid, mut is_signaled) = (Pid::from_child(&child), false);
+    let mut job_control =
+        run_group.filter(|_| probe.is_none()).and_then(|group| JobControl::open_terminal(group, command_pid));
+    let mut foreground_polls = tokio::time::interval(FOREGROUND_POLL_INTERVAL);
+    foreground_polls.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
     while !has_exited(command_pid)? {
         tokio::select! {
             _ = kill_requests.recv() => break,
@@ -140,14 +162,23 @@ pub async fn run_reaper(arguments: Arguments) -> Result<ExitCode> {
                 }
             }
             _ = child_exits.recv() => for pid in list_children()? {
-                if pid != command_pid && Some(pid) != probe.as_ref().map(Pid::from_child) {
+                if let Some(control) = job_control.as_mut().filter(|control| control.get_probe_pid() == Some(pid)) {
+                    is_signaled |= has_exited(pid)? && control.forward_probe_signal(is_signaled);
+                } else if pid != command_pid && Some(pid) != probe.as_ref().map(Pid::from_child) {
                     waitpid(Some(pid), WaitOptions::NOHANG)?;
                 }
             },
+            _ = foreground_polls.tick(), if job_control.is_some() => {
+                job_control.iter_mut().for_each(JobControl::poll_command);
+            }
         }
+    }
+    if let Some(control) = &mut job_control {
+        control.forward_probe_signal(is_signaled);
     }
     signal_process_and_group(child.id(), Signal::KILL);
     let status = child.wait()?;
     kill_children()?;
+    job_control.iter().for_each(JobControl::restore_foreground);
     Ok(convert_exit_status(status).into())
 }

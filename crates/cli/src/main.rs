@@ -9,6 +9,7 @@ mod command_reaper;
 mod commands;
 mod gateway_arguments;
 mod init_process;
+mod job_control;
 mod json_lines;
 mod output;
 mod repeat_command;
