@@ -13,4 +13,5 @@ about 64 KiB are read.
 not needed, and a very slow one is still reset while it is.
 
 **Tests.** `test_slow_stream_reader_reset` in `tests/regressions` and
-`test_stalled_streams_release_the_response_budget`.
+`test_stalled_streams_release_the_response_budget`. `test_slow_stream_reader_reset_beside_unread_responses` shows
+the remainder, and is expected to fail.

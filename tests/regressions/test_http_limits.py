@@ -153,9 +153,11 @@ def test_header_timeout_restarts_at_first_byte(network):
     assert max(map_concurrently(measure_connection, urls)) <= 135
 
 
-def test_slow_stream_reader_reset(network):
+STREAM_RECORDS = [{"kind": "bet", "key": "table/7", "data": {"amount": index}} for index in range(20_000)]
+
+
+def assert_slow_stream_completes(network):
     """The client reads one event per second for 140 s, and then the rest at full speed."""
-    network.save_records([{"kind": "bet", "key": "table/7", "data": {"amount": index}} for index in range(20_000)])
     event_count, end_time = 0, time.monotonic() + 140
     with contextlib.suppress(OSError), open_connection(network.get_url()) as connection:
         connection.request("GET", "/v1/records/stream")
@@ -165,6 +167,28 @@ def test_slow_stream_reader_reset(network):
                 event_count += 1
                 time.sleep(1 if time.monotonic() < end_time else 0)
     assert event_count == 20_000, "the stream ended early"
+
+
+def test_slow_stream_reader_reset(network):
+    network.save_records(STREAM_RECORDS)
+    assert_slow_stream_completes(network)
+
+
+@pytest.mark.open_bug("the stream ended early")
+def test_slow_stream_reader_reset_beside_unread_responses(stack, network):
+    network.save_records(STREAM_RECORDS)
+    network.save_records([build_bet("x" * 1_000)] * 6_000)
+
+    def open_stalled_streams():
+        open_unread_requests(stack, network.get_url(), "/v1/records/stream?from=20000", 100)
+
+    def is_page_shortened():
+        return len(network.get_json("/v1/records?from=20000&limit=1500")["records"]) < 1_500
+
+    open_stalled_streams()
+    require_setup(wait_until(is_page_shortened, 60), "pages did not shrink")
+    with repeat_in_background(open_stalled_streams, 50):
+        assert_slow_stream_completes(network)
 
 
 @pytest.mark.parametrize(
