@@ -1,16 +1,18 @@
 """What the report of a run and the dashboard's state say."""
 
+import fcntl
 import html
 import json
 import os
 import re
 import signal
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.processes import BINARY, run_process, run_tool
+from harness.processes import BINARY, is_running, run_process, run_tool, start_process
 
 
 def get_dashboard_state(network):
@@ -36,6 +38,54 @@ def test_killed_supervisor_leaves_no_report(tmp_path, start_run, is_command_fini
     assert ("supervisor", "failed") in [(check["name"], check["verdict"]) for check in report["checks"]]
     assert report["record_count"] == 1
     assert not run.directory.exists()
+
+
+def run_with_killed_supervisor(stack, directory, is_after_audit):
+    """Kills it while a full pipe blocks `run` in its ready message or its audit. Returns the report and exit code."""
+    reader, writer = os.pipe()
+    for descriptor in (reader, writer):
+        stack.callback(os.close, descriptor)
+    padding = bytes(fcntl.fcntl(writer, fcntl.F_GETPIPE_SZ))
+    if not is_after_audit:
+        os.write(writer, padding)
+    options = ["--json", "--validators", 4, "--data-dir", "net", "--report-dir", ".", "--fail-on-inconclusive"]
+    with start_process(BINARY, "run", *options, "--", "cat", stderr=writer, cwd=directory) as run:
+        if is_after_audit:
+            while os.read(reader, 1) != b"\n":
+                pass
+            os.write(writer, padding)
+        run.stdin.close()
+        is_blocked = wait_until(lambda: "pipe_w" in Path(f"/proc/{run.pid}/wchan").read_text(), 60)
+        require_setup(is_blocked, "`run` wrote no message")
+        supervisor_pid = json.loads((directory / "net/network.json").read_text())["supervisor_pid"]
+        os.kill(supervisor_pid, signal.SIGKILL)
+        require_setup(wait_until(lambda: not is_running(supervisor_pid), 30), "the supervisor still runs")
+        os.read(reader, len(padding))
+        output = run.stdout.read()
+        assert output, "`run` printed no report"
+        report = json.loads(output)
+        assert ("supervisor", "failed") in [(check["name"], check["verdict"]) for check in report["checks"]]
+        assert json.loads((directory / "report.json").read_text()) == report
+        return report, run.wait(60)
+
+
+def test_supervisor_killed_at_ready_leaves_no_report(stack, tmp_path):
+    report, exit_code = run_with_killed_supervisor(stack, tmp_path, is_after_audit=False)
+    assert report["verdict"] == "failed"
+    assert exit_code in (1, 128 + signal.SIGKILL)
+
+
+def test_failed_stop_contradicts_verdict(stack, tmp_path):
+    report, exit_code = run_with_killed_supervisor(stack, tmp_path, is_after_audit=True)
+    assert (report["verdict"], exit_code) == ("failed", 1)
+    assert "supervisor" in report["reason"]
+
+
+def test_run_deletes_logs_that_command_copied(tmp_path):
+    script = 'mkdir node-logs && cp "$WILDGATE_DATA_DIR/logs/gateway-0.log" node-logs && touch repeat-scenario.toml'
+    run_tool(BINARY, "run", "--validators", 4, "--report-dir", ".", "--", "sh", "-c", script, cwd=tmp_path)
+    assert (tmp_path / "node-logs/gateway-0.log").exists()
+    assert (tmp_path / "repeat-scenario.toml").exists()
 
 
 def test_stopped_run_has_false_counts(run):
@@ -117,6 +167,16 @@ def test_dashboard_is_live_while_writes_fail(network, fault_type):
     assert_health(network, f"live, except for writes selected by {fault_type}")
     network.inject_fault(fault_type)
     assert_health(network, f"writes fail or wait: {fault_type}")
+
+
+def test_dashboard_reports_failure_while_writes_succeed(start_network):
+    network = start_network("gateways = 2")
+    network.inject_fault("hold_write", delay="1ms")
+    assert_health(network, "live, except for writes selected by hold_write")
+    network.inject_fault("refuse_write", gateways=[1])
+    assert_health(network, "writes fail or wait: refuse_write on gateway 1")
+    network.inject_fault("lose_response", kind="*")
+    assert_health(network, "writes fail or wait: lose_response, refuse_write on gateway 1")
 
 
 def test_last_ended_fault_vanishes(network):

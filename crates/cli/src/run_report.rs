@@ -13,6 +13,7 @@ use wildgate_report::{Check, CheckKind, Interruption, RunInput, RunReport, Verdi
 use crate::repeat_command::{SCENARIO_FILE_NAME, create_repeat_command};
 use crate::run_checks::list_coverage_checks;
 
+pub const SUPERVISOR_CHECK_NAME: &str = "supervisor";
 const LOG_DIRECTORY_NAME: &str = "node-logs";
 /// Without a report directory, a check quotes this much of a log.
 const QUOTED_LOG_LINE_COUNT: usize = 5;
@@ -48,10 +49,19 @@ fn is_node_log(file_name: &str) -> bool {
     [Role::Validator, Role::Gateway, Role::Operator].into_iter().any(has_role)
 }
 
+fn describe_unusable_directory(directory: &Path) -> String {
+    format!("cannot use --report-dir {}", directory.display())
+}
+
+/// Returns `directory`, which the command may have removed. Any file in it now belongs to the command.
+pub fn recreate_report_directory(directory: &Path) -> Result<&Path> {
+    std::fs::create_dir_all(directory).with_context(|| describe_unusable_directory(directory))?;
+    Ok(directory)
+}
+
 /// Creates `directory` and removes the files of an earlier run, except one that is this run's `scenario_path`.
 pub fn prepare_report_directory(directory: &Path, scenario_path: Option<&Path>) -> Result<()> {
-    RunReport::prepare_directory(directory)
-        .with_context(|| format!("cannot use --report-dir {}", directory.display()))?;
+    RunReport::prepare_directory(directory).with_context(|| describe_unusable_directory(directory))?;
     let stored_scenario_path = directory.join(SCENARIO_FILE_NAME);
     if scenario_path.and_then(|path| path.canonicalize().ok()) != stored_scenario_path.canonicalize().ok() {
         remove_file(&stored_scenario_path)?;
@@ -83,9 +93,13 @@ pub fn create_unobserved_snapshot(
     NetworkSnapshot { state, timeline, findings: FindingList::default(), is_stopped: true }
 }
 
-fn check_supervisor(error: &anyhow::Error) -> Check {
-    let detail = format!("the run's findings, faults and chart are lost: {error:#}");
-    Check::new(CheckKind::Process, "supervisor", Verdict::Failed, detail)
+pub fn check_supervisor(consequence: &str, error: &anyhow::Error) -> Check {
+    Check::new(
+        CheckKind::Process,
+        SUPERVISOR_CHECK_NAME,
+        Verdict::Failed,
+        format!("{consequence}: {error:#}"),
+    )
 }
 
 fn list_promise_checks(audit: &Result<AuditReport>) -> Vec<Check> {
@@ -134,7 +148,11 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
     let draws = run.audit.as_ref().map(|audit| audit.run_draws.clone()).unwrap_or_default();
     let mut checks = list_promise_checks(run.audit);
     checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
-    checks.extend(run.supervisor_error.as_ref().map(check_supervisor));
+    checks.extend(
+        run.supervisor_error
+            .as_ref()
+            .map(|error| check_supervisor("the run's findings, faults and chart are lost", error)),
+    );
     checks.extend(list_coverage_checks(run));
     let mut findings = run.findings.clone();
     if let Ok(audit) = run.audit {

@@ -67,7 +67,15 @@ pub enum LauncherMessage {
     ExpectSnapshot,
 }
 
-pub type LaunchResult = Result<NetworkDescriptor, String>;
+#[derive(Serialize, Deserialize)]
+pub struct LaunchResponse {
+    #[serde(flatten)]
+    pub descriptor: NetworkDescriptor,
+    /// Lets a run have a report although the supervisor answers no request.
+    pub initial_state: NetworkState,
+}
+
+pub type LaunchResult = Result<LaunchResponse, String>;
 
 /// What a run's report needs from the supervisor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,6 +96,7 @@ pub struct LaunchedNetwork {
     final_output: Vec<u8>,
     data_dir: DataDir,
     descriptor: NetworkDescriptor,
+    initial_state: NetworkState,
     control: ControlClient,
     temporary_dir: Option<TemporaryDataDir>,
 }
@@ -144,16 +153,32 @@ impl LaunchedNetwork {
         let _ = input.write_all(&encode_line(&request)).await;
         let output = supervisor.stdout.take().context("the supervisor has no standard output")?;
         let (mut output, final_output) = (BufReader::new(output), Vec::new());
-        let descriptor = read_launch_result(&mut supervisor, &mut output, &data_dir).await;
-        let descriptor = omit_temporary_log(descriptor, temporary_dir.as_ref())?;
+        let response = read_launch_result(&mut supervisor, &mut output, &data_dir).await;
+        let LaunchResponse { descriptor, initial_state } =
+            omit_temporary_log(response, temporary_dir.as_ref())?;
         cleanup.await?;
         let control = ControlClient::new(&descriptor)?;
-        Ok(Self { supervisor, input, output, final_output, data_dir, descriptor, control, temporary_dir })
+        Ok(Self {
+            supervisor,
+            input,
+            output,
+            final_output,
+            data_dir,
+            descriptor,
+            initial_state,
+            control,
+            temporary_dir,
+        })
     }
 
     /// The descriptor at launch. `NetworkDescriptor::read_from` has the present pids.
     pub fn get_descriptor(&self) -> &NetworkDescriptor {
         &self.descriptor
+    }
+
+    /// The state at launch.
+    pub fn get_initial_state(&self) -> &NetworkState {
+        &self.initial_state
     }
 
     pub fn get_data_dir(&self) -> &Path {
@@ -249,7 +274,7 @@ async fn read_launch_result(
     supervisor: &mut Child,
     output: &mut BufReader<ChildStdout>,
     data_dir: &DataDir,
-) -> Result<NetworkDescriptor> {
+) -> Result<LaunchResponse> {
     let Some(line) = output.lines().next_line().await? else {
         // The supervisor writes here only until it has opened its log.
         let (mut errors, mut text) =

@@ -1,6 +1,6 @@
 //! Says in one line whether the network can save a write at present, and if not, why.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use wildgate_control::timeline::OutageCause;
@@ -9,6 +9,7 @@ use wildgate_node::{RequestAction, RequestFilter, RequestLimit};
 
 use crate::Verdict;
 use crate::events::describe_outage;
+use crate::format::format_nodes;
 use crate::sampler::outages::list_outage_causes;
 
 /// Nodes report their height once a second, so a shorter silence means nothing.
@@ -22,24 +23,39 @@ pub(crate) struct Health {
     pub text: String,
 }
 
-/// If the fault refuses or holds writes or drops their receipts: whether it does so to every write to its gateways.
+/// If the fault refuses or holds writes or drops their receipts: whether every write to its gateways fails or stalls.
 fn selects_all_writes(record: &FaultRecord) -> Option<bool> {
     use RequestAction::{HoldWrite, LoseResponse, RefuseWrite};
-    let Effect::Request {
-        action: HoldWrite { .. } | LoseResponse { .. } | RefuseWrite { .. }, filter, ..
-    } = &record.fault.effect
-    else {
-        return None;
+    let Effect::Request { action, filter, .. } = &record.fault.effect else { return None };
+    let is_blocking = match action {
+        HoldWrite { delay } => delay.is_none_or(|delay| delay.as_millis() >= STALL_THRESHOLD_MS.into()),
+        LoseResponse { .. } | RefuseWrite { .. } => true,
+        _ => return None,
     };
-    let limit = filter.limit.filter(|limit| *limit != RequestLimit::Probability(1.0));
-    (!record.is_exhausted()).then(|| RequestFilter { limit, ..filter.clone() } == RequestFilter::default())
+    let normalized_filter = RequestFilter {
+        // Every record has a `kind`, whereas `key` is optional.
+        kind: filter.kind.clone().filter(|kind| kind != "*"),
+        limit: filter.limit.filter(|limit| *limit != RequestLimit::Probability(1.0)),
+        ..filter.clone()
+    };
+    (!record.is_exhausted()).then(|| is_blocking && normalized_filter == RequestFilter::default())
 }
 
-/// The types of the faults in force that select every write or, without `is_total`, only some.
+/// The types of the faults in force that select every write or, without `is_total`, only some. A type that spares a
+/// gateway names its targets.
 fn describe_write_faults(state: &NetworkState, is_total: bool) -> String {
-    let records = state.faults.iter().filter(|record| selects_all_writes(record) == Some(is_total));
-    let names: BTreeSet<_> = records.map(|record| record.fault.get_type().to_string()).collect();
-    Vec::from_iter(names).join(", ")
+    let mut targets_by_type = BTreeMap::<String, BTreeSet<u16>>::new();
+    for record in state.faults.iter().filter(|record| selects_all_writes(record) == Some(is_total)) {
+        targets_by_type.entry(record.fault.get_type().to_string()).or_default().extend(&record.targets);
+    }
+    let descriptions = targets_by_type.into_iter().map(|(name, targets)| {
+        if targets.len() < state.gateways.len() {
+            format!("{name} on {}", format_nodes("gateway", &targets))
+        } else {
+            name
+        }
+    });
+    Vec::from_iter(descriptions).join(", ")
 }
 
 pub(crate) fn assess_health(state: &NetworkState, timeline: &Timeline, now_ms: u64) -> Health {

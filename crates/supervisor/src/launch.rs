@@ -15,7 +15,9 @@ use wildgate_control::control_client::create_http_client;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::hard_links::separate_hard_links;
 use wildgate_control::history::MachineHistory;
-use wildgate_control::launcher::{LaunchRequest, LaunchResult, LauncherMessage, NetworkSnapshot};
+use wildgate_control::launcher::{
+    LaunchRequest, LaunchResponse, LaunchResult, LauncherMessage, NetworkSnapshot,
+};
 use wildgate_control::lock::acquire_lock;
 use wildgate_control::network_copy::{copy_network, remove_interrupted_copy};
 use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
@@ -72,7 +74,7 @@ impl Launcher {
     }
 }
 
-fn send_launch_result(result: Result<NetworkDescriptor, &anyhow::Error>) {
+fn send_launch_result(result: Result<LaunchResponse, &anyhow::Error>) {
     let result: LaunchResult = result.map_err(|error| expand_working_directory(&format!("{error:#}")));
     send_to_launcher(&result);
 }
@@ -286,7 +288,8 @@ impl Supervisor {
     /// Returns only an error, or when the data directory is removed.
     async fn run_network(self: &Arc<Self>) -> Result<()> {
         let report_launch = async {
-            send_launch_result(Ok(self.launch_nodes().await?));
+            let descriptor = self.launch_nodes().await?;
+            send_launch_result(Ok(LaunchResponse { descriptor, initial_state: self.get_network_state() }));
             std::future::pending().await
         };
         tokio::select! {

@@ -17,7 +17,8 @@ use wildgate_types::Height;
 use crate::arguments::{DataDirArguments, LaunchArguments};
 use crate::output::print_diagnostic;
 use crate::run_report::{
-    FinishedRun, create_report, create_unobserved_snapshot, prepare_report_directory, print_if_failed,
+    FinishedRun, SUPERVISOR_CHECK_NAME, check_supervisor, create_report, create_unobserved_snapshot,
+    prepare_report_directory, print_if_failed, recreate_report_directory,
 };
 use crate::user_command::{CommandOutcome, convert_signal, run_user_command};
 
@@ -56,23 +57,15 @@ pub struct Arguments {
     is_resumed: bool,
 }
 
-impl Arguments {
-    /// Returns the report directory, which then exists and has no file of an earlier run.
-    fn prepare_reports(&self) -> Result<Option<&Path>> {
-        let Some(directory) = &self.report_dir else { return Ok(None) };
-        let scenario = self.launch.create_options(None).network.scenario;
-        prepare_report_directory(directory, scenario.as_ref().map(Path::new))?;
-        Ok(Some(directory))
-    }
-}
-
 pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     if let Some(path) = &arguments.data_dir.data_dir {
         arguments.is_resumed = DataDir::new(path)?.get_genesis_path().exists();
     }
-    arguments.prepare_reports()?;
-    let mut signals = StopSignals::new()?;
     let options = arguments.launch.create_options(arguments.data_dir.data_dir.clone());
+    if let Some(directory) = &arguments.report_dir {
+        prepare_report_directory(directory, options.network.scenario.as_ref().map(Path::new))?;
+    }
+    let mut signals = StopSignals::new()?;
     let mut network = tokio::select! {
         result = LaunchedNetwork::start(options) => result?,
         stop = signals.receive_signal() => return Ok(convert_signal(stop.signal.as_raw()).into()),
@@ -85,10 +78,17 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     }
     let result = run_and_audit(&arguments, &mut network, &mut signals).await;
     let stop_result = network.stop().await;
-    let (report, mut exit_code) = result?;
-    if print_if_failed(stop_result).is_none() {
-        exit_code = exit_code.max(FAILURE_EXIT_CODE);
+    let (mut report, mut exit_code, stop_signal) = result?;
+    if let Err(error) = stop_result
+        && report.checks.iter().all(|check| check.name != SUPERVISOR_CHECK_NAME)
+    {
+        report.add_check(check_supervisor("the network did not stop cleanly", &error));
+        write_reports(&report, arguments.report_dir.as_deref());
+        if report.command_exit_code == 0 {
+            exit_code = FAILURE_EXIT_CODE;
+        }
     }
+    let exit_code = stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw()));
     print_verdict(&report, exit_code);
     // A closed standard output must not hide the exit code.
     if arguments.json {
@@ -97,19 +97,18 @@ pub async fn run_with_network(mut arguments: Arguments) -> Result<ExitCode> {
     Ok(exit_code.into())
 }
 
-/// Returns the report and the exit code of the run.
+/// Returns the report, its exit code, and the stop signal that `run` received.
 async fn run_and_audit(
     arguments: &Arguments,
     network: &mut LaunchedNetwork,
     signals: &mut StopSignals,
-) -> Result<(RunReport, u8)> {
+) -> Result<(RunReport, u8, Option<Signal>)> {
     let start_time = Instant::now();
     // If the network has stopped already, the command's outcome says so.
     let _ = network.request_final_snapshot().await;
-    let initial_state = network.get_control().get_state().await.ok();
-    let confirmed_block = initial_state.as_ref().and_then(|state| state.confirmed_block);
-    let initial_record_count = confirmed_block.map_or(0, |block| block.record_count);
-    let start_height = initial_state.as_ref().map_or(Height(0), |state| state.committed_height);
+    let initial_state = network.get_initial_state().clone();
+    let initial_record_count = initial_state.confirmed_block.map_or(0, |block| block.record_count);
+    let start_height = initial_state.committed_height;
     let (command_exit_code, interruption, mut stop_signal) =
         match run_user_command(&arguments.command, network, signals).await? {
             CommandOutcome::Exited(exit_code) => (exit_code, None, None),
@@ -123,11 +122,11 @@ async fn run_and_audit(
             }
         };
     let duration_ms = start_time.elapsed().as_millis() as u64;
-    let (snapshot, supervisor_error) = match (network.take_snapshot().await, initial_state) {
-        (Err(error), Some(state)) => {
-            (create_unobserved_snapshot(state, initial_record_count, duration_ms), Some(error))
+    let (snapshot, supervisor_error) = match network.take_snapshot().await {
+        Ok(snapshot) => (snapshot, None),
+        Err(error) => {
+            (create_unobserved_snapshot(initial_state, initial_record_count, duration_ms), Some(error))
         }
-        (snapshot, _) => (snapshot?, None),
     };
     let audit =
         audit_network(network, start_height, snapshot.state.confirmed_block, signals, &mut stop_signal).await;
@@ -141,8 +140,11 @@ async fn run_and_audit(
         &FinishedRun {
             data_dir: network.get_data_dir(),
             is_resumed: arguments.is_resumed,
-            // The command may have removed it.
-            report_directory: print_if_failed(arguments.prepare_reports()).flatten(),
+            report_directory: arguments
+                .report_dir
+                .as_deref()
+                .map(recreate_report_directory)
+                .and_then(print_if_failed),
             command_exit_code,
             interruption,
             findings: &snapshot.findings,
@@ -154,7 +156,7 @@ async fn run_and_audit(
             audit: &audit,
         },
     )?;
-    Ok((report, stop_signal.map_or(exit_code, |signal| convert_signal(signal.as_raw()))))
+    Ok((report, exit_code, stop_signal))
 }
 
 /// Has a timeout from the first stop signal on, which it records in `stop_signal`.
@@ -204,12 +206,16 @@ fn report_run(arguments: &Arguments, run: &FinishedRun) -> Result<(RunReport, u8
         }
         Verdict::Inconclusive | Verdict::Passed => audit_exit_code,
     };
-    if let Some(report_dir) = run.report_directory
+    write_reports(&report, run.report_directory);
+    Ok((report, exit_code))
+}
+
+fn write_reports(report: &RunReport, report_directory: Option<&Path>) {
+    if let Some(report_dir) = report_directory
         && print_if_failed(report.write_files(report_dir)).is_some()
     {
         print_diagnostic(format_args!("wildgate: report at {}", report_dir.join("report.html").display()));
     }
-    Ok((report, exit_code))
 }
 
 /// The reports list each fault's first 100 requests.

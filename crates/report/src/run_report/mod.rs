@@ -137,6 +137,13 @@ impl RunReport {
         }
     }
 
+    /// For a check whose result is known only after the report was first written.
+    pub fn add_check(&mut self, check: Check) {
+        self.verdict = self.verdict.max(check.verdict);
+        self.checks.push(check);
+        self.reason = explain_verdict(&self.checks, self.findings.count_findings(), self.fails_on_findings);
+    }
+
     /// Creates the directory and removes earlier reports, which would pass for those of an aborted run.
     pub fn prepare_directory(report_directory: &Path) -> std::io::Result<()> {
         std::fs::create_dir_all(report_directory)?;
