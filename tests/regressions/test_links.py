@@ -152,6 +152,12 @@ def test_dead_first_nameserver_stops_writes(cluster_with_dead_nameserver):
     assert cluster.measure_write(90) <= 90
 
 
+def test_dead_first_nameserver_disables_round_faults(cluster_with_dead_nameserver):
+    cluster = cluster_with_dead_nameserver
+    cluster.inject_fault("withhold_round")
+    assert cluster.get_draw(cluster.save_draw("hand-1"), wait_s=15)["status"] == "pending"
+
+
 def test_ipv6_host_names_never_connect(tmp_path, named_cluster):
     cluster = named_cluster
     lines = [f"{machine.host.ipv6_address} {machine.name}\n" for machine in cluster.machines]

@@ -2,7 +2,6 @@
 
 use std::error::Error;
 use std::io;
-use std::net::SocketAddr;
 use std::path::Path;
 use std::time::Duration;
 
@@ -10,14 +9,13 @@ use anyhow::{Context, Result, bail};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::{Method, RequestBuilder, Response, StatusCode, redirect};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, ROUNDS_PATH, RoundReceipt};
-use wildgate_findings::{FindingList, INTERNAL_USER_AGENT};
+use wildgate_findings::FindingList;
 use wildgate_node::data_dir::KeyFile;
-use wildgate_node::{INSTANCE_HEADER, resolve_host};
+use wildgate_node::{INSTANCE_HEADER, build_http_client, resolve_host};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::fault::{Fault, FaultChange, FaultId};
@@ -31,33 +29,12 @@ const PROBE_DELAY: Duration = Duration::from_secs(1);
 /// Longer than a supervisor waits for its nodes to exit.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
-/// Keeps the result of a lookup that outlasts a request's timeout, so that the next request succeeds.
-struct HostResolver;
-
-impl Resolve for HostResolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        Box::pin(async move {
-            let addresses = resolve_host(name.as_str()).await?;
-            Ok(Box::new(addresses.into_iter().map(|address| SocketAddr::new(address, 0))) as Addrs)
-        })
-    }
-}
-
 /// Takes the lookup out of `CONNECT_TIMEOUT`, for a request that is not repeated.
 pub async fn wait_for_lookup(url: &str) -> io::Result<()> {
     if let Some(host) = reqwest::Url::parse(url).ok().as_ref().and_then(reqwest::Url::domain) {
         resolve_host(host).await?;
     }
     Ok(())
-}
-
-/// For requests to a network's own processes. A redirect could turn a request into a successful `GET`.
-pub fn build_http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder()
-        .user_agent(INTERNAL_USER_AGENT)
-        .no_proxy()
-        .dns_resolver(std::sync::Arc::new(HostResolver))
-        .redirect(redirect::Policy::none())
 }
 
 /// Connections are not reused: a new one detects a lost machine within `CONNECT_TIMEOUT`.

@@ -47,10 +47,9 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::LightClient;
-use wildgate_findings::INTERNAL_USER_AGENT;
 use wildgate_node::{
     AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
-    get_unix_time_ms, start_blocking_thread,
+    build_http_client, get_unix_time_ms, start_blocking_thread,
 };
 use wildgate_payload::seal_batch;
 use wildgate_server::{
@@ -305,12 +304,4 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
     }
     // Writes bypass the router; the route puts POST in the `Allow` header of a 405.
     read_router.route(RECORDS_PATH, post(write_route::post_records).with_state(gateway))
-}
-
-/// For requests to the network's other nodes.
-fn build_http_client() -> reqwest::ClientBuilder {
-    reqwest::Client::builder()
-        .user_agent(INTERNAL_USER_AGENT)
-        .no_proxy()
-        .redirect(reqwest::redirect::Policy::none())
 }

@@ -7,6 +7,7 @@ mod app_recorder;
 pub mod data_dir;
 pub mod heap;
 mod host_resolver;
+mod http_client;
 pub mod node_process;
 pub mod ownership;
 mod priority;
@@ -29,6 +30,7 @@ use wildgate_types::{
 };
 
 pub use host_resolver::resolve_host;
+pub use http_client::build_http_client;
 pub use node_process::{NODE_COMMAND, run_node};
 pub use priority::{
     ThreadPriority, lower_thread_priority, run_at_low_priority, run_at_priority, use_idle_time_only,

@@ -7,9 +7,9 @@ use bytes::Bytes;
 use reqwest::{Method, RequestBuilder, Response, header};
 use serde::de::DeserializeOwned;
 use wildgate_api::Problem;
-use wildgate_control::control_client::build_http_client;
 use wildgate_findings::{INTERNAL_USER_AGENT, SDK_USER_AGENT};
 use wildgate_node::INSTANCE_HEADER;
+use wildgate_node::build_http_client;
 
 use crate::Error;
 use crate::retry::{DEFAULT_RETRY_TIMEOUT, Deadline, retry_request};

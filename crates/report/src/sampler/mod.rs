@@ -17,9 +17,9 @@ use tokio::time::{Instant, MissedTickBehavior};
 use wildgate_api::activity::ACTIVITY_PATH;
 use wildgate_api::{CONTROL_TOKEN_HEADER, HeightPage};
 use wildgate_control::attribution::AttributionLog;
-use wildgate_control::control_client::build_http_client;
 use wildgate_control::timeline::{LeaderTurn, Outage};
 use wildgate_control::{NetworkState, ProcessState, Timeline};
+use wildgate_node::build_http_client;
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::Height;
 
