@@ -3,6 +3,8 @@
 One file per design decision: the problem, each option with its numbers, and what failed. An entry describes the code and the
 machines of its time. The [docs](../README.md#documentation) describe the present product, and have the current figures.
 
+[`bugs/`](bugs) has one file per bug: who found it, how it showed, its cause, its fix with the cost, and its test.
+
 ## Consensus
 
 - [locks-and-backoff](locks-and-backoff.md): When a certificate locks, why the backoff has no bound, and each peer's budget of work
