@@ -6,3 +6,4 @@
 - **Fix:** A machine's gateways share the [counter file](fault-count-resets-after-gateway-crash.md). The `heal` is removed, and the test accepts no further refusal. Gateways on different machines can still exceed the count: a request would have to wait for the coordinator, which may be unreachable.
 - **Cost:** None further.
 - **Tests:** `test_fault_count_exceeded_on_two_gateways` in `tests/regressions`; `a_gateway_learns_without_a_heal_that_the_gateways_have_reached_the_count`.
+- **Open:** `test_fault_count_exceeded_on_two_machines` shows it for gateways on different machines.

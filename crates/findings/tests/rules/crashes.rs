@@ -23,13 +23,18 @@ fn retry_or_read_just_before_a_crash_resolves_its_write() {
 
 #[test]
 fn pending_draw_and_its_abandoned_wait_outlive_a_crash() {
-    for compacts in [false, true] {
+    // A draw with other data is a redraw only after an abandoned wait.
+    for (compacts, has_other_data) in [(false, false), (true, false), (false, true), (true, true)] {
         let mut network = Network::with_event_log(compacts);
         network.save_record(create_draw("a", 2));
         network.wait_for_draw(0, 10_000);
         network.crash_gateway(100);
         network.save_record(create_bet("t", 1));
-        network.save_record(create_draw("b", 6));
+        let mut draw = create_draw("b", 6);
+        if has_other_data {
+            draw["data"] = 2.into();
+        }
+        network.save_record(draw);
         assert_eq!(network.finish_app(), [(Redraw, vec![0, 2]), (BetAfterDraw, vec![0, 1])]);
     }
 }

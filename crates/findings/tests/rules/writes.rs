@@ -387,13 +387,16 @@ fn undecided_write_is_unchecked_only_if_its_finding_is_not_ignored() {
 
 #[test]
 fn lookup_outlives_any_number_of_later_reads() {
-    let mut network = lose_first_bets(&[1]);
-    for _ in 0..400 {
-        network.read_back(0);
-        network.save_record(create_bet("t", 1));
-        network.advance_time(200);
+    // Without a pause, 100 reads precede the first probe.
+    for pause_ms in [0, 200] {
+        let mut network = lose_first_bets(&[1]);
+        for _ in 0..400 {
+            network.read_back(0);
+            network.save_record(create_bet("t", 1));
+            network.advance_time(pause_ms);
+        }
+        assert_eq!(network.finish_app(), [], "pause_ms={pause_ms}");
     }
-    assert_eq!(network.finish_app(), []);
 }
 
 #[test]
