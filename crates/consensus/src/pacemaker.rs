@@ -30,6 +30,8 @@ pub(crate) struct Pacemaker {
     /// The view's start or its last commit.
     progress_time: Duration,
     has_proposal: bool,
+    /// The highest step of the leader's proposals, or 0.
+    proposal_step: u32,
     /// A reason to leave the view that later progress does not cancel.
     forced_cause: Option<TimeoutCause>,
     own_signature: Option<Volatile<BlsSignature>>,
@@ -45,8 +47,13 @@ impl Pacemaker {
     }
 
     /// The leader is in this view, even if its proposal gets no vote.
-    pub fn record_proposal(&mut self) {
+    pub fn record_proposal(&mut self, step: u32) {
         (self.has_proposal, self.own_signature) = (true, None);
+        self.proposal_step = self.proposal_step.max(step);
+    }
+
+    pub fn get_proposal_step(&self) -> u32 {
+        self.proposal_step
     }
 
     pub fn has_proposal(&self) -> bool {

@@ -135,7 +135,7 @@ impl Replica {
     pub fn handle_input(&mut self, now: Now, input: Input, history: &dyn History) {
         self.context.now = now.elapsed;
         self.context.unix_ms = now.unix_ms;
-        self.context.timing.advance_time(now.elapsed);
+        self.context.timing.advance_time(now.elapsed, self.context.is_leader());
         let (mut source, mut view_message) = (None, None);
         match input {
             Input::Message(peer, _) if self.budgets.is_muted(now.elapsed, peer) => {}

@@ -2,7 +2,10 @@
 //!
 //! The deadline for a batch is its producer's. `docs/protocol.md` has the table of all timers.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
+
+use wildgate_types::ProducerId;
 
 /// Between the copies of any message that is repeated until it has its effect. An idle leader proposes as often.
 pub const RETRANSMISSION_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,11 +24,10 @@ const GRACE_FACTOR: f64 = 0.25;
 /// A producer repeats its base timeout once a second while its batches are slow.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 const REPORT_LIFETIME_FACTOR: u32 = 4;
-/// In its timeouts: how long a `TransferNotice` lasts.
-const TRANSFER_LIFETIME_FACTOR: f64 = 1.5;
+/// A producer repeats its `TransferNotice` once per `RETRANSMISSION_INTERVAL` while the transfer runs.
+const TRANSFER_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
 
-/// The `TransferNotice` that lasts longest.
-#[derive(Default)]
+/// A producer's latest `TransferNotice`.
 struct Transfer {
     timeout: Duration,
     /// At this block interval an epoch lasts `timeout`.
@@ -38,31 +40,40 @@ pub(crate) struct Timing {
     round_trip: Duration,
     /// A producer's base timeout, and when it expires.
     report: Option<(Duration, Duration)>,
-    transfer: Transfer,
+    transfers: BTreeMap<ProducerId, Transfer>,
 }
 
 impl Timing {
     pub fn new(min_block_interval: Duration) -> Self {
-        Self { min_block_interval, round_trip: Duration::ZERO, report: None, transfer: Transfer::default() }
+        Self { min_block_interval, round_trip: Duration::ZERO, report: None, transfers: BTreeMap::new() }
     }
 
-    pub fn advance_time(&mut self, now: Duration) {
+    pub fn advance_time(&mut self, now: Duration, is_leader: bool) {
         self.report.take_if(|(_, end_time)| *end_time <= now);
-        if self.transfer.end_time <= now {
-            self.transfer = Transfer::default();
+        // On the leader's connection, the repeated notices are queued behind the upload.
+        if !is_leader {
+            self.transfers.retain(|_, transfer| transfer.end_time > now);
         }
     }
 
     /// Keeps the end of an epoch and the no-commit timeout from interrupting a transfer that takes `timeout`.
-    pub fn extend_turns(&mut self, now: Duration, timeout: Duration, epoch_length: u32) {
-        let end_time = now + timeout.mul_f64(TRANSFER_LIFETIME_FACTOR);
-        if end_time > self.transfer.end_time {
-            self.transfer = Transfer { timeout, block_interval: timeout / epoch_length, end_time };
-        }
+    pub fn extend_turns(
+        &mut self,
+        now: Duration,
+        producer: ProducerId,
+        timeout: Duration,
+        epoch_length: u32,
+    ) {
+        let (block_interval, end_time) = (timeout / epoch_length, now + TRANSFER_NOTICE_LIFETIME);
+        self.transfers.insert(producer, Transfer { timeout, block_interval, end_time });
+    }
+
+    pub fn remove_transfer(&mut self, producer: ProducerId) {
+        self.transfers.remove(&producer);
     }
 
     pub fn get_transfer_interval(&self) -> Duration {
-        self.transfer.block_interval
+        self.transfers.values().map(|transfer| transfer.block_interval).max().unwrap_or_default()
     }
 
     /// Of several producers, the latest counts. One that needs a shorter interval finds its batch late, and probes.
@@ -80,7 +91,7 @@ impl Timing {
 
     /// No honest leader is faster under sustained load.
     pub fn get_min_block_interval(&self) -> Duration {
-        self.min_block_interval.max(self.transfer.block_interval)
+        self.min_block_interval.max(self.get_transfer_interval())
     }
 
     /// The longest block interval that meets the producers' deadlines.
@@ -97,7 +108,7 @@ impl Timing {
     /// Each failed view of an epoch adds a second, without a bound.
     pub fn compute_no_commit_timeout(&self, attempt: u32) -> Duration {
         MIN_NO_COMMIT_TIMEOUT
-            + self.transfer.timeout
+            + self.transfers.values().map(|transfer| transfer.timeout).max().unwrap_or_default()
             + self.get_base_timeout() * NO_COMMIT_FACTOR
             + RETRANSMISSION_INTERVAL * attempt
     }

@@ -47,6 +47,10 @@ impl Delivery {
         }
     }
 
+    pub fn has_unsent_bytes(&self) -> bool {
+        self.unsent_bytes > 0
+    }
+
     /// The notice that is due, if any. It is rounded up, so that a growing backlog causes few.
     pub fn poll_backlog_notice(&mut self, backlog_bytes: usize) -> Option<Message> {
         if backlog_bytes > self.announced_bytes.max(MIN_ANNOUNCED_BYTES) {

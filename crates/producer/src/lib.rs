@@ -30,6 +30,7 @@ mod sealing;
 mod share;
 mod stream;
 mod transfer;
+mod transfer_notice;
 
 pub use congestion::Congestion;
 pub use deadline::{CommitDeadline, PendingBatch};

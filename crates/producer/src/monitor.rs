@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use wildgate_consensus::{LightClient, MAX_UNCERTIFIED_COPY_COUNT, RETRANSMISSION_INTERVAL, ShareCollector};
 use wildgate_types::{
-    BlsSignature, CertificateError, Committee, Height, Message, Probe, ProbeStatus, QuorumCertificate,
+    BlsSignature, CertificateError, Committee, Height, Message, Probe, ProbeStatus, QuorumCertificate, Rank,
     TimeoutCertificate, ValidatorIndex, Verified, View,
 };
 
@@ -70,6 +70,8 @@ pub(crate) struct LeaderMonitor {
     prober: Prober,
     congestion: Congestion,
     pub transfer: TransferTimer,
+    /// The highest rank with a verified certificate.
+    certified_rank: Rank,
     /// By validator: from its latest reply.
     statuses: Vec<ProbeStatus>,
     /// The other producers' batches, which share the leader's time, as of the latest probe since the last commit.
@@ -94,6 +96,7 @@ impl LeaderMonitor {
             prober: Prober::new(&committee),
             congestion: Congestion::default(),
             transfer: TransferTimer::default(),
+            certified_rank: Rank::default(),
             foreign_backlog_bytes: 0,
             statuses: vec![ProbeStatus::default(); committee.get_validator_count()],
             unproven_leaders: BTreeSet::new(),
@@ -241,8 +244,13 @@ impl LeaderMonitor {
             certificate.verify_quorum(&self.committee)?;
             deadline.record_certificate(now);
             (*certificate_count, *certified_height) = (*certificate_count + 1, certificate.vote.height);
+            self.record_certified_rank(certificate.vote.rank);
         }
         Ok(())
+    }
+
+    pub fn record_certified_rank(&mut self, rank: Rank) {
+        self.certified_rank = self.certified_rank.max(rank);
     }
 
     fn add_allowance(&self, batch: PendingBatch) -> PendingBatch {
@@ -266,7 +274,8 @@ impl LeaderMonitor {
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view)
             && !self.prober.is_outdated(Duration::from_nanos(probe_id))
         {
-            turn.reports.record_status(sender, status);
+            let certified_step = if self.certified_rank.view == view { self.certified_rank.step } else { 0 };
+            turn.reports.record_status(sender, status, certified_step);
         }
     }
 

@@ -145,6 +145,7 @@ impl<Reply> Producer<Reply> {
             self.broadcast_message(notice);
         }
         self.advance_monitor(now);
+        self.update_transfer_notice(now);
         self.update_standby(now);
         let conditions = self.stream.is_window_open().then(|| SealConditions {
             now: now.elapsed,
@@ -256,6 +257,10 @@ impl<Reply> Producer<Reply> {
                 self.poller.penalize_validator(now.elapsed, sender);
             }
             (Peer::Validator(sender), Message::ProbeReply { probe_id, view, signature, status }) => {
+                // The leader's latest certificate decides whether the arriving message is a repeated proposal.
+                if status.is_receiving {
+                    self.verify_deferred_report(now);
+                }
                 self.monitor.record_probe_status(sender, probe_id, view, status);
                 self.monitor.insert_share(sender, view, signature);
                 self.monitor.record_probe_reply(now.elapsed, sender, probe_id);
@@ -301,7 +306,7 @@ impl<Reply> Producer<Reply> {
             self.batcher.record_progress();
             self.poller.record_progress(now.elapsed);
             self.stream.record_handover();
-            self.announce_transfer(leader);
+            self.announce_transfer(now, leader);
             self.send_handover(now, standby.is_some());
             self.output.events.push(ChainEvent::ViewEntered { view, leader });
         }
@@ -391,6 +396,7 @@ impl<Reply> Producer<Reply> {
         let optional_times = [
             self.compute_resend_time(),
             self.monitor.get_next_deadline(),
+            self.monitor.transfer.announcer.get_repeat_time(),
             self.batcher.get_next_deadline(),
             self.deferral.get_deadline(),
         ];

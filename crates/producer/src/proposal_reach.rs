@@ -31,10 +31,13 @@ pub(crate) fn set_membership(set: &mut BTreeSet<ValidatorIndex>, validator: Vali
 }
 
 impl ProposalReports {
-    pub fn record_status(&mut self, sender: ValidatorIndex, status: ProbeStatus) {
+    /// `certified_step` is that of the view's highest certificate, or 0. A leader repeats its proposal until that has a
+    /// certificate, so a `sender` that has a proposal above `certified_step` is receiving a copy.
+    pub fn record_status(&mut self, sender: ValidatorIndex, status: ProbeStatus, certified_step: u32) {
         set_membership(&mut self.received, sender, !status.is_proposal_missing);
         set_membership(&mut self.missing, sender, status.is_proposal_missing);
-        set_membership(&mut self.receiving, sender, status.is_receiving);
+        let is_copy = status.proposal_step > certified_step;
+        set_membership(&mut self.receiving, sender, status.is_receiving && !is_copy);
     }
 
     pub fn compute_reach(&self, fault_limit: usize) -> ProposalReach {

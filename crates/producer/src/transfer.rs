@@ -1,16 +1,20 @@
 //! Postpones a leader's deadline while the oldest batch is on its way to the leader, or from it to the voters.
 //!
 //! No rate is assumed. A turn that ends during a transfer gives the next one twice that transfer's time. A leader can
-//! therefore not extend its own turn by reading or sending slowly.
+//! therefore not extend its own turn by reading or sending slowly. A repeated copy is no transfer: copies continue for as
+//! long as a turn lasts, so they would double each turn of a partition.
 
 use std::time::Duration;
 
 use crate::deadline::PendingBatch;
+use crate::transfer_notice::TransferAnnouncer;
 
 /// An upload counts as running for this long after its latest progress, which covers a retransmission by TCP.
 pub(crate) const UPLOAD_IDLE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A completed upload counts as running for this share of its time more, since a change of leader would repeat all of it.
 const COMPLETED_UPLOAD_FACTOR: f64 = 0.5;
+/// The limit of that extension, since most of an upload's time may be an outage that has ended.
+const MAX_COMPLETED_UPLOAD_EXTENSION: Duration = Duration::from_secs(5);
 const GROWTH_FACTOR: u32 = 2;
 /// Each commit lowers the timeout by this factor, but not below `GROWTH_FACTOR` times its own transfer's time.
 const DECAY_PER_COMMIT: f64 = 0.9;
@@ -26,6 +30,9 @@ pub(crate) struct TransferTimer {
     end_time: Duration,
     /// Of the oldest batch, at the latest sample.
     unsent_bytes: usize,
+    /// Whether all of the oldest batch has left for this leader.
+    is_upload_complete: bool,
+    pub announcer: TransferAnnouncer,
 }
 
 impl TransferTimer {
@@ -39,14 +46,20 @@ impl TransferTimer {
             self.start_time += now - self.end_time;
         }
         self.end_time = self.end_time.max(now + idle_timeout);
+        self.announcer.record_progress(self.end_time);
     }
 
     pub fn record_unsent_bytes(&mut self, now: Duration, unsent_bytes: usize) {
+        if self.is_upload_complete {
+            return;
+        }
         match (std::mem::replace(&mut self.unsent_bytes, unsent_bytes), unsent_bytes) {
             (0, 0) => {}
             (_, 0) => {
                 let end_time = self.end_time.min(now);
-                self.end_time = end_time + (end_time - self.start_time).mul_f64(COMPLETED_UPLOAD_FACTOR);
+                let extension = (end_time - self.start_time).mul_f64(COMPLETED_UPLOAD_FACTOR);
+                self.end_time = end_time + extension.min(MAX_COMPLETED_UPLOAD_EXTENSION);
+                self.is_upload_complete = true;
             }
             (previous, _) if previous == 0 || unsent_bytes < previous => {
                 self.record_progress(now, UPLOAD_IDLE_TIMEOUT)
@@ -64,17 +77,27 @@ impl TransferTimer {
     pub fn start_turn(&mut self, now: Duration) {
         let is_interrupted = now < self.end_time;
         let min_timeout = if is_interrupted { self.compute_min_timeout(now) } else { Duration::ZERO };
-        *self = Self { timeout: self.timeout.max(min_timeout), reset_time: now, ..Self::default() };
+        self.announcer.start_turn(now, is_interrupted);
+        self.reset_transfer(now, self.timeout.max(min_timeout));
     }
 
     pub fn record_commit(&mut self, now: Duration) {
         let timeout =
             self.compute_min_timeout(now).clamp(self.timeout.mul_f64(DECAY_PER_COMMIT), self.timeout);
-        *self = Self { timeout, reset_time: now, ..Self::default() };
+        self.announcer.record_commit(self.compute_elapsed_time(now));
+        self.reset_transfer(now, timeout);
+    }
+
+    fn reset_transfer(&mut self, now: Duration, timeout: Duration) {
+        *self = Self { timeout, reset_time: now, announcer: self.announcer, ..Self::default() };
+    }
+
+    fn compute_elapsed_time(&self, now: Duration) -> Duration {
+        self.end_time.min(now) - self.start_time
     }
 
     fn compute_min_timeout(&self, now: Duration) -> Duration {
-        (self.end_time.min(now) - self.start_time) * GROWTH_FACTOR
+        self.compute_elapsed_time(now) * GROWTH_FACTOR
     }
 }
 

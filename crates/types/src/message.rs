@@ -109,6 +109,7 @@ pub enum Message {
     /// From a producer to the operators, each of which stores them and replies with all that it has.
     Readings(ReadingList),
     /// From a producer to the validators: a turn has ended during a transfer, so the next ones must last `timeout_ms`.
+    /// It expires unless the producer repeats it. A `timeout_ms` of 0 withdraws it.
     TransferNotice {
         timeout_ms: u32,
     },
@@ -213,6 +214,8 @@ pub struct Probe {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProbeStatus {
     pub is_proposal_missing: bool,
+    /// The highest step of the view whose proposal has arrived, or 0.
+    pub proposal_step: u32,
     /// A message from the leader is incomplete and making progress. The driver sets this, since it owns the connections.
     pub is_receiving: bool,
     /// Since the last commit, the proposals of more than `f` leaders have arrived this long after the start of their views.

@@ -134,7 +134,8 @@ impl Replica {
             Message::BacklogNotice { backlog_bytes } => self.publisher.set_backlog(producer, backlog_bytes),
             Message::TransferNotice { timeout_ms } => {
                 let epoch_length = self.context.committee.get_parameters().epoch_length;
-                self.context.timing.extend_turns(now, Duration::from_millis(timeout_ms.into()), epoch_length)
+                let timeout = Duration::from_millis(timeout_ms.into());
+                self.context.timing.extend_turns(now, producer, timeout, epoch_length)
             }
             Message::ProgressRequest { first_height } => {
                 self.answer_progress_request(producer, first_height, history)
@@ -147,6 +148,8 @@ impl Replica {
     pub(super) fn handle_connection(&mut self, peer: Peer, is_connected: bool) {
         if is_connected {
             self.budgets.record_connection(self.context.now, peer);
+        } else if let Peer::Producer(producer) = peer {
+            self.context.timing.remove_transfer(producer);
         }
         match peer {
             Peer::Validator(validator) if is_connected => _ = self.context.disconnected.remove(&validator),

@@ -19,6 +19,7 @@ impl Replica {
             let proposal_delay = self.proposal_delays.find_proven_delay(&context.committee);
             let status = ProbeStatus {
                 is_proposal_missing: !self.pacemaker.has_proposal(),
+                proposal_step: self.pacemaker.get_proposal_step(),
                 is_receiving: false,
                 proposal_delay_ms: proposal_delay.as_millis().try_into().unwrap_or(u32::MAX),
                 transfer_interval_ms: context.timing.get_transfer_interval().as_millis() as u32,

@@ -160,7 +160,7 @@ impl Replica {
         let verdict = self.classify_proposal(&proposal);
         let (context, certificates, effects) = (&self.context, &mut self.certificates, &mut self.effects);
         if verdict.is_leader_activity() {
-            self.pacemaker.record_proposal();
+            self.pacemaker.record_proposal(rank.step);
         }
         match verdict {
             ProposalDecision::Accept => {
@@ -231,7 +231,7 @@ impl Replica {
             self.signer_history.record_block(block);
         }
         self.pools.round_checks.record_block(&self.context, block);
-        self.pacemaker.record_proposal();
+        self.pacemaker.record_proposal(block.rank.step);
     }
 
     fn advance_leader(&mut self) {

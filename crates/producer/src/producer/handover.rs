@@ -1,5 +1,7 @@
 //! Sends the uncommitted batches to a new leader, or to its successor ahead of time.
 
+use std::time::Duration;
+
 use wildgate_consensus::{Envelope, Now};
 use wildgate_types::{Message, Peer, ValidatorIndex};
 
@@ -21,13 +23,23 @@ impl<Reply> Producer<Reply> {
     }
 
     /// Before a handover that may take long: the validators must allow for it, and the leader must start its view meanwhile.
-    pub(super) fn announce_transfer(&mut self, leader: ValidatorIndex) {
-        let timeout = self.monitor.transfer.get_timeout();
-        if self.has_uncommitted_batch() && timeout > self.monitor.get_block_interval() {
-            let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
-            self.broadcast_message(Message::TransferNotice { timeout_ms });
+    pub(super) fn announce_transfer(&mut self, now: Now, leader: ValidatorIndex) {
+        self.update_transfer_notice(now);
+        if self.monitor.transfer.announcer.get_repeat_time().is_some() {
             let message = Message::SyncInfo(self.light_client.get_sync_info().clone());
             self.output.messages.push(Envelope { recipients: vec![leader.into()], message });
+        }
+    }
+
+    /// Sends the `TransferNotice` that is due, if any. A timeout within the block interval needs none.
+    pub(super) fn update_transfer_notice(&mut self, now: Now) {
+        let timeout = self.monitor.transfer.get_timeout();
+        let timeout = if timeout > self.monitor.get_block_interval() { timeout } else { Duration::ZERO };
+        let has_unsent_bytes = self.has_uncommitted_batch() && self.delivery.has_unsent_bytes();
+        let announcer = &mut self.monitor.transfer.announcer;
+        if let Some(timeout) = announcer.poll_notice(now.elapsed, timeout, has_unsent_bytes) {
+            let timeout_ms = timeout.as_millis().try_into().unwrap_or(u32::MAX);
+            self.broadcast_message(Message::TransferNotice { timeout_ms });
         }
     }
 

@@ -10,6 +10,7 @@ use super::*;
 use crate::WriteQueue;
 
 mod deadlines;
+mod transfers;
 
 const SEED: u64 = 1;
 /// After the Unix time of the tests, so that no round is due.

@@ -33,12 +33,18 @@ impl Fixture {
     }
 
     fn deliver_probe_reply(&mut self, sender: u16, view: View, probe_id: u64) {
-        let reply = Message::ProbeReply {
-            probe_id,
-            view,
-            signature: self.sign_timeout(sender, view),
-            status: Default::default(),
-        };
+        self.deliver_probe_status(sender, view, probe_id, ProbeStatus::default());
+    }
+
+    pub(super) fn deliver_probe_status(
+        &mut self,
+        sender: u16,
+        view: View,
+        probe_id: u64,
+        status: ProbeStatus,
+    ) {
+        let reply =
+            Message::ProbeReply { probe_id, view, signature: self.sign_timeout(sender, view), status };
         self.producer.handle_message(self.now, ValidatorIndex(sender).into(), reply);
     }
 
