@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::anyhow;
 use rayon::prelude::*;
+use wildgate_control::history::MachineHistory;
 use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogChain, LogReader, StorageError};
@@ -19,6 +20,7 @@ use wildgate_types::{
 };
 
 use crate::Promise;
+use crate::confirmations::read_history;
 use crate::network_logs::{Head, NetworkLogs};
 use crate::receipt_height::{PROOF_TIMEOUT, fetch_gateway_heights};
 use crate::report::AuditError;
@@ -81,7 +83,7 @@ fn describe_damage(NodeLog { owner, reader }: &NodeLog) -> Option<String> {
 }
 
 impl LocalLogs {
-    /// A receipt precedes the write of its commit proof to any log, so this waits until one has it.
+    /// Waits until a log has the proofs that the gateways have verified, or that a lost log may have had.
     pub fn open_logs(
         committee: &Arc<Committee>,
         data_dir: &DataDir,
@@ -90,12 +92,14 @@ impl LocalLogs {
         notes: &mut Vec<String>,
     ) -> Result<Self, AuditError> {
         let (gateways, mut receipt_height) = (fetch_gateway_heights(data_dir.get_path(), descriptor)?, None);
+        let history = read_history(data_dir)?;
         let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());
         loop {
             let is_last_attempt = Instant::now() >= deadline;
             let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
             logs.receipt_height = *receipt_height.get_or_insert_with(|| {
-                let voted_height = (!gateways.is_complete).then(|| logs.find_unproven_commit());
+                let voted_height = (!gateways.is_complete && !logs.has_all_proofs(&history))
+                    .then(|| logs.find_unproven_commit());
                 gateways.max_height.max(voted_height.flatten().unwrap_or_default())
             });
             if logs.longest.get_height() >= logs.receipt_height || is_last_attempt {
@@ -104,6 +108,17 @@ impl LocalLogs {
             notes.truncate(note_count);
             std::thread::sleep(REOPEN_INTERVAL);
         }
+    }
+
+    /// A validator fsyncs a commit proof before it sends it to a producer, but it may be the only one that has it.
+    fn has_all_proofs(&self, history: &MachineHistory) -> bool {
+        let is_intact = |log: &&NodeLog| {
+            matches!(log.owner, Peer::Validator(_))
+                && log.reader.get_voting_state().is_some_and(|state| state.recovery == Recovery::Intact)
+        };
+        history.has_durable_proofs
+            && history.lasting.list_lost().is_empty()
+            && self.logs.iter().filter(is_intact).count() == self.committee.get_validator_count()
     }
 
     /// The highest height beyond the proven records for whose commit a quorum may have voted.
@@ -168,8 +183,7 @@ impl LocalLogs {
             .into_iter()
             .max_by_key(|(owner, chain)| (chain.get_height(), is_honest(*owner)))
             .ok_or_else(|| anyhow!("no honest validator has a log in {}", data_dir.get_path().display()))?;
-        let is_running_copy = descriptor.supervisor_pid.is_some()
-            && NetworkDescriptor::read_running(data_dir.get_path()).is_err();
+        let is_running_copy = descriptor.is_running_copy(data_dir.get_path());
         let mut local_logs = Self {
             committee: committee.clone(),
             logs,

@@ -33,7 +33,7 @@ impl TemporaryDataDir {
         let mut initial = tempfile::Builder::new().prefix(NAME_PREFIX).permissions(permissions).tempdir()?;
         let lock = File::open(&initial)?;
         lock.lock().context("cannot lock a temporary directory")?;
-        // Without this file, the lock on the directory would read as that of a running supervisor.
+        // With this file, no process needs to test the lock on the directory to find a supervisor.
         recreate_file(&DataDir::new(initial.path())?.get_lock_path(), PRIVATE_FILE_MODE)?;
         let mut path = initial.path().to_owned();
         path.as_mut_os_string().push(format_name_suffix(lock.metadata()?.ino()));

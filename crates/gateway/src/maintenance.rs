@@ -15,7 +15,7 @@ use wildgate_types::{CommitProof, Height, History};
 
 use crate::state::Gateway;
 
-/// Each write has an fsync. No record depends on it, but an audit after a power loss needs the last commit proofs.
+/// Each write has an fsync. No record depends on it, but an audit without the leader's log needs the last proofs.
 const WRITE_INTERVAL: Duration = Duration::from_millis(250);
 /// Each attempt replays the whole log.
 const REOPEN_INTERVAL: Duration = Duration::from_secs(2);
@@ -59,8 +59,8 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     }
 }
 
-/// Returns after SIGTERM, with which the network stops. Without that write, no log may have the proof behind the
-/// last receipts, and an export of the stopped network would lack their records.
+/// Returns after SIGTERM, with which the network stops. Without that write, only the leader's log may have the proof
+/// behind the last receipts.
 pub(crate) async fn write_log_on_sigterm(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     signal(SignalKind::terminate())?.recv().await;
     gateway.log.reopen_failed_writer()?;

@@ -347,11 +347,12 @@ impl Driver {
     /// Makes the log durable if an output has asked for that, and sends what waited for it.
     fn finish_group_commit(&mut self) -> anyhow::Result<()> {
         let mut proposal_time = self.proposal_time.take();
-        while let Some(envelopes) = self.group_commit.take_envelopes() {
+        while let Some(mut envelopes) = self.group_commit.take_envelopes() {
             match &mut self.fsync_client {
                 Some(client) => client.fsync_log(&self.validator.log)?,
                 None => self.validator.log.lock().fsync_file()?,
             }
+            self.group_commit.update_proposal_delays(self.start_time.elapsed(), &mut envelopes);
             self.send_envelopes(envelopes);
             if let Some(delay) = proposal_time.take().map(|time| self.start_time.elapsed() - time) {
                 self.validator.vote_delays.lock().record_delay(delay);

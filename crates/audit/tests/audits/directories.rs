@@ -4,9 +4,13 @@ use std::fs;
 use std::path::Path;
 
 use wildgate_audit::{LateDraw, Promise, Verdict, audit_data_dir, audit_export};
+use wildgate_control::DataDir;
+use wildgate_control::history::MachineHistory;
 use wildgate_payload::seal_batch;
-use wildgate_storage::LOG_FILE_NAME;
-use wildgate_types::{Digest, Height, Peer, Position, ProducerId, Round, SignerSet, ValidatorIndex};
+use wildgate_storage::{LOG_FILE_NAME, Log};
+use wildgate_types::{
+    Digest, Height, LogRecord, Peer, Position, ProducerId, Round, SignerSet, ValidatorIndex, VotingState,
+};
 
 use crate::fixture::{
     TestChain, VALIDATOR_COUNT, build_request, edit_descriptor, expect_violation, get_validator,
@@ -265,6 +269,30 @@ fn a_killed_network_whose_last_commit_has_votes_but_no_stored_proof_is_inconclus
         report.get_exit_code() == 2 && report.to_string().contains("height 1 may have receipts"),
         "{report}"
     );
+}
+
+#[test]
+fn votes_without_a_proof_are_no_receipt_only_if_proofs_were_fsynced_and_no_log_is_missing() {
+    let mut chain = TestChain::new();
+    chain.append_records(&[build_request("a", &[BET])]);
+    chain.append_empty_blocks(1);
+    chain.defers_commits = true;
+    let directory = chain.write_data_dir();
+    let data_dir = DataDir::new(directory.path()).unwrap();
+    for index in 0..VALIDATOR_COUNT {
+        let mut log =
+            Log::open(&data_dir.get_node_dir(get_validator(index)), chain.committee.get_network_id())
+                .unwrap();
+        log.append(&[LogRecord::VotingState(VotingState::create_genesis(&chain.committee))]).unwrap();
+    }
+    let run_audit = |has_durable_proofs| {
+        let history = MachineHistory { has_durable_proofs, lacks_clean_stop: true, ..MachineHistory::new() };
+        history.write_to(&data_dir).unwrap();
+        audit_data_dir(directory.path()).unwrap().verdict
+    };
+    assert_eq!((run_audit(true), run_audit(false)), (Verdict::Passed, Verdict::Inconclusive));
+    wipe_validator(directory.path(), 0);
+    assert_eq!(run_audit(true), Verdict::Inconclusive);
 }
 
 #[test]

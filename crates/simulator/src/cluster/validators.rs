@@ -164,8 +164,9 @@ impl Cluster {
             fast_path::drop_validator_messages(&mut output);
         }
         let group_commit = &mut self.validators[endpoint].group_commit;
-        let is_group_start = output.must_fsync && !group_commit.is_pending();
+        let was_pending = group_commit.is_pending();
         let envelopes = group_commit.admit_messages(self.network.now, &mut output);
+        let is_group_start = group_commit.is_pending() && !was_pending;
         let Output { records, committed, events, entry_checks, .. } = output;
         entry_checks.into_iter().for_each(|entries| self.start_entry_check(endpoint, entries));
         events.into_iter().for_each(|event| self.check_event(endpoint, event));
@@ -193,7 +194,8 @@ impl Cluster {
         }
     }
 
-    pub(super) fn finish_fsync(&mut self, endpoint: ProcessIndex, envelopes: Vec<Envelope>) {
+    pub(super) fn finish_fsync(&mut self, endpoint: ProcessIndex, mut envelopes: Vec<Envelope>) {
+        self.validators[endpoint].group_commit.update_proposal_delays(self.network.now, &mut envelopes);
         let crash_point = self.validators[endpoint].crash_point.take_if(|_| !envelopes.is_empty());
         if crash_point != Some(CrashPoint::BeforeFsync) {
             self.validators[endpoint].disk.sync_records();

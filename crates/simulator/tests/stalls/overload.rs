@@ -268,7 +268,7 @@ fn bursts_behind_two_probes_keep_the_bounds() {
 fn check_bursts_with_silent_predecessors(bounds: ServiceBounds) {
     const LAST_STEP: u32 = 40;
     // The two worst of the first 20 seeds.
-    for seed in [8, 13] {
+    for seed in [11, 17] {
         let (mut coalition, mut burst_view) = (Coalition::start_seed(seed), None);
         coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
         while coalition.get_elapsed_time() < 3 * DURATION {

@@ -1,0 +1,88 @@
+"""Exports and resumes after a SIGKILL or a power loss."""
+
+import json
+import shutil
+import signal
+
+import pytest
+
+from harness.conditions import repeat_in_background, require_setup, wait_until
+from harness.disks import Ext4Image
+from harness.processes import start_process
+
+
+def assert_export_covers(network, receipts):
+    result = network.run_command("export", network.directory.with_suffix(".jsonl"), "--json")
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert json.loads(result.stdout)["record_count"] > max(receipt["first_position"] for receipt in receipts)
+
+
+def interrupt_resume(network):
+    with start_process(*network.build_command("up")) as launcher:
+        require_setup(wait_until(lambda: not (network.directory / "network.json").exists(), 60, 0), "no resume")
+        launcher.send_signal(signal.SIGINT)
+        launcher.wait()
+    network.stop_nodes()
+
+
+def save_before_power_loss(disk, network):
+    network.start_nodes("--validators", 4)
+    receipt = network.save_records()
+    disk.discard_unsynced_writes()
+    network.kill_nodes()
+    disk.remount_image()
+    return receipt
+
+
+@pytest.mark.needs("root", "mkfs.ext4")
+def test_export_after_power_loss_lacks_receipts(stack, tmp_path, create_network):
+    disk = Ext4Image(stack, tmp_path / "disk.img", "64M")
+    network = create_network(disk.mount_point / "network")
+    for _ in range(12):
+        assert_export_covers(network, [save_before_power_loss(disk, network)])
+
+
+@pytest.mark.needs("root", "mkfs.ext4")
+def test_interrupted_resume_hides_missing_receipts(stack, tmp_path, create_network):
+    disk = Ext4Image(stack, tmp_path / "disk.img", "64M")
+    network = create_network(disk.mount_point / "network")
+    for _ in range(6):
+        receipt = save_before_power_loss(disk, network)
+        interrupt_resume(network)
+        assert_export_covers(network, [receipt])
+
+
+def test_export_after_sigkill_under_load_covers_every_receipt(create_network):
+    network, receipts = create_network(), []
+
+    def write_record():
+        if (response := network.write_records()).status == 200:
+            receipts.append(response.body)
+
+    for _ in range(18):
+        receipts.clear()
+        network.start_nodes("--validators", 4)
+        with repeat_in_background(write_record, 0.003, thread_count=8):
+            require_setup(wait_until(lambda: len(receipts) > 20, 60, 0.001), "no writes were saved")
+            network.kill_nodes()
+        assert_export_covers(network, receipts)
+
+
+@pytest.mark.parametrize("node_path", ["gateways/0", "validators/0"])
+def test_diverged_log_after_kill_ends_network(network, create_network, node_path):
+    network.save_values(range(5))
+    network.stop_nodes()
+    copy = create_network("copy")
+    copy.start_nodes("--from", network.directory)
+    copy.save_values(range(100, 160))
+    copy.stop_nodes()
+    network.start_nodes()
+    network.save_values(range(5, 10))
+    network.kill_nodes()
+    shutil.rmtree(network.directory / node_path)
+    shutil.copytree(copy.directory / node_path, network.directory / node_path)
+
+    assert "has another history" in network.launch_nodes().stderr
+    shutil.rmtree(network.directory / node_path)
+    network.assert_launch()
+    assert network.read_values() == list(range(10))
