@@ -68,8 +68,7 @@ def test_export_after_sigkill_under_load_covers_every_receipt(create_network):
         assert_export_covers(network, receipts)
 
 
-@pytest.mark.parametrize("node_path", ["gateways/0", "validators/0"])
-def test_diverged_log_after_kill_ends_network(network, create_network, node_path):
+def install_diverged_directory(network, create_network, node_path, stop_network):
     network.save_values(range(5))
     network.stop_nodes()
     copy = create_network("copy")
@@ -78,9 +77,20 @@ def test_diverged_log_after_kill_ends_network(network, create_network, node_path
     copy.stop_nodes()
     network.start_nodes()
     network.save_values(range(5, 10))
-    network.kill_nodes()
+    stop_network()
     shutil.rmtree(network.directory / node_path)
     shutil.copytree(copy.directory / node_path, network.directory / node_path)
+
+
+@pytest.mark.open_bug("the foreign log was not refused")
+def test_diverged_log_after_clean_stop_ends_network(network, create_network):
+    install_diverged_directory(network, create_network, "validators/0", network.stop_nodes)
+    assert "has another history" in network.launch_nodes().stderr, "the foreign log was not refused"
+
+
+@pytest.mark.parametrize("node_path", ["gateways/0", "validators/0"])
+def test_diverged_log_after_kill_ends_network(network, create_network, node_path):
+    install_diverged_directory(network, create_network, node_path, network.kill_nodes)
 
     assert "has another history" in network.launch_nodes().stderr
     shutil.rmtree(network.directory / node_path)
