@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection
 from harness.records import BET
@@ -325,3 +326,32 @@ def test_validator_and_operator_count_as_comparison(run):
     require_setup(wait_until(lambda: run.call_node(path, role="validators").status == 200, 30), "no round is served")
     run.get_json(f"/public/{run.get_json(path, role='validators')['round']}", role="operators")
     assert run.finish_run()["finding_counts"] == {"unverified_read": 2}
+
+
+@pytest.mark.parametrize(("has_lookup", "expected_counts"), [(False, {"duplicate_write": 1}), (True, {})])
+def test_brief_clock_jump_changes_findings(start_network, tmp_path, has_lookup, expected_counts):
+    clock_path = tmp_path / "clock"
+    set_clock_offset(clock_path, 0)
+    network = start_network(environment=build_clock_environment(clock_path))
+    lose_receipt(network)
+    if has_lookup:
+        require_setup(network.get_json("/v1/records?key=table")["records"], "the lookup found no record")
+    for offset_s in (0, 3600, 3600, 0):
+        set_clock_offset(clock_path, offset_s)
+        network.call_control("/v1/findings").require_body()
+    network.retry_write().require_body()
+    network.get_json("/v1/records?key=table")
+    findings = network.call_control("/v1/findings?final=true").require_body()
+    assert (findings["finding_counts"], findings["unchecked_request_count"]) == (expected_counts, 0)
+
+
+@pytest.mark.open_bug("the refusal explains the late bet")
+def test_failover_leaves_refusal_for_late_bet(start_run):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    run.inject_fault("refuse_write", kind="bet", count=1, gateways=[0])
+    require_setup(run.write_records(key="first").status == 429, "the first bet was not refused")
+    run.save_records(key="first", index=1)
+    run.save_draw("spin")
+    run.save_records(key="late")
+    assert "bet_after_draw" in run.finish_run()["finding_counts"], "the refusal explains the late bet"

@@ -1,11 +1,13 @@
 """The verdict on a request that meets the crash of its gateway, or the loss of its machine."""
 
+import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.conditions import require_setup, wait_until
+from harness.processes import send_signal
 
 
 def wait_for_records(network, record_count, index):
@@ -62,6 +64,64 @@ def test_bet_after_failover_from_crashed_gateway(start_run, is_restarted):
     run.save_records(key="bet", index=1)
     report = run.finish_run()
     assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 1)
+
+
+def test_stopped_gateway_turns_lookup_into_poll(start_run):
+    run = start_run("gateways = 2")
+    run.call_control("/v1/findings").require_body()
+    run.inject_fault("gateway_crash", gateways=[1])
+    for _ in range(12):
+        run.get_json("/v1/records?key=table")
+        time.sleep(0.1)
+    time.sleep(63)
+    run.inject_fault("lose_response", mode="504", count=1)
+    require_setup(run.write_records(key="first").status == 504, "the write did not get 504")
+    require_setup(run.get_json("/v1/records?key=table")["records"], "the lookup found no record")
+    run.retry_write().require_body()
+    time.sleep(3)
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
+
+
+def test_equal_record_before_crash_is_duplicate(start_network):
+    """The pause prevents an inquiry between the second bet and the crash, which would store the gateway's height."""
+    network = start_network("gateways = 2")
+    supervisor_pid = network.descriptor["supervisor_pid"]
+    network.inject_fault("lose_response", mode="hang", count=1, gateways=[0])
+    with ThreadPoolExecutor(1) as executor:
+        attempt = executor.submit(network.write_records, key="first")
+        wait_for_records(network, 1, index=0)
+        send_signal([supervisor_pid], signal.SIGSTOP)
+        try:
+            network.retry_write(index=1).require_body()
+            wait_for_records(network, 2, index=0)
+            require_setup(not attempt.done(), "the first attempt has ended")
+            send_signal([network.get_pid()], signal.SIGKILL)
+            require_setup(attempt.result().status == 0, "the first attempt got a response")
+        finally:
+            send_signal([supervisor_pid], signal.SIGCONT)
+
+    def restart_gateway():
+        network.heal_faults()
+        return network.write_records([{"kind": "probe", "data": {}}], key="probe").status == 200
+
+    require_setup(wait_until(restart_gateway, 60), "gateway 0 did not restart")
+    require_setup(len(network.get_json("/v1/records?key=table")["records"]) == 2, "the lookup lacks a bet")
+    time.sleep(3)
+    findings = network.call_control("/v1/findings?final=true").require_body()
+    assert (findings["finding_counts"], findings["unchecked_request_count"]) == ({}, 0)
+
+
+def test_bet_after_failover_from_other_machine(start_cluster):
+    cluster = start_cluster(4, "gateways = 2", validator_count=4)
+    cluster.retry_write().require_body()
+    cluster.inject_fault("beacon_stall")
+    cluster.inject_fault("gateway_crash", gateways=[1])
+    require_setup(cluster.write_records(key="bet", index=1, timeout_s=1).status == 0, "the attempt got a response")
+    cluster.save_draw("spin")
+    cluster.save_records(key="bet")
+    findings = cluster.call_control("/v1/findings?final=true").require_body()
+    assert (findings["finding_counts"], findings["unchecked_request_count"]) == ({}, 1)
 
 
 @pytest.mark.open_bug("the answered retry is forgotten")

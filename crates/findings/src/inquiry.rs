@@ -34,6 +34,8 @@ pub struct InquiryAnswer {
     /// Differs after a restart that has lost the observer's state.
     pub process_id: u64,
     pub unix_ms: u64,
+    /// The node's clock without a large step forward that has not lasted yet; `None` if its process has ended.
+    pub confirmed_unix_ms: Option<u64>,
     /// The process's observations so far, of which `observations` are the last.
     pub observation_count: u64,
     /// Each with the time at which it was made.

@@ -243,6 +243,7 @@ fn create_observer(
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             for block in &commit.segment.blocks {
+                recorder.observer.observe_commit(block.get_height());
                 chain_index.append_block(block);
                 if block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer)
                     && foreign_draws.try_send(block.get_height()).is_err()

@@ -66,7 +66,9 @@ pub(crate) struct FindingState {
 
 impl FindingState {
     pub fn new(scenario: &Scenario) -> Self {
-        let inspector = Inspector::new(scenario.findings.clone(), scenario.get_fault_limit().into());
+        let gateway_count = scenario.get_node_count(Role::Gateway).into();
+        let inspector =
+            Inspector::new(scenario.findings.clone(), scenario.get_fault_limit().into(), gateway_count);
         Self {
             inspector: Mutex::new(inspector),
             direct_read_counts: Default::default(),

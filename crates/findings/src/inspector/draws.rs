@@ -233,12 +233,13 @@ impl SuspectDraws {
         writes: &LostWrites,
         options: &ListOptions,
         ignored: &[FindingName],
+        gateway_count: usize,
     ) -> impl Iterator<Item = (&[String], Judgement)> {
         let mut judgements = BTreeMap::new();
         for ((key, _), suspicion) in
             self.suspicions.iter().filter(|(((_, name), _), _)| !ignored.contains(name))
         {
-            let judgement = self.judge_suspicion(suspicion, writes, options);
+            let judgement = self.judge_suspicion(suspicion, writes, options, gateway_count);
             let rank = (
                 matches!(judgement, Judgement::Defect(_)),
                 !matches!(judgement, Judgement::Correct),
@@ -256,6 +257,7 @@ impl SuspectDraws {
         suspicion: &Suspicion,
         writes: &LostWrites,
         options: &ListOptions,
+        gateway_count: usize,
     ) -> Judgement {
         let Suspicion { draw, first, second, kind, .. } = suspicion;
         let mut fault = self.find_round_fault(suspicion, options);
@@ -275,10 +277,15 @@ impl SuspectDraws {
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }
             SuspicionKind::LateBets { bets } => {
-                let checked_bets = bets.iter().filter(|(_, bet)| !bet.is_unchecked);
+                if bets.values().all(|bet| bet.is_unchecked) {
+                    return Judgement::Undecidable;
+                }
+                // A gateway that has not answered the probe may have got an earlier attempt, or been down at one.
+                let checked_bets =
+                    bets.iter().filter(|(_, bet)| !bet.is_unchecked && bet.gateways.len() >= gateway_count);
                 let positions = Vec::from_iter(checked_bets.map(|(position, _)| position.0));
                 if positions.is_empty() {
-                    return Judgement::Undecidable;
+                    return second.judge_unprobed();
                 }
                 let event = format!(
                     "The bet at position {} was first sent after the draw at position {} on its key was saved, \

@@ -185,6 +185,7 @@ pub struct Inspector {
     settings: FindingSettings,
     /// The most validators that can lie.
     fault_limit: usize,
+    gateway_count: usize,
     nodes: BTreeMap<Peer, NodeProgress>,
     writes: LostWrites,
     draws: SuspectDraws,
@@ -211,12 +212,13 @@ fn measure_progress(inquiry: &Inquiry, answer: &InquiryAnswer) -> InquiryProgres
 }
 
 impl Inspector {
-    pub fn new(settings: FindingSettings, fault_limit: usize) -> Self {
+    pub fn new(settings: FindingSettings, fault_limit: usize, gateway_count: usize) -> Self {
         let (nodes, writes, draws, direct_reads, storms, selection_counts, dropped_count) =
             Default::default();
         Self {
             settings,
             fault_limit,
+            gateway_count,
             nodes,
             writes,
             draws,
@@ -298,6 +300,8 @@ impl Inspector {
             committed_height,
             ..
         } = answer;
+        // The end of a search for copies and the expiry of a reader are permanent, so a brief clock step must not cause them.
+        let unix_ms = answer.confirmed_unix_ms.map_or(unix_ms, |confirmed_ms| confirmed_ms.min(unix_ms));
         let earlier_progress = self.nodes.get(&node).filter(|_| interrupted_count > 0);
         let progress = NodeProgress {
             resolved_unix_ms: earlier_progress.map_or(unix_ms, |progress| progress.resolved_unix_ms),
@@ -393,7 +397,7 @@ impl Inspector {
         let is_reported = |name| !ignored.contains(&name);
         let reads = self.direct_reads.judge_reads(options, unix_ms);
         let judgements = (self.writes.judge_writes(options, ignored))
-            .chain(self.draws.judge_draws(&self.writes, options, ignored))
+            .chain(self.draws.judge_draws(&self.writes, options, ignored, self.gateway_count))
             .chain(reads.filter(|_| is_reported(FindingName::UnverifiedRead)))
             .chain(storms.filter(|_| is_reported(FindingName::RetryStorm)));
         let mut list = FindingList { unchecked_request_count: self.dropped_count, ..FindingList::default() };

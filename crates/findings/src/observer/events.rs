@@ -75,6 +75,9 @@ pub(super) enum Event {
     WriteStarted(u64, (u64, Height), (u64, u64, Vec<(u64, NotableRecord)>), [ReadFilter; 2]),
     /// The request's hash, the log's height, and whether `AttemptLost` preceded it.
     WriteEnded(u64, Height, bool),
+    BlockCommitted {
+        height: Height,
+    },
     AttemptLost {
         request_hash: u64,
         attempt: Attempt,
@@ -209,6 +212,7 @@ impl NodeObserver {
             Event::WriteEnded(request_hash, height, was_lost) => {
                 self.open_writes.lock().end_write(request_hash, height, was_lost)
             }
+            Event::BlockCommitted { height } => self.open_writes.lock().advance_height(height),
             Event::AttemptLost { request_hash, attempt, cause } => {
                 self.open_writes.lock().add_loss(request_hash, attempt, cause)
             }

@@ -56,7 +56,7 @@ pub(super) struct OpenWriteTable {
     open: HashMap<u64, OpenWrite>,
     /// Of earlier processes.
     pub interrupted: HashMap<u64, OpenWrite>,
-    /// The log's height at the last write or inquiry.
+    /// The log's height at the last write or inquiry, or at the last commit while a write was open.
     last_height: Height,
     /// `last_height` at the first crash that `interrupted` has a write of.
     crash_height: Height,
@@ -116,6 +116,14 @@ impl NodeObserver {
         let WriteIdentity { request_hash, filters } = identity;
         let notable = (notable.attempt_hash, notable.draw_count, notable.records.clone());
         self.record_event(Event::WriteStarted(request_hash, (start.unix_ms, start.height), notable, filters));
+    }
+
+    /// Call before the block at `height` is readable. After a later crash, its records are no retries of the open writes.
+    pub fn observe_commit(&self, height: Height) {
+        let has_open_write = !self.open_writes.lock().open.is_empty();
+        if has_open_write {
+            self.record_event(Event::BlockCommitted { height });
+        }
     }
 
     /// The attempt has ended before its commit, so a later crash is not the cause of its loss.

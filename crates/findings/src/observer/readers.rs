@@ -133,6 +133,10 @@ struct PageReader {
 }
 
 impl PageReader {
+    fn is_recent(&self, unix_ms: u64) -> bool {
+        self.last_unix_ms + READER_RETENTION_MS > unix_ms
+    }
+
     fn find_pass_index(&self, positions: &Range<u64>) -> Option<usize> {
         let index = self.passes.iter().position(|pass| pass.end_position > positions.start);
         index.filter(|_| self.start_position < positions.end)
@@ -261,11 +265,16 @@ impl FilterReaders {
         }
     }
 
-    fn take_page_reader(&mut self, from: u64) -> PageReader {
+    /// A reader beyond `READER_RETENTION_MS` is kept only for a later probe, so no request continues it.
+    fn take_page_reader(&mut self, from: u64, unix_ms: u64) -> PageReader {
         let readers = &self.page_readers;
-        let index = readers.iter().rposition(|reader| reader.next_positions.contains(&from));
+        let index = readers
+            .iter()
+            .rposition(|reader| reader.is_recent(unix_ms) && reader.next_positions.contains(&from));
         let index = index.or_else(|| {
-            readers.iter().rposition(|reader| reader.start_position == from && !reader.has_cursor)
+            readers.iter().rposition(|reader| {
+                reader.is_recent(unix_ms) && reader.start_position == from && !reader.has_cursor
+            })
         });
         if let Some(index) = index {
             return self.page_readers.remove(index);
@@ -291,7 +300,7 @@ impl FilterReaders {
 
     /// Returns whether any reader is left.
     fn remove_expired(&mut self, unix_ms: u64) -> bool {
-        self.page_readers.retain(|reader| reader.last_unix_ms + READER_RETENTION_MS > unix_ms);
+        self.page_readers.retain(|reader| reader.is_recent(unix_ms));
         self.last_unix_ms + READER_RETENTION_MS > unix_ms
     }
 
@@ -388,7 +397,7 @@ impl ReaderTable {
     ) {
         let expiry_unix_ms = self.get_expiry_time(now.unix_ms);
         let readers = self.get_readers(filter, now.unix_ms);
-        let mut reader = readers.take_page_reader(positions.start);
+        let mut reader = readers.take_page_reader(positions.start, now.unix_ms);
         reader.add_page(positions, entry_end, is_at_end, now);
         reader.remove_expired_reads(expiry_unix_ms, now.unix_ms);
         readers.page_readers.push(reader);

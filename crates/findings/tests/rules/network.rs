@@ -132,7 +132,7 @@ impl Network {
             ready_rounds: BTreeSet::new(),
             faults: vec![fault],
             observers: nodes.map(|node| (node, NodeObserver::new(settings.clone()))).collect(),
-            inspector: Inspector::new(settings.clone(), 1),
+            inspector: Inspector::new(settings.clone(), 1, 2),
             settings,
             blocks: Vec::new(),
             texts: Vec::new(),

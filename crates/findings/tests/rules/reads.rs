@@ -93,7 +93,7 @@ fn validator_and_operator_are_no_comparison() {
 fn new_round_may_fall_anywhere_in_a_comparison_of_three_validators() {
     for rounds in [[1, 1, 2], [1, 2, 2], [2, 1, 1]] {
         let mut network = Network::new();
-        network.inspector = wildgate_findings::Inspector::new(Default::default(), 2);
+        network.inspector = wildgate_findings::Inspector::new(Default::default(), 2, 2);
         for (index, round) in (0..).zip(rounds) {
             let validator = network.get_observer(Peer::Validator(ValidatorIndex(index)));
             validator.observe_direct_read("/drand/public/latest", Some(Round(round)), 0);

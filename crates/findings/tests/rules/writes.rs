@@ -265,7 +265,7 @@ fn list_counts_the_findings_beyond_its_limit() {
 fn observations_that_another_inspector_took_are_unchecked_and_give_no_false_finding() {
     let mut network = lose_first_bets(&[1]);
     network.list_findings(None, false);
-    let other = wildgate_findings::Inspector::new(Default::default(), 1);
+    let other = wildgate_findings::Inspector::new(Default::default(), 1, 2);
     let first = std::mem::replace(&mut network.inspector, other);
     network.answer_retry("first");
     assert_eq!(network.list_findings(None, false).0.unchecked_request_count, 1);
