@@ -108,6 +108,11 @@ impl BaseTimeout {
         self.slowest_reply = self.slowest_reply.max(duration.min(MAX_SINGLE_REPLY));
     }
 
+    /// Slower replies than `duration` no longer explain a failure.
+    pub fn limit_slowest_reply(&mut self, duration: Duration) {
+        self.slowest_reply = self.slowest_reply.min(duration);
+    }
+
     /// A leader has missed its deadline.
     pub fn record_failure(&mut self) {
         self.failure_count += 1.0;

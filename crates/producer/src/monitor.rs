@@ -53,6 +53,9 @@ struct Turn {
     /// The validators that have timed out by themselves.
     timed_out: BTreeSet<ValidatorIndex>,
     reports: ProposalReports,
+    min_probe_duration: Duration,
+    /// When more than `f` validators first reported an arriving message of the leader, since the turn's latest commit.
+    reception_start_time: Option<Duration>,
     /// The certificates that have restarted the deadline, and the height of the last one.
     certificate_count: u32,
     certified_height: Height,
@@ -70,6 +73,8 @@ pub(crate) struct LeaderMonitor {
     prober: Prober,
     congestion: Congestion,
     pub transfer: TransferTimer,
+    /// The longest transfer from a leader since the last commit. The reported delay of proposals includes that time.
+    max_reception_time: Duration,
     /// The highest rank with a verified certificate.
     certified_rank: Rank,
     /// By validator: from its latest reply.
@@ -96,6 +101,7 @@ impl LeaderMonitor {
             prober: Prober::new(&committee),
             congestion: Congestion::default(),
             transfer: TransferTimer::default(),
+            max_reception_time: Duration::ZERO,
             certified_rank: Rank::default(),
             foreign_backlog_bytes: 0,
             statuses: vec![ProbeStatus::default(); committee.get_validator_count()],
@@ -196,6 +202,8 @@ impl LeaderMonitor {
             timeouts,
             timed_out: BTreeSet::new(),
             reports: ProposalReports::default(),
+            min_probe_duration: Duration::MAX,
+            reception_start_time: None,
             certificate_count: 0,
             certified_height: Height(0),
             failure_time: None,
@@ -212,7 +220,9 @@ impl LeaderMonitor {
         let (base_timeout, oldest) = (self.get_base_timeout(), self.add_allowance(oldest));
         self.transfer.record_commit(now);
         self.foreign_backlog_bytes = 0;
-        let Some(Turn { deadline, .. }) = &mut self.turn else { return };
+        self.max_reception_time = Duration::ZERO;
+        let Some(Turn { deadline, reception_start_time, .. }) = &mut self.turn else { return };
+        *reception_start_time = None;
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
         deadline.record_commit(
             now,
@@ -293,13 +303,24 @@ impl LeaderMonitor {
         };
         let fault_limit = self.committee.get_fault_limit();
         self.foreign_backlog_bytes = self.find_proven_value(|status| status.foreign_backlog_bytes) as usize;
-        let delay_ms = self.find_proven_value(|status| status.proposal_delay_ms);
-        self.base_timeout.record_proposal_delay(Duration::from_millis(delay_ms.into()));
         let interval_ms = self.find_proven_value(|status| status.transfer_interval_ms);
         self.base_timeout.set_transfer_interval(Duration::from_millis(interval_ms.into()));
-        if self.turn.as_ref().is_some_and(|turn| turn.reports.is_transfer_running(fault_limit)) {
-            self.transfer.record_progress(now, self.compute_probe_interval() + UPLOAD_IDLE_TIMEOUT);
+        let idle_timeout = self.compute_probe_interval() + UPLOAD_IDLE_TIMEOUT;
+        if let Some(turn) = &mut self.turn {
+            turn.min_probe_duration = turn.min_probe_duration.min(duration);
+            if turn.reports.is_transfer_running(fault_limit) {
+                self.transfer.record_progress(now, idle_timeout);
+                turn.reception_start_time.get_or_insert(now);
+            } else if turn.reports.has_receiver() {
+                self.transfer.record_unproven_progress(now, idle_timeout);
+            }
+            if let Some(start_time) = turn.reception_start_time {
+                let reception_time = self.transfer.get_end_time().saturating_sub(start_time);
+                self.max_reception_time = self.max_reception_time.max(reception_time);
+            }
         }
+        let delay = Duration::from_millis(self.find_proven_value(|status| status.proposal_delay_ms).into());
+        self.base_timeout.record_proposal_delay(delay.saturating_sub(self.max_reception_time));
         if !std::mem::take(&mut self.is_starting) {
             self.base_timeout.record_probe(now, duration, is_repeated);
             self.base_timeout.limit_vote_backoff(self.prober.find_slowest_reply());
@@ -370,6 +391,10 @@ impl LeaderMonitor {
         let Some((_, leader)) = self.get_turn() else { return };
         let reach = self.compute_reach();
         set_membership(&mut self.unproven_leaders, leader, reach == ProposalReach::Unproven);
+        // A transfer delays the probes that share its link, and the transfer timeout covers that time already.
+        if let Some(turn) = self.turn.as_ref().filter(|_| self.transfer.announcer.is_interrupted()) {
+            self.base_timeout.limit_slowest_reply(turn.min_probe_duration);
+        }
         self.base_timeout.record_failure();
         if reach == ProposalReach::PossibleQuorum {
             self.base_timeout.record_vote_failure(self.prober.find_slowest_reply());

@@ -54,4 +54,8 @@ impl ProposalReports {
     pub fn is_transfer_running(&self, fault_limit: usize) -> bool {
         self.receiving.len() > fault_limit
     }
+
+    pub fn has_receiver(&self) -> bool {
+        !self.receiving.is_empty()
+    }
 }

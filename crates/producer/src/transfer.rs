@@ -28,6 +28,8 @@ pub(crate) struct TransferTimer {
     start_time: Duration,
     /// It is in the future while a transfer counts as running.
     end_time: Duration,
+    /// Like `end_time`, for the receivers of `record_unproven_progress`.
+    unproven_end_time: Duration,
     /// Of the oldest batch, at the latest sample.
     unsent_bytes: usize,
     /// Whether all of the oldest batch has left for this leader.
@@ -47,6 +49,17 @@ impl TransferTimer {
         }
         self.end_time = self.end_time.max(now + idle_timeout);
         self.announcer.record_progress(self.end_time);
+    }
+
+    /// At most `f` validators claim to be receiving. A certificate may need their votes, and their claims may be false,
+    /// so they extend the proven transfer by at most its own time, and add nothing to the timeout.
+    pub fn record_unproven_progress(&mut self, now: Duration, idle_timeout: Duration) {
+        self.unproven_end_time = (now + idle_timeout).min(self.end_time + (self.end_time - self.start_time));
+        self.announcer.record_progress(self.unproven_end_time);
+    }
+
+    pub fn get_end_time(&self) -> Duration {
+        self.end_time.max(self.unproven_end_time)
     }
 
     pub fn record_unsent_bytes(&mut self, now: Duration, unsent_bytes: usize) {
@@ -71,11 +84,11 @@ impl TransferTimer {
     /// `batch` as if it had arrived at the end of its transfer.
     pub fn postpone_batch(&self, batch: PendingBatch) -> PendingBatch {
         let latest_time = batch.start_time.max(self.reset_time) + self.timeout;
-        PendingBatch { start_time: self.end_time.clamp(batch.start_time, latest_time), ..batch }
+        PendingBatch { start_time: self.get_end_time().clamp(batch.start_time, latest_time), ..batch }
     }
 
     pub fn start_turn(&mut self, now: Duration) {
-        let is_interrupted = now < self.end_time;
+        let is_interrupted = now < self.get_end_time();
         let min_timeout = if is_interrupted { self.compute_min_timeout(now) } else { Duration::ZERO };
         self.announcer.start_turn(now, is_interrupted);
         self.reset_transfer(now, self.timeout.max(min_timeout));

@@ -41,6 +41,10 @@ impl TransferAnnouncer {
         }
     }
 
+    pub fn is_interrupted(&self) -> bool {
+        self.is_interrupted
+    }
+
     pub fn get_repeat_time(&self) -> Option<Duration> {
         (!self.announced_timeout.is_zero()).then_some(self.repeat_time)
     }

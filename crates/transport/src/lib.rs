@@ -28,6 +28,7 @@ mod noise;
 mod outbox;
 mod oversized_frames;
 mod poller;
+mod proposal_repeats;
 mod rate_limit;
 mod read_buffer;
 mod round_trip;
@@ -59,6 +60,7 @@ use crate::link_faults::{is_blocked, sample_delay};
 use crate::link_table::LinkTable;
 use crate::poller::MAX_QUEUED_NOTICE_COUNT;
 pub use crate::poller::Poller;
+use crate::proposal_repeats::ProposalRepeats;
 pub use crate::rate_limit::{PeerBudget, RateLimits};
 pub use crate::round_trip::{RoundTripSampler, read_send_idle_time};
 use crate::traffic::Traffic;
@@ -70,6 +72,7 @@ pub struct Transport {
     endpoint: Arc<Endpoint>,
     traffic: Arc<Mutex<Traffic>>,
     block_requests: Arc<Mutex<BlockRequests>>,
+    proposal_repeats: Arc<Mutex<ProposalRepeats>>,
     _shutdown_guard: Arc<DropGuard>,
 }
 
@@ -131,6 +134,7 @@ impl Transport {
                 endpoint,
                 traffic: Arc::default(),
                 block_requests: Arc::default(),
+                proposal_repeats: Arc::default(),
                 _shutdown_guard: guard,
             },
             poller,
@@ -144,6 +148,12 @@ impl Transport {
 
     /// Like [`Self::send`], with one encoding for all `peers`. This node itself is skipped.
     pub fn multicast(&self, peers: impl IntoIterator<Item = Peer>, message: &Message) {
+        let peers = peers.into_iter().filter(|&peer| {
+            let Message::Proposal(proposal) = message else { return true };
+            self.proposal_repeats
+                .lock()
+                .admit_proposal(peer, proposal.signature, || self.count_unsent_bytes(peer))
+        });
         let (&Message::SyncRequest { first_height } | &Message::ProgressRequest { first_height }) = message
         else {
             return self.send_frames(peers, message);

@@ -18,7 +18,7 @@ const MAX_UNCONNECTED_AGE: Duration = Duration::from_secs(2);
 /// Bounds the bookkeeping for small frames, as the byte limit does for their content.
 const MAX_QUEUED_FRAME_COUNT: usize = 8_192;
 /// Above the size of probes and requests.
-const LARGE_FRAME_BYTES: usize = 16 << 10;
+pub(crate) const LARGE_FRAME_BYTES: usize = 16 << 10;
 /// The capacity that an empty queue keeps.
 const IDLE_FRAME_CAPACITY: usize = 4;
 

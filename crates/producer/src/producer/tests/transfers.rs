@@ -98,6 +98,17 @@ fn resent_proposal_does_not_lengthen_the_turns_of_a_partition() {
 }
 
 #[test]
+fn transfer_time_of_proposals_does_not_raise_the_backoff_of_a_partition() {
+    let mut fixture = Fixture::start_active();
+    fixture.send_requests(&[1]);
+    let get_state = |time: Duration| build_receiving_state((time >= COPY_TIME).into());
+    fixture.run_turns(8, get_state);
+    let proposal_delay_ms = COPY_TIME.as_millis() as u32;
+    let turns = fixture.run_turns(8, |time| (0, ProbeStatus { proposal_delay_ms, ..get_state(time).1 }));
+    assert!(turns.iter().all(|turn| (COPY_TIME..2 * COPY_TIME).contains(turn)), "{turns:?}");
+}
+
+#[test]
 fn message_after_a_certified_proposal_counts_as_a_transfer() {
     let (mut fixture, _) = start_with_interrupted_upload();
     let rank = Rank { view: fixture.producer.get_status().view, step: 1 };
@@ -107,6 +118,52 @@ fn message_after_a_certified_proposal_counts_as_a_transfer() {
     progress.sync_info.highest_certificate = QuorumCertificate { vote, aggregate };
     fixture.deliver_progress(0, progress);
     assert_eq!(fixture.run_turn(5 * COPY_TIME, |_| build_receiving_state(1)).0, 5 * COPY_TIME);
+}
+
+#[test]
+fn last_receivers_extend_a_transfer_by_at_most_its_proven_time() {
+    let extensions = [Duration::ZERO, COPY_TIME].map(|proven_time| {
+        let (mut fixture, _) = start_with_interrupted_upload();
+        let (start_time, view) = (fixture.now.elapsed, fixture.producer.get_status().view);
+        fixture.run_turn(proven_time, |_| build_receiving_state(0));
+        while fixture.producer.get_status().view == view {
+            fixture.now.elapsed += TIME_STEP;
+            for envelope in fixture.poll_output().messages {
+                let Message::Probe(probe) = envelope.message else { continue };
+                for sender in 0..4 {
+                    let status = ProbeStatus { is_receiving: sender == 0, ..ProbeStatus::default() };
+                    fixture.deliver_probe_status(sender, view, probe.probe_id, status);
+                }
+            }
+        }
+        fixture.now.elapsed - start_time - proven_time
+    });
+    assert!(
+        extensions[0].as_secs() == 0 && (COPY_TIME..2 * COPY_TIME).contains(&extensions[1]),
+        "{extensions:?}"
+    );
+}
+
+#[test]
+fn probes_that_an_upload_delays_do_not_raise_the_backoff_of_a_partition() {
+    let mut fixture = Fixture::start_active();
+    fixture.send_requests(&[1]);
+    fixture.run_turns(8, build_repeated_upload_state);
+    let turns = [(); 20].map(|()| {
+        fixture.now.elapsed += Duration::from_secs(1);
+        let messages = fixture.poll_output().messages;
+        let Some(Message::Probe(probe)) =
+            messages.iter().map(|it| &it.message).find(|it| matches!(it, Message::Probe(_)))
+        else {
+            panic!("no probe was due")
+        };
+        fixture.now.elapsed += Duration::from_millis(600);
+        (0..4).for_each(|sender| {
+            fixture.deliver_probe_status(sender, probe.view, probe.probe_id, ProbeStatus::default())
+        });
+        fixture.run_turn(MAX_TURN_TIME, build_repeated_upload_state).0
+    });
+    assert!(turns.iter().all(|turn| (COPY_TIME..2 * COPY_TIME).contains(turn)), "{turns:?}");
 }
 
 #[test]
