@@ -3,6 +3,6 @@
 - **Found by:** the model tester `timers`.
 - **How it showed:** With 6 consecutive leaders of 19 partitioned and an upload of 6 s, the turns took 10, 23, 46 and 93 s. There was no receipt in 180 s, although a quorum was connected throughout.
 - **Cause:** That of [the resent batches in a partition](resent-batch-doubles-turns-in-partition.md): repeated copies counted as an interrupted transfer.
-- **Fix:** The same. Each such leader now costs about 13 s, and the receipt took 86 to 88 s.
+- **Fix:** The same. Each such leader now costs about 13 s, and the receipt took 83 to 88 s.
 - **Cost:** The stall is still linear in the number of such leaders, since each gets the whole upload.
 - **Tests:** `partitioned_leaders_cost_one_upload_each_even_with_a_long_transfer_timeout`.

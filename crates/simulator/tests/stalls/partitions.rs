@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use wildgate_consensus::MAX_UNCERTIFIED_COPY_COUNT;
-use wildgate_simulator::{Cluster, Partition, ServiceBounds};
+use wildgate_simulator::{Cluster, DiskFault, Partition, ServiceBounds};
 use wildgate_types::*;
 
 use crate::measurement::{assert_service, build_default_config, check_seeds};
@@ -99,4 +99,32 @@ fn fast_commit_ends_the_vote_backoff_while_the_slow_validator_remains() {
             ServiceBounds { max_stall: 5 * SECOND, max_p99_latency: 5 * SECOND },
         );
     });
+}
+
+/// The producer and the leader crash after the first receipt that follows a partition of `partition_s` seconds.
+fn assert_leader_replacement_without_producer(partition_s: u32) {
+    let mut cluster = start_partition(1, 7, 3);
+    cluster.run_for(partition_s * SECOND);
+    cluster.set_partition(Partition::default());
+    let saved_height = cluster.get_saved_height(0);
+    wait_until(&mut cluster, |cluster| cluster.get_saved_height(0) > saved_height);
+    cluster.crash_producer(0);
+    cluster.crash_validator(get_leader(&cluster).to_usize(), DiskFault::Keep);
+    let (start_time, start_height) = (cluster.get_time(), cluster.get_committed_height());
+    assert!(
+        cluster.run_until(600 * SECOND, |cluster| cluster.get_committed_height().0 >= start_height.0 + 4)
+    );
+    let stall = cluster.get_time() - start_time;
+    assert!(stall <= 20 * SECOND, "the leader's replacement took {stall:?}");
+}
+
+#[test]
+fn crashed_leader_is_replaced_promptly_without_a_producer() {
+    assert_leader_replacement_without_producer(0);
+}
+
+#[test]
+#[should_panic(expected = "the leader's replacement took")]
+fn crashed_leader_is_replaced_promptly_without_a_producer_after_a_partition() {
+    assert_leader_replacement_without_producer(60);
 }
