@@ -8,7 +8,7 @@ import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.disks import Ext4Image
-from harness.processes import start_process
+from harness.processes import list_process_tree, send_signal, start_process
 
 
 def assert_export_covers(network, receipts):
@@ -66,6 +66,29 @@ def test_export_after_sigkill_under_load_covers_every_receipt(create_network):
             require_setup(wait_until(lambda: len(receipts) > 20, 60, 0.001), "no writes were saved")
             network.kill_nodes()
         assert_export_covers(network, receipts)
+
+
+def test_export_beside_rolled_back_log_lacks_receipts(create_network):
+    """In most attempts, only the leader has stored the last proof."""
+    for attempt in range(6):
+        network = create_network(f"network-{attempt}")
+        network.start_nodes("--validators", 4)
+        network.save_values(range(5))
+        paths = [network.directory / f"validators/{index}/chain.log" for index in range(4)]
+        backups = [path.read_bytes() for path in paths]
+        network.save_values(range(5, 30))
+        leader, pids = network.get_state()["leader"], list_process_tree(network.descriptor["supervisor_pid"])
+        network.save_values([30])
+        send_signal(pids[::-1], signal.SIGSTOP)
+        network.kill_nodes()
+        paths[leader].write_bytes(backups[leader])
+
+        result = network.run_command("export", network.directory.with_suffix(".jsonl"), "--json")
+        if result.returncode == 2:
+            network.assert_launch()
+            assert network.read_values() == list(range(31))
+            return
+        assert json.loads(result.stdout)["record_count"] == 31
 
 
 def install_diverged_directory(network, create_network, node_path, stop_network):

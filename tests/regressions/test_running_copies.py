@@ -2,6 +2,7 @@
 
 import contextlib
 import itertools
+import os
 import shutil
 import socket
 import struct
@@ -11,7 +12,7 @@ import pytest
 
 from harness.conditions import repeat_in_background, require_setup
 
-FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 52, 14
+FILE_HEADER_BYTES, FRAME_HEADER_BYTES, SECTOR_BYTES = 52, 14, 512
 
 
 def copy_files(source, target, pattern="*", log_delay_s=0.0):
@@ -51,14 +52,71 @@ def test_running_copy_without_descriptor_does_not_start(start_network, create_ne
     assert_copy_resumes(copy)
 
 
-def test_gateway_restart_during_copy_fails_audit(network, create_network):
-    copy = create_network("copy")
+def copy_across_gateway_restart(network, copy):
     network.save_values(range(5))
     copy_files(network, copy)
     network.save_values(range(5, 10))
     network.restart_gateway()
     copy_files(network, copy, "history.json")
     network.stop_nodes()
+    return copy
+
+
+@pytest.mark.open_bug("confirmed records are lost")
+def test_gateway_restart_during_copy_fails_audit(network, create_network):
+    assert_copy_resumes(copy_across_gateway_restart(network, create_network("copy")))
+
+
+def restore_in_place(backup, network):
+    for path in list(network.directory.iterdir()):
+        (shutil.rmtree if path.is_dir() else os.unlink)(path)
+    copy_files(backup, network)
+
+
+@pytest.mark.open_bug("confirmed records are lost")
+def test_restored_running_copy_fails_audit(network, create_network):
+    restore_in_place(copy_across_gateway_restart(network, create_network("backup")), network)
+    assert_copy_resumes(network)
+
+
+def copy_logs_between_writes(network, copy):
+    """Each validator's log has ten records more than that of the preceding index."""
+    network.save_values(range(5))
+    copy_files(network, copy)
+    for index in range(len(network.descriptor["validators"])):
+        network.save_values(range(10))
+        copy_files(network, copy, f"validators/{index}/*")
+    network.stop_nodes()
+    return copy
+
+
+@pytest.mark.open_bug("lost their voting state")
+def test_stop_during_copy_never_starts(start_network, create_network):
+    network = start_network(validator_count=7)
+    copy = copy_logs_between_writes(network, create_network("copy"))
+    for name in ("history.json", "network.json"):
+        copy_files(network, copy, name)
+    assert_copy_resumes(copy)
+
+
+@pytest.mark.open_bug("2 validators have no data")
+def test_wipes_during_copy_never_start(network, create_network):
+    """The copy lacks the directories of two validators, as if each was wiped when it was read."""
+    copy = create_network("copy")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    network.stop_nodes()
+    for index in (0, 1):
+        shutil.rmtree(copy.directory / f"validators/{index}")
+    assert_copy_resumes(copy)
+
+
+def test_alignment_drops_blocks_only_in_a_copy(start_network, create_network):
+    network = start_network("data_shards = 3", validator_count=7)
+    restore_in_place(copy_logs_between_writes(network, create_network("backup")), network)
+    assert "logs were rolled back" in network.launch_nodes().stderr
+    copy = create_network("copy")
+    copy_files(network, copy)
     assert_copy_resumes(copy)
 
 
@@ -69,6 +127,27 @@ def find_end_offset(content):
     return offset
 
 
+@pytest.mark.parametrize("is_copied", [False, True], ids=["in_place", "copied"])
+def test_zeroed_sector_after_kill_is_silent_rollback(network, create_network, is_copied):
+    network.save_values(range(5))
+    offsets = {path: find_end_offset(path.read_bytes()) for path in network.directory.glob("*/*/chain.log")}
+    network.save_values(range(5, 40))
+    # The restart gives every log an fsynced frame after the offset.
+    network.stop_nodes()
+    network.start_nodes()
+    network.save_values(range(40, 45))
+    network.kill_nodes()
+    for path, offset in offsets.items():
+        with path.open("r+b") as file:
+            file.seek(offset)
+            file.write(bytes(SECTOR_BYTES))
+    if is_copied:
+        original, network = network, create_network("copy")
+        copy_files(original, network)
+    assert "the network cannot recover" in network.launch_nodes().stderr
+
+
+@pytest.mark.open_bug("lost their voting state")
 def test_slow_running_copy_has_corrupt_logs(network, create_network):
     """Each log is read up to 1 KiB beyond its last frame, and its remainder after further writes."""
     copy, prefixes = create_network("copy"), {}

@@ -119,6 +119,25 @@ impl LocalLogs {
         history.has_durable_proofs
             && history.lasting.list_lost().is_empty()
             && self.logs.iter().filter(is_intact).count() == self.committee.get_validator_count()
+            && !self.has_rolled_back_log()
+    }
+
+    /// An older copy of a log is intact, but lacks votes that the certificates in the other logs have.
+    fn has_rolled_back_log(&self) -> bool {
+        let min_height =
+            self.logs.iter().map(|log| log.reader.get_committed_height()).min().unwrap_or_default();
+        let mut certificates = (min_height.0 + 1..=self.longest.get_height().0)
+            .filter_map(|height| self.longest.read_block(Height(height)))
+            .chain(self.logs.iter().flat_map(|log| log.reader.list_uncommitted_blocks()))
+            .map(|block| block.parent_certificate)
+            .chain(
+                self.logs.iter().filter_map(|log| Some(log.reader.get_voting_state()?.highest_certificate)),
+            );
+        certificates.any(|certificate| {
+            self.logs.iter().any(
+                |log| matches!(log.owner, Peer::Validator(index) if log.reader.lacks_vote(index, &certificate)),
+            )
+        })
     }
 
     /// The highest height beyond the proven records for whose commit a quorum may have voted.

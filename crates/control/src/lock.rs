@@ -116,10 +116,8 @@ fn is_running(data_dir: &DataDir) -> Result<bool> {
     let Some(directory) = open_existing(data_dir.get_path())? else { return Ok(false) };
     let is_free = match open_existing(&data_dir.get_lock_path())? {
         Some(file) => {
-            // A copy that was made with links shares the original's locks. Releases up to 0.3.0 wrote no inode.
-            if let Ok(inode) = io::read_to_string(&file)?.trim().parse::<u64>()
-                && inode != data_dir.read_inode()?
-            {
+            // A copy that was made with links shares the original's locks.
+            if has_copied_lock(data_dir)? {
                 return Ok(false);
             }
             is_acquired(file.try_lock_shared())?
@@ -128,6 +126,13 @@ fn is_running(data_dir: &DataDir) -> Result<bool> {
         None => is_acquired(directory.try_lock())? || !is_acquired(directory.try_lock_shared())?,
     };
     Ok(!is_free || !matches!(find_supervisor(data_dir)?, SupervisorProcess::Absent))
+}
+
+/// Whether the lock file has the inode number of another directory. Releases up to 0.3.0 wrote none.
+pub fn has_copied_lock(data_dir: &DataDir) -> Result<bool> {
+    let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(false) };
+    let Ok(inode) = io::read_to_string(&file)?.trim().parse::<u64>() else { return Ok(false) };
+    Ok(inode != data_dir.read_inode()?)
 }
 
 /// Keeps the network in `data_dir` from starting while the result exists. Fails if it is running.

@@ -7,7 +7,9 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
-use wildgate_types::{Block, BlockData, CommitProof, Digest, Height, History, VotingState};
+use wildgate_types::{
+    Block, BlockData, CommitProof, Digest, Height, History, QuorumCertificate, ValidatorIndex, VotingState,
+};
 
 use crate::error::IoContext as _;
 use crate::frame::{BodyCodec, DataBody, FileHeader, FrameFile, Location};
@@ -107,6 +109,12 @@ impl LogReader {
     /// The latest voting state; `None` if none was appended, or if it was lost to corruption.
     pub fn get_voting_state(&self) -> Option<VotingState> {
         self.0.index.lock().voting_state.clone()
+    }
+
+    /// Whether `certificate` has a vote of `owner` that is later than this log's voting state.
+    pub fn lacks_vote(&self, owner: ValidatorIndex, certificate: &QuorumCertificate) -> bool {
+        let last_voted = self.0.index.lock().voting_state.as_ref().map(|state| state.last_voted);
+        last_voted < Some(certificate.vote.rank) && certificate.aggregate.signers.contains(owner)
     }
 
     /// The blocks that descend from the committed block, parents first.

@@ -1,7 +1,6 @@
 //! Returns the log of a stopped node to an earlier state. An audit that has the log open keeps reading all of it.
 
 use std::io::Read as _;
-use std::os::unix::fs::FileExt as _;
 use std::path::Path;
 
 use wildgate_types::Height;
@@ -58,21 +57,4 @@ pub fn truncate_from_height(directory: &Path, first_height: Height) -> Result<()
         _ => {}
     })?;
     size.map_or(Ok(()), |size| truncate_log(&directory, size))
-}
-
-/// A program that copies a log in use can read the zeros after its last frame, and then frames that were written
-/// meanwhile. Truncates the log at `corrupt_offset` if such a gap starts there, and returns whether it did.
-///
-/// The result is an older copy of the log, whose voting state may lack votes.
-pub fn truncate_at_zero_gap(directory: &Path, corrupt_offset: u64) -> Result<bool, StorageError> {
-    /// Reads end at multiples of this size.
-    const SECTOR_BYTES: u64 = 512;
-    let directory = LockedDirectory::acquire_lock(directory)?;
-    let mut bytes = vec![0; (SECTOR_BYTES - corrupt_offset % SECTOR_BYTES) as usize];
-    directory.open_log()?.read_at(&mut bytes, corrupt_offset).name_operation("read", &directory.log_path)?;
-    let is_gap = bytes.iter().all(|&byte| byte == 0);
-    if is_gap {
-        truncate_log(&directory, corrupt_offset)?;
-    }
-    Ok(is_gap)
 }

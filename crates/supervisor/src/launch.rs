@@ -18,7 +18,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{
     LaunchRequest, LaunchResponse, LaunchResult, LauncherMessage, NetworkSnapshot,
 };
-use wildgate_control::lock::acquire_lock;
+use wildgate_control::lock::{acquire_lock, has_copied_lock};
 use wildgate_control::network_copy::{copy_network, remove_interrupted_copy};
 use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
@@ -169,6 +169,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     switch_to_network_owner(data_dir)?;
     let lock = acquire_lock(data_dir).await?;
     let (stored_settings, mut history) = load_settings(data_dir, request)?;
+    let has_copied_lock = has_copied_lock(data_dir)?;
     lock.record_owner(data_dir)?;
     separate_hard_links(data_dir, &stored_settings.scenario)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
@@ -186,7 +187,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     remove_empty_directory(&data_dir.get_observation_dir())?;
     check_stored_validators(data_dir, &settings, &history)?;
     if !settings.is_spread() {
-        prepare_logs(data_dir, request.from_dir.as_ref().unwrap_or(data_dir), &mut history)?;
+        prepare_logs(data_dir, request.from_dir.as_ref().unwrap_or(data_dir), has_copied_lock, &mut history)?;
     }
     let plan = FaultPlan::from_history(&settings.scenario, &history);
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());

@@ -13,9 +13,7 @@ use rayon::prelude::*;
 use wildgate_control::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
 use wildgate_node::data_dir::DataDir;
-use wildgate_storage::{
-    LOG_FILE_NAME, Log, LogChain, LogReader, StorageError, truncate_at_zero_gap, truncate_from_height,
-};
+use wildgate_storage::{LOG_FILE_NAME, Log, LogChain, LogReader, StorageError, truncate_from_height};
 use wildgate_types::{
     Block, BlockData, Committee, Height, History, LogRecord, Peer, QuorumCertificate, Recovery, VotingState,
 };
@@ -110,11 +108,9 @@ impl NodeLog {
 /// Whether a validator lacks a vote that a stored certificate has. A hostile one also votes without storing it.
 fn has_lost_vote(logs: &[NodeLog], hostile: &BTreeSet<u16>) -> bool {
     logs.iter().any(|log| {
-        let (Peer::Validator(index), Some(state)) = (log.owner, log.get_intact_state()) else { return false };
+        let (Peer::Validator(index), Some(_)) = (log.owner, log.get_intact_state()) else { return false };
         let mut certificates = logs.iter().flat_map(|log| &log.certificate);
-        log.is_honest(hostile)
-            && certificates
-                .any(|stored| stored.vote.rank > state.last_voted && stored.aggregate.signers.contains(index))
+        log.is_honest(hostile) && certificates.any(|stored| log.reader.lacks_vote(index, stored))
     })
 }
 
@@ -157,25 +153,12 @@ fn check_common_history(committee: &Committee, logs: &[NodeLog], source: &NodeLo
     )
 }
 
-/// Returns whether a log has changed.
-fn truncate_zero_gaps(logs: &[NodeLog]) -> Result<bool> {
-    let mut has_changed = false;
-    for log in logs {
-        if let Some(offset) = log.reader.get_damage().corrupt_offset
-            && truncate_at_zero_gap(&log.directory, offset)?
-        {
-            tracing::warn!("the log of {} was copied while it grew; it ends at offset {offset}", log.owner);
-            has_changed = true;
-        }
-    }
-    Ok(has_changed)
-}
-
 /// Aligns the logs of a network on one machine unless its stop was clean, and marks `history` as not stopped.
 /// `source_dir` has the `network.json` of the last launch.
 pub(crate) fn prepare_logs(
     data_dir: &DataDir,
     source_dir: &DataDir,
+    has_copied_lock: bool,
     history: &mut MachineHistory,
 ) -> Result<()> {
     let previous = NetworkDescriptor::read_from(source_dir.get_path()).ok();
@@ -185,15 +168,16 @@ pub(crate) fn prepare_logs(
     if was_stopped || history.started_nodes.is_empty() {
         return Ok(());
     }
-    let is_running_copy =
-        previous.is_some_and(|descriptor| descriptor.is_running_copy(source_dir.get_path()));
-    align_logs(data_dir, history, is_running_copy)?;
+    let is_copy = has_copied_lock
+        || previous.is_some_and(|descriptor| descriptor.is_running_copy(source_dir.get_path()));
+    align_logs(data_dir, history, is_copy)?;
     history.write_to(data_dir)
 }
 
-/// Changes nothing if the logs are from one moment, as after a SIGKILL or a power loss. The `history` of a running copy
-/// may be newer than its logs, so that loses the confirmations beyond them.
-fn align_logs(data_dir: &DataDir, history: &mut MachineHistory, is_running_copy: bool) -> Result<()> {
+/// Changes nothing if the logs are from one moment, as after a SIGKILL or a power loss. Drops no block unless `is_copy`,
+/// and none that `history` shows as confirmed. A corrupt log is left to its node: a killed network can be copied too,
+/// so even in a copy a gap of zeros may be damage.
+fn align_logs(data_dir: &DataDir, history: &MachineHistory, is_copy: bool) -> Result<()> {
     let committee = Committee::new(data_dir.read_genesis()?)?;
     let (hostile, pool) =
         (history.lasting.list_hostile(), rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?);
@@ -201,17 +185,11 @@ fn align_logs(data_dir: &DataDir, history: &mut MachineHistory, is_running_copy:
         let open_log = |&owner: &Peer| NodeLog::open_log(&committee, data_dir, owner).transpose();
         let logs: Vec<_> =
             pool.install(|| history.started_nodes.par_iter().filter_map(open_log).collect::<Result<_>>())?;
-        if truncate_zero_gaps(&logs)? {
-            continue;
-        }
         let certified = logs.iter().filter_map(|log| Some((log, log.certificate.as_ref()?)));
         let Some((source, certificate)) = certified.max_by_key(|(_, certificate)| certificate.vote.rank)
         else {
             return Ok(());
         };
-        if is_running_copy {
-            history.confirmed_blocks.retain(|confirmed| confirmed.height < certificate.vote.height);
-        }
         let (true, Some(quorum_height)) =
             (has_lost_vote(&logs, &hostile), find_quorum_height(&committee, &logs, &hostile))
         else {
@@ -234,8 +212,14 @@ fn align_logs(data_dir: &DataDir, history: &mut MachineHistory, is_running_copy:
             });
         };
         ensure!(
-            is_running_copy || history.confirmed_blocks.iter().all(|confirmed| confirmed.height < height),
+            history.confirmed_blocks.iter().all(|confirmed| confirmed.height < height),
             "the network cannot recover: too few logs have the confirmed records of height {height}"
+        );
+        ensure!(
+            is_copy,
+            "the network cannot recover: logs were rolled back, and too few have the records of height {height}, \
+             which may be confirmed; if this is a restored backup of a running network, copy it to a new directory \
+             and start that"
         );
         tracing::warn!("the logs are from different moments; the heights from {height} on are dropped");
         pool.install(|| logs.par_iter().try_for_each(|log| truncate_from_height(&log.directory, height)))?;

@@ -279,18 +279,26 @@ fn votes_without_a_proof_are_no_receipt_only_if_proofs_were_fsynced_and_no_log_i
     chain.defers_commits = true;
     let directory = chain.write_data_dir();
     let data_dir = DataDir::new(directory.path()).unwrap();
-    for index in 0..VALIDATOR_COUNT {
+    let store_voting_state = |index, has_votes| {
         let mut log =
             Log::open(&data_dir.get_node_dir(get_validator(index)), chain.committee.get_network_id())
                 .unwrap();
-        log.append(&[LogRecord::VotingState(VotingState::create_genesis(&chain.committee))]).unwrap();
-    }
+        let mut state = VotingState::create_genesis(&chain.committee);
+        if has_votes {
+            state.last_voted =
+                log.get_reader().list_uncommitted_blocks().last().unwrap().build_vote_data().rank;
+        }
+        log.append(&[LogRecord::VotingState(state)]).unwrap();
+    };
+    (0..VALIDATOR_COUNT).for_each(|index| store_voting_state(index, true));
     let run_audit = |has_durable_proofs| {
         let history = MachineHistory { has_durable_proofs, lacks_clean_stop: true, ..MachineHistory::new() };
         history.write_to(&data_dir).unwrap();
         audit_data_dir(directory.path()).unwrap().verdict
     };
     assert_eq!((run_audit(true), run_audit(false)), (Verdict::Passed, Verdict::Inconclusive));
+    store_voting_state(0, false);
+    assert_eq!(run_audit(true), Verdict::Inconclusive, "validator 0 was rolled back");
     wipe_validator(directory.path(), 0);
     assert_eq!(run_audit(true), Verdict::Inconclusive);
 }

@@ -236,16 +236,3 @@ fn an_overwrite_with_an_older_copy_is_reported_before_and_after_further_appends(
         assert!(log.find_new_damage().is_some(), "later_count is {later_count}");
     }
 }
-
-#[test]
-fn only_zeros_from_a_frame_boundary_are_truncated_as_the_gap_of_a_copy() {
-    let fixture = Fixture::new();
-    let offset = fixture.vote_ends[0];
-    for (first_zero_offset, expected_vote_count) in [(offset, 1), (offset + 1, 0)] {
-        let mut bytes = fixture.bytes.clone();
-        bytes[first_zero_offset..offset + 512].fill(0);
-        assert_eq!(fixture.read_snapshot(&bytes).get_damage().corrupt_offset, Some(offset as u64));
-        truncate_at_zero_gap(fixture.directory.path(), offset as u64).unwrap();
-        assert_eq!(count_votes(&fixture.open_log()), expected_vote_count);
-    }
-}
