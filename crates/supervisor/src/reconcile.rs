@@ -236,7 +236,10 @@ impl Supervisor {
         let majority_clock_ms = state.links.majority_clock_ms;
         state.plan.version.record_change(now.machine, majority_clock_ms);
         self.environment.status_changed.notify_one();
-        change(&mut state.plan, now)
+        let result = change(&mut state.plan, now);
+        // A changed fault may expire before the next `update_directives`.
+        state.update_fault_log();
+        result
     }
 
     fn send_directives(&self) -> Result<()> {

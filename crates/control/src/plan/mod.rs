@@ -59,6 +59,23 @@ pub struct ActiveFault {
     schedule_index: Option<usize>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct DiskLoss {
+    validator_index: u16,
+    number: u64,
+    disk: Disk,
+}
+
+impl ActiveFault {
+    /// Empty while the change of disks is deferred.
+    fn list_losses(&self) -> impl Iterator<Item = DiskLoss> {
+        self.record.targets.iter().zip(&self.loss_numbers).filter_map(|(&validator_index, &number)| {
+            let Effect::Crash { disk } = self.record.fault.effect else { return None };
+            (!self.record.is_disk_change_deferred).then_some(DiskLoss { validator_index, number, disk })
+        })
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct ScheduledFault {
     fault: Fault,
@@ -99,6 +116,8 @@ pub struct FaultPlan {
     pub version: PlanVersion,
     pub ready_clock_ms: Option<u64>,
     pub active: Vec<ActiveFault>,
+    /// The losses of expired faults stay due until recovery, because a fault can expire before its target's machine gets it.
+    expired_losses: Vec<DiskLoss>,
     pub heal_count: u64,
     pub lasting: LastingState,
     /// The scenario's `hostile` faults that a command has ended early.
@@ -234,16 +253,16 @@ impl FaultPlan {
         }
     }
 
-    /// The wipes and rollbacks in force on validator `index`, each with its loss number. One from which the validator
+    /// The wipes and rollbacks due for validator `index`, each with its loss number. One from which the validator
     /// has recovered no longer counts toward the limit, so it is left out even if a merged plan has it again.
     pub fn list_due_losses(&self, index: u16) -> impl Iterator<Item = (u64, Disk)> {
-        let due_faults = self.active.iter().filter(|active| !active.record.is_disk_change_deferred);
-        due_faults.filter_map(move |ActiveFault { record, loss_numbers, .. }| {
-            let Effect::Crash { disk } = record.fault.effect else { return None };
-            let loss_number =
-                *loss_numbers.get(record.targets.iter().position(|target| *target == index)?)?;
-            (!self.lasting.is_recovered_from(index, loss_number)).then_some((loss_number, disk))
-        })
+        let losses =
+            self.active.iter().flat_map(ActiveFault::list_losses).chain(self.expired_losses.iter().copied());
+        losses
+            .filter(move |loss| {
+                loss.validator_index == index && !self.lasting.is_recovered_from(index, loss.number)
+            })
+            .map(|loss| (loss.number, loss.disk))
     }
 
     pub fn list_records(&self) -> impl Iterator<Item = &FaultRecord> {
@@ -279,7 +298,16 @@ impl FaultPlan {
     }
 
     pub fn remove_expired(&mut self, clock_ms: u64) {
-        self.active.retain(|active| active.end_clock_ms.is_none_or(|end_ms| end_ms > clock_ms));
+        let is_expired =
+            |active: &mut ActiveFault| active.end_clock_ms.is_some_and(|end_ms| end_ms <= clock_ms);
+        for expired in self.active.extract_if(.., is_expired) {
+            self.expired_losses.extend(expired.list_losses());
+        }
+        self.expired_losses.retain(|loss| !self.lasting.is_recovered_from(loss.validator_index, loss.number));
+        // The latest loss of each kind suffices, which bounds the list.
+        self.expired_losses
+            .sort_by_key(|loss| (loss.validator_index, loss.disk, std::cmp::Reverse(loss.number)));
+        self.expired_losses.dedup_by_key(|loss| (loss.validator_index, loss.disk));
     }
 
     /// Starts the scheduled faults that are due. Repeats that were missed are skipped.

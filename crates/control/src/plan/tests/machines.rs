@@ -64,7 +64,9 @@ impl Model {
     fn recover_validators(&mut self, machine: usize) {
         for index in self.list_validators(machine) {
             let plan = &mut self.machines[machine].plan;
-            if plan.list_due_losses(index).next().is_none() {
+            // Only an active fault keeps the validator down.
+            let active_plan = FaultPlan { expired_losses: Vec::new(), ..plan.clone() };
+            if active_plan.list_due_losses(index).next().is_none() {
                 plan.lasting.set_state_lost(index, false);
                 self.lost_disks.remove(&index);
             }
@@ -277,6 +279,20 @@ fn wipe_keeps_its_disk_until_a_missing_machine_returns_with_its_own() {
             expected
         );
     }
+}
+
+#[test]
+fn expired_wipe_stays_due_until_its_target_has_recovered() {
+    let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s", "duration": "1ms"});
+    let scenario = parse_scenario(json!({"validators": 4, "faults": [wipe]}));
+    let mut plan = create_ready_plan(&scenario);
+    advance_clock(&mut plan, &scenario, 1_000);
+    advance_clock(&mut plan, &scenario, 1_001);
+    assert_eq!((plan.active.len(), plan.list_due_losses(1).count()), (0, 1));
+    plan.lasting.set_state_lost(1, false);
+    assert_eq!(plan.list_due_losses(1).count(), 0);
+    advance_clock(&mut plan, &scenario, 1_002);
+    assert_eq!(plan.expired_losses, []);
 }
 
 #[test]
