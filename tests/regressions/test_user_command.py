@@ -12,7 +12,7 @@ import termios
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.processes import BINARY, is_running, kill_at_exit, list_process_tree, start_process
+from harness.processes import BINARY, is_running, kill_at_exit, list_process_tree, read_stat_fields, start_process
 
 
 @pytest.fixture(params=[False, True], ids=["no_terminal", "controlling_terminal"])
@@ -80,7 +80,8 @@ for line in open("/dev/tty"):
     print("command read", line.strip(), flush=True)
     if line == "exit\\n":
         sys.exit()"""
-PROMPT_RUN = shlex.join([str(BINARY), "run", "--validators", "4", "--", sys.executable, "-c", PROMPT_SOURCE])
+RUN_PREFIX = shlex.join([str(BINARY), "run", "--validators", "4", "--"])
+PROMPT_RUN = f"{RUN_PREFIX} {shlex.join([sys.executable, '-c', PROMPT_SOURCE])}"
 
 
 class TerminalSession:
@@ -125,3 +126,50 @@ def test_prompt_of_background_job_waits_for_the_foreground(stack):
     session = TerminalSession(stack, f'set -m; {PROMPT_RUN} </dev/null & wait $!; echo "code $?"; fg; echo "code $?"')
     session.assert_response("", f"code {128 + signal.SIGTTIN}")
     session.assert_response("exit\n", "code 0")
+
+
+def build_script_run(script):
+    return f"{RUN_PREFIX} bash -c {shlex.quote(script)} </dev/null"
+
+
+@pytest.mark.parametrize("signal_name", ["TERM", "USR2", "INT"])
+def test_ctrl_c_after_group_signal_passes(stack, signal_name):
+    cleanup = f"trap '' {signal_name}; kill -{signal_name} 0; sleep 0.5"
+    run = build_script_run(f"stty echo </dev/tty; {cleanup}; trap 'exit 0' INT; echo phase two; read line </dev/tty")
+    session = TerminalSession(stack, f'trap "echo script interrupted" INT; {run}; echo "code $? returned"')
+    session.assert_response("", "phase two")
+    session.assert_response("\x03", " returned")
+    assert "code 130 returned" in session.output
+    assert "script interrupted" in session.output
+
+
+@pytest.mark.parametrize("signal_name", ["HUP", "INT", "QUIT"])
+def test_group_signal_after_prompt_interrupts_run(stack, signal_name):
+    run = build_script_run(f"stty echo </dev/tty; trap '' {signal_name}; kill -{signal_name} 0")
+    session = TerminalSession(stack, f'trap "echo script signaled" {signal_name}; {run}; echo "code $? returned"')
+    session.assert_response("", " returned")
+    assert "code 0 returned" in session.output
+    assert "script signaled" not in session.output
+
+
+def test_parallel_runs_stop_foreground_job(stack, tmp_path):
+    """Each command ends only after the other has configured the terminal."""
+    script = "stty echo </dev/tty; touch {}; until [ -e {} ]; do sleep 0.1; done"
+    job = f"{build_script_run(script.format('a', 'b'))} & {build_script_run(script.format('b', 'a'))} && wait $!"
+    session = TerminalSession(stack, f'cd {tmp_path}; set -m; sh -c {shlex.quote(job)}; echo "code $? returned"')
+    session.assert_response("", " returned")
+    assert "code 0 returned" in session.output
+
+
+def test_ctrl_z_leaves_command_running(stack, tmp_path):
+    os.mkfifo(tmp_path / "fifo")
+    run = build_script_run("echo $$ >pid; echo command started; read line <fifo")
+    session = TerminalSession(stack, f'cd {tmp_path}; set -m; {run}; echo "code $?"; read line; fg; echo "code $?"')
+    session.assert_response("", "command started")
+    session.assert_response("\x1a", f"code {128 + signal.SIGTSTP}")
+    pid = int((tmp_path / "pid").read_text())
+    assert wait_until(lambda: read_stat_fields(pid)[0] == "T", 30)
+    assert not wait_until(lambda: read_stat_fields(pid)[0] != "T", 1)
+    with (tmp_path / "fifo").open("r+b", buffering=0) as fifo:
+        fifo.write(b"\n")
+        session.assert_response("\n", "code 0")

@@ -19,7 +19,7 @@ use rustix::process::{
 use tokio::signal::unix::{SignalKind, signal};
 use wildgate_control::{StopSignals, signal_process_and_group};
 
-use crate::job_control::{FOREGROUND_POLL_INTERVAL, JobControl};
+use crate::job_control::{FOREGROUND_POLL_INTERVAL, JobControl, install_terminal_handlers};
 use crate::user_command::convert_exit_status;
 
 pub const REAPER_COMMAND: &str = "reap-command";
@@ -52,7 +52,10 @@ pub fn set_parent_exit_signal(command: &mut Command, signal: Signal) {
 }
 
 /// The body of a process that a stop signal to its group ends. The signal itself does not say what its target was.
-pub fn run_probe() -> Result<ExitCode> {
+pub fn run_probe(is_terminal_only: bool) -> Result<ExitCode> {
+    if is_terminal_only {
+        install_terminal_handlers();
+    }
     io::read_to_string(io::stdin())?;
     Ok(ExitCode::SUCCESS)
 }

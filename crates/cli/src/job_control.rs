@@ -4,20 +4,90 @@
 //! Afterwards a probe in the command's group detects the terminal's signals, which are forwarded to the group of `run`.
 
 use std::fs::File;
+use std::io;
 use std::os::unix::process::CommandExt;
 use std::process::Child;
 use std::time::Duration;
 
+use procfs::process::Process;
 use rustix::io::Errno;
 use rustix::process::{
-    Pid, Signal, WaitId, WaitIdOptions, kill_process_group, test_kill_process_group, waitid,
+    Pid, Signal, WaitId, WaitIdOptions, getppid, kill_process_group, test_kill_process_group, waitid,
 };
 use rustix::termios::{tcgetpgrp, tcsetpgrp};
+use wildgate_control::signals::is_signal_ignored;
 
-use crate::command_reaper::{create_probe_command, stop_probe};
+use crate::command_reaper::{REAPER_COMMAND, create_probe_command, stop_probe};
 
 /// No signal reports a change of the foreground group.
 pub const FOREGROUND_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+const TERMINAL_SIGNALS: [Signal; 3] = [Signal::INT, Signal::QUIT, Signal::HUP];
+
+/// Lets `TERMINAL_SIGNALS` end this probe only if the kernel has sent them, and unblocks them.
+#[expect(unsafe_code)]
+pub fn install_terminal_handlers() {
+    extern "C" fn handle_signal(signal: i32, info: *mut libc::siginfo_t, _: *mut libc::c_void) {
+        // SAFETY: `SA_SIGINFO` makes `info` valid, and both calls are async-signal-safe.
+        unsafe {
+            if (*info).si_code == libc::SI_KERNEL {
+                libc::signal(signal, libc::SIG_DFL);
+                libc::raise(signal);
+            }
+        }
+    }
+    for signal in TERMINAL_SIGNALS.into_iter().filter(|signal| !is_signal_ignored(*signal)) {
+        // SAFETY: zeros are a valid `sigaction`, and `handle_signal` neither allocates nor locks.
+        unsafe {
+            let mut action: libc::sigaction = std::mem::zeroed();
+            action.sa_sigaction = handle_signal as *const () as usize;
+            action.sa_flags = libc::SA_SIGINFO | libc::SA_RESTART;
+            libc::sigaddset(&raw mut action.sa_mask, signal.as_raw());
+            libc::sigaction(signal.as_raw(), &raw const action, std::ptr::null_mut());
+            libc::sigprocmask(libc::SIG_UNBLOCK, &raw const action.sa_mask, std::ptr::null_mut());
+        }
+    }
+}
+
+/// The probe starts with all signals but SIGTSTP blocked, so that it outlives those that the command sends to `group`.
+#[expect(unsafe_code)]
+fn spawn_terminal_probe(group: Pid) -> io::Result<Child> {
+    let mut command = create_probe_command();
+    // SAFETY: zeros are a valid signal set, and the closure neither allocates nor locks.
+    unsafe {
+        command.pre_exec(|| {
+            let mut signals = std::mem::zeroed();
+            libc::sigfillset(&raw mut signals);
+            libc::sigdelset(&raw mut signals, libc::SIGTSTP);
+            libc::sigprocmask(libc::SIG_SETMASK, &raw const signals, std::ptr::null_mut());
+            Ok(())
+        });
+    }
+    command.arg("--terminal-only").process_group(group.as_raw_nonzero().get()).spawn()
+}
+
+fn open_process(pid: Pid) -> Option<Process> {
+    Process::new(pid.as_raw_nonzero().get()).ok()
+}
+
+fn open_parent(process: &Process) -> Option<Process> {
+    Process::new(process.stat().ok()?.ppid).ok()
+}
+
+fn is_run_stopped() -> bool {
+    getppid().and_then(open_process).is_some_and(|run| run.stat().is_ok_and(|stat| stat.state == 'T'))
+}
+
+/// The group of the `run` whose command leads `command_group`, if there is one.
+fn find_run_group(command_group: Pid) -> Option<Pid> {
+    let reaper = open_parent(&open_process(command_group)?)?;
+    let is_reaper = reaper.cmdline().ok()?.first()? == REAPER_COMMAND;
+    Pid::from_raw(open_parent(&reaper)?.stat().ok()?.pgrp).filter(|_| is_reaper)
+}
+
+fn has_group_ended(group: Pid) -> bool {
+    test_kill_process_group(group) == Err(Errno::SRCH)
+}
 
 pub struct JobControl {
     terminal: File,
@@ -49,25 +119,40 @@ impl JobControl {
         tcgetpgrp(&self.terminal) == Ok(group)
     }
 
+    /// Whether `run_group` has the terminal, or the command of any `run` in that group.
+    fn is_foreground_job(&self) -> bool {
+        tcgetpgrp(&self.terminal).is_ok_and(|group| {
+            [self.run_group, self.command_group].contains(&group)
+                || find_run_group(group) == Some(self.run_group)
+        })
+    }
+
     /// Continues a stopped command if it may run, and stops the group of `run` if a shell has to take part.
     pub fn poll_command(&mut self) {
+        // Ctrl-Z reaches only `run_group` while that has the terminal.
+        if is_run_stopped() && !self.is_foreground_job() {
+            if self.stop_signal.is_none() {
+                self.stop_signal = Some(Signal::TSTP);
+                let _ = kill_process_group(self.command_group, Signal::TSTP);
+            }
+            return;
+        }
         // One interval after Ctrl-Z, the shell has taken the terminal, unless an orphaned `run_group` ignored the signal.
         if self.stop_signal == Some(Signal::TSTP) {
             self.continue_command();
         }
         if let Some(signal) = self.take_stop_signal() {
             self.stop_signal = Some(signal);
+            // Another `run` may be about to return the terminal of its ended command.
             let is_background_job =
-                !self.is_foreground(self.run_group) && !self.is_foreground(self.command_group);
+                !self.is_foreground_job() && !tcgetpgrp(&self.terminal).is_ok_and(has_group_ended);
             if signal == Signal::TSTP || is_background_job {
                 let _ = kill_process_group(self.run_group, signal);
                 return;
             }
         }
-        if self.stop_signal.is_some() && self.is_foreground(self.run_group) {
-            let group = self.command_group.as_raw_nonzero().get();
-            self.probe =
-                self.probe.take().or_else(|| create_probe_command().process_group(group).spawn().ok());
+        if self.stop_signal.is_some() && self.is_foreground_job() {
+            self.probe = self.probe.take().or_else(|| spawn_terminal_probe(self.command_group).ok());
             let _ = tcsetpgrp(&self.terminal, self.command_group);
         }
         if self.stop_signal.is_some() && self.is_foreground(self.command_group) {
@@ -95,15 +180,14 @@ impl JobControl {
     pub fn forward_probe_signal(&mut self, is_signaled: bool) -> bool {
         self.probe.take().and_then(stop_probe).is_some_and(|signal| {
             !is_signaled
-                && matches!(signal, Signal::INT | Signal::QUIT | Signal::HUP)
+                && TERMINAL_SIGNALS.contains(&signal)
                 && kill_process_group(self.run_group, signal).is_ok()
         })
     }
 
     /// Returns the terminal to the group of `run`, unless a running process, such as a shell, has taken it.
     pub fn restore_foreground(&self) {
-        let is_ended =
-            |group| group == self.command_group || test_kill_process_group(group) == Err(Errno::SRCH);
+        let is_ended = |group| group == self.command_group || has_group_ended(group);
         if tcgetpgrp(&self.terminal).is_ok_and(is_ended) {
             let _ = tcsetpgrp(&self.terminal, self.run_group);
         }

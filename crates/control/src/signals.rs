@@ -22,7 +22,7 @@ pub struct StopSignal {
 pub struct StopSignals(SignalsInfo<WithRawSiginfo>);
 
 #[expect(unsafe_code)]
-fn is_signal_ignored(signal: Signal) -> bool {
+pub fn is_signal_ignored(signal: Signal) -> bool {
     // SAFETY: zeros are a valid `sigaction`, and without a new action the call only writes to `action`.
     unsafe {
         let mut action: libc::sigaction = std::mem::zeroed();

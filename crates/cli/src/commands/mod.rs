@@ -83,7 +83,10 @@ pub enum Command {
     #[command(name = command_reaper::REAPER_COMMAND, hide = true)]
     Reap(command_reaper::Arguments),
     #[command(name = command_reaper::PROBE_COMMAND, hide = true)]
-    ProbeSignals,
+    ProbeSignals {
+        #[arg(long = "terminal-only")]
+        is_terminal_only: bool,
+    },
 }
 
 /// Parses a node's command line by itself. The parser of all commands would leave 300 KiB of stack resident in each node.
@@ -133,7 +136,7 @@ pub fn run_command(command: Command) -> Result<ExitCode> {
         }
         Command::Node(arguments) => block_on(internal::run_node(arguments)),
         Command::Reap(arguments) => block_on(command_reaper::run_reaper(arguments)),
-        Command::ProbeSignals => command_reaper::run_probe(),
+        Command::ProbeSignals { is_terminal_only } => command_reaper::run_probe(is_terminal_only),
     }
 }
 
