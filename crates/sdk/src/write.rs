@@ -166,6 +166,8 @@ impl Client {
                     let request_key =
                         if saved_count == 0 { key.to_owned() } else { format!("{key}#{saved_count}") };
                     receipts.push(self.submit_encoded_records(&request_key, &batch, false).await?);
+                    // After a failure or a cancellation, a refused resend must not report this request as unsaved.
+                    self.unresolved_rounds.lock().insert(request_key.clone(), None);
                     saved_keys.push(request_key);
                     saved_count += std::mem::take(&mut batch).len();
                     byte_count = 0;
@@ -174,14 +176,16 @@ impl Client {
             Ok::<_, Error>(())
         };
         let error = match submit_batches.await {
-            Ok(()) => return Ok(receipts),
+            Ok(()) => {
+                let mut unresolved_rounds = self.unresolved_rounds.lock();
+                saved_keys.iter().for_each(|key| _ = unresolved_rounds.remove(key));
+                return Ok(receipts);
+            }
             Err(error) if error.get_unresolved_write().is_some() => {
                 error.with_write(self.get_url(), key, None)
             }
             Err(error) => error.offset_record_index(saved_count),
         };
-        // A repeated call resends the saved requests, and a refusal must not report them as unsaved.
-        self.unresolved_rounds.lock().extend(saved_keys.into_iter().map(|key| (key, None)));
         Err(if saved_count == 0 {
             error
         } else {

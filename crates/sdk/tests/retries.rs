@@ -237,6 +237,27 @@ async fn a_concurrent_receipt_keeps_the_other_call_unresolved() {
 }
 
 #[tokio::test]
+async fn a_refused_repeat_of_cancelled_batches_is_an_unknown_outcome() {
+    let records = vec![Record::new("bet", &"x".repeat(3 << 20)).unwrap(); 3];
+    let (client, _) = serve_responses(&[RECEIPT, UNAUTHORIZED, UNAUTHORIZED]).await;
+    // The call reads the third record after the first receipt.
+    let cancellation = tokio::sync::Notify::new();
+    let input = records.iter().enumerate().map(|(index, record)| {
+        if index == 2 {
+            cancellation.notify_one();
+        }
+        record.clone()
+    });
+    tokio::select! {
+        biased;
+        () = cancellation.notified() => {}
+        result = client.submit_in_batches_with_key("import", input) => panic!("{result:?}"),
+    }
+    let error = client.submit_in_batches_with_key("import", records).await.unwrap_err();
+    assert!(error.get_unresolved_write().is_some(), "{error}");
+}
+
+#[tokio::test]
 async fn a_refused_repeat_of_a_partial_write_is_an_unknown_outcome() {
     let records = vec![Record::new("bet", &"x".repeat(3 << 20)).unwrap(); 2];
     let (client, _) = serve_responses(&[RECEIPT, UNAUTHORIZED, UNAUTHORIZED]).await;

@@ -202,6 +202,18 @@ def test_partial_write_error_omits_unresolved_request(record_count: int) -> None
                 client.submit_in_batches(records, idempotency_key="import")
 
 
+def test_interrupted_batches_report_too_few_records() -> None:
+    def generate_records(record_count: int, error: BaseException) -> Iterator[Record]:
+        yield from [LARGE_BET] * record_count
+        raise error
+
+    with serve_responses(*[RECEIPT] * 3) as (client, _):
+        with pytest.raises(KeyboardInterrupt):
+            client.submit_in_batches(generate_records(3, KeyboardInterrupt()), idempotency_key="import")
+        with pytest.raises(UnknownOutcomeError):
+            client.submit_in_batches(generate_records(2, OSError("the source failed")), idempotency_key="import")
+
+
 def test_refused_repeat_of_a_partial_write_is_an_unknown_outcome() -> None:
     with serve_responses(RECEIPT, UNAUTHORIZED, UNAUTHORIZED) as (client, _):
         for expected_error in PartialWriteError, UnknownOutcomeError:

@@ -115,9 +115,11 @@ class Writer:
                 receipts_by_key[request_key] = self.submit_request(batch, request_key, Deadline(timeout_s), False)
                 saved_count += len(batch)
                 request_key = f"{key}#{saved_count}"
-        except Exception as error:
+        except BaseException as error:
             # A repeated call resends the saved requests, and a refusal must not report them as unsaved.
             self._unresolved_rounds.update(dict.fromkeys(receipts_by_key))
+            if not isinstance(error, Exception):
+                raise
             # `records` may have raised `error` before the resend of an earlier call's request.
             is_unresolved = request_key in self._unresolved_rounds and not is_content_refused(error)
             if is_unresolved or isinstance(error, UnknownOutcomeError):
