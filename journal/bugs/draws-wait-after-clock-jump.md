@@ -7,7 +7,8 @@
 **Cause:** The operators published the future round at once, and would sign any round below it. A fair draw must name a later one.
 
 **Fix:** An operator follows a step forward of more than 15 s only once it has lasted for 60 s. A writer follows it at once, and
-if the clock returns within that time, it reopens the rounds that the chain does not show to be public. A [longer
+if the clock returns within that time, it reopens the rounds
+[once two operators report them unpublished](reopened-round-clears-late-flag.md). A [longer
 error](draws-wait-after-long-clock-jump.md) still causes the wait.
 
 **Failed attempt:** The first fix delayed the step in every process, and [cleared a late flag](step-filter-clears-late-flag.md).

@@ -210,6 +210,22 @@ def test_step_filter_clears_late_flag(corrected_network):
     assert (response.status, response.body.get("code")) == (422, "round_due")
 
 
+def test_reopened_round_clears_late_flag(corrected_network, clock_path):
+    """The chain never shows `public_round`, and the operators that published it are down when the clock returns."""
+    network = corrected_network
+    network.inject_fault("crash", validators="all")
+    public_round = get_latest_round(network) + 2
+    require_setup(wait_until(lambda: get_latest_round(network) >= public_round, 30), f"{public_round=} is unpublished")
+    network.read_descriptor()
+    send_signal([network.get_pid("operators", index) for index in (0, 1)], signal.SIGKILL)
+    time.sleep(1)
+    set_clock_offset(clock_path, 0)
+
+    assert not wait_until(lambda: network.get_status()["next_draw_round"] <= public_round, 8)
+    response = network.write_records([build_draw("known", public_round)])
+    assert (response.status, response.body.get("code")) == (422, "round_due")
+
+
 def test_rounds_published_in_a_brief_clock_jump_stay_closed(corrected_network, clock_path):
     network = corrected_network
     public_round = network.get_draw(network.save_draw("first"), wait_s=30)["round"]

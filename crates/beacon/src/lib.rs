@@ -2,6 +2,7 @@
 //! draws. There is no IO and no clock here; `docs/formats.md` specifies every result byte by byte.
 
 mod chain_clock;
+mod clock_return;
 mod cutoffs;
 mod drand;
 mod draw;
@@ -23,6 +24,7 @@ mod timetable;
 mod uncovered_batches;
 
 pub use chain_clock::ChainClock;
+pub use clock_return::ClockReturnDetector;
 pub use drand::*;
 pub use draw::*;
 pub use draw_gate::*;

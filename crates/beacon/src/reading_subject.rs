@@ -12,7 +12,7 @@ use crate::BeaconLedger;
 use crate::reading_set::ReadingSet;
 
 /// Any two sets of this many operators share one.
-const OPERATOR_QUORUM: usize = 2;
+pub(crate) const OPERATOR_QUORUM: usize = 2;
 /// From the second operator's first reply. The shared operator may be the hostile one, so a writer waits this long
 /// for the third. A writer that takes over waits in any case, for the readings of a writer that is reconnecting.
 pub const INQUIRY_TIMEOUT: Duration = Duration::from_secs(2);

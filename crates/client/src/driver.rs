@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
-use wildgate_node::{ClockReturnDetector, get_confirmed_time_ms, get_unix_time_ms};
+use wildgate_node::{get_confirmed_time_ms, get_unix_time_ms};
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
 use wildgate_producer::{Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
 use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEvent};
@@ -83,12 +83,8 @@ impl ClientDriver {
         let queue = self.queue.clone();
         let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
         let mut round_trip_sampler = RoundTripSampler::default();
-        let mut return_detector = ClockReturnDetector::default();
         loop {
-            let now = self.clock.read_time();
-            if let Some(confirmed_ms) = return_detector.detect_return(now.unix_ms, get_confirmed_time_ms()) {
-                self.producer.reopen_rounds(confirmed_ms, &mut &*queue);
-            }
+            let now = self.sample_clocks();
             if let Some(round_trip) = round_trip_sampler.poll_sample(now.elapsed, &self.transport) {
                 self.producer.set_round_trip(round_trip);
             }
@@ -123,6 +119,13 @@ impl ClientDriver {
         }
     }
 
+    /// Reads the time, and passes it to the producer with the confirmed time.
+    fn sample_clocks(&mut self) -> Now {
+        let now = self.clock.read_time();
+        self.producer.reopen_rounds(now, get_confirmed_time_ms(), &mut &*self.queue);
+        now
+    }
+
     fn stop_writes(&self, cause: impl ToString) {
         self.queue.writes.lock().close_queue(WriteError::Stopped { cause: cause.to_string() });
     }
@@ -142,7 +145,11 @@ impl ClientDriver {
             TransportEvent::Message(sender, message) => self.producer.handle_message(now, sender, message),
             TransportEvent::Connected(Peer::Validator(index)) => self.producer.handle_connected(now, index),
             TransportEvent::Disconnected(Peer::Validator(index)) => self.producer.handle_disconnected(index),
-            TransportEvent::Connected(Peer::Operator(_)) => self.producer.send_closure(),
+            TransportEvent::Connected(Peer::Operator(index)) => {
+                self.sample_clocks();
+                self.producer.record_operator_connection(index);
+                self.producer.send_closure();
+            }
             TransportEvent::Connected(_) | TransportEvent::Disconnected(_) => {}
         }
     }

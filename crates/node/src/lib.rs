@@ -46,7 +46,7 @@ pub use crate::request_fault::{
     RECEIPT_TIMEOUT, ROUND_SELECTION_PATH, RequestAction, RequestFault, RequestFilter, RequestLimit,
     RoundSelection, format_request_counter,
 };
-pub use crate::wall_clock::{ClockReturnDetector, get_confirmed_time_ms, get_unix_time_ms};
+pub use crate::wall_clock::{get_confirmed_time_ms, get_unix_time_ms};
 
 pub struct NodeContext {
     pub config: NodeConfig,

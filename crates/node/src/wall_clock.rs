@@ -56,25 +56,6 @@ pub fn get_confirmed_time_ms() -> u64 {
     FILTER.filter_time(read_clocks()).max(0) as u64
 }
 
-/// Detects the return of the wall clock from a step that was never confirmed.
-#[derive(Default)]
-pub struct ClockReturnDetector {
-    max_unix_ms: u64,
-    max_confirmed_ms: u64,
-}
-
-impl ClockReturnDetector {
-    /// Returns the highest confirmed time once per return. `confirmed_ms` must have been read after `unix_ms`.
-    pub fn detect_return(&mut self, unix_ms: u64, confirmed_ms: u64) -> Option<u64> {
-        self.max_unix_ms = self.max_unix_ms.max(unix_ms);
-        self.max_confirmed_ms = self.max_confirmed_ms.max(confirmed_ms);
-        (unix_ms <= confirmed_ms && self.max_unix_ms > self.max_confirmed_ms).then(|| {
-            self.max_unix_ms = self.max_confirmed_ms;
-            self.max_confirmed_ms
-        })
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -91,14 +72,6 @@ mod tests {
     fn follows_a_large_step_forward_only_once_it_has_lasted() {
         assert_eq!(filter_offsets([(1, 3_600), (50, 0), (70, 3_600), (129, 3_600)]), [0; 4]);
         assert_eq!(filter_offsets([(1, 3_600), (61, 3_600), (62, 7_200)]), [0, 3_600, 3_600]);
-    }
-
-    #[test]
-    fn detects_only_the_return_from_an_unconfirmed_step() {
-        let mut detector = ClockReturnDetector::default();
-        let samples = [(10, 10), (900, 11), (5, 5), (6, 6), (900, 12), (960, 960), (70, 70)];
-        let returns = samples.map(|(unix_ms, confirmed_ms)| detector.detect_return(unix_ms, confirmed_ms));
-        assert_eq!(returns, [None, None, Some(11), None, None, None, None]);
     }
 
     #[test]

@@ -6,12 +6,12 @@ mod reports;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{BeaconLedger, DrawGate};
+use wildgate_beacon::{BeaconLedger, ClockReturnDetector, DrawGate};
 use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::{
-    BatchHeader, Committee, CoveringClock, Digest, ForcedOutcome, Height, Message, Peer, ProducerId,
-    Progress, Round, StoredPayload, Timeout, ValidatorIndex,
+    BatchHeader, Committee, CoveringClock, Digest, ForcedOutcome, Height, Message, OperatorIndex, Peer,
+    ProducerId, Progress, ReadingList, Round, StoredPayload, Timeout, ValidatorIndex,
 };
 
 use crate::batcher::{Batcher, SealConditions};
@@ -21,7 +21,7 @@ use crate::forcing::{assign_outcomes, list_missing_claims};
 use crate::monitor::LeaderMonitor;
 use crate::poller::{INITIAL_POLL_WIDTH, ProgressPoller};
 use crate::queue::QueueAccess;
-use crate::rounds::BeaconDuties;
+use crate::rounds::{BeaconDuties, build_operator_envelope};
 use crate::sealing::BatchDraws;
 use crate::share::compute_writer_spacing;
 use crate::stream::BatchStream;
@@ -86,6 +86,7 @@ pub struct Producer<Reply> {
     deferral: ReportDeferral,
     poller: ProgressPoller,
     beacon: BeaconDuties,
+    return_detector: ClockReturnDetector,
     last_commit_time: Duration,
     counters: ClientCounters,
     output: ProducerOutput<Reply>,
@@ -105,6 +106,7 @@ impl<Reply> Producer<Reply> {
             delivery: Delivery::default(),
             monitor: LeaderMonitor::new(committee.clone(), block_interval, spacing),
             beacon: BeaconDuties::new(committee.clone(), producer, nonce, covering_clocks),
+            return_detector: ClockReturnDetector::default(),
             committee,
             producer,
             light_client,
@@ -160,14 +162,31 @@ impl<Reply> Producer<Reply> {
         std::mem::take(&mut self.output)
     }
 
-    /// The clock has returned from a step beyond `confirmed_ms`, which running operators have not followed. The rounds
-    /// of that step reopen as after a restart: unless the chain shows that they are public.
-    pub fn reopen_rounds(&mut self, confirmed_ms: u64, queue: &mut impl QueueAccess<Reply>) {
+    /// Reopens the rounds of a clock step beyond `confirmed_ms`, once the clock has returned and the operators have
+    /// reported that those rounds are not public. `confirmed_ms` must have been read after `now`.
+    pub fn reopen_rounds(&mut self, now: Now, confirmed_ms: u64, queue: &mut impl QueueAccess<Reply>) {
         let ledger = self.light_client.get_chain().get_ledger();
+        let return_ms = self.return_detector.detect_return(ledger.get_policy(), now.unix_ms, confirmed_ms);
+        if self.return_detector.poll_report_request(now.elapsed) {
+            // An empty list stores nothing, and its reply has the operator's published round.
+            let list = ReadingList {
+                producer: self.producer,
+                covered_height: Height(0),
+                readings: Vec::new(),
+                published_round: None,
+            };
+            self.output.messages.push(build_operator_envelope(Message::Readings(list)));
+        }
+        let Some(confirmed_ms) = return_ms else { return };
         let Some(margin_round) = ledger.get_policy().get_margin_round(confirmed_ms) else { return };
         self.beacon.clock.limit_round(ledger.get_due_round(confirmed_ms));
         self.beacon.readings.limit_round(margin_round);
         queue.lock_queue().gate = DrawGate::new(ledger, confirmed_ms);
+    }
+
+    /// `reopen_rounds` must have had a time that was read after `operator` connected.
+    pub fn record_operator_connection(&mut self, operator: OperatorIndex) {
+        self.return_detector.record_connection(operator);
     }
 
     /// The time until a beacon entry, the clock or a draw needs a header, even without records.
@@ -286,6 +305,9 @@ impl<Reply> Producer<Reply> {
             }
             (Peer::Operator(sender), Message::Readings(list)) => {
                 let ledger = self.light_client.get_chain().get_ledger();
+                if let Some(published) = list.published_round {
+                    self.return_detector.record_report(ledger.get_policy(), sender, published.round);
+                }
                 self.beacon.readings.record_reply(now.elapsed, now.unix_ms, ledger, sender, list);
             }
             _ => {}
@@ -399,6 +421,7 @@ impl<Reply> Producer<Reply> {
             self.monitor.transfer.announcer.get_repeat_time(),
             self.batcher.get_next_deadline(),
             self.deferral.get_deadline(),
+            self.return_detector.get_next_deadline(),
         ];
         let poll_time = self.compute_poll_time().min(self.beacon.get_next_deadline());
         optional_times.into_iter().flatten().fold(poll_time, Duration::min)

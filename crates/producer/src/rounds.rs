@@ -59,7 +59,7 @@ pub(crate) struct BeaconDuties {
     reservation: Reservation,
 }
 
-fn build_operator_envelope(message: Message) -> Envelope {
+pub(crate) fn build_operator_envelope(message: Message) -> Envelope {
     Envelope {
         recipients: (0..OPERATOR_COUNT as u8).map(OperatorIndex).map(Peer::Operator).collect(),
         message,

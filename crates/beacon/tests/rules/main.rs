@@ -1,5 +1,6 @@
 //! The beacon's rules, through the crate's public API.
 
+mod clock_return;
 mod drand;
 mod draw_gate;
 mod draw_readings;
