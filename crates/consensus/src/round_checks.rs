@@ -14,7 +14,7 @@ use std::time::Duration;
 use wildgate_beacon::{
     AttestationPool, BeaconLedger, CHECK_SPREAD_FRACTION, RoundPolicy, compute_check_offset,
 };
-use wildgate_types::{BeaconEntry, Block, Message, Peer, ProducerId, Round};
+use wildgate_types::{BeaconEntry, Block, Epoch, Message, Peer, ProducerId, Round};
 
 use crate::chain::ChainState;
 use crate::context::Context;
@@ -63,6 +63,21 @@ struct Window {
     round: Round,
     times: CheckTimes,
     end_time: Duration,
+    /// The epoch in which the window opened; `None` once the window has been extended.
+    start_epoch: Option<Epoch>,
+}
+
+impl Window {
+    /// An epoch's first blocks are not paced, so they leave no idle CPU time, and their leader has the least slack.
+    /// Checks on the voting threads would make it miss its deadline, so the wait for idle CPU time is granted again.
+    /// That happens once per window, or short epochs would postpone the round forever.
+    fn extend_for_new_epoch(&mut self, current_epoch: Epoch, window_duration: Duration) {
+        if self.start_epoch.take_if(|epoch| *epoch < current_epoch).is_some() {
+            let idle_wait = window_duration.mul_f64(IDLE_WAIT_FRACTION);
+            self.times.fallback_time = self.times.fallback_time.map(|time| time + idle_wait);
+            self.end_time += idle_wait;
+        }
+    }
 }
 
 #[derive(Default)]
@@ -109,7 +124,9 @@ impl RoundChecks {
         effects: &mut Effects,
     ) {
         self.advance_previews(context, chain.get_ledger(), pool, effects);
-        if let Some(Window { round, times, .. }) = &mut self.window {
+        if let Some(window) = &mut self.window {
+            window.extend_for_new_epoch(context.view.epoch, get_window_duration(context));
+            let Window { round, times, .. } = window;
             times.fallback_time.take_if(|_| pool.build_entry(*round).is_some());
             match times.take_due_step(context.now) {
                 Some(CheckStep::Start) => effects
@@ -129,7 +146,7 @@ impl RoundChecks {
             let duration = get_window_duration(context);
             let end_time = context.now + duration;
             let times = CheckTimes::new(context, duration.mul_f64(CHECK_SPREAD_FRACTION), duration);
-            self.window = Some(Window { round, times, end_time });
+            self.window = Some(Window { round, times, end_time, start_epoch: Some(context.view.epoch) });
         }
         let get_window_time =
             |window: &Window| window.times.get_next_time().or(context.is_leader().then_some(window.end_time));
@@ -185,5 +202,22 @@ impl RoundChecks {
             return None;
         }
         pool.build_entry(round)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_first_new_epoch_extends_a_window() {
+        let duration = Duration::from_secs(1);
+        let times = CheckTimes { start_time: None, fallback_time: Some(duration / 2) };
+        let mut window = Window { round: Round(1), times, end_time: duration, start_epoch: Some(Epoch(0)) };
+        let times_ms = [0, 1, 2].map(|epoch| {
+            window.extend_for_new_epoch(Epoch(epoch), duration);
+            (window.times.fallback_time.unwrap().as_millis(), window.end_time.as_millis())
+        });
+        assert_eq!(times_ms, [(500, 1_000), (900, 1_400), (900, 1_400)]);
     }
 }

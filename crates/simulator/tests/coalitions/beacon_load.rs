@@ -97,37 +97,32 @@ fn the_end_of_an_outage_barely_slows_ordering_on_one_core() {
     });
 }
 
-/// The core is 79% busy, and silent validators double the wait for the replies.
-fn measure_busy_core(seed: u64, stalled_count: usize) -> (Duration, Duration) {
-    let mut cluster = create_one_core_cluster(seed, 0);
-    cluster.set_behaviors(&list_validators(0..10), &[Behavior::Silent]);
-    measure_recovery(cluster, SECOND / 1_000, stalled_count, 30 * SECOND)
-}
-
-/// A known issue since receipts wait for the fsync of their proof: the ratio is 1.6.
-#[test]
-#[should_panic(expected = "exceeds 1.5 times")]
-fn the_end_of_a_short_outage_keeps_the_p99_ratio_on_a_busy_core() {
-    check_seeds(1, |seed| {
-        let ((usual_latency, _), (p99_latency, _)) =
-            rayon::join(|| measure_busy_core(seed, 0), || measure_busy_core(seed, 3));
-        assert!(
-            p99_latency <= usual_latency * 3 / 2,
-            "seed {seed}: {p99_latency:?} exceeds 1.5 times {usual_latency:?}"
-        );
-    });
+fn check_short_outage(seed: u64) {
+    // The core is 79% busy, and silent validators double the wait for the replies.
+    let measure_busy_core = |stalled_count| {
+        let mut cluster = create_one_core_cluster(seed, 0);
+        cluster.set_behaviors(&list_validators(0..10), &[Behavior::Silent]);
+        measure_recovery(cluster, SECOND / 1_000, stalled_count, 30 * SECOND)
+    };
+    let ((usual_latency, _), (p99_latency, ready_delay)) =
+        rayon::join(|| measure_busy_core(0), || measure_busy_core(3));
+    assert!(ready_delay <= 5 * SECOND, "seed {seed}: {ready_delay:?}");
+    assert!(p99_latency <= usual_latency * 3 / 2, "seed {seed}: {p99_latency:?} against {usual_latency:?}");
+    // A busy neighbor leaves no idle time at all, and only half of the core.
+    let (_, ready_delay) = measure_recovery(create_one_core_cluster(seed, 1), SECOND / 100, 3, 30 * SECOND);
+    assert!(ready_delay <= 8 * SECOND, "seed {seed}: {ready_delay:?} beside a busy neighbor");
 }
 
 #[test]
 fn the_draws_of_a_short_outage_do_not_wait_for_idle_time() {
-    check_seeds(1, |seed| {
-        let (_, ready_delay) = measure_busy_core(seed, 3);
-        assert!(ready_delay <= 5 * SECOND, "seed {seed}: {ready_delay:?}");
-        // A busy neighbor leaves no idle time at all, and only half of the core.
-        let (_, ready_delay) =
-            measure_recovery(create_one_core_cluster(seed, 1), SECOND / 100, 3, 30 * SECOND);
-        assert!(ready_delay <= 8 * SECOND, "seed {seed}: {ready_delay:?} beside a busy neighbor");
-    });
+    check_seeds(1, check_short_outage);
+}
+
+/// A known issue: 6 of the first 40 seeds exceed the p99 ratio of 1.5, and this one has 3.0.
+#[test]
+#[should_panic(expected = "s against")]
+fn the_end_of_a_short_outage_keeps_the_p99_ratio_for_the_worst_seed() {
+    check_short_outage(38);
 }
 
 /// Runs `cluster` for 6 s, which is two rounds, and calls `send_flood` every 10 ms. Returns the beacon's pairing checks.
