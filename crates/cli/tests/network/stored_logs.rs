@@ -10,8 +10,11 @@ use crate::harness::{TestNetwork, expect_failure, expect_success, wait_until};
 
 const SCENARIO: &str = "validators = 4\ndata_shards = 2\nepoch_length = 8\n";
 
+/// A running operator can rename its partial file after `cp` has listed it.
 fn copy_files(source: &Path, target: &Path) {
-    expect_success(Command::new("cp").arg("-RT").args([source, target]).output().unwrap());
+    let output = Command::new("cp").arg("-RT").args([source, target]).output().unwrap();
+    let errors = String::from_utf8(output.stderr).unwrap();
+    assert!(errors.lines().all(|line| line.contains(".wildgate-partial")), "{errors}");
 }
 
 #[test]
@@ -42,7 +45,7 @@ fn logs_from_different_moments_resume_with_every_record_that_they_can_restore() 
     network.submit_bet("early");
     let cases = [(&["validators/3"][..], 1), (&["validators/2", "validators/3"], 1), (&["gateways/0"], 2)];
     let copies = cases.map(|_| TestNetwork::with_permit(None));
-    // Without a quorum the files do not change, and `cp` misses none.
+    // Without a quorum the logs do not change.
     let fault_id = network.start_fault(json!({"type": "pause", "validators": "all"}));
     copies.iter().for_each(|copy| copy_files(network.get_data_dir(), copy.get_data_dir()));
     network.end_fault(fault_id);

@@ -265,10 +265,10 @@ fn bursts_behind_two_probes_keep_the_bounds() {
 
 /// Members have `raise_deadlines`, and send a burst at each leader's `LAST_STEP`, after which a member proposes no block.
 /// Of members in a row, only the last proposes at all.
-fn check_bursts_with_silent_predecessors(bounds: ServiceBounds) {
+fn check_bursts_with_silent_predecessors(seeds: &[u64], bounds: ServiceBounds) {
     const LAST_STEP: u32 = 40;
     // Seed 18 has the highest p99 of the first 20. The others exceed the bounds under slightly different timers.
-    for seed in [18, 8, 11, 13, 17] {
+    for &seed in seeds {
         let (mut coalition, mut burst_view) = (Coalition::start_seed(seed), None);
         coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
         while coalition.get_elapsed_time() < 3 * DURATION {
@@ -294,10 +294,24 @@ fn check_bursts_with_silent_predecessors(bounds: ServiceBounds) {
 #[test]
 #[should_panic(expected = "max_p99_latency is 1s")]
 fn bursts_with_silent_predecessors_keep_the_p99_bound() {
-    check_bursts_with_silent_predecessors(ServiceBounds { max_stall: Duration::MAX, ..BOUNDS });
+    check_bursts_with_silent_predecessors(
+        &[11, 17, 18],
+        ServiceBounds { max_stall: Duration::MAX, ..BOUNDS },
+    );
 }
 
 #[test]
 fn bursts_with_silent_predecessors_keep_the_stall_bound() {
-    check_bursts_with_silent_predecessors(ServiceBounds { max_p99_latency: Duration::MAX, ..BOUNDS });
+    check_bursts_with_silent_predecessors(
+        &[11, 17, 18],
+        ServiceBounds { max_p99_latency: Duration::MAX, ..BOUNDS },
+    );
+}
+
+#[test]
+fn bursts_with_silent_predecessors_keep_the_stall_bound_with_further_seeds() {
+    check_bursts_with_silent_predecessors(
+        &[8, 13],
+        ServiceBounds { max_p99_latency: Duration::MAX, ..BOUNDS },
+    );
 }
