@@ -11,3 +11,6 @@
 **Cost:** Such networks need a higher limit.
 
 **Tests:** `test_accepted_descriptor_limit_hangs_control_api`.
+
+**Second cause:** The test failed again once the supervisor kept two in-memory files per gateway for the findings. The count now
+includes them. At the exhausted limit the supervisor also logged `cannot watch the listeners` in a tight loop, which is not fixed.

@@ -24,7 +24,10 @@ def pytest_collection_modifyitems(items):
     for item in items:
         if marker := item.get_closest_marker("open_bug"):
             expected_error = pytest.RaisesExc(AssertionError, match=marker.args[0])
-            item.add_marker(pytest.mark.xfail(raises=expected_error, strict=True, reason="a known issue in README.md"))
+            is_strict = not marker.kwargs.get("is_intermittent")
+            item.add_marker(
+                pytest.mark.xfail(raises=expected_error, strict=is_strict, reason="a known issue in README.md")
+            )
 
 
 @functools.cache

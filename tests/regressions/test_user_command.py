@@ -91,7 +91,10 @@ class TerminalSession:
         self.controller, terminal = pty.openpty()
         self.output = ""
         streams = dict.fromkeys(["stdin", "stdout", "stderr"], terminal)
-        stack.enter_context(start_process("setsid", "--ctty", "bash", "-c", script, **streams))
+        # A background job inherits an ignored SIGINT, which bash cannot trap.
+        stack.enter_context(
+            start_process("env", "--default-signal", "setsid", "--ctty", "bash", "-c", script, **streams)
+        )
         for descriptor in (self.controller, terminal):
             stack.callback(os.close, descriptor)
 

@@ -6,7 +6,7 @@ use std::process::Command;
 
 use serde_json::json;
 
-use crate::harness::{TestNetwork, expect_failure, expect_success, wait_until};
+use crate::harness::{TestNetwork, expect_failure, wait_until};
 
 const SCENARIO: &str = "validators = 4\ndata_shards = 2\nepoch_length = 8\n";
 
