@@ -1,7 +1,7 @@
 //! The child's side of a node process, and the protocol between it and its supervisor.
 //!
 //! Standard input is a Unix socket. The supervisor first passes three descriptors: the peer listener,
-//! the HTTP listener and the directory lock. A gateway also gets its event file and the counter file.
+//! the HTTP listener and the directory lock. A gateway also gets its event file, its draw file and the counter file.
 //! JSON lines follow: one `NodeLaunch` and then `NodeFaults` to the child, which acknowledges each,
 //! and `NodeEvent`s to the supervisor.
 

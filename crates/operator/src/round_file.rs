@@ -1,10 +1,13 @@
 //! Stores an operator's highest published round, since the clock may step back across a restart of all nodes.
 
-use std::path::PathBuf;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use wildgate_node::data_dir::write_json;
+use wildgate_node::data_dir::{PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories};
 use wildgate_types::{Digest, PublishedRound};
 
 use crate::state_file::read_state_file;
@@ -18,6 +21,16 @@ struct RoundFileContent {
     format_version: u32,
     network_id: Digest,
     published: PublishedRound,
+}
+
+/// One write, padded to the file's length. A temporary file in every round would let `cp` and `tar` fail by chance.
+fn write_in_place(path: &Path, content: &RoundFileContent) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |directory| create_directories(directory, PRIVATE_DIRECTORY_MODE))?;
+    let mut file =
+        File::options().write(true).create(true).truncate(false).mode(PRIVATE_FILE_MODE).open(path)?;
+    let mut bytes = serde_json::to_vec(content)?;
+    bytes.resize(bytes.len().max(file.metadata()?.len() as usize), b' ');
+    file.write_all(&bytes)
 }
 
 pub(crate) struct RoundFile {
@@ -44,9 +57,35 @@ impl RoundFile {
             let content =
                 RoundFileContent { format_version: FORMAT_VERSION, network_id: self.network_id, published };
             let path = self.path.clone();
-            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_json(&path, &content)).await {
+            if let Ok(Err(error)) = tokio::task::spawn_blocking(move || write_in_place(&path, &content)).await
+            {
                 tracing::warn!("cannot store round {}: {error:#}", published.round);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use wildgate_types::{ByteArray, Round};
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn each_round_is_written_to_the_same_inode() {
+        let directory = tempfile::tempdir().unwrap();
+        let open_file = |name| RoundFile { path: directory.path().join(name), network_id: ByteArray([1; _]) };
+        let (file, link) = (open_file("round.json"), open_file("link.json"));
+        std::fs::write(&file.path, "damaged ".repeat(100)).unwrap();
+        std::fs::hard_link(&file.path, &link.path).unwrap();
+        let published = Cell::new(None);
+        let mut writer = std::pin::pin!(file.write_rounds(|| published.get()));
+        for round in [9, 10] {
+            published.set(Some(PublishedRound { round: Round(round), group_signature: ByteArray([2; _]) }));
+            tokio::time::timeout(2 * POLL_INTERVAL, &mut writer).await.unwrap_err();
+            assert_eq!(link.read_round().unwrap(), published.get());
         }
     }
 }

@@ -6,15 +6,12 @@ use std::process::Command;
 
 use serde_json::json;
 
-use crate::harness::{TestNetwork, expect_failure, wait_until};
+use crate::harness::{TestNetwork, expect_failure, expect_success, wait_until};
 
 const SCENARIO: &str = "validators = 4\ndata_shards = 2\nepoch_length = 8\n";
 
-/// A running operator can rename its partial file after `cp` has listed it.
 fn copy_files(source: &Path, target: &Path) {
-    let output = Command::new("cp").arg("-RT").args([source, target]).output().unwrap();
-    let errors = String::from_utf8(output.stderr).unwrap();
-    assert!(errors.lines().all(|line| line.contains(".wildgate-partial")), "{errors}");
+    expect_success(Command::new("cp").arg("-RT").args([source, target]).output().unwrap());
 }
 
 #[test]
