@@ -6,8 +6,10 @@
 validators had lost their voting state. 0.3.0 does the same.
 
 **Cause:** By reading, the copy has the same keys, so its certificates are valid and show votes that the other validators do not
-remember. They take that for a rollback. `up` compares the logs' histories only after an unclean stop.
+remember. They take that for a rollback. `up` compared the logs' histories only after an unclean stop.
 
-**Fix:** Open; none was tried. Comparing the histories at every resume would cover one machine, for one more read of the logs.
+**Fix:** On one machine, every resume compares the histories, and names the foreign log.
 
-**Test:** `test_diverged_log_after_clean_stop_ends_network`, expected to fail.
+**Cost:** Every resume reads the logs once more, with their indexes in unnamed files, and checks one or two certificates per log.
+
+**Test:** `test_diverged_log_after_clean_stop_ends_network`.

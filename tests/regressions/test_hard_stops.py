@@ -1,6 +1,7 @@
 """Exports and resumes after a SIGKILL or a power loss."""
 
 import json
+import os
 import shutil
 import signal
 
@@ -8,6 +9,7 @@ import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.disks import Ext4Image
+from harness.log_frames import FILE_HEADER_BYTES, find_commit_vote_end
 from harness.processes import list_process_tree, send_signal, start_process
 
 
@@ -91,6 +93,22 @@ def test_export_beside_rolled_back_log_lacks_receipts(create_network):
         assert json.loads(result.stdout)["record_count"] == 31
 
 
+def test_audit_after_short_rollback_lacks_last_receipt(network):
+    """Each log ends at its vote for the last record's commit, so the proof is lost, and no vote."""
+    network.save_values(range(5))
+    network.kill_nodes()
+    # The gateway writes its log up to 250 ms after a receipt.
+    os.truncate(network.directory / "gateways/0/chain.log", FILE_HEADER_BYTES)
+    for path in network.directory.glob("validators/*/chain.log"):
+        os.truncate(path, find_commit_vote_end(path.read_bytes(), record_count=5))
+
+    result = network.run_command("audit", "--json")
+    assert result.returncode == 2 or json.loads(result.stdout)["record_count"] == 5
+    network.assert_launch()
+    assert network.read_values() == list(range(5))
+    network.assert_command("audit")
+
+
 def install_diverged_directory(network, create_network, node_path, stop_network):
     network.save_values(range(5))
     network.stop_nodes()
@@ -105,7 +123,6 @@ def install_diverged_directory(network, create_network, node_path, stop_network)
     shutil.copytree(copy.directory / node_path, network.directory / node_path)
 
 
-@pytest.mark.open_bug("the foreign log was not refused")
 def test_diverged_log_after_clean_stop_ends_network(network, create_network):
     install_diverged_directory(network, create_network, "validators/0", network.stop_nodes)
     assert "has another history" in network.launch_nodes().stderr, "the foreign log was not refused"

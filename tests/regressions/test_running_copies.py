@@ -5,14 +5,14 @@ import itertools
 import os
 import shutil
 import socket
-import struct
 import time
 
 import pytest
 
 from harness.conditions import repeat_in_background, require_setup
+from harness.log_frames import find_end_offset
 
-FILE_HEADER_BYTES, FRAME_HEADER_BYTES, SECTOR_BYTES = 52, 14, 512
+SECTOR_BYTES = 512
 
 
 def copy_files(source, target, pattern="*", log_delay_s=0.0):
@@ -62,7 +62,6 @@ def copy_across_gateway_restart(network, copy):
     return copy
 
 
-@pytest.mark.open_bug("confirmed records are lost")
 def test_gateway_restart_during_copy_fails_audit(network, create_network):
     assert_copy_resumes(copy_across_gateway_restart(network, create_network("copy")))
 
@@ -73,7 +72,6 @@ def restore_in_place(backup, network):
     copy_files(backup, network)
 
 
-@pytest.mark.open_bug("confirmed records are lost")
 def test_restored_running_copy_fails_audit(network, create_network):
     restore_in_place(copy_across_gateway_restart(network, create_network("backup")), network)
     assert_copy_resumes(network)
@@ -90,7 +88,6 @@ def copy_logs_between_writes(network, copy):
     return copy
 
 
-@pytest.mark.open_bug("lost their voting state")
 def test_stop_during_copy_never_starts(start_network, create_network):
     network = start_network(validator_count=7)
     copy = copy_logs_between_writes(network, create_network("copy"))
@@ -99,7 +96,6 @@ def test_stop_during_copy_never_starts(start_network, create_network):
     assert_copy_resumes(copy)
 
 
-@pytest.mark.open_bug("2 validators have no data")
 def test_wipes_during_copy_never_start(network, create_network):
     """The copy lacks the directories of two validators, as if each was wiped when it was read."""
     copy = create_network("copy")
@@ -111,20 +107,76 @@ def test_wipes_during_copy_never_start(network, create_network):
     assert_copy_resumes(copy)
 
 
-def test_alignment_drops_blocks_only_in_a_copy(start_network, create_network):
+def test_running_copy_resumes_in_original_directory(start_network, create_network):
     network = start_network("data_shards = 3", validator_count=7)
     restore_in_place(copy_logs_between_writes(network, create_network("backup")), network)
-    assert "logs were rolled back" in network.launch_nodes().stderr
+    assert_copy_resumes(network)
+
+
+def assert_launch_keeps_logs(network, *options):
+    """The launch must be refused, with no change of a log."""
+    logs = {path: path.read_bytes() for path in network.directory.glob("*/*/chain.log")}
+    assert "the network cannot recover" in network.launch_nodes(*options).stderr
+    assert [path for path, content in logs.items() if path.read_bytes() != content] == []
+
+
+@pytest.mark.parametrize("stop_method", ["kill_nodes", "stop_nodes"])
+def test_alignment_drops_blocks_only_in_a_running_copy(start_network, create_network, stop_method):
+    """Only validator 6 is not rolled back, and one shard restores no record."""
+    network, backup = start_network("data_shards = 3", validator_count=7), create_network("backup")
+    network.save_values(range(5))
+    copy_files(network, backup)
+    network.save_values(range(5, 20))
+    getattr(network, stop_method)()
+    for pattern in ("validators/[0-5]/*", "gateways/0/*"):
+        copy_files(backup, network, pattern)
     copy = create_network("copy")
     copy_files(network, copy)
+
+    assert_launch_keeps_logs(create_network("derived"), "--from", copy.directory)
+    for _ in range(2):
+        assert_launch_keeps_logs(copy)
+        assert_launch_keeps_logs(network)
+
+
+def test_copy_from_another_boot_needs_declaration(start_network, create_network):
+    """Its files can equal those of a network that has lost power, and whose logs were then rolled back."""
+    copy = copy_logs_between_writes(start_network("data_shards = 3", validator_count=7), create_network("copy"))
+    path = copy.directory / "liveness.bin"
+    path.write_bytes(path.read_bytes().replace(b'"boot_id":"', b'"boot_id":"0'))
+    assert_launch_keeps_logs(copy)
+    (copy.directory / "running-copy").touch()
     assert_copy_resumes(copy)
+    assert not (copy.directory / "running-copy").exists()
 
 
-def find_end_offset(content):
-    offset = FILE_HEADER_BYTES
-    while offset + FRAME_HEADER_BYTES <= len(content) and content[offset]:
-        offset += FRAME_HEADER_BYTES + struct.unpack_from("<I", content, offset + 2)[0]
-    return offset
+def test_running_copy_without_shards_of_earlier_records_is_refused(start_network, create_network):
+    """Three logs remain, and one of them is a hostile validator's."""
+    scenario = 'data_shards = 3\n[[faults]]\ntype = "hostile"\nvalidators = [6]\nbehaviors = ["withhold_data"]'
+    network, copy = start_network(scenario, validator_count=7), create_network("copy")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    network.stop_nodes()
+    for name in ["gateways/0", *(f"validators/{index}" for index in range(4))]:
+        shutil.rmtree(copy.directory / name)
+    assert_launch_keeps_logs(copy)
+
+
+def test_running_copy_keeps_confirmations_of_earlier_launches(network, create_network):
+    backup, copy = create_network("backup"), create_network("copy")
+    network.stop_nodes()
+    copy_files(network, backup)
+    network.start_nodes()
+    network.save_values(range(100))
+    network.stop_nodes()
+    for pattern in ("validators/*/*", "gateways/*/*"):
+        copy_files(backup, network, pattern)
+    network.start_nodes()
+    copy_files(network, copy)
+    network.stop_nodes()
+    copy.launch_nodes()
+    copy.stop_nodes()
+    assert "confirmed records are lost" in copy.run_command("audit").stdout
 
 
 @pytest.mark.parametrize("is_copied", [False, True], ids=["in_place", "copied"])
@@ -147,7 +199,6 @@ def test_zeroed_sector_after_kill_is_silent_rollback(network, create_network, is
     assert "the network cannot recover" in network.launch_nodes().stderr
 
 
-@pytest.mark.open_bug("lost their voting state")
 def test_slow_running_copy_has_corrupt_logs(network, create_network):
     """Each log is read up to 1 KiB beyond its last frame, and its remainder after further writes."""
     copy, prefixes = create_network("copy"), {}

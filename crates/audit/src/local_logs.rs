@@ -12,6 +12,7 @@ use anyhow::anyhow;
 use rayon::prelude::*;
 use wildgate_control::history::MachineHistory;
 use wildgate_control::{DataDir, NetworkDescriptor};
+use wildgate_node::receipt_file::read_receipt_height;
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogChain, LogReader, StorageError};
 use wildgate_types::{
@@ -93,6 +94,11 @@ impl LocalLogs {
     ) -> Result<Self, AuditError> {
         let (gateways, mut receipt_height) = (fetch_gateway_heights(data_dir.get_path(), descriptor)?, None);
         let history = read_history(data_dir)?;
+        // The only commit proof behind a receipt can be lost with no vote, so that its log still looks intact.
+        let stored_height = match gateways.is_complete {
+            true => Height(0),
+            false => read_receipt_height(data_dir, history.started_nodes.iter().copied())?,
+        };
         let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());
         loop {
             let is_last_attempt = Instant::now() >= deadline;
@@ -100,7 +106,7 @@ impl LocalLogs {
             logs.receipt_height = *receipt_height.get_or_insert_with(|| {
                 let voted_height = (!gateways.is_complete && !logs.has_all_proofs(&history))
                     .then(|| logs.find_unproven_commit());
-                gateways.max_height.max(voted_height.flatten().unwrap_or_default())
+                gateways.max_height.max(stored_height).max(voted_height.flatten().unwrap_or_default())
             });
             if logs.longest.get_height() >= logs.receipt_height || is_last_attempt {
                 return Ok(logs);

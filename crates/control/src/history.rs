@@ -6,7 +6,7 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use wildgate_node::ConfirmedBlock;
 use wildgate_node::data_dir::{DataDir, read_json_up_to_version, write_json_durably};
-use wildgate_types::Peer;
+use wildgate_types::{Height, Peer};
 
 use crate::plan::LastingState;
 
@@ -77,6 +77,10 @@ impl MachineHistory {
         if self.confirmed_blocks.len() > MAX_CONFIRMED_BLOCK_COUNT {
             self.confirmed_blocks.pop_first();
         }
+    }
+
+    pub fn get_confirmed_height(&self) -> Height {
+        self.confirmed_blocks.iter().map(|block| block.height).max().unwrap_or_default()
     }
 
     pub fn read_from(data_dir: &DataDir) -> Result<Self> {

@@ -129,7 +129,7 @@ fn is_running(data_dir: &DataDir) -> Result<bool> {
 }
 
 /// Whether the lock file has the inode number of another directory. Releases up to 0.3.0 wrote none.
-pub fn has_copied_lock(data_dir: &DataDir) -> Result<bool> {
+fn has_copied_lock(data_dir: &DataDir) -> Result<bool> {
     let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(false) };
     let Ok(inode) = io::read_to_string(&file)?.trim().parse::<u64>() else { return Ok(false) };
     Ok(inode != data_dir.read_inode()?)

@@ -47,6 +47,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use wildgate_client::{ChainEvent, ChainObserver, Client, ClientConfig, ClockFile};
 use wildgate_consensus::LightClient;
+use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, ReceiptFile};
 use wildgate_node::{
     AppRecorder, BLOCKING_THREAD_KEEP_ALIVE, HttpAccess, NodeConfig, NodeContext, NodeReport,
     build_http_client, get_unix_time_ms, start_blocking_thread,
@@ -180,6 +181,7 @@ fn start_gateway(
         activity.clone(),
         recorder.clone(),
         foreign_draws,
+        ReceiptFile::open(&data_dir)?,
     )?;
     let app_observer = AppObserver::new(recorder, chain_index.clone(), is_launch_complete);
     let clock_path = data_dir.join(CLOCK_FILE_NAME);
@@ -231,6 +233,7 @@ fn create_observer(
     activity: Arc<ActivityLog>,
     recorder: AppRecorder,
     foreign_draws: mpsc::Sender<Height>,
+    mut receipt_file: ReceiptFile,
 ) -> anyhow::Result<ChainObserver> {
     let empty_payload = seal_batch(chain_index.get_committee(), &[])?;
     Ok(Box::new(move |event| match event {
@@ -239,6 +242,12 @@ fn create_observer(
             if commit.segment.blocks.iter().flat_map(Block::list_headers).any(|header| header.draw_count > 0)
             {
                 recorder.record_beacon_use();
+            }
+            let has_records = |block: &&Block| block.list_headers().any(|header| header.record_count > 0);
+            if let Some(block) = commit.segment.blocks.iter().rfind(has_records)
+                && let Err(error) = receipt_file.raise_height(block.get_height())
+            {
+                tracing::warn!("cannot write {RECEIPT_FILE_NAME}: {error}");
             }
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));

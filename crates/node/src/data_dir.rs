@@ -100,6 +100,15 @@ impl DataDir {
         self.0.join("supervisor.pid")
     }
 
+    pub fn get_liveness_path(&self) -> PathBuf {
+        self.0.join("liveness.bin")
+    }
+
+    /// The file with which a user declares the directory a copy of a running network.
+    pub fn get_running_copy_path(&self) -> PathBuf {
+        self.0.join("running-copy")
+    }
+
     pub fn get_key_dir(&self) -> PathBuf {
         self.0.join("keys")
     }
@@ -164,6 +173,8 @@ impl DataDir {
             self.get_gitignore_path(),
             self.get_lock_path(),
             self.get_pid_path(),
+            self.get_liveness_path(),
+            self.get_running_copy_path(),
             self.get_supervisor_log_path(),
             self.get_observation_dir(),
         ];

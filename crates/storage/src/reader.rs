@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io;
-use std::os::unix::fs::MetadataExt as _;
+use std::os::unix::fs::{FileExt as _, MetadataExt as _};
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
@@ -12,7 +12,7 @@ use wildgate_types::{
 };
 
 use crate::error::IoContext as _;
-use crate::frame::{BodyCodec, DataBody, FileHeader, FrameFile, Location};
+use crate::frame::{BodyCodec, DataBody, FRAME_HEADER_BYTES, FileHeader, FrameFile, Location};
 use crate::height_table::{HeightEntry, HeightTable};
 use crate::index::{Index, MISSING_DATA, NO_BATCHES};
 use crate::replay::{Replay, ReplayEvent};
@@ -41,9 +41,22 @@ impl LogReader {
     /// A snapshot of the log in `directory`, which a node may be writing. Takes no lock and changes nothing,
     /// so its index is in memory.
     pub fn open(directory: &Path, network_id: Digest) -> Result<Self, StorageError> {
+        Self::open_with_table(directory, network_id, HeightTable::default())
+    }
+
+    /// Like [`Self::open`], with the index in an unnamed file in `directory`, so that memory does not grow with the log.
+    pub fn open_with_index_file(directory: &Path, network_id: Digest) -> Result<Self, StorageError> {
+        Self::open_with_table(directory, network_id, HeightTable::with_directory(directory.to_owned()))
+    }
+
+    fn open_with_table(
+        directory: &Path,
+        network_id: Digest,
+        heights: HeightTable,
+    ) -> Result<Self, StorageError> {
         let path = directory.join(LOG_FILE_NAME);
         let file = File::open(&path).name_operation("open", &path)?;
-        Ok(Self::replay_file(file, &path, network_id, HeightTable::default(), |_| {})?.0)
+        Ok(Self::replay_file(file, &path, network_id, heights, |_| {})?.0)
     }
 
     pub(crate) fn replay_file(
@@ -100,6 +113,14 @@ impl LogReader {
 
     pub fn get_damage(&self) -> Damage {
         self.0.damage
+    }
+
+    /// The offset of the corruption, if that frame's header is all zeros. A reader that overtakes the writer copies the
+    /// zeros after the last frame, and then later frames.
+    pub fn find_zero_gap(&self) -> Option<u64> {
+        let (offset, mut header) = (self.0.damage.corrupt_offset?, [0; FRAME_HEADER_BYTES]);
+        self.0.frames.file.read_exact_at(&mut header, offset).ok()?;
+        (header == [0; FRAME_HEADER_BYTES]).then_some(offset)
     }
 
     pub fn get_committed_height(&self) -> Height {

@@ -49,6 +49,11 @@ pub fn roll_back(directory: &Path) -> Result<Height, StorageError> {
     }
 }
 
+/// Drops the frame at `offset` and all later ones. Unlike after corruption, the voting state before them stays valid.
+pub fn truncate_at_offset(directory: &Path, offset: u64) -> Result<(), StorageError> {
+    truncate_log(&LockedDirectory::acquire_lock(directory)?, offset)
+}
+
 /// Returns the log in `directory` to its state before it had any block at `first_height` or above.
 pub fn truncate_from_height(directory: &Path, first_height: Height) -> Result<(), StorageError> {
     let (directory, mut size) = (LockedDirectory::acquire_lock(directory)?, None);

@@ -18,7 +18,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_control::launcher::{
     LaunchRequest, LaunchResponse, LaunchResult, LauncherMessage, NetworkSnapshot,
 };
-use wildgate_control::lock::{acquire_lock, has_copied_lock};
+use wildgate_control::lock::acquire_lock;
 use wildgate_control::network_copy::{copy_network, remove_interrupted_copy};
 use wildgate_control::plan::{FaultPlan, READY_TIMEOUT};
 use wildgate_control::settings::Settings;
@@ -37,6 +37,7 @@ use wildgate_types::Peer;
 
 use crate::findings::FindingState;
 use crate::limits::check_stored_validators;
+use crate::liveness_file::record_launch;
 use crate::log_alignment::prepare_logs;
 use crate::machines::MachineLinks;
 use crate::node::NodeEnvironment;
@@ -169,7 +170,6 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     switch_to_network_owner(data_dir)?;
     let lock = acquire_lock(data_dir).await?;
     let (stored_settings, mut history) = load_settings(data_dir, request)?;
-    let has_copied_lock = has_copied_lock(data_dir)?;
     lock.record_owner(data_dir)?;
     separate_hard_links(data_dir, &stored_settings.scenario)?;
     rustix::stdio::dup2_stderr(open_log(&data_dir.get_supervisor_log_path())?)?;
@@ -185,9 +185,16 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
     let directory_inode = (!settings.is_spread()).then(|| data_dir.read_inode()).transpose()?;
     remove_file(&data_dir.get_findings_path())?;
     remove_empty_directory(&data_dir.get_observation_dir())?;
+    check_descriptor_limit(
+        settings.count_required_descriptors(),
+        settings.scenario.get_node_count(Role::Validator),
+    )?;
+    if !settings.is_spread() {
+        prepare_logs(data_dir, request.from_dir.as_ref().unwrap_or(data_dir), &mut history)?;
+    }
     check_stored_validators(data_dir, &settings, &history)?;
     if !settings.is_spread() {
-        prepare_logs(data_dir, request.from_dir.as_ref().unwrap_or(data_dir), has_copied_lock, &mut history)?;
+        record_launch(data_dir, &history)?;
     }
     let plan = FaultPlan::from_history(&settings.scenario, &history);
     let (network_id, tuning) = (data_dir.read_genesis()?.compute_network_id(), settings.compute_tuning());
@@ -257,10 +264,6 @@ fn bind_ports(
     identities: &[Peer],
 ) -> Result<(TcpListener, Vec<Listeners>)> {
     let settings = &addresses.settings;
-    check_descriptor_limit(
-        settings.count_required_descriptors(),
-        settings.scenario.get_node_count(Role::Validator),
-    )?;
     let previous = NetworkDescriptor::read_from(data_dir.get_path()).ok();
     let mut requests: Vec<_> = identities
         .iter()

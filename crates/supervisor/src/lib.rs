@@ -13,6 +13,7 @@ mod gateway_files;
 mod gateway_permit;
 mod launch;
 mod limits;
+mod liveness_file;
 mod log_alignment;
 mod machines;
 mod node;

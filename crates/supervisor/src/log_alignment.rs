@@ -3,20 +3,29 @@
 //! Such logs are from different moments, so the later ones have votes that the earlier ones lack, and all those voters
 //! would abstain as rolled back. On one machine, with every process stopped, a vote can exist only in a stored
 //! certificate. So a validator is safe once it has the chain up to the highest one, and has voted at its rank.
+//!
+//! Any directory can be completed in that way, which removes nothing. Only in a `RunningCopy` are blocks and
+//! confirmations dropped, and lost logs replaced.
 
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rayon::prelude::*;
 use wildgate_control::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
-use wildgate_node::data_dir::DataDir;
-use wildgate_storage::{LOG_FILE_NAME, Log, LogChain, LogReader, StorageError, truncate_from_height};
-use wildgate_types::{
-    Block, BlockData, Committee, Height, History, LogRecord, Peer, QuorumCertificate, Recovery, VotingState,
+use wildgate_node::data_dir::{DataDir, OWNER_FILE_NAME, remove_file};
+use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, read_receipt_height};
+use wildgate_storage::{
+    LOG_FILE_NAME, Log, LogChain, LogReader, StorageError, truncate_at_offset, truncate_from_height,
 };
+use wildgate_types::{
+    Block, BlockData, Committee, Digest, Height, History, LogRecord, Peer, ProducerId, QuorumCertificate,
+    Recovery, VoteData, VotingState,
+};
+
+use crate::liveness_file::{RunningCopy, detect_running_copy};
 
 const THREAD_COUNT: usize = 4;
 
@@ -33,7 +42,7 @@ impl NodeLog {
     /// error, because it may have shards that the others lack.
     fn open_log(committee: &Committee, data_dir: &DataDir, owner: Peer) -> Result<Option<Self>> {
         let directory = data_dir.get_node_dir(owner);
-        let reader = match LogReader::open(&directory, committee.get_network_id()) {
+        let reader = match LogReader::open_with_index_file(&directory, committee.get_network_id()) {
             Ok(reader) => reader,
             Err(error) => {
                 ensure!(
@@ -78,48 +87,68 @@ impl NodeLog {
         Ok(blocks)
     }
 
-    /// The voting state is written last, so an interrupted call is repeated.
-    fn adopt_chain(
+    fn read_block_data(&self, height: Height, hash: Digest) -> Option<BlockData> {
+        self.reader.read_data(height).or_else(|| self.reader.read_uncommitted_data(height, hash))
+    }
+
+    /// A voter stores the block with its shards. With `may_be_repairing`, it may have only the block again.
+    fn may_have_voted(&self, block: &Block, may_be_repairing: bool) -> bool {
+        let may_lack_shards = may_be_repairing || self.reader.get_damage().damaged_data_count > 0;
+        self.get_intact_state().is_none()
+            || self.read_block_data(block.get_height(), block.compute_hash()).is_some()
+            || (may_lack_shards
+                && (self.reader.get_committed_height() >= block.get_height()
+                    || self.reader.list_uncommitted_blocks().contains(block)))
+    }
+
+    /// Extends the validator's log in `directory` with this one's chain up to `certificate`. The voting state is written
+    /// last, so an interrupted call is repeated.
+    fn copy_chain(
         &self,
         committee: &Committee,
-        source: &Self,
+        directory: &Path,
         certificate: &QuorumCertificate,
     ) -> Result<()> {
-        let rank = certificate.vote.rank;
-        let Some(mut state) = self.get_intact_state().filter(|state| state.last_voted < rank) else {
-            return Ok(());
+        let (mut log, rank) = (Log::open(directory, committee.get_network_id())?, certificate.vote.rank);
+        let timeout_certificate = log.get_voting_state().and_then(|state| state.timeout_certificate);
+        let state = VotingState {
+            last_voted: rank,
+            highest_certificate: certificate.clone(),
+            timeout_certificate: timeout_certificate.filter(|timeouts| timeouts.view >= rank.view),
+            recovery: Recovery::Intact,
         };
-        (state.last_voted, state.highest_certificate) = (rank, certificate.clone());
-        state.timeout_certificate.take_if(|timeouts| timeouts.view < rank.view);
-        let (height, mut records) = (self.reader.get_committed_height(), Vec::new());
-        if let Some(proof) = source.reader.get_latest_proof() {
-            records.extend(source.read_blocks(height, &proof.certificate)?.into_iter().map(LogRecord::Block));
+        let (height, mut records) = (log.get_committed_height(), Vec::new());
+        if let Some(proof) = self.reader.get_latest_proof() {
+            records.extend(self.read_blocks(height, &proof.certificate)?.into_iter().map(LogRecord::Block));
             records.push(LogRecord::Commit(proof.certificate));
         }
-        let height = height.max(source.reader.get_committed_height());
-        records.extend(source.read_blocks(height, certificate)?.into_iter().map(LogRecord::Block));
+        let height = height.max(self.reader.get_committed_height());
+        records.extend(self.read_blocks(height, certificate)?.into_iter().map(LogRecord::Block));
         records.push(LogRecord::VotingState(state));
-        let mut log = Log::open(&self.directory, committee.get_network_id())?;
         log.append(&records)?;
         Ok(log.fsync_file()?)
     }
 }
 
-/// Whether a validator lacks a vote that a stored certificate has. A hostile one also votes without storing it.
-fn has_lost_vote(logs: &[NodeLog], hostile: &BTreeSet<u16>) -> bool {
-    logs.iter().any(|log| {
+/// The validators that lack a vote which a stored certificate has. A hostile one also votes without storing it.
+fn count_outdated_logs(logs: &[NodeLog], hostile: &BTreeSet<u16>) -> usize {
+    let is_outdated = |log: &&NodeLog| {
         let (Peer::Validator(index), Some(_)) = (log.owner, log.get_intact_state()) else { return false };
         let mut certificates = logs.iter().flat_map(|log| &log.certificate);
         log.is_honest(hostile) && certificates.any(|stored| log.reader.lacks_vote(index, stored))
-    })
+    };
+    logs.iter().filter(is_outdated).count()
+}
+
+fn count_intact_logs(logs: &[NodeLog]) -> usize {
+    logs.iter().filter(|log| log.get_intact_state().is_some()).count()
 }
 
 /// A hostile validator may withhold its shards.
 fn has_records(committee: &Committee, logs: &[NodeLog], hostile: &BTreeSet<u16>, block: &Block) -> bool {
     let (height, hash) = (block.get_height(), block.compute_hash());
-    let stored = logs.iter().filter(|log| log.is_honest(hostile)).filter_map(|log| {
-        log.reader.read_data(height).or_else(|| log.reader.read_uncommitted_data(height, hash))
-    });
+    let stored =
+        logs.iter().filter(|log| log.is_honest(hostile)).filter_map(|log| log.read_block_data(height, hash));
     block.batches.is_empty()
         || (1..).zip(stored).any(|(count, data)| {
             count == committee.get_parameters().data_shards || matches!(data, BlockData::Payloads(_))
@@ -142,7 +171,7 @@ fn check_common_history(committee: &Committee, logs: &[NodeLog], source: &NodeLo
     let build_chain = |log: &NodeLog| LogChain::new(committee, log.reader.clone());
     let source_chain = build_chain(source);
     let conflicting: Vec<_> =
-        logs.iter().filter(|log| build_chain(log).conflicts_with(&source_chain)).collect();
+        logs.par_iter().filter(|log| build_chain(log).conflicts_with(&source_chain)).collect();
     let Some(&first) = conflicting.first() else { return Ok(()) };
     let (foreign, other) = if 2 * conflicting.len() > logs.len() { (source, first) } else { (first, source) };
     bail!(
@@ -153,75 +182,188 @@ fn check_common_history(committee: &Committee, logs: &[NodeLog], source: &NodeLo
     )
 }
 
-/// Aligns the logs of a network on one machine unless its stop was clean, and marks `history` as not stopped.
-/// `source_dir` has the `network.json` of the last launch.
+/// Compares and aligns the logs of a network on one machine, and marks `history` as not stopped.
+/// `source_dir` has the other files of the last launch.
 pub(crate) fn prepare_logs(
     data_dir: &DataDir,
     source_dir: &DataDir,
-    has_copied_lock: bool,
     history: &mut MachineHistory,
 ) -> Result<()> {
     let previous = NetworkDescriptor::read_from(source_dir.get_path()).ok();
     // After an unclean stop of a release up to 0.3.0, only the descriptor shows that.
     let was_stopped = !std::mem::replace(&mut history.lacks_clean_stop, true)
-        && previous.as_ref().is_some_and(|descriptor| descriptor.supervisor_pid.is_none());
-    if was_stopped || history.started_nodes.is_empty() {
+        && previous.is_some_and(|descriptor| descriptor.supervisor_pid.is_none());
+    if history.started_nodes.is_empty() {
         return Ok(());
     }
-    let is_copy = has_copied_lock
-        || previous.is_some_and(|descriptor| descriptor.is_running_copy(source_dir.get_path()));
-    align_logs(data_dir, history, is_copy)?;
+    let alignment = LogAlignment {
+        data_dir,
+        history,
+        committee: Committee::new(data_dir.read_genesis()?)?,
+        hostile: history.lasting.list_hostile(),
+        running_copy: detect_running_copy(source_dir)?,
+        was_stopped,
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?;
+    if let Some(height) = pool.install(|| alignment.align_logs())?
+        && let Some(copy) = alignment.running_copy
+    {
+        // The original confirmed the later blocks after its logs were read.
+        history.confirmed_blocks.retain(|block| block.height <= height.max(copy.confirmed_height));
+        for &node in history.started_nodes.iter().filter(|node| matches!(node, Peer::Producer(_))) {
+            remove_file(&data_dir.get_node_dir(node).join(RECEIPT_FILE_NAME))?;
+        }
+    } else if was_stopped {
+        return Ok(());
+    }
     history.write_to(data_dir)
 }
 
-/// Changes nothing if the logs are from one moment, as after a SIGKILL or a power loss. Drops no block unless `is_copy`,
-/// and none that `history` shows as confirmed. A corrupt log is left to its node: a killed network can be copied too,
-/// so even in a copy a gap of zeros may be damage.
-fn align_logs(data_dir: &DataDir, history: &MachineHistory, is_copy: bool) -> Result<()> {
-    let committee = Committee::new(data_dir.read_genesis()?)?;
-    let (hostile, pool) =
-        (history.lasting.list_hostile(), rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?);
-    loop {
-        let open_log = |&owner: &Peer| NodeLog::open_log(&committee, data_dir, owner).transpose();
-        let logs: Vec<_> =
-            pool.install(|| history.started_nodes.par_iter().filter_map(open_log).collect::<Result<_>>())?;
-        let certified = logs.iter().filter_map(|log| Some((log, log.certificate.as_ref()?)));
-        let Some((source, certificate)) = certified.max_by_key(|(_, certificate)| certificate.vote.rank)
-        else {
-            return Ok(());
-        };
-        let (true, Some(quorum_height)) =
-            (has_lost_vote(&logs, &hostile), find_quorum_height(&committee, &logs, &hostile))
-        else {
-            return Ok(());
-        };
-        check_common_history(&committee, &logs, source)?;
-        // A block whose shards too few logs have was proposed after the copy began.
-        let blocks = source.read_blocks(quorum_height, certificate)?;
-        let Some(height) = blocks
-            .iter()
-            .find(|block| !has_records(&committee, &logs, &hostile, block))
-            .map(Block::get_height)
-        else {
-            tracing::warn!(
-                "the logs are from different moments; all are completed up to height {}",
-                certificate.vote.height
-            );
-            return pool.install(|| {
-                logs.par_iter().try_for_each(|log| log.adopt_chain(&committee, source, certificate))
-            });
-        };
-        ensure!(
-            history.confirmed_blocks.iter().all(|confirmed| confirmed.height < height),
-            "the network cannot recover: too few logs have the confirmed records of height {height}"
-        );
-        ensure!(
-            is_copy,
-            "the network cannot recover: logs were rolled back, and too few have the records of height {height}, \
-             which may be confirmed; if this is a restored backup of a running network, copy it to a new directory \
-             and start that"
-        );
-        tracing::warn!("the logs are from different moments; the heights from {height} on are dropped");
-        pool.install(|| logs.par_iter().try_for_each(|log| truncate_from_height(&log.directory, height)))?;
+struct LogAlignment<'a> {
+    data_dir: &'a DataDir,
+    history: &'a MachineHistory,
+    committee: Committee,
+    hostile: BTreeSet<u16>,
+    running_copy: Option<RunningCopy>,
+    was_stopped: bool,
+}
+
+impl LogAlignment<'_> {
+    /// Changes nothing if the logs are from one moment, as after a stop, a SIGKILL or a power loss.
+    /// Returns the committed height of the longest chain, or `None` if too many logs are lost, which the launch reports.
+    fn align_logs(&self) -> Result<Option<Height>> {
+        let Self { committee, hostile, .. } = self;
+        loop {
+            let open_log = |&owner: &Peer| NodeLog::open_log(committee, self.data_dir, owner).transpose();
+            let logs: Vec<_> =
+                self.history.started_nodes.par_iter().filter_map(open_log).collect::<Result<_>>()?;
+            let certified = logs.iter().filter_map(|log| Some((log, log.certificate.as_ref()?)));
+            let Some((source, certificate)) = certified.max_by_key(|(_, certificate)| certificate.vote.rank)
+            else {
+                return Ok(None);
+            };
+            check_common_history(committee, &logs, source)?;
+            let (intact_count, outdated_count) =
+                (count_intact_logs(&logs), count_outdated_logs(&logs, hostile));
+            let lacks_quorum = intact_count < committee.get_quorum();
+            // Up to `f` validators recover by themselves. More lack votes if the network stopped during a copy.
+            let can_recover = self.was_stopped
+                && self.running_copy.is_none()
+                && intact_count - outdated_count >= committee.get_quorum();
+            let committed_height = source.reader.get_committed_height();
+            let quorum_height = match find_quorum_height(committee, &logs, hostile) {
+                Some(_) if outdated_count == 0 || can_recover => return Ok(Some(committed_height)),
+                Some(height) => height,
+                None if self.running_copy.is_none() => return Ok(None),
+                None if truncate_zero_gaps(&logs)? => continue,
+                None if self.has_log_of_each_quorum(&logs) => Height(0),
+                None => return Ok(None),
+            };
+            let blocks = source.read_blocks(quorum_height, certificate)?;
+            let Some(block) = blocks.iter().find(|block| !has_records(committee, &logs, hostile, block))
+            else {
+                self.check_confirmed_height(certificate.vote.height)?;
+                self.complete_logs(&logs, source, certificate, lacks_quorum)?;
+                return Ok(Some(committed_height));
+            };
+            self.drop_blocks(&logs, block)?;
+        }
     }
+
+    fn is_recovering(&self, log: &NodeLog) -> bool {
+        matches!(log.owner, Peer::Validator(index) if self.history.lasting.list_lost().contains(&index.0))
+    }
+
+    /// Whether `block` may have been confirmed before the first of `logs` was read. A quorum had then stored it.
+    fn may_precede_copy(&self, logs: &[NodeLog], block: &Block) -> bool {
+        let quorum = self.committee.get_quorum();
+        // Then `history` lists only some of the losses.
+        let has_successive_losses = count_intact_logs(logs) < quorum;
+        let nonvoters = logs
+            .iter()
+            .filter(|log| !log.may_have_voted(block, has_successive_losses || self.is_recovering(log)));
+        self.committee.get_validator_count() - nonvoters.count() >= quorum
+    }
+
+    /// Whether every quorum has a validator whose log is complete up to the moment at which it was read.
+    fn has_log_of_each_quorum(&self, logs: &[NodeLog]) -> bool {
+        let is_complete = |log: &&NodeLog| log.get_intact_state().is_some() && !self.is_recovering(log);
+        logs.iter().filter(is_complete).count() + self.committee.get_quorum()
+            > self.committee.get_validator_count()
+    }
+
+    fn create_loss_error(&self, height: Height) -> anyhow::Error {
+        let cause = format!("too few logs have the records of height {height}, which may be confirmed");
+        if self.running_copy.is_some() {
+            return anyhow!("the network cannot recover: {cause}");
+        }
+        anyhow!(
+            "the network cannot recover: logs were rolled back, and {cause}; if the directory was copied while its \
+             network ran, create the file {} to drop what was saved during the copy",
+            self.data_dir.get_running_copy_path().display()
+        )
+    }
+
+    /// Fails if a block above `last_height` is known to be confirmed, and not to be later than the start of a copy.
+    fn check_confirmed_height(&self, last_height: Height) -> Result<()> {
+        let nodes = self.history.started_nodes.iter().copied();
+        let confirmed_height = match self.running_copy {
+            Some(copy) => copy.confirmed_height,
+            None => self.history.get_confirmed_height().max(read_receipt_height(self.data_dir, nodes)?),
+        };
+        ensure!(confirmed_height <= last_height, self.create_loss_error(confirmed_height));
+        Ok(())
+    }
+
+    /// Removes `first_block` and all later ones from every log, if they were proposed during a copy.
+    fn drop_blocks(&self, logs: &[NodeLog], first_block: &Block) -> Result<()> {
+        let height = first_block.get_height();
+        ensure!(
+            self.running_copy.is_some() && !self.may_precede_copy(logs, first_block),
+            self.create_loss_error(height)
+        );
+        self.check_confirmed_height(first_block.parent_certificate.vote.height)?;
+        tracing::warn!("the logs are from different moments; the heights from {height} on are dropped");
+        Ok(logs.par_iter().try_for_each(|log| truncate_from_height(&log.directory, height))?)
+    }
+
+    /// Gives the chain up to `certificate` to each validator with an earlier voting state, and with `replaces_lost` also
+    /// to those without one.
+    fn complete_logs(
+        &self,
+        logs: &[NodeLog],
+        source: &NodeLog,
+        certificate: &QuorumCertificate,
+        replaces_lost: bool,
+    ) -> Result<()> {
+        let VoteData { rank, height, .. } = certificate.vote;
+        tracing::warn!("the logs are from different moments; all are completed up to height {height}");
+        let validators =
+            self.history.started_nodes.par_iter().filter(|node| matches!(node, Peer::Validator(_)));
+        validators.try_for_each(|&owner| {
+            let directory = self.data_dir.get_node_dir(owner);
+            match logs.iter().find(|log| log.owner == owner).and_then(NodeLog::get_intact_state) {
+                Some(state) if state.last_voted < rank => {}
+                None if replaces_lost => remove_file(&directory.join(OWNER_FILE_NAME))?,
+                _ => return Ok(()),
+            }
+            source.copy_chain(&self.committee, &directory, certificate)
+        })
+    }
+}
+
+/// Ends each validator's log at its gap of zeros, whose later frames were written during the copy. Returns whether
+/// there was one. Damage could leave such a gap too, so this requires the first gateway's log, which has all records
+/// and in which a copy leaves no gap.
+fn truncate_zero_gaps(logs: &[NodeLog]) -> Result<bool> {
+    let has_full_copy = logs.iter().any(|log| {
+        log.owner == Peer::Producer(ProducerId(0)) && log.reader.get_damage().corrupt_offset.is_none()
+    });
+    let validator_logs = logs.iter().filter(|log| has_full_copy && matches!(log.owner, Peer::Validator(_)));
+    let gaps: Vec<_> = validator_logs.filter_map(|log| Some((log, log.reader.find_zero_gap()?))).collect();
+    for &(log, offset) in &gaps {
+        tracing::warn!("the log of {} was copied while it grew; it ends at byte {offset}", log.owner);
+        truncate_at_offset(&log.directory, offset)?;
+    }
+    Ok(!gaps.is_empty())
 }

@@ -1,0 +1,32 @@
+"""The frames of a `chain.log`, as `docs/storage.md` specifies them."""
+
+import itertools
+import struct
+
+FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 52, 14
+BLOCK_KIND, VOTING_STATE_KIND = 1, 3
+FIRST_POSITION_OFFSET = FRAME_HEADER_BYTES + 26
+
+
+def list_frame_offsets(content):
+    """The offset of each frame, and then the end of the last."""
+    offsets = [offset := FILE_HEADER_BYTES]
+    while offset + FRAME_HEADER_BYTES <= len(content) and content[offset]:
+        offset += FRAME_HEADER_BYTES + struct.unpack_from("<I", content, offset + 2)[0]
+        offsets.append(offset)
+    return offsets
+
+
+def find_end_offset(content):
+    return list_frame_offsets(content)[-1]
+
+
+def find_commit_vote_end(content, record_count):
+    """The end of the vote for the first block after `record_count` records, or that of `content` if it has none."""
+    has_block = False
+    for start, end in itertools.pairwise(list_frame_offsets(content)):
+        if content[start] == BLOCK_KIND:
+            has_block |= struct.unpack_from("<Q", content, start + FIRST_POSITION_OFFSET)[0] == record_count
+        elif has_block and content[start] == VOTING_STATE_KIND:
+            return end
+    return len(content)
