@@ -17,6 +17,7 @@ use wildgate_control::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
 use wildgate_node::data_dir::{DataDir, OWNER_FILE_NAME, remove_file};
 use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, read_receipt_height};
+use wildgate_node::role::Role;
 use wildgate_storage::{
     LOG_FILE_NAME, Log, LogChain, LogReader, StorageError, truncate_at_offset, truncate_from_height,
 };
@@ -38,18 +39,17 @@ struct NodeLog {
 }
 
 impl NodeLog {
-    /// `None` for a log that is absent or invalid, which its node reports or replaces. One that cannot be read now is an
+    /// `None` for a log that is absent or destroyed, which its node replaces. One that its node would refuse is an
     /// error, because it may have shards that the others lack.
     fn open_log(committee: &Committee, data_dir: &DataDir, owner: Peer) -> Result<Option<Self>> {
         let directory = data_dir.get_node_dir(owner);
         let reader = match LogReader::open_with_index_file(&directory, committee.get_network_id()) {
             Ok(reader) => reader,
+            Err(StorageError::Io { cause, .. }) if cause.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(StorageError::CorruptHeader { .. }) => return Ok(None),
             Err(error) => {
-                ensure!(
-                    !matches!(&error, StorageError::Io { cause, .. } if cause.kind() != ErrorKind::NotFound),
-                    error
-                );
-                return Ok(None);
+                let (role, index) = Role::split_identity(owner);
+                bail!("{role} {index} failed at start-up: {error}")
             }
         };
         let mut certificates: Vec<_> = (reader.list_uncommitted_blocks().into_iter())
