@@ -10,12 +10,12 @@ use std::time::Duration;
 use wildgate_beacon::{AttestationPool, BeaconLedger, RoundPolicy, add_catch_up_rounds};
 use wildgate_consensus::Now;
 use wildgate_types::limits::MAX_BATCH_BEACON_ENTRY_COUNT;
-use wildgate_types::{BeaconEntry, Committee, Height, Message, ProducerId, Round};
+use wildgate_types::{BatchHeader, BeaconEntry, Committee, Height, Message, ProducerId, Round};
 
 use crate::preview::PreviewPacer;
 
-/// A writer holds an entry for this many polls per writer of a lower index, and counts only the polls after
-/// a commit. Otherwise each of 60 gateways would submit the same one.
+/// A writer holds an entry for this many polls per writer from the first running one to itself, and counts only the
+/// polls after a commit. Otherwise each of 60 gateways would submit the same one.
 const HELD_POLL_COUNT_PER_WRITER: u32 = 2;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,7 +38,9 @@ pub(crate) struct EntryQueue {
     pub pool: AttestationPool,
     /// The verified entries of uncommitted rounds.
     entries: BTreeMap<Round, (Stage, BeaconEntry)>,
-    held_poll_count: u32,
+    producer: ProducerId,
+    /// The round that each writer's last committed header states as the time.
+    stated_rounds: BTreeMap<ProducerId, Round>,
     polled_height: Height,
     /// The `overdue_round` of the last poll.
     polled_round: Round,
@@ -53,12 +55,29 @@ impl EntryQueue {
             policy: RoundPolicy::new(&committee),
             pool: AttestationPool::new(committee.clone()),
             entries: BTreeMap::new(),
-            held_poll_count: HELD_POLL_COUNT_PER_WRITER * u32::from(producer.0),
+            producer,
+            stated_rounds: BTreeMap::new(),
             polled_height: Height(0),
             polled_round: Round(0),
             catch_up_count: 0,
             previews: PreviewPacer::new(committee),
         }
+    }
+
+    /// Takes each committed header.
+    pub fn record_header(&mut self, header: &BatchHeader) {
+        if let Some(round) = header.clock.and_then(|clock| self.policy.get_stated_round(clock)) {
+            self.stated_rounds.insert(header.producer, round);
+        }
+    }
+
+    /// The running writer with the lowest index states each round first, so those below it get no polls. If they are
+    /// only idle, they still differ from each other.
+    fn count_held_polls(&self, ledger: &BeaconLedger) -> u32 {
+        let is_current = |round: &Round| round.0.abs_diff(ledger.get_clock_round().0) <= 1;
+        let first_writer = self.stated_rounds.range(..=self.producer).find(|(_, round)| is_current(round));
+        HELD_POLL_COUNT_PER_WRITER
+            * u32::from(self.producer.0 - first_writer.map_or(0, |(writer, _)| writer.0))
     }
 
     pub fn contains_round(&self, round: Round) -> bool {
@@ -175,9 +194,10 @@ impl EntryQueue {
         overdue_round: Round,
         has_commit: bool,
     ) -> bool {
+        let held_poll_count = self.count_held_polls(ledger);
         for (stage, _) in self.entries.values_mut() {
             if let Stage::Held { poll_count, .. } = stage {
-                *poll_count = poll_count.saturating_sub(has_commit.into());
+                *poll_count = poll_count.saturating_sub(has_commit.into()).min(held_poll_count);
             }
         }
         let newest_round = self.pool.find_newest_round(ledger, overdue_round);
@@ -199,7 +219,7 @@ impl EntryQueue {
             let needs_preview =
                 !fits_one_header && !self.policy.is_round_on_time(entry.round, now.unix_ms, ledger);
             let is_urgent = self.policy.is_draw_urgent() && draw_rounds.contains(&entry.round);
-            let poll_count = if is_urgent { 0 } else { self.held_poll_count };
+            let poll_count = if is_urgent { 0 } else { held_poll_count };
             self.entries.insert(entry.round, (Stage::Held { poll_count, needs_preview }, entry));
         }
         self.advance_entries(Stage::Held { poll_count: 0, needs_preview: false }, Stage::Ready);

@@ -141,6 +141,11 @@ impl BeaconDuties {
             self.entries.remove_committed(entry);
             self.last_draw_round = self.draw_rounds.take(&entry.round).or(self.last_draw_round);
         }
+        segment
+            .blocks
+            .iter()
+            .flat_map(Block::list_headers)
+            .for_each(|header| self.entries.record_header(header));
         if self.policy.is_draw_urgent() {
             let headers = segment.blocks.iter().flat_map(Block::list_headers);
             let build_claim =
