@@ -17,7 +17,7 @@ use wildgate_types::{
 use crate::cutoffs::DrawCutoffs;
 use crate::forcing::{ForcedOutcomes, InstructionClaim};
 use crate::uncovered_batches::UncoveredBatch;
-use crate::{ChainClock, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
+use crate::{CLOCK_MARGIN_MS, ChainClock, DRAW_MARGIN_MS, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
 
 /// The value that a height shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -194,10 +194,12 @@ impl BeaconLedger {
 
     /// The round for a new draw of a writer whose gate has `taken_round`.
     pub fn find_next_draw_round(&self, unix_ms: u64, taken_round: Round) -> Round {
+        // The claim of an instruction holds its writer's batches, so a draw needs the time for a second commit.
+        let claim_ms = if self.forced.pending.is_empty() { 0 } else { DRAW_MARGIN_MS - CLOCK_MARGIN_MS };
         let first_round = taken_round
             .max(self.get_due_round(unix_ms))
             .get_next()
-            .max(self.policy.get_first_draw_round(unix_ms));
+            .max(self.policy.get_first_draw_round(unix_ms.saturating_add(claim_ms)));
         // Two operators and a leader can commit a round early.
         let mut rounds = (first_round.0..=u64::MAX).map(Round);
         rounds.find(|round| !self.contains_round(*round)).unwrap_or(Round(u64::MAX))
