@@ -74,14 +74,18 @@ pub fn submit_draw(network: &TestNetwork) -> String {
     path.unwrap()
 }
 
-/// Returns the path of a draw whose periodic round was still 2 s ahead after its receipt. A slow commit makes a
-/// draw late by design, so each further one names a more distant round.
+/// Returns the path of a draw whose receipt arrived over 0.5 s before its periodic round was due. The gateway reads its
+/// clock before it sends a receipt, so no such draw may be late. After a slower commit, the next names a later round.
 pub fn submit_timely_draw(network: &TestNetwork) -> String {
+    let chain_info = network.get_json("/drand/info");
+    let [genesis_ms, period_ms] =
+        ["genesis_time", "period"].map(|name| 1_000 * chain_info[name].as_u64().unwrap());
     let (mut path, mut extra_round_count) = (None, 0);
     wait_until("a draw is saved in time", || {
         let round = get_next_draw_round(network) + extra_round_count;
         extra_round_count += 1;
-        path = attempt_draw(network, round).filter(|_| get_next_draw_round(network) <= round);
+        let due_ms = genesis_ms + (round - 1) * period_ms;
+        path = attempt_draw(network, round).filter(|_| wildgate_node::get_unix_time_ms() + 500 < due_ms);
         path.is_some()
     });
     path.unwrap()
