@@ -8,7 +8,10 @@ restarts or `force_draw` is repeated.
 **Cause:** Only the first claim may use an instruction, so that it [forces no two
 draws](instruction-forces-two-consecutive-draws.md).
 
-**Why it is open:** A leader may hold the claimant's forced draw for any time, so a timeout could force two draws. Voters would
-have to refuse an expired use, which needs a new chain format.
+**Why it is open:** No fix exists in chain format 2. Compare a claimant that crashes before it signs its draw with one that is cut
+off just after. All other nodes receive the same messages in both runs, for any length of time, so a gateway that forces the next draw
+in the first run does so in the second. There the claimant returns. Its header is the next of its stream, so voters accept it, and a
+draw's own header decides whether it is forced. The instruction has then forced two draws. Only the claimant's fence voids that
+header, and its restart does release the claim.
 
 **Tests:** `test_claim_of_stopped_gateway_blocks_instruction`, which is expected to fail.

@@ -7,7 +7,13 @@ away.
 
 **Cause:** Such an error cannot be told from a correction, so the operators publish its rounds.
 
-**Why it is open:** Admitting draws on those rounds would make them all late. Running the beacon on from the future round would
-break drand's mapping from time to rounds.
+**Why it is open:** While its clock is ahead, an honest operator gives any other its partial for each round up to that clock, 250 a
+second. So one hostile operator can learn the hour's 1,200 values in 5 s, and a draw on any of them may be on a known value.
+
+| Option | Why not |
+|---|---|
+| Admit draws on those rounds | All would be late, and an app with a stake forfeits each. |
+| Run the beacon on from the future round | It breaks drand's mapping from time to rounds. |
+| Reopen the rounds that nobody has signed, as [after a drift](round-of-ended-drift-is-not-late.md) | Each operator would have to fsync every partial before it sends it, and all three to answer, since any one may be the only honest signer. Heights would still show `missing`. Not tried. |
 
 **Tests:** `test_draws_wait_after_long_clock_jump`, which is expected to fail.

@@ -1,12 +1,21 @@
-# Open: a network of 0.1.0 does not flag a draw on a public round
+# Partly open: a network of 0.1.0 did not flag a draw on a public round
 
-**Found by:** the measurements in [time from the writers](../time-from-the-writers.md). The test shows it on the fixture of 0.1.0.
+**Found by:** the measurements in [time from the writers](../time-from-the-writers.md). The tests use the fixture of 0.1.0.
 
-**Symptom:** A draw on a public round that the chain lacks is not `late`.
+**Symptom:** A draw on a public round that the chain lacked was not `late`.
 
-**Cause:** Headers of [format 1](../../docs/formats.md#version-1) have no clock and no cutoff.
+**Cause:** Headers of [format 1](../../docs/formats.md#version-1) have no clock and no cutoff, so only an earlier entry flags a draw.
 
-**Why it is open:** No fix was tried. The genesis fixes a chain's format, so it would need a change of format within a chain. A
-new network has the current rules.
+**Fix:** A gateway admits a draw on a due round only after it has got that round committed. So nobody can submit a record that was
+chosen for a known value without the flag. The embedded client's `enqueue_write` with `allow_late` has no such wait.
 
-**Tests:** `test_format_1_draw_on_public_round_is_not_late`, which is expected to fail.
+**Cost:** Such a write waits for the entry, and gets 503 after 10 s of a beacon outage. Other writes, and retries of queued or saved
+ones, do not wait.
+
+**Why the rest is open:** A draw that is admitted in time can be committed after its round's due time. Its header is signed by then,
+and any block with that header is valid. Take the same blocks once before the due time and once after it, from a leader that states
+the same `proposer_time_ms`. The chains are equal, so no function of the chain flags only the second. A voting rule would have to
+read a clock, and a further field in the headers is format 2.
+
+**Tests:** `test_format_1_draw_on_public_round_is_not_late`, `test_format_1_draw_on_public_round_is_refused_during_outage`, and
+`test_format_1_delayed_draw_is_not_late`, which is expected to fail.

@@ -1,11 +1,23 @@
-# Open: a draw on a leaked round is not late
+# A draw on a leaked round was not late
 
-**Found by:** the analysis in [the late flag](../late-flag.md). The test shows it on real processes.
+**Found by:** the analysis in [the late flag](../late-flag.md). The test showed it on real processes.
 
-**Symptom:** Under `leak_round`, a draw on a round that the operators already serve is not `late`.
+**Symptom:** Under `leak_round`, a draw on a round that the operators already served was not `late`.
 
-**Cause:** Two operators can compute any round.
+**Cause:** The operators did not report a leaked round to the writers. On demand they also leaked a round that a grace period kept
+open for further draws.
 
-**Why it is open:** No fix is possible: operators that leak can send writers and validators exactly the messages of honest ones.
+**Fix:** A leaked round is one of an operator's [early rounds](round-of-ended-drift-is-not-late.md). It carries the height of the
+selected draw, which was saved before the leak and stays timely. On demand, only the closure publishes a round.
 
-**Tests:** `test_leaked_round_is_not_late`, which is expected to fail.
+**Rejected:** Refusing the round and skipping it in `next_draw_round`. Each leak would move the later draws one period further
+away, and `app-hostile` leaks faster than that under load.
+
+**Cost:** Under `app-hostile`, a correct app's draw is late if it follows the selected one on the same round. After an operator's
+restart, so is a selected draw that had no cutoff yet.
+
+**What remains:** Two operators that keep a leak secret send exactly the messages of honest ones, so no design flags that. No fault
+does it.
+
+**Tests:** `test_leaked_round_is_not_late`, `test_leak_flags_only_later_draws_on_its_round`, `test_leaked_round_is_late_after_resume`,
+`an_early_round_flags_only_the_later_batches_that_name_it` and `a_leak_releases_no_open_round`.

@@ -11,7 +11,11 @@ public. A restarted operator follows the step at once, and its rounds need not r
 **Fix:** A writer reopens the rounds only when two operators report, after the return, that their highest published round is not
 ahead. Both must have stayed connected since before the step, because a restarted operator may have lost its last published round.
 
-**Cost:** The rounds reopen up to one beacon period after the return, or after a beacon outage. If two operators reconnect before
-that, draws wait for the size of the jump, as in 0.3.0. The wire format is unchanged.
+A report repeats the id of its request, which shows that it follows the return. At first a newly published round had to show that,
+which kept the rounds closed for up to a period, and throughout a beacon outage.
 
-**Tests:** `test_reopened_round_clears_late_flag` and `crates/beacon/tests/rules/clock_return.rs`.
+**Cost:** The rounds reopen about 0.1 s after the return. If two operators reconnect before that, draws wait for the size of the jump,
+as in 0.3.0.
+
+**Tests:** `test_reopened_round_clears_late_flag`, `test_rounds_reopen_before_next_round_after_clock_jump` and
+`crates/beacon/tests/rules/clock_return.rs`.

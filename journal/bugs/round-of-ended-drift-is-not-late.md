@@ -1,13 +1,24 @@
-# Open: a draw on a round of an ended drift is not late
+# A draw on a round of an ended drift was not late
 
-**Found by:** the analysis in [the late flag](../late-flag.md). The test shows it on real processes.
+**Found by:** the analysis in [the late flag](../late-flag.md). The test showed it on real processes.
 
-**Symptom:** Two operators drift ahead and publish a round. After the drift has ended, a draw on that round is not `late`.
+**Symptom:** Two operators drifted ahead and published a round. After the drift had ended, a draw on that round was not `late`.
 
-**Cause:** An operator proves an early round to a writer only while it drifts.
+**Cause:** An operator proved an early round to a writer only while it drifted.
 
-**Why it is open:** A cutoff flags every round up to its own. Proving the round for good makes all draws late for the size of the
-offset after `heal`, which `a_draw_is_late_while_two_drifting_operators_have_published_its_round` forbids. Flags for single rounds
-need a new chain format.
+**Wrong guess:** That flags for single rounds need a new chain format. A cutoff does flag every round up to its own, and proving the
+highest round for good made all draws late for the size of the offset. But a header may have a cutoff for each block.
 
-**Tests:** `test_round_of_ended_drift_is_not_late`, which is expected to fail.
+**Fix:** An operator keeps the rounds that it has computed early, also in `early-rounds.json`, and lists them in its replies. Both
+signers compute such a round, so any two replies include it. A writer knows which rounds its batches name, and raises only the
+cutoffs of those that name a listed one. A signature proves a round early only until it is due. From then on two operators must list
+it, or one could flag a draw whose outcome it dislikes.
+
+**Cost:** Wire version 5. The chain's format and rules are unchanged. Three kinds of timely draws are flagged too:
+
+- those of the same writer and block on a lower round;
+- those up to the highest early round whose cutoffs a successor or another writer states, since it does not know their rounds;
+- those up to a round that an operator has evicted, after 1,024 early ones.
+
+**Tests:** `test_round_of_ended_drift_is_not_late`, `both_signers_of_an_early_round_report_it_after_their_drift` and
+`a_successor_needs_a_signature_before_an_early_round_is_due_and_two_reports_afterwards`.

@@ -166,6 +166,16 @@ def test_draws_wait_after_clock_jump(start_network, clock_path):
     network.assert_command("audit")
 
 
+def test_rounds_reopen_before_next_round_after_clock_jump(start_network, clock_path):
+    network = start_network('beacon_period = "1h"', environment=build_clock_environment(clock_path))
+    expected = network.get_status()["next_draw_round"]
+    set_clock_offset(clock_path, 36_000)
+    network.save_values(range(2))
+    set_clock_offset(clock_path, 0)
+
+    assert wait_until(lambda: network.get_status()["next_draw_round"] == expected, 30)
+
+
 def get_latest_round(network):
     """That of operator 0, or 0 if it serves none."""
     status, body = network.call_node("/public/latest", role="operators")
@@ -241,7 +251,6 @@ def assert_known_draw_is_late(network, round_number):
     assert network.get_draw(position)["late"], "a draw on a known value is not late"
 
 
-@pytest.mark.open_bug("a draw on a known value is not late")
 def test_round_of_ended_drift_is_not_late(network):
     drift_id = network.inject_fault("beacon_drift", operators=[0, 1], offset="-30s")
     is_ahead = wait_until(lambda: get_latest_round(network) > network.get_status()["next_draw_round"], 30)
@@ -251,7 +260,6 @@ def test_round_of_ended_drift_is_not_late(network):
     assert_known_draw_is_late(network, round_number)
 
 
-@pytest.mark.open_bug("a draw on a known value is not late")
 def test_leaked_round_is_not_late(network):
     network.inject_fault("leak_round", key="leak")
     round_number = network.get_status()["next_draw_round"] + 8
@@ -261,14 +269,70 @@ def test_leaked_round_is_not_late(network):
     assert_known_draw_is_late(network, round_number)
 
 
-@pytest.mark.open_bug("a draw on a known value is not late")
-def test_format_1_draw_on_public_round_is_not_late(create_network):
-    """Round 1000 fell due while the fixture was stopped, so its chain lacks that round."""
+def test_leak_flags_only_later_draws_on_its_round(start_network):
+    network = start_network('gateways = 2\nbeacon_period = "1s"')
+    network.inject_fault("leak_round", key="leak")
+    round_number = network.get_status()["next_draw_round"] + 15
+    receipts = [network.save_records([build_draw("selected", round_number, "leak")])]
+    path = f"/public/{round_number}"
+    require_setup(wait_until(lambda: network.call_node(path, role="operators").status == 200, 15), "no round leaked")
+    receipts += [network.save_records([build_draw("other", round_number + offset)], index=1) for offset in (-1, 0, 1)]
+
+    draws = [network.get_draw(receipt["first_position"], wait_s=50, index=1) for receipt in receipts]
+    assert [(draw["status"], draw["late"]) for draw in draws] == [("ready", index == 2) for index in range(4)]
+
+
+def test_leaked_round_is_late_after_resume(start_network):
+    network = start_network('beacon_period = "1h"')
+    network.inject_fault("leak_round", key="leak")
+    network.save_records([build_draw("selected", 9, "leak")])
+    paths = [network.directory / f"operators/{index}/early-rounds.json" for index in range(3)]
+    assert wait_until(lambda: all(path.exists() for path in paths), 30)
+    network.stop_nodes()
+    network.start_nodes()
+
+    position = network.save_records([build_draw("known", 9)])["first_position"]
+    assert wait_until(lambda: network.get_draw(position)["late"], 30)
+
+
+@pytest.fixture
+def format_1_network(create_network):
     network = create_network()
     shutil.copytree(REPOSITORY / "crates/cli/tests/fixtures/version-1/data", network.directory)
     network.start_nodes()
-    network.get_json("/public/1000", role="operators")
-    assert_known_draw_is_late(network, 1000)
+    return network
+
+
+def test_format_1_draw_on_public_round_is_not_late(format_1_network):
+    """Round 1000 fell due while the fixture was stopped, so its chain lacks that round."""
+    format_1_network.get_json("/public/1000", role="operators")
+    assert_known_draw_is_late(format_1_network, 1000)
+
+
+def test_format_1_draw_on_public_round_is_refused_during_outage(format_1_network):
+    network, query = format_1_network, "?allow_late=true"
+    network.inject_fault("beacon_stall")
+    saved_draw = build_draw("saved", network.get_status()["next_draw_round"] + 1)
+    receipt = network.save_records([saved_draw], "saved")
+
+    assert network.write_records([build_draw("known", 1000)], query=query, timeout_s=30).status == 503
+    assert network.write_records([saved_draw], "saved", query=query) == (200, receipt)
+    assert network.write_records().status == 200
+
+
+@pytest.mark.open_bug("a draw on a known value is not late")
+def test_format_1_delayed_draw_is_not_late(format_1_network):
+    """The leader has the draw before its round is public, and can commit it only afterwards."""
+    network = format_1_network
+    status = network.get_status()
+    round_number, position = status["next_draw_round"] + 2, status["record_count"]
+    crash_id = network.inject_fault("crash", validators="all")
+    network.write_records([build_draw("delayed", round_number)], timeout_s=1)
+    require_setup(wait_until(lambda: get_latest_round(network) > round_number + 2, 60), "the round is not public")
+    network.end_fault(crash_id)
+    require_setup(wait_until(lambda: network.get_status()["record_count"] > position, 60), "the draw is not saved")
+
+    assert network.get_draw(position, wait_s=30)["late"], "a draw on a known value is not late"
 
 
 @pytest.mark.open_bug("one machine has two beacon shares")
@@ -361,6 +425,13 @@ def test_forced_draw_makes_other_draws_late(start_network):
     assert heights[-1] - heights[0] < 4 * (len(keys) - 1)
 
 
+def test_next_draw_round_leaves_time_for_claim(start_network):
+    network = start_network('allow_forced_draws = true\nbeacon_period = "1s"')
+    network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
+    chain_info, start_time = network.get_json("/drand/info"), time.time()
+    assert get_due_time(chain_info, network.get_status()["next_draw_round"]) > start_time + 3.49
+
+
 def abandon_claim(network):
     """Crashes gateway 1 while its claim on `table` is in the paused leader's socket."""
     network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
@@ -424,7 +495,6 @@ def test_pending_draw_is_slow_after_resume(start_network):
     assert network.get_draw(position, wait_s=30, index=29)["status"] == "ready"
 
 
-@pytest.mark.open_bug("the draw is pending after 20 heights")
 def test_old_round_waits_for_stopped_gateways(start_network):
     network = start_network("gateways = 20")
     network.inject_fault("gateway_crash", gateways=list(range(19)))

@@ -25,8 +25,9 @@ pub struct ClockReturnDetector {
 
 #[derive(Default)]
 struct UnconfirmedStep {
-    /// The current round when the clock returned. A report of a later round was sent after the return.
-    return_round: Option<Round>,
+    has_returned: bool,
+    /// That of the requests since the return. A report that repeats it was built after the return.
+    request_id: Option<u64>,
     has_reconnected: [bool; OPERATOR_COUNT],
     /// By operator: after the return, its highest published round was not ahead of the confirmed time.
     has_current_report: [bool; OPERATOR_COUNT],
@@ -39,17 +40,17 @@ impl ClockReturnDetector {
     pub fn detect_return(&mut self, policy: RoundPolicy, unix_ms: u64, confirmed_ms: u64) -> Option<u64> {
         self.max_unix_ms = self.max_unix_ms.max(unix_ms);
         self.max_confirmed_ms = self.max_confirmed_ms.max(confirmed_ms);
-        let confirmed_round = policy.get_clock_round(self.max_confirmed_ms)?;
+        policy.get_time_parameters()?;
         if self.max_unix_ms <= self.max_confirmed_ms {
             self.step = None;
             return None;
         }
         let step = self.step.get_or_insert_default();
         if unix_ms > confirmed_ms {
-            (step.return_round, step.has_current_report) = (None, [false; _]);
+            (step.has_returned, step.request_id, step.has_current_report) = (false, None, [false; _]);
             return None;
         }
-        step.return_round.get_or_insert(confirmed_round);
+        step.has_returned = true;
         let report_count = (0..OPERATOR_COUNT)
             .filter(|&index| step.has_current_report[index] && !step.has_reconnected[index])
             .count();
@@ -67,20 +68,24 @@ impl ClockReturnDetector {
     }
 
     /// `round` is the highest one that `operator` has published.
-    pub fn record_report(&mut self, policy: RoundPolicy, operator: OperatorIndex, round: Round) {
-        if let Some(step) = &mut self.step {
+    pub fn record_report(
+        &mut self,
+        policy: RoundPolicy,
+        operator: OperatorIndex,
+        request_id: u64,
+        round: Round,
+    ) {
+        if let Some(step) = self.step.as_mut().filter(|step| step.request_id == Some(request_id)) {
             step.has_current_report[operator.to_usize()] =
-                step.return_round.is_some_and(|return_round| round > return_round)
-                    && Some(round) <= policy.get_margin_round(self.max_confirmed_ms);
+                Some(round) <= policy.get_margin_round(self.max_confirmed_ms);
         }
     }
 
-    /// Whether to request the operators' reports at `now`.
-    pub fn poll_report_request(&mut self, now: Duration) -> bool {
-        self.step.as_mut().filter(|step| step.poll_time <= now).is_some_and(|step| {
-            step.poll_time = now + POLL_INTERVAL;
-            step.return_round.is_some()
-        })
+    /// The id of a request for the operators' reports, if one is due at `now`.
+    pub fn poll_report_request(&mut self, now: Duration) -> Option<u64> {
+        let step = self.step.as_mut().filter(|step| step.poll_time <= now)?;
+        step.poll_time = now + POLL_INTERVAL;
+        step.has_returned.then(|| *step.request_id.get_or_insert(now.as_nanos() as u64))
     }
 
     pub fn get_next_deadline(&self) -> Option<Duration> {

@@ -4,17 +4,18 @@
 //! successor, or a writer that takes over, learns it in the same way and states the same cutoff. So a leader that
 //! holds a header changes no flag by committing or dropping it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_types::limits::OPERATOR_COUNT;
+use wildgate_types::limits::{MAX_CUTOFF_COUNT, OPERATOR_COUNT};
 use wildgate_types::{
-    Committee, CoveringClock, Cutoff, Digest, Ed25519Signature, Height, OperatorIndex, ProducerId,
+    Committee, CoveringClock, Cutoff, Digest, Ed25519Signature, Height, OperatorIndex, Position, ProducerId,
     PublishedRound, ReadingAnchor, ReadingList, Round, SignedReading, WriterClock,
 };
 
 use crate::BeaconLedger;
+use crate::early_rounds::{EarlyRoundChecker, EarlyRoundReport};
 use crate::reading_subject::Subject;
 use crate::uncovered_batches::UncoveredBatches;
 
@@ -35,10 +36,7 @@ pub struct DrawReadings {
     last_round: Round,
     /// The ledger's height at the last update.
     last_height: Height,
-    /// The last round that an operator has proved to be published.
-    proven_round: Round,
-    /// By operator. Its proofs are then ignored, since each costs a pairing check.
-    has_forged_proof: [bool; OPERATOR_COUNT],
+    checker: EarlyRoundChecker,
     has_unsaved_clock: bool,
 }
 
@@ -51,6 +49,7 @@ impl DrawReadings {
         covering_clocks: Vec<CoveringClock>,
     ) -> Self {
         Self {
+            checker: EarlyRoundChecker::new(committee.clone()),
             committee,
             producer,
             process_nonce: u64::from_le_bytes(std::array::from_fn(|index| nonce.0[index])),
@@ -58,8 +57,6 @@ impl DrawReadings {
             waiting_clocks: covering_clocks,
             last_round: Round(0),
             last_height: Height(0),
-            proven_round: Round(0),
-            has_forged_proof: [false; _],
             has_unsaved_clock: false,
         }
     }
@@ -67,6 +64,20 @@ impl DrawReadings {
     /// Lets the next reading state `max_round`. Earlier readings keep their rounds.
     pub fn limit_round(&mut self, max_round: Round) {
         self.last_round = self.last_round.min(max_round);
+    }
+
+    /// A batch of this process, whose draws name `rounds`, has been committed at `first_position`.
+    pub fn record_batch(
+        &mut self,
+        ledger: &BeaconLedger,
+        first_position: Position,
+        rounds: &BTreeSet<Round>,
+    ) {
+        let batches = ledger.get_cutoffs().get_uncovered_batches().get(&self.producer);
+        if let Some(first_batch) = batches.and_then(|batches| batches.list_from(Height(1)).next()) {
+            self.checker.remove_batches_before(first_batch.first_position);
+            self.checker.insert_batch(first_position, rounds);
+        }
     }
 
     /// The round of a reading at `unix_ms`; `None` on demand. The margin allows for operators that are ahead.
@@ -106,7 +117,7 @@ impl DrawReadings {
             if subject.next_send_time <= now && subject.stated_height < subject.last_draw_height {
                 subject.next_send_time = now + RESEND_INTERVAL;
                 let (covered_height, readings) = (subject.covered_height, subject.readings.build_list());
-                lists.push(ReadingList { producer, covered_height, readings, published_round: None });
+                lists.push(ReadingList { producer, covered_height, readings, ..ReadingList::default() });
             }
         }
         lists
@@ -185,43 +196,47 @@ impl DrawReadings {
         list: ReadingList,
     ) {
         let own_round = self.read_round(unix_ms, ledger).unwrap_or(Round(u64::MAX));
-        let early = list
-            .published_round
-            .filter(|published| published.round > own_round && self.verify_proof(operator, published));
+        let early = list.published_round.filter(|published| {
+            published.round > own_round && self.checker.verify_proof(operator.to_usize(), published)
+        });
         let is_own = list.producer == self.producer;
         let Some(subject) = self.subjects.get_mut(&list.producer) else { return };
         if let Some(PublishedRound { round, .. }) = early {
             let round = round.max(subject.get_min_round());
             subject.min_cutoff = WriterClock { round, verified_height: ledger.get_height() };
         }
+        subject.early_reports[operator.to_usize()] = EarlyRoundReport::new(&list.early_rounds, own_round);
         subject.record_reply(now, &self.committee, ledger, operator, list);
         subject.has_inquiry_ended |= subject.count_replies() == OPERATOR_COUNT && is_own;
-    }
-
-    fn verify_proof(&mut self, operator: OperatorIndex, published: &PublishedRound) -> bool {
-        let has_forged = &mut self.has_forged_proof[operator.to_usize()];
-        if published.round != self.proven_round && !*has_forged {
-            *has_forged =
-                !self.committee.get_scheme().verify_beacon_round(published.round, &published.group_signature);
-        }
-        if !*has_forged {
-            self.proven_round = published.round;
-        }
-        !*has_forged
     }
 
     pub fn has_ready_cutoff(&self) -> bool {
         self.subjects.values().any(|subject| subject.find_ready_clock().is_some())
     }
 
-    /// The cutoffs for a header that this writer will resend until it is committed. It has one per writer, since every
-    /// validator works for each batch that they cover, and those of a long outage would all fall into one block.
-    pub fn take_cutoffs(&mut self) -> Vec<Cutoff> {
-        let mut cutoffs = Vec::new();
+    /// The cutoffs for a header that this writer will resend until it is committed. It states one reading per writer, since
+    /// every validator works for each batch that they cover, and those of a long outage would all fall into one block.
+    /// A batch that names an early round gets that round as its cutoff.
+    pub fn take_cutoffs(&mut self, ledger: &BeaconLedger) -> Vec<Cutoff> {
+        let mut cutoffs: Vec<Cutoff> = Vec::new();
         for (&producer, subject) in &mut self.subjects {
-            if let Some(clock) = subject.find_ready_clock() {
-                subject.stated_height = clock.verified_height;
-                cutoffs.push(Cutoff { producer, clock });
+            let Some(clock) = subject.find_ready_clock() else { continue };
+            let first_height = subject.stated_height.get_next();
+            let batches = ledger.get_cutoffs().get_uncovered_batches().get(&producer);
+            let batches = batches.into_iter().flat_map(|batches| batches.list_from(first_height));
+            let mut rounds = BTreeMap::from([(clock.verified_height, clock.round)]);
+            for batch in batches.take_while(|batch| batch.height <= clock.verified_height) {
+                let round = rounds.entry(batch.height).or_insert(clock.round);
+                *round =
+                    self.checker.find_known_round(&subject.early_reports, batch, *round).unwrap_or(*round);
+            }
+            for (verified_height, round) in rounds {
+                cutoffs.pop_if(|last| (last.producer, last.clock.round) == (producer, round));
+                if cutoffs.len() == MAX_CUTOFF_COUNT {
+                    return cutoffs;
+                }
+                cutoffs.push(Cutoff { producer, clock: WriterClock { round, verified_height } });
+                subject.stated_height = verified_height;
             }
         }
         cutoffs

@@ -8,6 +8,7 @@ mod drand;
 mod draw;
 mod draw_gate;
 mod draw_readings;
+mod early_rounds;
 mod entry;
 mod forcing;
 mod header_clock;

@@ -9,6 +9,7 @@ use wildgate_types::{
 };
 
 use crate::BeaconLedger;
+use crate::early_rounds::EarlyRoundReport;
 use crate::reading_set::ReadingSet;
 
 /// Any two sets of this many operators share one.
@@ -33,6 +34,7 @@ pub(crate) struct Subject {
     pub readings: ReadingSet,
     /// The last one of each operator.
     replies: [Option<OperatorReply>; OPERATOR_COUNT],
+    pub early_reports: [EarlyRoundReport; OPERATOR_COUNT],
     pub inquiry_end_time: Option<Duration>,
     pub has_inquiry_ended: bool,
     /// The highest height that the chain's cutoffs cover.

@@ -1,6 +1,8 @@
 //! Turns a request body into a queued write, or into the receipt of the earlier write with its key.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
@@ -10,11 +12,14 @@ use wildgate_findings::RecentMap;
 use wildgate_node::get_unix_time_ms;
 use wildgate_payload::{Record, RecordError, Request, parse_request_body};
 use wildgate_server::ChainIndex;
-use wildgate_types::Round;
+use wildgate_types::{FormatVersion, Round};
 
 use crate::app_observer::AppObserver;
 use crate::identity::{RequestIdentity, ShortHash};
 use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
+
+/// The longest wait of a draw for the entry of its round, in format version 1.
+const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A valid attempt that is not queued yet. It may outlive its connection.
 pub(crate) struct ParsedWrite {
@@ -99,8 +104,34 @@ impl WriteAdmitter {
         Ok(())
     }
 
+    /// The due rounds whose entries must precede `write`. Format version 1 has no cutoffs, so only an earlier entry
+    /// makes a draw late.
+    fn list_missing_rounds(&self, write: &ParsedWrite) -> BTreeSet<Round> {
+        if !write.allow_late || self.chain_index.get_committee().get_format_version() != FormatVersion::V1 {
+            return BTreeSet::new();
+        }
+        self.chain_index.read_ledger(|ledger| {
+            let due_round = ledger.get_policy().get_margin_round(get_unix_time_ms());
+            let rounds = write.request.records.iter().filter_map(Record::get_draw_round);
+            rounds.filter(|&round| Some(round) <= due_round && !ledger.contains_round(round)).collect()
+        })
+    }
+
+    /// Requests the entries without which `admit_write` refuses `write`, and waits for at most `ENTRY_TIMEOUT`.
+    pub async fn commit_missing_rounds(&self, write: &ParsedWrite) {
+        let rounds = self.list_missing_rounds(write);
+        if rounds.is_empty() || self.is_retry(write.get_key_hash()).unwrap_or(true) {
+            return;
+        }
+        for round in rounds {
+            self.client.request_round(round).await;
+        }
+        self.chain_index.wait_until(|| self.list_missing_rounds(write).is_empty(), ENTRY_TIMEOUT).await;
+    }
+
     /// A write for which this fails is never saved.
     pub fn admit_write(&self, write: ParsedWrite) -> Result<Admission, Problem> {
+        let missing_round = self.list_missing_rounds(&write).pop_first();
         let ParsedWrite { request, identity, allow_late } = write;
         let mut draw_rounds: Vec<_> = request.records.iter().filter_map(Record::get_draw_round).collect();
         draw_rounds.dedup();
@@ -108,6 +139,12 @@ impl WriteAdmitter {
         let admission = self.table.admit_write(NewWrite { identity, draw_rounds }, || {
             // Under the table's lock, which the indexer takes between making the gateway unready and ready.
             self.chain_index.read_readiness().check_ready()?;
+            if let Some(round) = missing_round {
+                return Err(Problem::create_unavailable(format!(
+                    "field `draw.round` is {round}, which is due but not committed yet; a network of format \
+                     version 1 cannot flag the draw as late until then"
+                )));
+            }
             let request = unqueued.take().expect("the table enqueues a write at most once");
             if has_draw {
                 self.check_deferred_draws(&request, allow_late).map_err(convert_write_error)?;

@@ -51,6 +51,9 @@ pub(crate) async fn post_records(
         let parse_write = move || (writes.parse_write(key.as_deref(), allow_late, &body), reservation);
         tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
+    if allow_late && let Ok(write) = &write {
+        Box::pin(gateway.writes.commit_missing_rounds(write)).await;
+    }
     let admit_write = |write: ParsedWrite| {
         let arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
         let (admission, faults) = gateway.request_faults.admit_write(&gateway.writes, write, &body)?;

@@ -6,8 +6,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 pub use wildgate_findings::FaultId;
 use wildgate_findings::{MAX_LOOP_INTERVAL, MAX_LOOP_REFUSAL_COUNT};
-use wildgate_types::Round;
 use wildgate_types::names::matches_pattern;
+use wildgate_types::{Height, Round};
 
 use crate::NodeFaults;
 
@@ -131,6 +131,9 @@ pub const ROUND_SELECTION_PATH: &str = "/v1/selected-rounds";
 pub struct RoundSelection {
     pub fault_id: FaultId,
     pub rounds: BTreeSet<Round>,
+    /// The height of the draws' block; 0 if they are not saved yet.
+    #[serde(default)]
+    pub saved_height: Height,
 }
 
 impl NodeFaults {

@@ -103,6 +103,11 @@ impl Exchange {
         self.signatures.values.get(&round).copied()
     }
 
+    /// Whether `round` is cached or pending.
+    pub fn contains_round(&self, round: Round) -> bool {
+        self.signatures.values.contains_key(&round) || self.pending.values.contains_key(&round)
+    }
+
     /// The cached rounds up to `last_round`, in descending order.
     pub fn list_rounds(&self, last_round: Round) -> impl Iterator<Item = Round> {
         self.signatures.values.range(..=last_round).rev().map(|(round, _)| *round)

@@ -2,13 +2,14 @@
 //!
 //! When a round is due, each operator sends its partial signature to the other two, combines any two
 //! into the group signature, and sends every validator its attestation of the value. An operator
-//! stores only its highest round: it computes an old round again when a producer or an HTTP client asks for it.
+//! stores only its highest and its early rounds: it computes an old round again when a producer or an HTTP client asks for it.
 //! On demand, a round is due once a producer has proved the commit of a header that closes it. Operators also store
 //! the clock readings that decide whether draws are late.
 //!
 //! [`Operator`] has all of the logic for rounds and no IO; [`run_operator`] connects it to sockets and a clock.
 
 mod clock;
+mod early_round_file;
 mod equivocation;
 mod exchange;
 mod keys;

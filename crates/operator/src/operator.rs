@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use wildgate_beacon::{RoundPolicy, sign_attestation};
-use wildgate_node::{BeaconFaults, RequestFault};
+use wildgate_node::{BeaconFaults, RequestAction, RequestFault};
+use wildgate_types::limits::MAX_EARLY_ROUND_COUNT;
 use wildgate_types::{
-    BlsSignature, CommittedSegment, Committee, Message, OperatorIndex, Peer, PublishedRound, Round,
+    BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message, OperatorIndex, Peer,
+    PublishedRound, Round,
 };
 
 use crate::OperatorSigner;
@@ -40,8 +42,11 @@ pub struct Operator {
     backlog_round: Round,
     /// The last round that was started or skipped.
     last_round: Round,
-    /// The highest computed round that has been due by Unix time, which may have stepped back since.
+    /// The highest computed round that has been due by Unix time, which may have stepped back since, or that
+    /// `early_rounds` has evicted. Writers take every round up to it for public.
     pub(crate) highest_due_round: Option<PublishedRound>,
+    early_rounds: BTreeMap<Round, EarlyRound>,
+    has_unsaved_early_round: bool,
     last_retry_unix_ms: u64,
     messages: Vec<(Peer, Message)>,
     counters: BTreeMap<&'static str, u64>,
@@ -61,6 +66,8 @@ impl Operator {
             last_round: Round(outbox.timetable.get_due_round(unix_ms).0.saturating_sub(1)),
             outbox,
             highest_due_round: None,
+            early_rounds: BTreeMap::new(),
+            has_unsaved_early_round: false,
             last_retry_unix_ms: unix_ms,
             committee,
             index,
@@ -83,11 +90,18 @@ impl Operator {
         self.handle_timer(unix_ms);
     }
 
-    /// A gateway has admitted a draw on `round` that `fault` selects.
-    pub fn select_round(&mut self, unix_ms: u64, fault: &RequestFault, round: Round) {
+    /// A gateway has admitted a draw on `round` that `fault` selects. A leak follows the draw's commit at `saved_height`.
+    pub fn select_round(&mut self, unix_ms: u64, fault: &RequestFault, round: Round, saved_height: Height) {
+        // On demand the closure publishes the round. Until then it takes further draws, which no cutoff could flag.
+        if fault.action == RequestAction::LeakRound
+            && self.committee.get_parameters().beacon_mode == BeaconMode::OnDemand
+        {
+            return;
+        }
         let (clock_ms, due_round) = (read_clock(&self.faults.drifts, unix_ms), self.get_clock_round(unix_ms));
-        self.outbox
-            .change_selected_rounds(|selected| selected.select_round(fault, round, clock_ms, due_round));
+        self.outbox.change_selected_rounds(|selected| {
+            selected.select_round(fault, round, saved_height, clock_ms, due_round)
+        });
         if self.outbox.get_selected_rounds().is_leaked(round) && self.faults.stall.is_none() {
             self.publish_round(unix_ms, round);
         }
@@ -133,12 +147,14 @@ impl Operator {
             (Peer::Operator(sender), &Message::PartialSignature { round, signature })
                 if self.faults.stall.is_none() =>
             {
+                self.join_early_round(unix_ms, sender, round);
                 match self.exchange.add_partial(unix_ms, sender, round, signature) {
                     PartialOutcome::Unneeded => {}
                     PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
                     PartialOutcome::Combined(mut recipients) => {
                         recipients.extend(self.producer_requests.remove_round(round));
                         self.increment_counter("combined_rounds");
+                        self.record_early_round(unix_ms, round);
                         self.deliver_combined_round(unix_ms, round, recipients);
                         self.release_deliveries(unix_ms);
                     }
@@ -147,6 +163,48 @@ impl Operator {
             (Peer::Producer(_), Message::RoundClosure(segment)) => self.handle_closure(unix_ms, segment),
             _ => {}
         }
+    }
+
+    /// Both signers of an early round compute it, so that any two replies to a writer include its proof.
+    fn join_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, round: Round) {
+        if round > self.get_due_round(unix_ms)
+            && self.may_sign_round(unix_ms, round)
+            && !self.exchange.contains_round(round)
+            && self.exchange.answer_request(unix_ms, sender, round).is_some()
+        {
+            self.exchange.start_round(round, [], &mut self.messages);
+        }
+    }
+
+    /// `round` has just been computed.
+    fn record_early_round(&mut self, unix_ms: u64, round: Round) {
+        let is_early = round > self.get_due_round(unix_ms);
+        let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
+        let saved_height = self.outbox.get_selected_rounds().get_leak_height(round).unwrap_or_default();
+        self.insert_early_round(EarlyRound {
+            published: PublishedRound { round, group_signature },
+            saved_height,
+        });
+        self.has_unsaved_early_round = true;
+    }
+
+    pub(crate) fn insert_early_round(&mut self, early: EarlyRound) {
+        self.early_rounds.entry(early.published.round).or_insert(early);
+        if self.early_rounds.len() > MAX_EARLY_ROUND_COUNT {
+            let evicted = self.early_rounds.pop_first().map(|(_, early)| early.published);
+            self.highest_due_round =
+                evicted.into_iter().chain(self.highest_due_round).max_by_key(|published| published.round);
+        }
+    }
+
+    /// The rounds above `round` that this operator has computed before their due times, ascending.
+    pub fn list_early_rounds(&self, round: Round) -> Vec<EarlyRound> {
+        self.early_rounds.range(round.get_next()..).map(|(_, early)| *early).collect()
+    }
+
+    /// All early rounds, if they have changed since the last call.
+    pub(crate) fn take_unsaved_early_rounds(&mut self) -> Option<Vec<EarlyRound>> {
+        std::mem::take(&mut self.has_unsaved_early_round).then(|| self.list_early_rounds(Round(0)))
     }
 
     /// The commit proof shows that the draws on the closed rounds can no longer be withdrawn.
@@ -254,7 +312,8 @@ impl Operator {
         rounds.find(|round| self.is_released_over_http(unix_ms, *round))
     }
 
-    /// Shows a writer that its clock is behind. A round that only a drift made due counts until that drift ends.
+    /// Shows a writer that its clock is behind. A round that only a drift made due counts until that drift ends,
+    /// and from then on only as one of `list_early_rounds`.
     pub fn get_published_round(&self, unix_ms: u64) -> Option<PublishedRound> {
         self.find_highest_round(self.get_clock_round(unix_ms))
     }

@@ -14,8 +14,9 @@ use wildgate_node::{
 };
 use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
-use wildgate_types::{BlsSignature, Message, Peer, ReadingList, Round};
+use wildgate_types::{BlsSignature, EarlyRound, Height, Message, Peer, ReadingList, Round};
 
+use crate::early_round_file::EarlyRoundFile;
 use crate::reading_store::{MAX_QUEUED_LIST_COUNT, ReadingStore};
 use crate::round_file::RoundFile;
 use crate::selection_route::build_selection_router;
@@ -27,6 +28,7 @@ const MAX_QUEUED_REQUEST_COUNT: usize = 64;
 const REQUEST_INTERVAL: Duration = Duration::from_millis(250);
 const READING_FILE_NAME: &str = "readings.json";
 const ROUND_FILE_NAME: &str = "round.json";
+const EARLY_ROUND_FILE_NAME: &str = "early-rounds.json";
 
 /// What the event loop shares with the HTTP handlers.
 struct SharedState {
@@ -37,8 +39,8 @@ struct SharedState {
 }
 
 impl SharedState {
-    fn select_round(&self, fault: &RequestFault, round: Round) {
-        self.operator.lock().select_round(get_confirmed_time_ms(), fault, round);
+    fn select_round(&self, fault: &RequestFault, round: Round, saved_height: Height) {
+        self.operator.lock().select_round(get_confirmed_time_ms(), fault, round, saved_height);
         // Wakes the event loop, which is awake anyway if the queue is full.
         let _ = self.requests.try_send(round);
     }
@@ -84,6 +86,7 @@ struct EventLoop {
     events: EventReceiver,
     requests: mpsc::Receiver<Round>,
     reading_lists: mpsc::Sender<(Peer, ReadingList)>,
+    early_rounds: watch::Sender<Vec<EarlyRound>>,
     faults: watch::Receiver<NodeFaults>,
     report: watch::Sender<NodeReport>,
 }
@@ -94,6 +97,9 @@ impl EventLoop {
         operator.lock().set_faults(get_confirmed_time_ms(), self.faults.borrow_and_update().beacon.clone());
         self.publish_report();
         loop {
+            if let Some(rounds) = operator.lock().take_unsaved_early_rounds() {
+                self.early_rounds.send_replace(rounds);
+            }
             let messages = operator.lock().take_messages();
             messages.iter().for_each(|(peer, message)| self.transport.send(*peer, message));
             self.state.progress.notify_waiters();
@@ -144,6 +150,13 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let round_file =
         RoundFile { path: config.data_dir.join(ROUND_FILE_NAME), network_id: committee.get_network_id() };
     operator.highest_due_round = round_file.read_round()?;
+    let early_round_file = EarlyRoundFile {
+        path: config.data_dir.join(EARLY_ROUND_FILE_NAME),
+        network_id: committee.get_network_id(),
+    };
+    early_round_file.read_rounds()?.into_iter().for_each(|early| operator.insert_early_round(early));
+    let (early_rounds, early_round_updates) = watch::channel(Vec::new());
+    tokio::spawn(early_round_file.write_rounds(early_round_updates));
     let (transport, events) = Transport::start(
         committee.clone(),
         config.identity,
@@ -158,10 +171,16 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
-    let (store_state, file_state) = (state.clone(), state.clone());
+    let (store_state, early_state, file_state) = (state.clone(), state.clone(), state.clone());
     let get_published_round =
         move || store_state.operator.lock().get_published_round(get_confirmed_time_ms());
-    tokio::spawn(store.serve_writers(list_receiver, transport.clone(), get_published_round));
+    let list_early_rounds = move |round| early_state.operator.lock().list_early_rounds(round);
+    tokio::spawn(store.serve_writers(
+        list_receiver,
+        transport.clone(),
+        get_published_round,
+        list_early_rounds,
+    ));
     tokio::spawn(round_file.write_rounds(move || file_state.operator.lock().highest_due_round));
     let (selection_state, control_token) = (state.clone(), config.http_access.control_token.as_deref());
     let router = observe_app_reads(
@@ -170,11 +189,11 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
         recorder,
         &config.http_access,
     )
-    .merge(build_selection_router(faults.clone(), control_token, move |fault, round| {
-        selection_state.select_round(fault, round)
+    .merge(build_selection_router(faults.clone(), control_token, move |fault, round, saved_height| {
+        selection_state.select_round(fault, round, saved_height)
     }));
     tokio::select! {
-        result = EventLoop { state, transport, events, requests, reading_lists, faults, report }.run_forever() => result,
+        result = EventLoop { state, transport, events, requests, reading_lists, early_rounds, faults, report }.run_forever() => result,
         result = serve_http(http_listener, router, &config.http_access) => result.context("cannot serve HTTP"),
     }
 }

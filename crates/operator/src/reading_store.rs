@@ -1,6 +1,6 @@
 //! Stores the writers' clock readings, so that a writer's loss does not let a leader choose whether a draw is late.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -10,7 +10,9 @@ use wildgate_beacon::StoredReadings;
 use wildgate_node::data_dir::write_json_durably;
 use wildgate_transport::Transport;
 use wildgate_types::limits::MAX_READING_COUNT;
-use wildgate_types::{Digest, Height, Message, Peer, ProducerId, PublishedRound, ReadingList, SignedReading};
+use wildgate_types::{
+    Digest, EarlyRound, Height, Message, Peer, ProducerId, PublishedRound, ReadingList, Round, SignedReading,
+};
 
 use crate::state_file::read_state_file;
 
@@ -73,12 +75,14 @@ impl ReadingStore {
         mut lists: mpsc::Receiver<(Peer, ReadingList)>,
         transport: Transport,
         get_published_round: impl Fn() -> Option<PublishedRound>,
+        list_early_rounds: impl Fn(Round) -> Vec<EarlyRound>,
     ) {
         let mut requests = Vec::new();
         while lists.recv_many(&mut requests, MAX_QUEUED_LIST_COUNT).await > 0 {
-            let mut recipients = BTreeSet::new();
+            let mut recipients = BTreeMap::new();
             for (sender, list) in requests.drain(..) {
-                recipients.insert((sender, list.producer));
+                let request_id = recipients.entry((sender, list.producer)).or_default();
+                *request_id = list.request_id.or(*request_id);
                 self.insert_list(list);
             }
             let needs_write = self.has_unsaved_reading;
@@ -87,10 +91,19 @@ impl ReadingStore {
                 recipients.clear();
             }
             let published_round = get_published_round();
-            for (recipient, producer) in recipients {
+            for ((recipient, producer), request_id) in recipients {
                 let mut readings = self.sets[&producer].list_readings();
                 readings.truncate(MAX_READING_COUNT);
-                let list = ReadingList { producer, covered_height: Height(0), readings, published_round };
+                let min_round = readings.iter().map(|reading| reading.clock.round).min();
+                let early_rounds = min_round.map(&list_early_rounds).unwrap_or_default();
+                let list = ReadingList {
+                    producer,
+                    covered_height: Height(0),
+                    readings,
+                    published_round,
+                    early_rounds,
+                    request_id,
+                };
                 transport.send(recipient, &Message::Readings(list));
             }
             if needs_write {

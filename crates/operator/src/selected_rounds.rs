@@ -1,9 +1,9 @@
 //! The rounds that `withhold_round` and `leak_round` faults have selected.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use wildgate_node::{FaultId, RequestAction, RequestFault};
-use wildgate_types::Round;
+use wildgate_types::{Height, Round};
 
 /// Further rounds of either kind are published as usual.
 const MAX_ROUND_COUNT: usize = 4_096;
@@ -12,20 +12,29 @@ const MAX_ROUND_COUNT: usize = 4_096;
 pub struct SelectedRounds {
     /// The release time on the operator's clock, for each fault that withholds a round.
     withheld: BTreeMap<(Round, FaultId), u64>,
-    /// A leak cannot be undone, so these outlast their fault.
-    leaked: BTreeSet<Round>,
+    /// A leak cannot be undone, so these outlast their fault. Each has the height of the draw that first leaked it.
+    leaked: BTreeMap<Round, Height>,
 }
 
 impl SelectedRounds {
-    pub fn select_round(&mut self, fault: &RequestFault, round: Round, clock_ms: u64, due_round: Round) {
+    pub fn select_round(
+        &mut self,
+        fault: &RequestFault,
+        round: Round,
+        saved_height: Height,
+        clock_ms: u64,
+        due_round: Round,
+    ) {
         self.withheld.retain(|_, release_time_ms| *release_time_ms > clock_ms);
-        self.leaked.retain(|leaked| *leaked > due_round);
+        self.leaked.retain(|leaked, _| *leaked > due_round);
         match fault.action {
             RequestAction::WithholdRound { delay } if self.withheld.len() < MAX_ROUND_COUNT => {
                 let release_time_ms = delay.map_or(u64::MAX, |delay| clock_ms + delay.as_millis() as u64);
                 self.withheld.entry((round, fault.id)).or_insert(release_time_ms);
             }
-            RequestAction::LeakRound if self.leaked.len() < MAX_ROUND_COUNT => _ = self.leaked.insert(round),
+            RequestAction::LeakRound if self.leaked.len() < MAX_ROUND_COUNT => {
+                self.leaked.entry(round).or_insert(saved_height);
+            }
             _ => {}
         }
     }
@@ -36,11 +45,15 @@ impl SelectedRounds {
     }
 
     pub fn is_leaked(&self, round: Round) -> bool {
-        self.leaked.contains(&round)
+        self.leaked.contains_key(&round)
+    }
+
+    pub fn get_leak_height(&self, round: Round) -> Option<Height> {
+        self.leaked.get(&round).copied()
     }
 
     pub fn get_highest_leaked_round(&self) -> Round {
-        self.leaked.last().copied().unwrap_or_default()
+        self.leaked.keys().next_back().copied().unwrap_or_default()
     }
 
     /// A round that is both leaked and withheld is withheld.

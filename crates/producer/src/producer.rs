@@ -3,6 +3,7 @@
 mod handover;
 mod reports;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -37,6 +38,7 @@ const LAG_BLOCK_FACTOR: u32 = 2;
 struct Attachment<Reply> {
     payload: StoredPayload,
     replies: Vec<(u32, Reply)>,
+    draw_rounds: BTreeSet<Round>,
 }
 
 /// `events` must be delivered before `receipts`, so that a read after a receipt sees the record.
@@ -167,14 +169,9 @@ impl<Reply> Producer<Reply> {
     pub fn reopen_rounds(&mut self, now: Now, confirmed_ms: u64, queue: &mut impl QueueAccess<Reply>) {
         let ledger = self.light_client.get_chain().get_ledger();
         let return_ms = self.return_detector.detect_return(ledger.get_policy(), now.unix_ms, confirmed_ms);
-        if self.return_detector.poll_report_request(now.elapsed) {
+        if let request_id @ Some(_) = self.return_detector.poll_report_request(now.elapsed) {
             // An empty list stores nothing, and its reply has the operator's published round.
-            let list = ReadingList {
-                producer: self.producer,
-                covered_height: Height(0),
-                readings: Vec::new(),
-                published_round: None,
-            };
+            let list = ReadingList { producer: self.producer, request_id, ..ReadingList::default() };
             self.output.messages.push(build_operator_envelope(Message::Readings(list)));
         }
         let Some(confirmed_ms) = return_ms else { return };
@@ -305,8 +302,9 @@ impl<Reply> Producer<Reply> {
             }
             (Peer::Operator(sender), Message::Readings(list)) => {
                 let ledger = self.light_client.get_chain().get_ledger();
-                if let Some(published) = list.published_round {
-                    self.return_detector.record_report(ledger.get_policy(), sender, published.round);
+                if let Some(request_id) = list.request_id {
+                    let round = list.published_round.map_or(Round(0), |published| published.round);
+                    self.return_detector.record_report(ledger.get_policy(), sender, request_id, round);
                 }
                 self.beacon.readings.record_reply(now.elapsed, now.unix_ms, ledger, sender, list);
             }
@@ -385,7 +383,11 @@ impl<Reply> Producer<Reply> {
             self.delivery.restart_timer(now.elapsed);
         }
         self.counters.batches_sent += 1;
-        let attachment = Attachment { payload: sealed.build_stored_payload(), replies };
+        let attachment = Attachment {
+            payload: sealed.build_stored_payload(),
+            replies,
+            draw_rounds: draws.rounds.into_iter().collect(),
+        };
         let (ledger, forced_outcomes) =
             (self.light_client.get_chain().get_ledger(), self.list_forced_outcomes(&draws.keys));
         let complete_header = |header: &mut BatchHeader| {

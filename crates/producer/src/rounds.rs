@@ -240,7 +240,8 @@ impl BeaconDuties {
             return is_needed.then_some(DrawNotice::Reservation(reservation));
         }
         // A fence is replaced if an earlier process's is committed first.
-        let cutoffs = if header.number.sequence == 0 { Vec::new() } else { self.readings.take_cutoffs() };
+        let cutoffs =
+            if header.number.sequence == 0 { Vec::new() } else { self.readings.take_cutoffs(ledger) };
         ledger.has_uncovered_draw().then_some(DrawNotice::Cutoffs(cutoffs))
     }
 

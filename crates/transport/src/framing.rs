@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use snow::StatelessTransportState;
-use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_FORCED_OUTCOME_BYTES};
+use wildgate_types::limits::{MAX_BATCH_PAYLOAD_BYTES, MAX_EARLY_ROUND_COUNT, MAX_FORCED_OUTCOME_BYTES};
 use wildgate_types::{Committee, Message, Peer, compute_shard_size, count_distinct_shards};
 
 use crate::error::ConnectionError;
@@ -23,8 +23,8 @@ const CHUNK_PREFIX_BYTES: usize = size_of::<u16>();
 /// Operators send and receive only single signatures, apart from their traffic with producers.
 const MAX_OPERATOR_FRAME_BYTES: usize = 1 << 10;
 /// A full `ReadingList`.
-const MAX_READING_FRAME_BYTES: usize =
-    wildgate_types::limits::MAX_READING_COUNT * size_of::<wildgate_types::SignedReading>();
+const MAX_READING_FRAME_BYTES: usize = MAX_EARLY_ROUND_COUNT * size_of::<wildgate_types::EarlyRound>()
+    + wildgate_types::limits::MAX_READING_COUNT * size_of::<wildgate_types::SignedReading>();
 /// The largest shard, which is a whole payload under full replication, or a segment. `OversizedFrames` can raise it.
 const MAX_VALIDATOR_FRAME_BYTES: usize = 2 * MAX_BATCH_PAYLOAD_BYTES;
 /// A batch's header and the length prefixes of its shards.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::encoding::decode_bounded_list;
-use crate::limits::{MAX_CUTOFF_COUNT, MAX_READING_COUNT};
+use crate::limits::{MAX_CUTOFF_COUNT, MAX_EARLY_ROUND_COUNT, MAX_READING_COUNT};
 use crate::{
     BlsSignature, Committee, Digest, Domain, Ed25519Signature, Height, ProducerId, Round, WriterClock,
 };
@@ -69,6 +69,14 @@ pub struct PublishedRound {
     pub group_signature: BlsSignature,
 }
 
+/// A round that an operator has computed before its due time, under a drift or a leak.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct EarlyRound {
+    pub published: PublishedRound,
+    /// The draws up to this height were saved before the round was computed.
+    pub saved_height: Height,
+}
+
 /// A clock that `author` read after the commit of a writer's draws. The signature keeps an operator from inventing one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -107,7 +115,7 @@ impl SignedReading {
 }
 
 /// The readings on the draws of `producer` that the sender has.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReadingList {
     pub producer: ProducerId,
     /// From a writer: the committed chain has a cutoff for each of those draws up to this height.
@@ -116,6 +124,15 @@ pub struct ReadingList {
     pub readings: Vec<SignedReading>,
     /// From an operator: the highest round that it has published.
     pub published_round: Option<PublishedRound>,
+    /// From an operator: its early rounds above the lowest round of `readings`.
+    #[borsh(deserialize_with = "decode_early_rounds")]
+    pub early_rounds: Vec<EarlyRound>,
+    /// A reply repeats the writer's, which shows that it was built after that request.
+    pub request_id: Option<u64>,
+}
+
+fn decode_early_rounds(reader: &mut impl io::Read) -> io::Result<Vec<EarlyRound>> {
+    decode_bounded_list(reader, MAX_EARLY_ROUND_COUNT, EarlyRound::deserialize_reader)
 }
 
 fn decode_readings(reader: &mut impl io::Read) -> io::Result<Vec<SignedReading>> {

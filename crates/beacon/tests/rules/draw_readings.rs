@@ -22,6 +22,8 @@ struct TestNetwork {
     operators: [BTreeMap<ProducerId, StoredReadings>; 3],
     now: Duration,
     published_round: Option<PublishedRound>,
+    /// By operator.
+    early_rounds: [Option<EarlyRound>; 3],
 }
 
 struct TestWriter {
@@ -43,11 +45,19 @@ impl TestNetwork {
             operators: Default::default(),
             now: Duration::ZERO,
             published_round: None,
+            early_rounds: [None; 3],
         }
     }
 
     fn append_header(&mut self, header: BatchHeader) {
         self.ledger.append_block(&build_block(&self.ledger, &[], vec![header]));
+    }
+
+    /// Commits a batch of `writer` in round 4, with a draw on `round`.
+    fn append_draw(&mut self, writer: &mut TestWriter, round: u64) {
+        self.append_header(build_draw_header(writer.producer.0, 4, 0));
+        let position = Position(100 * self.ledger.get_height().0);
+        writer.readings.record_batch(&self.ledger, position, &[Round(round)].into());
     }
 
     /// Lets `INQUIRY_TIMEOUT` pass, and exchanges the lists of `writer` with `operators`.
@@ -65,6 +75,7 @@ impl TestNetwork {
                 let reply = ReadingList {
                     readings: set.list_readings().into_iter().take(limits::MAX_READING_COUNT).collect(),
                     published_round: self.published_round,
+                    early_rounds: Vec::from_iter(self.early_rounds[usize::from(operator)]),
                     ..list.clone()
                 };
                 writer.readings.record_reply(self.now, unix_ms, &self.ledger, OperatorIndex(operator), reply);
@@ -73,7 +84,7 @@ impl TestNetwork {
     }
 
     fn build_cutoff_header(&self, writer: &mut TestWriter, round: u64) -> BatchHeader {
-        let notice = Some(DrawNotice::Cutoffs(writer.readings.take_cutoffs()));
+        let notice = Some(DrawNotice::Cutoffs(writer.readings.take_cutoffs(&self.ledger)));
         BatchHeader { notice, ..build_header(writer.producer.0, round, self.ledger.get_height().0) }
     }
 
@@ -144,7 +155,12 @@ fn an_operator_can_neither_invent_a_reading_nor_move_one_to_another_writer() {
         network.operators[0].get_mut(&ProducerId(0)).unwrap().insert_reading(reading);
         (0..2).for_each(|_| network.exchange_readings(&mut writer, get_time_ms(9), ALL_OPERATORS));
         assert_eq!(
-            writer.readings.take_cutoffs().iter().map(|cutoff| cutoff.clock.round.0).collect::<Vec<_>>(),
+            writer
+                .readings
+                .take_cutoffs(&network.ledger)
+                .iter()
+                .map(|cutoff| cutoff.clock.round.0)
+                .collect::<Vec<_>>(),
             [9]
         );
     }
@@ -160,7 +176,10 @@ fn after_an_outage_of_the_operators_each_header_covers_the_draws_of_one_round() 
     network.exchange_readings(&mut writer, get_time_ms(34), ALL_OPERATORS);
     for round in 4..34 {
         let clock = WriterClock { round: Round(round), verified_height: Height(3 * (round - 3)) };
-        assert_eq!(writer.readings.take_cutoffs(), [Cutoff { producer: writer.producer, clock }]);
+        assert_eq!(
+            writer.readings.take_cutoffs(&network.ledger),
+            [Cutoff { producer: writer.producer, clock }]
+        );
     }
     assert!(!writer.readings.has_ready_cutoff());
 }
@@ -185,7 +204,10 @@ fn another_writer_takes_over_only_old_draws() {
         (0..2).for_each(|_| {
             network.exchange_readings(&mut writer, get_time_ms(round + TAKEOVER_ROUND_COUNT), ALL_OPERATORS)
         });
-        assert_eq!(writer.readings.take_cutoffs().pop().map(|cutoff| cutoff.clock.verified_height), expected);
+        assert_eq!(
+            writer.readings.take_cutoffs(&network.ledger).pop().map(|cutoff| cutoff.clock.verified_height),
+            expected
+        );
     }
 }
 
@@ -199,7 +221,7 @@ fn collect_old_readings(network: &mut TestNetwork) -> ReadingList {
         *network.operators[0][&ProducerId(0)].list_readings().last().unwrap()
     };
     let readings = (1..=limits::MAX_READING_COUNT as u64).map(cover_draw).collect();
-    ReadingList { producer: ProducerId(0), covered_height: Height(0), readings, published_round: None }
+    ReadingList { readings, ..ReadingList::default() }
 }
 
 /// Operator 0 replies last, with the old readings. With `is_behind`, the successor has only the first block by then.
@@ -231,7 +253,8 @@ fn replayed_readings_do_not_evict_a_timely_one() {
         );
         run.ledger = network.ledger.clone();
         run.exchange_readings(&mut successor, get_time_ms(2_040), &[]);
-        let clocks = Vec::from_iter(successor.readings.take_cutoffs().iter().map(|cutoff| cutoff.clock));
+        let clocks =
+            Vec::from_iter(successor.readings.take_cutoffs(&run.ledger).iter().map(|cutoff| cutoff.clock));
         assert_eq!(clocks, [timely_clock], "successor_index is {successor_index}, is_behind is {is_behind}");
     }
 }
@@ -247,8 +270,7 @@ fn readings_on_covered_draws_cost_no_signature_check() {
     network.append_header(build_draw_header(0, 9, 0));
     network.exchange_readings(&mut writer, get_time_ms(9), &[1, 2]);
     let readings = vec![SignedReading { signature: Default::default(), ..old_reading }];
-    let list =
-        ReadingList { producer: ProducerId(0), covered_height: Height(0), readings, published_round: None };
+    let list = ReadingList { readings, ..ReadingList::default() };
     writer.readings.record_reply(network.now, 0, &network.ledger, OperatorIndex(0), list);
     assert!(writer.readings.has_ready_cutoff());
 }
@@ -324,6 +346,79 @@ fn a_published_round_above_the_writers_clock_raises_the_cutoff_only_with_its_sig
         network.cover_draws(&mut writer, 4, ALL_OPERATORS);
         assert!(!network.is_late(5, height));
     }
+}
+
+fn build_early_round(round: u64, signed_round: u64, saved_height: u64) -> Option<EarlyRound> {
+    let published = PublishedRound { round: Round(round), group_signature: sign_round(signed_round) };
+    Some(EarlyRound { published, saved_height: Height(saved_height) })
+}
+
+/// The batches alternate, so their cutoffs exceed one header.
+#[test]
+fn an_early_round_flags_only_the_later_batches_that_name_it() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    network.early_rounds[1] = build_early_round(8, 8, 1);
+    let draws =
+        Vec::from_iter((1..=limits::MAX_CUTOFF_COUNT as u64 + 9).map(|height| (7 + height % 2, height)));
+    draws.iter().for_each(|&(round, _)| network.append_draw(&mut writer, round));
+    network.exchange_readings(&mut writer, get_time_ms(4), ALL_OPERATORS);
+    let header = network.build_cutoff_header(&mut writer, 4);
+    header.check_fields(&create_committee()).unwrap();
+    network.append_header(header);
+    network.cover_draws(&mut writer, 4, ALL_OPERATORS);
+    for (round, height) in draws {
+        assert_eq!(network.is_late(round, height), round == 8 && height > 1, "height is {height}");
+    }
+}
+
+#[test]
+fn a_successor_needs_a_signature_before_an_early_round_is_due_and_two_reports_afterwards() {
+    for (current_round, signed_round, report_count, expected) in
+        [(5, 8, 1, true), (5, 7, 1, false), (9, 8, 1, false), (9, 8, 2, true)]
+    {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        network.early_rounds[..report_count].fill(build_early_round(8, signed_round, 0));
+        network.append_draw(&mut writer, 8);
+        network.exchange_readings(&mut writer, get_time_ms(4), ALL_OPERATORS);
+        network.cover_draws(&mut start_writer(0, Vec::new()), current_round, ALL_OPERATORS);
+        assert_eq!(network.is_late(8, 1), expected, "round {current_round}, {report_count} reports");
+    }
+}
+
+/// A known issue: see `journal/late-flag.md`.
+#[test]
+#[should_panic(expected = "the operator chooses the flag")]
+fn the_only_operator_with_a_lost_writers_reading_cannot_change_the_flag() {
+    let flags = [false, true].map(|is_hidden| {
+        let mut network = TestNetwork::new();
+        network.append_header(build_draw_header(0, 4, 0));
+        network.exchange_readings(&mut start_writer(0, Vec::new()), get_time_ms(4), &[0]);
+        network.operators[0].retain(|_, _| !is_hidden);
+        network.cover_draws(&mut start_writer(0, Vec::new()), 9, ALL_OPERATORS);
+        network.is_late(5, 1)
+    });
+    assert_eq!(flags[0], flags[1], "the operator chooses the flag");
+}
+
+/// A known issue: see `journal/late-flag.md`.
+#[test]
+#[should_panic(expected = "the leader chooses the flag")]
+fn a_writer_that_returns_during_a_takeover_states_the_same_cutoff() {
+    let flags = [0, 1].map(|first_index| {
+        let (mut network, mut writers) =
+            (TestNetwork::new(), [0, 1].map(|index| start_writer(index, Vec::new())));
+        network.append_header(build_draw_header(0, 4, 0));
+        network.exchange_readings(&mut writers[0], get_time_ms(4), &[]);
+        let headers = [1, 0].map(|index| {
+            (0..2)
+                .for_each(|_| network.exchange_readings(&mut writers[index], get_time_ms(40), ALL_OPERATORS));
+            network.build_cutoff_header(&mut writers[index], 40)
+        });
+        network.append_header(headers[first_index].clone());
+        assert!(!network.ledger.has_uncovered_draw());
+        network.is_late(5, 1)
+    });
+    assert_eq!(flags[0], flags[1], "the leader chooses the flag");
 }
 
 #[test]

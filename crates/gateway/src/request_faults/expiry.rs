@@ -68,7 +68,7 @@ impl RequestFaults {
         let make_due = async {
             // Only overload can still refuse a late draw, and its round would be released before its admission.
             if let Some(withholding) = withholding.filter(|_| mode == ExpiryMode::Late) {
-                self.operators.send_selection(withholding).await;
+                self.operators.send_selection(withholding, None).await;
             }
             if due_time_ms.is_none() {
                 self.expiring_round.fetch_max(round.0, Ordering::Relaxed);
@@ -86,6 +86,7 @@ impl RequestFaults {
         }
         // The draw had an open round when it arrived.
         write.allow_late |= mode == ExpiryMode::Late;
+        admitter.commit_missing_rounds(write).await;
     }
 }
 

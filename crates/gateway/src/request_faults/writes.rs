@@ -206,13 +206,13 @@ impl RequestFaults {
         }
         let (admission, round_hold) = admission?;
         if let Some(selection) = &withholding {
-            self.operators.send_selection(selection).await;
+            self.operators.send_selection(selection, None).await;
         }
         drop(round_hold);
         let fault_id = withholding.as_mut().map(Selection::confirm_request);
         let saved = admission.wait_for_commit().await?;
         if let Some(selection) = &mut leak {
-            self.operators.send_selection(selection).await;
+            self.operators.send_selection(selection, Some(saved.receipt.height)).await;
             selection.confirm_request();
         }
         if let Some(fault_id) = fault_id {

@@ -231,6 +231,22 @@ fn a_healed_operator_signs_no_round_that_it_queued_while_its_clock_was_ahead() {
 }
 
 #[test]
+fn both_signers_of_an_early_round_report_it_after_their_drift() {
+    let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
+    cluster.set_faults(&[0, 1], &build_drift(-120_000, 0.0));
+    cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
+    cluster.run_for(1);
+    cluster.heal_all();
+    let has_round = |index: usize| {
+        cluster.operators[index]
+            .list_early_rounds(Round(9))
+            .iter()
+            .any(|early| early.published.round == Round(10))
+    };
+    assert_eq!([0, 1, 2].map(has_round), [true, true, false]);
+}
+
+#[test]
 fn a_slow_clock_falls_further_behind_each_round() {
     let cluster = run_with_faults(&[1], &build_drift(0, 250.0), 5);
     let lags_ms: Vec<_> = (2..=4).map(|round| list_lags_ms(&cluster, 1, round)[0]).collect();

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_node::{BeaconFaults, ClockDrift, Delay};
+use wildgate_node::{BeaconFaults, ClockDrift, Delay, RequestAction, RequestFault};
 use wildgate_types::*;
 
 use crate::cluster::{Cluster, PRODUCER, SEED, VALIDATOR_COUNT, get_validator};
@@ -63,6 +63,24 @@ fn neither_time_nor_a_request_nor_a_forged_proof_releases_a_round() {
         [get_validator(0), PRODUCER].map(|peer| cluster.list_entry_rounds(peer)),
         [vec![1, 2, 3], vec![2]]
     );
+}
+
+#[test]
+fn a_leak_releases_no_open_round() {
+    let mut cluster = Cluster::with_mode(BeaconMode::OnDemand);
+    let fault = RequestFault {
+        id: 1,
+        seed: 0,
+        is_from_scenario: false,
+        filter: Default::default(),
+        action: RequestAction::LeakRound,
+        is_exhausted: false,
+    };
+    for operator in &mut cluster.operators {
+        operator.select_round(cluster.unix_ms, &fault, Round(1), Height(1));
+    }
+    cluster.request_round(1);
+    assert!(cluster.deliveries.is_empty());
 }
 
 #[test]

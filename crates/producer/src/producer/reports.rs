@@ -102,7 +102,9 @@ impl<Reply> Producer<Reply> {
         let apply_header = |header: &BatchHeader| {
             let mut position = batch_position;
             batch_position += u64::from(header.record_count);
-            let Attachment { payload, replies } = self.stream.apply_committed_header(header)?;
+            let Attachment { payload, replies, draw_rounds } = self.stream.apply_committed_header(header)?;
+            let ledger = self.light_client.get_chain().get_ledger();
+            self.beacon.readings.record_batch(ledger, Position(position), &draw_rounds);
             self.counters.requests_saved += replies.len() as u64;
             self.counters.records_saved += u64::from(header.record_count);
             for (record_count, reply) in replies {

@@ -1,0 +1,98 @@
+//! Raises the cutoff of each batch that names a round which the operators published before its due time.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use wildgate_types::limits::{MAX_EARLY_ROUND_COUNT, OPERATOR_COUNT};
+use wildgate_types::{Committee, EarlyRound, Position, PublishedRound, Round};
+
+use crate::reading_subject::OPERATOR_QUORUM;
+use crate::uncovered_batches::UncoveredBatch;
+
+/// Bounds the memory while draws get no cutoffs. A further batch counts as naming every round.
+const MAX_BATCH_ROUND_COUNT: usize = 4_096;
+
+/// The early rounds in one operator's reply. They are not verified.
+#[derive(Default)]
+pub(crate) struct EarlyRoundReport {
+    rounds: BTreeMap<Round, EarlyRound>,
+    /// The writer's round when the reply arrived. Any operator has the signatures up to it, so those prove nothing.
+    arrival_round: Round,
+}
+
+impl EarlyRoundReport {
+    pub fn new(rounds: &[EarlyRound], arrival_round: Round) -> Self {
+        Self { rounds: rounds.iter().map(|&early| (early.published.round, early)).collect(), arrival_round }
+    }
+}
+
+pub(crate) struct EarlyRoundChecker {
+    committee: Arc<Committee>,
+    /// The first position of each uncovered batch of this process, with each round that its draws name.
+    batch_rounds: BTreeSet<(Position, Round)>,
+    /// The rounds that an operator has proved to be published.
+    proven_rounds: BTreeSet<Round>,
+    /// By operator. Its proofs are then ignored, since each costs a pairing check.
+    has_forged_proof: [bool; OPERATOR_COUNT],
+}
+
+impl EarlyRoundChecker {
+    pub fn new(committee: Arc<Committee>) -> Self {
+        Self {
+            committee,
+            batch_rounds: BTreeSet::new(),
+            proven_rounds: BTreeSet::new(),
+            has_forged_proof: [false; _],
+        }
+    }
+
+    pub fn insert_batch(&mut self, first_position: Position, rounds: &BTreeSet<Round>) {
+        if self.batch_rounds.len() + rounds.len() <= MAX_BATCH_ROUND_COUNT {
+            self.batch_rounds.extend(rounds.iter().map(|&round| (first_position, round)));
+        }
+    }
+
+    pub fn remove_batches_before(&mut self, position: Position) {
+        while self.batch_rounds.first().is_some_and(|(first_position, _)| *first_position < position) {
+            self.batch_rounds.pop_first();
+        }
+    }
+
+    /// The highest round above `cutoff` that `batch` names and that may have been public before its commit. A batch
+    /// of another process counts as naming every round.
+    pub fn find_known_round(
+        &mut self,
+        reports: &[EarlyRoundReport; OPERATOR_COUNT],
+        batch: UncoveredBatch,
+        cutoff: Round,
+    ) -> Option<Round> {
+        let range = (batch.first_position, Round(0))..=(batch.first_position, Round(u64::MAX));
+        let mut rounds: BTreeSet<_> = self.batch_rounds.range(range).map(|(_, round)| *round).collect();
+        if rounds.is_empty() {
+            rounds = reports.iter().flat_map(|report| report.rounds.keys()).copied().collect();
+        }
+        rounds.into_iter().rev().take_while(|round| *round > cutoff).find(|round| {
+            let proofs = reports
+                .each_ref()
+                .map(|report| report.rounds.get(round).filter(|early| early.saved_height < batch.height));
+            let has_proof = |index: usize| {
+                *round > reports[index].arrival_round
+                    && proofs[index].is_some_and(|early| self.verify_proof(index, &early.published))
+            };
+            proofs.iter().flatten().count() >= OPERATOR_QUORUM || (0..OPERATOR_COUNT).any(has_proof)
+        })
+    }
+
+    pub fn verify_proof(&mut self, operator_index: usize, published: &PublishedRound) -> bool {
+        let has_forged = &mut self.has_forged_proof[operator_index];
+        if !*has_forged && !self.proven_rounds.contains(&published.round) {
+            *has_forged =
+                !self.committee.get_scheme().verify_beacon_round(published.round, &published.group_signature);
+            if self.proven_rounds.len() == MAX_EARLY_ROUND_COUNT {
+                self.proven_rounds.pop_first();
+            }
+            self.proven_rounds.extend((!*has_forged).then_some(published.round));
+        }
+        !*has_forged
+    }
+}
