@@ -141,10 +141,48 @@ def test_submit_resumes_a_long_input_at_its_unresolved_request(network):
     assert "--resume needs" in network.run_command("submit", *options, input_text=text.split("\n")[0]).stderr
 
 
-@pytest.mark.open_bug("a saved write got a definite error")
-def test_new_client_reports_saved_key_as_refused(network):
-    records = [{"kind": "bet", "data": 0}]
-    wildgate.Client(network.get_url()).submit_records(records, idempotency_key="bet")
-    with run_write_proxy(network, refuse_attempt) as url, pytest.raises(wildgate.WildgateError) as raised:
-        wildgate.Client(url).submit_records(records, idempotency_key="bet")
-    assert isinstance(raised.value, wildgate.UnknownOutcomeError), "a saved write got a definite error"
+def list_error_kinds(client_name, url, key):
+    """Makes each kind of write call, and returns whether each failed with an "unknown" or a "definite" error."""
+    record, parameters = {"kind": "bet", "data": 0}, {"type": "shuffle", "size": 2, "count": 1}
+    if client_name == "typescript":
+        source = """
+            const client = new sdk.Client(argv[0]), [record, parameters, key] = JSON.parse(argv[1]);
+            const options = { idempotencyKey: key ?? undefined };
+            const calls = [client.submitRecords([record], options), client.submitInBatches([record], options),
+              client.submitDraw(record, "hand-1", parameters, options)];
+            return Promise.all(calls.map((call) => call.catch(
+              (error) => ({ UnknownOutcomeError: "unknown", ApiError: "definite" })[error.name])));"""
+        return run_typescript(source, url, json.dumps([record, parameters, key]))
+    if client_name == "command":
+        options = ["--url", url, *([f"--idempotency-key={key}"] if key else [])]
+        commands = [["submit"], ["draw", "--shuffle=2", "--id=hand-1", "--data=0"]]
+        results = [run_process(BINARY, *command, *options, input_text=json.dumps(record)) for command in commands]
+        assert all(re.search("40[01]", result.stderr) for result in results), results
+        return ["unknown" if "may still be saved" in result.stderr else "definite" for result in results]
+    client, error_kinds = wildgate.Client(url), []
+    for submit, arguments in [
+        (client.submit_records, [[record]]),
+        (client.submit_in_batches, [[record]]),
+        (client.submit_draw, [record, "hand-1", parameters]),
+    ]:
+        with pytest.raises((wildgate.UnknownOutcomeError, wildgate.ApiError)) as raised:
+            submit(*arguments, idempotency_key=key)
+        error_kinds.append("definite" if raised.type is wildgate.ApiError else "unknown")
+    return error_kinds
+
+
+@pytest.mark.parametrize("client_name", ["python", "typescript", "command"])
+def test_new_client_reports_saved_key_as_refused(network, client_name):
+    for key in "bet", "bet#1":
+        network.save_records([{"kind": "bet", "data": 0}], key)
+    with run_write_proxy(network, *[refuse_attempt] * 6) as url:
+        assert set(list_error_kinds(client_name, url, "bet")) == {"unknown"}, "a saved write got a definite error"
+        assert set(list_error_kinds(client_name, url, None)) == {"definite"}
+    assert set(list_error_kinds(client_name, network.get_url(), "x" * 256)) == {"definite"}
+
+
+def test_invalid_request_with_a_supplied_key_is_a_definite_error(network):
+    client = wildgate.Client(network.get_url())
+    for records in [], [{"kind": "", "data": 0}], *([{"kind": "bet", "data": "x" * (size << 20)}] for size in (2, 17)):
+        with pytest.raises(wildgate.ApiError):
+            client.submit_records(records, idempotency_key="bet")

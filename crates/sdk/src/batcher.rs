@@ -7,7 +7,7 @@ use wildgate_api::Receipt;
 use wildgate_types::Position;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
-use crate::{Client, Error, Record, generate_idempotency_key};
+use crate::{Client, Error, KeyHistory, Record, generate_idempotency_key};
 
 /// The records that are queued or in flight. Half a request, so that any subset fits in one.
 const MAX_PENDING_BYTES: usize = MAX_REQUEST_BYTES / 2;
@@ -95,8 +95,10 @@ async fn submit_entries(client: &Client, entries: &[QueuedRecord]) -> Result<Rec
     let (key, records) =
         (generate_idempotency_key(), Vec::from_iter(entries.iter().map(|entry| &entry.record)));
     loop {
-        let mut result = client.submit_encoded_records(&key, &records, false).await;
-        if let Err(Error::RetryTimeout { write, source, .. }) = &mut result {
+        let mut result = client.submit_encoded_records(&key, KeyHistory::Unused, &records).await;
+        if let Err(Error::RetryTimeout { write, source, .. }) = &mut result
+            && !source.is_final()
+        {
             if !client.unresolved_rounds.lock().contains_key(&key) {
                 // No attempt was admitted.
                 *write = None;

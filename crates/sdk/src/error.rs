@@ -5,7 +5,17 @@ use std::time::Duration;
 use wildgate_api::{Problem, Receipt};
 use wildgate_types::{Position, Round};
 
-use crate::{Record, WriteIdentity};
+use crate::{Client, Record, WriteIdentity};
+
+/// The starts of the `detail` with which the gateway refuses a request's body or key at every attempt.
+const CONTENT_REFUSAL_PREFIXES: [&str; 6] = [
+    "records[",
+    "request body: ",
+    "the request has ",
+    "the request body has ",
+    "the JSON text ",
+    "the header Idempotency-Key starts ",
+];
 
 #[derive(Debug, thiserror::Error)]
 #[non_exhaustive]
@@ -24,16 +34,14 @@ pub enum Error {
     Url(String),
     #[error("the idempotency key {0:?} has a control character, or a leading or trailing space")]
     IdempotencyKey(String),
-    /// If the request was a write, it may still be saved; repeating the call with `write` saves it at most once.
-    #[error("no answer from {url} within the retry timeout of {timeout:?}{}", describe_write(write.as_ref()))]
+    /// The request timed out, or a write ended earlier with an unknown outcome. If `write` is set, it may be saved, and
+    /// repeating the call with it saves it at most once.
+    #[error("{}{}", describe_attempts(url, *timeout, write.is_some(), source), describe_write(write.as_ref()))]
     RetryTimeout { url: String, timeout: Duration, write: Option<WriteIdentity>, source: Box<Error> },
-    /// The write failed before its timeout, but an attempt may be saved; repeating the call with `write` saves it at most once.
-    #[error("no receipt from {url}{}", describe_write(Some(write)))]
-    UnknownOutcome { url: String, write: WriteIdentity, source: Box<Error> },
     /// `submit_in_batches` saved its first `saved_count` records. See [`Error::get_unresolved_write`] for the others.
     #[error("only the first {saved_count} records have a receipt")]
     PartialWrite { receipts: Vec<Receipt>, saved_count: usize, source: Box<Error> },
-    /// The `source` of an `UnknownOutcome`.
+    /// The `source` of a `RetryTimeout`.
     #[error("the receipt has record_count {0}, which is not that of the request")]
     ReceiptCount(u32),
     /// The `source` of a `RetryTimeout`.
@@ -58,6 +66,13 @@ pub enum Error {
     Network(#[from] anyhow::Error),
 }
 
+fn describe_attempts(url: &str, timeout: Duration, has_write: bool, source: &Error) -> String {
+    if has_write && source.is_final() {
+        return format!("no receipt from {url}");
+    }
+    format!("no answer from {url} within the retry timeout of {timeout:?}")
+}
+
 fn describe_write(write: Option<&WriteIdentity>) -> String {
     let Some(WriteIdentity { idempotency_key, round }) = write else { return String::new() };
     let round = round.map(|round| format!(" and round {round}")).unwrap_or_default();
@@ -77,7 +92,6 @@ impl Error {
     pub fn get_unresolved_write(&self) -> Option<&WriteIdentity> {
         match self {
             Self::RetryTimeout { write, .. } => write.as_ref(),
-            Self::UnknownOutcome { write, .. } => Some(write),
             Self::PartialWrite { source, .. } | Self::UnresolvedBatch { source, .. } => {
                 source.get_unresolved_write()
             }
@@ -96,20 +110,43 @@ impl Error {
     }
 
     /// Makes this the error of a write that may still be saved.
-    pub(crate) fn with_write(self, url: &str, idempotency_key: &str, round: Option<Round>) -> Self {
-        let write = WriteIdentity { idempotency_key: idempotency_key.to_owned(), round };
+    pub(crate) fn with_write(self, client: &Client, idempotency_key: &str, round: Option<Round>) -> Self {
         match self {
             Self::RetryTimeout { url, timeout, source, .. } => {
-                Self::RetryTimeout { url, timeout, write: Some(write), source }
+                let write = Some(WriteIdentity { idempotency_key: idempotency_key.to_owned(), round });
+                Self::RetryTimeout { url, timeout, write, source }
             }
-            Self::UnknownOutcome { url, source, .. } => Self::UnknownOutcome { url, write, source },
-            error => Self::UnknownOutcome { url: url.to_owned(), write, source: error.into() },
+            source => {
+                let error = client.endpoint.create_deadline().create_error(client.get_url(), source);
+                error.with_write(client, idempotency_key, round)
+            }
         }
+    }
+
+    /// For an error of [`Client::submit_draw`] whose key was generated for that call. Returns the refusal itself if no
+    /// attempt of the call can have been admitted.
+    #[must_use]
+    pub fn resolve_new_draw(self) -> Self {
+        match self {
+            Self::RetryTimeout { write: Some(WriteIdentity { round: None, .. }), source, .. }
+                if source.is_final() =>
+            {
+                *source
+            }
+            error => error,
+        }
+    }
+
+    /// Whether an attempt with this error ends the retries.
+    pub(crate) fn is_final(&self) -> bool {
+        !self.is_retryable() && !matches!(self, Self::AttemptTimeout(_))
     }
 
     /// Whether the gateway refused the records themselves, so that it has saved no earlier attempt either.
     pub(crate) fn is_content_refused(&self) -> bool {
-        matches!(self, Self::Problem(problem) if problem.code.is_some() || split_record_index(problem).is_some())
+        let Self::Problem(problem) = self else { return false };
+        problem.code.is_some()
+            || CONTENT_REFUSAL_PREFIXES.iter().any(|prefix| problem.detail.starts_with(prefix))
     }
 
     /// Makes the record index in a request's error relative to the whole input.

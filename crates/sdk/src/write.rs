@@ -9,7 +9,6 @@ use anyhow::Context;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
-use serde::Serialize;
 use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt, Status};
 use wildgate_beacon::{DrawKind, DrawRequest};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
@@ -52,12 +51,23 @@ pub fn generate_idempotency_key() -> String {
     format!("{:032x}", rand::random::<u128>())
 }
 
+/// What a caller knows about earlier calls with its idempotency key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyHistory {
+    /// The key was generated for this call, so a refusal of all its attempts is definite.
+    Unused,
+    /// Another process may have saved the write.
+    Unknown,
+    /// An earlier attempt got no result. A draw whose round is due is saved as `late`.
+    Unresolved,
+}
+
 struct Write<'a> {
     key: &'a str,
+    key_history: KeyHistory,
     body: Bytes,
     /// `None` if the caller has encoded the body.
     record_count: Option<usize>,
-    allow_late: bool,
     draw_round: Option<Round>,
     /// An attempt may be saved. It stays set if a concurrent call's receipt removes `key` from `UnresolvedRounds`.
     is_unresolved: AtomicBool,
@@ -77,7 +87,7 @@ impl Drop for AttemptGuard<'_> {
 }
 
 impl<'a> Write<'a> {
-    fn from_body(key: &'a str, body: Bytes) -> Result<Self, Error> {
+    fn from_body(key: &'a str, key_history: KeyHistory, body: Bytes) -> Result<Self, Error> {
         // HTTP would remove the spaces, and two different keys would become one.
         if key.bytes().any(|byte| byte.is_ascii_control()) || key.trim_matches(' ') != key {
             return Err(Error::IdempotencyKey(key.to_owned()));
@@ -87,31 +97,21 @@ impl<'a> Write<'a> {
                 format!("the request body has {} bytes; the limit is {MAX_REQUEST_BYTES}", body.len());
             return Err(Problem::new(StatusCode::PAYLOAD_TOO_LARGE, detail).into());
         }
-        Ok(Self {
-            key,
-            body,
-            record_count: None,
-            allow_late: false,
-            draw_round: None,
-            is_unresolved: false.into(),
-        })
+        Ok(Self { key, body, record_count: None, key_history, draw_round: None, is_unresolved: false.into() })
     }
 
-    fn from_records(key: &'a str, records: &[Record], allow_late: bool) -> Result<Self, Error> {
-        Ok(Self {
-            record_count: Some(records.len()),
-            allow_late,
-            ..Self::from_body(key, encode_records(records)?)?
-        })
+    fn from_records(
+        key: &'a str,
+        key_history: KeyHistory,
+        records: &[impl AsRef<[u8]>],
+    ) -> Result<Self, Error> {
+        let write = Self::from_body(key, key_history, build_request_body(records).into())?;
+        Ok(Self { record_count: Some(records.len()), ..write })
     }
 }
 
-fn encode_records(records: &[Record]) -> Result<Bytes, Error> {
-    #[derive(Serialize)]
-    struct Body<'a> {
-        records: &'a [Record],
-    }
-    Ok(serde_json::to_vec(&Body { records })?.into())
+fn encode_records(records: &[Record]) -> serde_json::Result<Vec<Vec<u8>>> {
+    records.iter().map(serde_json::to_vec).collect()
 }
 
 fn check_receipt(receipt: Receipt, record_count: Option<usize>) -> Result<Receipt, Error> {
@@ -124,18 +124,23 @@ fn check_receipt(receipt: Receipt, record_count: Option<usize>) -> Result<Receip
 impl Client {
     /// Saves `records` exactly once, at consecutive positions.
     pub async fn submit_records(&self, records: &[Record]) -> Result<Receipt, Error> {
-        self.submit_records_with_key(&generate_idempotency_key(), records).await
+        self.submit_encoded_records(
+            &generate_idempotency_key(),
+            KeyHistory::Unused,
+            &encode_records(records)?,
+        )
+        .await
     }
 
     /// The same `key` and `records` give the same receipt, also in a later run of the app.
     pub async fn submit_records_with_key(&self, key: &str, records: &[Record]) -> Result<Receipt, Error> {
-        self.submit_write(&Write::from_records(key, records, false)?, self.endpoint.create_deadline()).await
+        self.submit_encoded_records(key, KeyHistory::Unknown, &encode_records(records)?).await
     }
 
     /// For `records` that another client has already sent with `key`, and got no result for. A draw among
     /// them whose round is due is saved as `late`.
     pub async fn resend_records(&self, key: &str, records: &[Record]) -> Result<Receipt, Error> {
-        self.submit_write(&Write::from_records(key, records, true)?, self.endpoint.create_deadline()).await
+        self.submit_encoded_records(key, KeyHistory::Unresolved, &encode_records(records)?).await
     }
 
     /// Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts.
@@ -143,7 +148,7 @@ impl Client {
         &self,
         records: impl IntoIterator<Item = Record>,
     ) -> Result<Vec<Receipt>, Error> {
-        self.submit_in_batches_with_key(&generate_idempotency_key(), records).await
+        self.submit_batches(&generate_idempotency_key(), KeyHistory::Unused, records).await
     }
 
     /// A repeated call with the same `key` and all the same `records` saves only the remaining ones.
@@ -153,8 +158,17 @@ impl Client {
         key: &str,
         records: impl IntoIterator<Item = Record>,
     ) -> Result<Vec<Receipt>, Error> {
-        let (mut receipts, mut saved_keys, mut saved_count) = (Vec::new(), Vec::new(), 0);
-        let submit_batches = async {
+        self.submit_batches(key, KeyHistory::Unknown, records).await
+    }
+
+    async fn submit_batches(
+        &self,
+        key: &str,
+        key_history: KeyHistory,
+        records: impl IntoIterator<Item = Record>,
+    ) -> Result<Vec<Receipt>, Error> {
+        let (mut receipts, mut saved_count) = (Vec::new(), 0);
+        let submit_requests = async {
             let (mut batch, mut byte_count) = (Vec::new(), 0);
             let mut encoded_records =
                 records.into_iter().map(|record| serde_json::to_vec(&record)).peekable();
@@ -165,25 +179,16 @@ impl Client {
                 {
                     let request_key =
                         if saved_count == 0 { key.to_owned() } else { format!("{key}#{saved_count}") };
-                    receipts.push(self.submit_encoded_records(&request_key, &batch, false).await?);
-                    // After a failure or a cancellation, a refused resend must not report this request as unsaved.
-                    self.unresolved_rounds.lock().insert(request_key.clone(), None);
-                    saved_keys.push(request_key);
+                    receipts.push(self.submit_encoded_records(&request_key, key_history, &batch).await?);
                     saved_count += std::mem::take(&mut batch).len();
                     byte_count = 0;
                 }
             }
             Ok::<_, Error>(())
         };
-        let error = match submit_batches.await {
-            Ok(()) => {
-                let mut unresolved_rounds = self.unresolved_rounds.lock();
-                saved_keys.iter().for_each(|key| _ = unresolved_rounds.remove(key));
-                return Ok(receipts);
-            }
-            Err(error) if error.get_unresolved_write().is_some() => {
-                error.with_write(self.get_url(), key, None)
-            }
+        let error = match submit_requests.await {
+            Ok(()) => return Ok(receipts),
+            Err(error) if error.get_unresolved_write().is_some() => error.with_write(self, key, None),
             Err(error) => error.offset_record_index(saved_count),
         };
         Err(if saved_count == 0 {
@@ -193,26 +198,26 @@ impl Client {
         })
     }
 
-    /// Saves `records`, each of which is the JSON text of one record. `is_resend` has the effect of [`Self::resend_records`].
+    /// Saves `records`, each of which is the JSON text of one record.
     pub async fn submit_encoded_records(
         &self,
         key: &str,
+        key_history: KeyHistory,
         records: &[impl AsRef<[u8]>],
-        is_resend: bool,
     ) -> Result<Receipt, Error> {
-        let write = Write::from_body(key, build_request_body(records).into())?;
-        let write = Write { record_count: Some(records.len()), allow_late: is_resend, ..write };
-        self.submit_write(&write, self.endpoint.create_deadline()).await
+        self.submit_write(&Write::from_records(key, key_history, records)?, self.endpoint.create_deadline())
+            .await
     }
 
     /// Submits a body from [`crate::build_request_body`].
     pub async fn submit_body(&self, key: &str, body: Bytes) -> Result<Receipt, Error> {
-        self.submit_write(&Write::from_body(key, body)?, self.endpoint.create_deadline()).await
+        self.submit_write(&Write::from_body(key, KeyHistory::Unknown, body)?, self.endpoint.create_deadline())
+            .await
     }
 
     /// One attempt, for a caller with its own retry policy; see [`Error::is_retryable`].
     pub async fn submit_body_once(&self, key: &str, body: Bytes) -> Result<Receipt, Error> {
-        self.send_attempt(&Write::from_body(key, body)?).await
+        self.send_attempt(&Write::from_body(key, KeyHistory::Unknown, body)?).await
     }
 
     /// Saves `record` as a draw on the next beacon round that is not due, and returns its position.
@@ -246,9 +251,9 @@ impl Client {
         let mut earlier_round = identity.round.or_else(|| *self.unresolved_rounds.lock().get(key)?);
         let mut records =
             [Record { draw: Some(DrawRequest { id: id.into(), round: Round(0), kind, count }), ..record }];
-        let (mut refused_round, mut previous_duration, mut is_key_used) = (None, Duration::ZERO, false);
+        let (mut refused_round, mut previous_duration) = (None, Duration::ZERO);
         // The key may be that of a saved draw, so a failed read leaves the outcome unknown.
-        let add_write = |error: Error| error.with_write(self.get_url(), key, None);
+        let add_write = |error: Error| error.with_write(self, key, None);
         loop {
             let start_time = std::time::Instant::now();
             let round = match earlier_round {
@@ -263,10 +268,10 @@ impl Client {
             if let Some(draw) = &mut records[0].draw {
                 draw.round = round;
             }
-            let write = Write {
-                draw_round: Some(round),
-                ..Write::from_records(key, &records, earlier_round.is_some())?
-            };
+            let key_history =
+                if earlier_round.is_some() { KeyHistory::Unresolved } else { KeyHistory::Unknown };
+            let write = Write::from_records(key, key_history, &encode_records(&records)?)?;
+            let write = Write { draw_round: Some(round), ..write };
             let problem = match self.submit_write(&write, deadline).await {
                 // After `round_due` no attempt is saved, so a later round does not repeat a draw.
                 Err(Error::Problem(problem))
@@ -277,10 +282,9 @@ impl Client {
                 {
                     problem
                 }
-                Err(error @ Error::Problem(_)) if is_key_used => return Err(add_write(error)),
                 result => return Ok(result?.first_position),
             };
-            is_key_used = problem.code == Some(ProblemCode::IdempotencyKeyReused);
+            let is_key_used = problem.code == Some(ProblemCode::IdempotencyKeyReused);
             // The shorter of the last two attempts, because a single one may have waited through an outage.
             let duration = start_time.elapsed();
             let expected_duration = duration.min(std::mem::replace(&mut previous_duration, duration));
@@ -295,11 +299,7 @@ impl Client {
             } else if deadline.get_remaining() <= 2 * FIRST_RETRY_DELAY.max(expected_duration) {
                 // A further attempt could reach the deadline in flight, with an unknown outcome.
                 let error = deadline.create_error(self.get_url(), problem.into());
-                return Err(if is_key_used {
-                    error.with_write(self.get_url(), key, earlier_round)
-                } else {
-                    error
-                });
+                return Err(if is_key_used { error.with_write(self, key, earlier_round) } else { error });
             } else if refused_round.replace(round) == Some(round) {
                 tokio::time::sleep(FIRST_RETRY_DELAY).await;
             }
@@ -314,7 +314,9 @@ impl Client {
         kind: DrawKind,
         count: u32,
     ) -> Result<Position, Error> {
-        self.submit_draw(record, id, kind, count, &WriteIdentity::default()).await
+        self.submit_draw(record, id, kind, count, &WriteIdentity::default())
+            .await
+            .map_err(Error::resolve_new_draw)
     }
 
     async fn read_draw_round(&self, position: Position, deadline: Deadline) -> Result<Option<Round>, Error> {
@@ -330,8 +332,9 @@ impl Client {
     async fn submit_write(&self, write: &Write<'_>, deadline: Deadline) -> Result<Receipt, Error> {
         retry_request(self.get_url(), deadline, || self.send_attempt(write)).await.map_err(|error| {
             let is_resend = self.is_resend(write);
-            if matches!(error, Error::RetryTimeout { .. }) || (is_resend && !error.is_content_refused()) {
-                return error.with_write(self.get_url(), write.key, write.draw_round.filter(|_| is_resend));
+            let may_be_saved = is_resend || write.key_history != KeyHistory::Unused;
+            if matches!(error, Error::RetryTimeout { .. }) || (may_be_saved && !error.is_content_refused()) {
+                return error.with_write(self, write.key, write.draw_round.filter(|_| is_resend));
             }
             error
         })
@@ -341,7 +344,7 @@ impl Client {
         if self.unresolved_rounds.lock().contains_key(write.key) {
             write.is_unresolved.store(true, Ordering::Relaxed);
         }
-        write.allow_late || write.is_unresolved.load(Ordering::Relaxed)
+        write.key_history == KeyHistory::Unresolved || write.is_unresolved.load(Ordering::Relaxed)
     }
 
     async fn send_attempt(&self, write: &Write<'_>) -> Result<Receipt, Error> {

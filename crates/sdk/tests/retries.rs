@@ -261,8 +261,18 @@ async fn a_refused_repeat_of_cancelled_batches_is_an_unknown_outcome() {
 async fn a_refused_repeat_of_a_partial_write_is_an_unknown_outcome() {
     let records = vec![Record::new("bet", &"x".repeat(3 << 20)).unwrap(); 2];
     let (client, _) = serve_responses(&[RECEIPT, UNAUTHORIZED, UNAUTHORIZED]).await;
-    for is_repeat in [false, true] {
+    for _ in 0..2 {
         let error = client.submit_in_batches_with_key("import", records.clone()).await.unwrap_err();
-        assert_eq!(error.get_unresolved_write().is_some(), is_repeat, "{error}");
+        assert!(error.get_unresolved_write().is_some(), "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_refusal_is_definite_only_with_a_generated_key() {
+    let (client, _) = serve_responses(&[UNAUTHORIZED, &create_status(3), UNAUTHORIZED, UNAUTHORIZED]).await;
+    assert_eq!(client.submit_records(&[create_bet()]).await.unwrap_err().get_status(), Some(401));
+    let result = client.request_draw(create_bet(), "1", DrawKind::Shuffle { size: 2 }, 1).await;
+    assert_eq!(result.unwrap_err().get_status(), Some(401));
+    let result = client.submit_records_with_key("bet", &[create_bet()]).await;
+    assert!(matches!(result, Err(Error::RetryTimeout { write: Some(_), .. })), "{result:?}");
 }

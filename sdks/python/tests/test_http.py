@@ -215,10 +215,10 @@ def test_interrupted_batches_report_too_few_records() -> None:
 
 
 def test_refused_repeat_of_a_partial_write_is_an_unknown_outcome() -> None:
-    with serve_responses(RECEIPT, UNAUTHORIZED, UNAUTHORIZED) as (client, _):
-        for expected_error in PartialWriteError, UnknownOutcomeError:
-            with pytest.raises(expected_error):
-                client.submit_in_batches([LARGE_BET] * 2, idempotency_key="import")
+    with serve_responses(*[RECEIPT, UNAUTHORIZED] * 2, UNAUTHORIZED) as (client, _):
+        for key in None, "import", "import":
+            with pytest.raises(UnknownOutcomeError if key else PartialWriteError):
+                client.submit_in_batches([LARGE_BET] * 2, idempotency_key=key)
 
 
 def test_concurrent_receipt_keeps_the_other_call_unresolved(monkeypatch: pytest.MonkeyPatch) -> None:

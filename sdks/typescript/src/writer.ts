@@ -15,6 +15,9 @@ const MAX_BATCH_BYTES = 4 << 20;
 const MAX_REQUEST_BYTES = 16 << 20;
 /** The index at the start of the `detail` with which the gateway refuses one record of a request. */
 const RECORD_INDEX_PATTERN = /(?<=^records\[)\d+/;
+/** The starts of the `detail` with which the gateway refuses a request's body or key at every attempt. */
+const CONTENT_REFUSAL_PATTERN =
+  /^(records\[|request body: |the request (body )?has |the header Idempotency-Key starts )/;
 
 export interface WriteOptions {
   /** Pass it if the call itself may be repeated, such as after a crash of the caller. */
@@ -34,6 +37,11 @@ export interface DrawOptions {
   round?: number;
   /** Gets each round that the call selects, before it is sent: store it, and pass it as `round` after a crash. */
   onRound?: (round: number) => unknown;
+}
+
+interface RequestOptions extends WriteOptions {
+  /** Whether the SDK has generated `idempotencyKey`. Under any other, another process may have saved the write. */
+  isKeyGenerated?: boolean;
 }
 
 export function encodeRecord(record: LogRecord): string {
@@ -81,7 +89,7 @@ function isContentRefused(error: unknown): boolean {
   return (
     error.code === "round_due" ||
     error.code === "idempotency_key_reused" ||
-    RECORD_INDEX_PATTERN.test(error.detail)
+    CONTENT_REFUSAL_PATTERN.test(error.detail)
   );
 }
 
@@ -111,11 +119,12 @@ export class Writer {
 
   async submitRequest(
     records: string[],
-    options: WriteOptions,
+    options: RequestOptions,
     deadline: Deadline,
     drawRound?: number,
   ): Promise<Receipt> {
     const key = selectIdempotencyKey(options.idempotencyKey);
+    const isKeyGenerated = options.isKeyGenerated ?? options.idempotencyKey === undefined;
     const body = `{"records":[${records.join(",")}]}`;
     const byteCount = Buffer.byteLength(body);
     if (byteCount > MAX_REQUEST_BYTES)
@@ -146,7 +155,7 @@ export class Writer {
     try {
       return await retryRequest(sendAttempt, deadline, `POST ${this.#endpoint.url}/v1/records`);
     } catch (error) {
-      if (error instanceof TimeoutError || (isResend() && !isContentRefused(error)))
+      if (error instanceof TimeoutError || ((isResend() || !isKeyGenerated) && !isContentRefused(error)))
         throw new UnknownOutcomeError(key, error as Error, isResend() ? drawRound : undefined);
       throw error;
     }
@@ -158,25 +167,21 @@ export class Writer {
     timeoutMs: number,
   ): Promise<Receipt[]> {
     const key = selectIdempotencyKey(callerKey);
-    const receiptsByKey = new Map<string, Receipt>();
+    const isKeyGenerated = callerKey === undefined;
+    const receipts: Receipt[] = [];
     let savedCount = 0;
     let idempotencyKey = key;
     try {
       for (const batch of splitBatches(records)) {
-        receiptsByKey.set(
-          idempotencyKey,
-          await this.submitRequest(batch, { idempotencyKey }, new Deadline(timeoutMs)),
+        receipts.push(
+          await this.submitRequest(batch, { idempotencyKey, isKeyGenerated }, new Deadline(timeoutMs)),
         );
         savedCount += batch.length;
         idempotencyKey = `${key}#${savedCount}`;
       }
     } catch (error) {
-      const receipts = [...receiptsByKey.values()];
-      // A repeated call resends the saved requests, and a refusal must not report them as unsaved.
-      for (const savedKey of receiptsByKey.keys()) this.#unresolvedRounds.set(savedKey, undefined);
       // `records` may have thrown `error` before the resend of an earlier call's request.
-      const isUnresolved = this.#unresolvedRounds.has(idempotencyKey) && !isContentRefused(error);
-      if (isUnresolved || error instanceof UnknownOutcomeError) {
+      if (error instanceof UnknownOutcomeError || (!isKeyGenerated && !isContentRefused(error))) {
         const thrown = error instanceof UnknownOutcomeError ? error.cause : error;
         const cause = thrown instanceof Error ? thrown : new Error(inspect(thrown));
         throw Object.assign(new UnknownOutcomeError(key, cause), { receipts });
@@ -184,7 +189,7 @@ export class Writer {
       if (savedCount === 0) throw error;
       throw new PartialWriteError(receipts, savedCount, offsetRecordIndex(error, savedCount));
     }
-    return [...receiptsByKey.values()];
+    return receipts;
   }
 
   async submitDraw(
@@ -198,7 +203,6 @@ export class Writer {
     let earlierRound = options.round ?? this.#unresolvedRounds.get(idempotencyKey);
     let refusedRound: number | undefined;
     let previousDurationMs = 0;
-    let isKeyUsed = false;
     const { idempotencyKey: callerKey, onRound } = options;
     const encodeDraw = createDrawEncoder(record, drawId, parameters);
     const throwUnknownOutcome = (cause: Error): never => {
@@ -215,16 +219,16 @@ export class Writer {
       const startMs = performance.now();
       const round = earlierRound ?? (await selectRound());
       try {
-        const writeOptions = { idempotencyKey, allowLate: earlierRound !== undefined };
+        const writeOptions = {
+          idempotencyKey,
+          isKeyGenerated: callerKey === undefined,
+          allowLate: earlierRound !== undefined,
+        };
         return (await this.submitRequest([encodeDraw(round)], writeOptions, deadline, round)).first_position;
       } catch (error) {
         // After `round_due` no attempt is saved, so a later round does not repeat a draw.
         if (!(error instanceof ApiError)) throw error;
-        if (error.code !== "round_due" && error.code !== "idempotency_key_reused") {
-          if (isKeyUsed) throwUnknownOutcome(error);
-          throw error;
-        }
-        isKeyUsed = error.code === "idempotency_key_reused";
+        if (error.code !== "round_due" && error.code !== "idempotency_key_reused") throw error;
         // The shorter of the last two attempts, because a single one may have waited through an outage.
         const durationMs = performance.now() - startMs;
         const expectedDurationMs = Math.min(durationMs, previousDurationMs);
@@ -238,7 +242,7 @@ export class Writer {
           if (earlierRound === undefined || earlierRound === round) throw error;
         } else if (deadline.getRemainingMs() <= 2 * Math.max(FIRST_RETRY_DELAY_MS, expectedDurationMs)) {
           // A further attempt could reach the deadline in flight, with an unknown outcome.
-          if (isKeyUsed) throwUnknownOutcome(error);
+          if (error.code === "idempotency_key_reused") throwUnknownOutcome(error);
           const message = `draw "${drawId}" was not saved, as each attempt was refused: ${error.message}`;
           throw new TimeoutError(message, { cause: error });
         } else if (round === refusedRound) {

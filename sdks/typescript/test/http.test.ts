@@ -209,9 +209,17 @@ for (const recordCount of [0, 2]) {
 }
 
 test("a refused repeat of a partial write is an unknown outcome", async (context) => {
-  const { client } = await serveResponses(context, [RECEIPT, UNAUTHORIZED, UNAUTHORIZED]);
-  for (const name of ["PartialWriteError", "UnknownOutcomeError"])
-    await assert.rejects(client.submitInBatches(LARGE_BETS, { idempotencyKey: "import" }), { name });
+  const { client } = await serveResponses(context, [
+    RECEIPT,
+    UNAUTHORIZED,
+    RECEIPT,
+    UNAUTHORIZED,
+    UNAUTHORIZED,
+  ]);
+  for (const idempotencyKey of [undefined, "import", "import"]) {
+    const name = idempotencyKey ? "UnknownOutcomeError" : "PartialWriteError";
+    await assert.rejects(client.submitInBatches(LARGE_BETS, { idempotencyKey }), { name });
+  }
 });
 
 test("a concurrent receipt keeps the other call unresolved", async (context) => {

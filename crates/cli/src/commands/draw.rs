@@ -88,7 +88,9 @@ async fn submit_draw(client: &Client, arguments: &Arguments) -> Result<Position>
     let id = arguments.id.as_ref().unwrap_or(&identity.idempotency_key);
     // `--wait 0s` asks only whether the outcome is ready, and must still save the draw.
     let client = client.clone().with_retry_timeout(arguments.wait.max(MIN_RECEIPT_TIMEOUT));
-    client.submit_draw(record, id, kind, arguments.count, &identity).await.map_err(describe_retry)
+    client.submit_draw(record, id, kind, arguments.count, &identity).await.map_err(|error| {
+        describe_retry(if arguments.idempotency_key.is_some() { error } else { error.resolve_new_draw() })
+    })
 }
 
 fn describe_retry(error: wildgate_sdk::Error) -> anyhow::Error {

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::Serialize;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
-use wildgate_sdk::{Client, Height, Position, generate_idempotency_key};
+use wildgate_sdk::{Client, Height, KeyHistory, Position, generate_idempotency_key};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::blocking_stream::BlockingStream;
@@ -140,8 +140,7 @@ fn describe_failure(error: wildgate_sdk::Error, key: &str, first_line: u64, last
     let lines = format!("lines {first_line} to {last_line}");
     match error {
         // The SDK's own message has the key of the request, not that of the command.
-        wildgate_sdk::Error::RetryTimeout { source, .. }
-        | wildgate_sdk::Error::UnknownOutcome { source, .. } => {
+        wildgate_sdk::Error::RetryTimeout { source, .. } => {
             let key = shlex::try_quote(key).unwrap_or_default();
             anyhow!(source).context(format!(
                 "{lines} got no receipt and may still be saved; repeat the command with the same input and \
@@ -161,9 +160,10 @@ async fn submit_records(
     summary: &mut SubmitSummary,
 ) -> Result<()> {
     let assembly_timeout = idempotency_key.is_none().then_some(ASSEMBLY_TIMEOUT);
+    let key_history = if idempotency_key.is_some() { KeyHistory::Unknown } else { KeyHistory::Unused };
     let key = idempotency_key.unwrap_or_else(generate_idempotency_key);
     loop {
-        let is_resend = resent_lines.is_some();
+        let key_history = if resent_lines.is_some() { KeyHistory::Unresolved } else { key_history };
         let request = match resent_lines.take() {
             Some(lines) => assemble_resent_request(&mut records, lines).await?,
             None => assemble_request(&mut records, assembly_timeout).await,
@@ -171,7 +171,7 @@ async fn submit_records(
         let Some((first, last)) = request.first().zip(request.last()) else { return Ok(()) };
         let texts = Vec::from_iter(request.iter().map(|line| &line.record));
         let receipt =
-            client.submit_encoded_records(&format!("{key}#{}", first.line_number), &texts, is_resend).await;
+            client.submit_encoded_records(&format!("{key}#{}", first.line_number), key_history, &texts).await;
         let receipt =
             receipt.map_err(|error| describe_failure(error, &key, first.line_number, last.line_number))?;
         summary.record_count += u64::from(receipt.record_count);

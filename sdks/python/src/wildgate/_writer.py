@@ -6,7 +6,7 @@ import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager, nullcontext
 from http import HTTPStatus
-from typing import cast
+from typing import NamedTuple, cast
 
 from wildgate._http import Endpoint
 from wildgate._json import encode_json
@@ -18,6 +18,10 @@ MAX_BATCH_BYTES = 4 << 20
 MAX_REQUEST_BYTES = 16 << 20
 # The start of the `detail` with which the gateway refuses one record of a request.
 RECORD_INDEX_PATTERN = re.compile(r"\Arecords\[(\d+)\]")
+# The starts of the `detail` with which the gateway refuses a request's body or key at every attempt.
+CONTENT_REFUSAL_PATTERN = re.compile(
+    r"records\[|request body: |the request (body )?has |the header Idempotency-Key starts "
+)
 
 
 def split_batches(records: Iterable[Record]) -> Iterator[list[bytes]]:
@@ -33,13 +37,19 @@ def split_batches(records: Iterable[Record]) -> Iterator[list[bytes]]:
         yield batch
 
 
-def select_idempotency_key(idempotency_key: str | None) -> str:
+class IdempotencyKey(NamedTuple):
+    text: str
+    # Another process may have saved the write under a key that the caller has supplied.
+    is_from_caller: bool
+
+
+def select_idempotency_key(idempotency_key: str | None) -> IdempotencyKey:
     if idempotency_key is None:
-        return secrets.token_hex(16)
+        return IdempotencyKey(secrets.token_hex(16), is_from_caller=False)
     # HTTP would remove the spaces, and two different keys would become one.
     if re.search(r"[\x00-\x1f\x7f]|\A | \Z", idempotency_key):
         raise ValueError(f"{idempotency_key=} has a control character, or a leading or trailing space")
-    return idempotency_key
+    return IdempotencyKey(idempotency_key, is_from_caller=True)
 
 
 def check_receipt(response: object, record_count: int) -> Receipt:
@@ -55,7 +65,7 @@ def check_receipt(response: object, record_count: int) -> Receipt:
 def is_content_refused(error: Exception) -> bool:
     """Whether the gateway refused the records themselves, so that it has saved no earlier attempt either."""
     return isinstance(error, ApiError) and (
-        error.code in ("round_due", "idempotency_key_reused") or bool(RECORD_INDEX_PATTERN.match(str(error.detail)))
+        error.code in ("round_due", "idempotency_key_reused") or bool(CONTENT_REFUSAL_PATTERN.match(str(error.detail)))
     )
 
 
@@ -75,8 +85,14 @@ class Writer:
         self._unresolved_rounds: dict[str, int | None] = {}
 
     def submit_request(
-        self, records: Sequence[bytes], key: str, deadline: Deadline, allow_late: bool, draw_round: int | None = None
+        self,
+        records: Sequence[bytes],
+        idempotency_key: IdempotencyKey,
+        deadline: Deadline,
+        allow_late: bool,
+        draw_round: int | None = None,
     ) -> Receipt:
+        key, is_from_caller = idempotency_key
         body = b'{"records":[' + b",".join(records) + b"]}"
         if len(body) > MAX_REQUEST_BYTES:
             detail = f"the request body has {len(body)} bytes; the limit is {MAX_REQUEST_BYTES}"
@@ -103,36 +119,32 @@ class Writer:
             return retry_request(send_attempt, deadline, f"POST {self._endpoint.url}/v1/records")
         except (TimeoutError, WildgateError) as error:
             is_resend = is_resend or key in self._unresolved_rounds
-            if isinstance(error, TimeoutError) or (is_resend and not is_content_refused(error)):
+            if isinstance(error, TimeoutError) or ((is_resend or is_from_caller) and not is_content_refused(error)):
                 raise UnknownOutcomeError(key, error, draw_round if is_resend else None) from error
             raise
 
-    def submit_batches(self, records: Iterable[Record], key: str, timeout_s: float) -> list[Receipt]:
-        receipts_by_key: dict[str, Receipt] = {}
+    def submit_batches(self, records: Iterable[Record], key: IdempotencyKey, timeout_s: float) -> list[Receipt]:
+        receipts: list[Receipt] = []
         saved_count, request_key = 0, key
         try:
             for batch in split_batches(records):
-                receipts_by_key[request_key] = self.submit_request(batch, request_key, Deadline(timeout_s), False)
+                receipts.append(self.submit_request(batch, request_key, Deadline(timeout_s), False))
                 saved_count += len(batch)
-                request_key = f"{key}#{saved_count}"
-        except BaseException as error:
-            # A repeated call resends the saved requests, and a refusal must not report them as unsaved.
-            self._unresolved_rounds.update(dict.fromkeys(receipts_by_key))
-            if not isinstance(error, Exception):
-                raise
+                request_key = key._replace(text=f"{key.text}#{saved_count}")
+        except Exception as error:
             # `records` may have raised `error` before the resend of an earlier call's request.
-            is_unresolved = request_key in self._unresolved_rounds and not is_content_refused(error)
-            if is_unresolved or isinstance(error, UnknownOutcomeError):
-                call_error = UnknownOutcomeError(key, error.cause if isinstance(error, UnknownOutcomeError) else error)
-                call_error.receipts = list(receipts_by_key.values())
+            if isinstance(error, UnknownOutcomeError) or (key.is_from_caller and not is_content_refused(error)):
+                cause = error.cause if isinstance(error, UnknownOutcomeError) else error
+                call_error = UnknownOutcomeError(key.text, cause)
+                call_error.receipts = receipts
                 raise call_error from call_error.cause
             if not saved_count:
                 raise
             if isinstance(error, ApiError) and (match := RECORD_INDEX_PATTERN.match(str(error.detail))):
                 error.detail = f"records[{saved_count + int(match[1])}]{error.detail[match.end() :]}"
                 error.args = (error.status, error.detail)
-            raise PartialWriteError(list(receipts_by_key.values()), error) from error
-        return list(receipts_by_key.values())
+            raise PartialWriteError(receipts, error) from error
+        return receipts
 
     def submit_draw(
         self,
@@ -144,9 +156,10 @@ class Writer:
         on_round: Callable[[int], object] | None,
         deadline: Deadline,
     ) -> int:
-        key = select_idempotency_key(idempotency_key)
+        request_key = select_idempotency_key(idempotency_key)
+        key = request_key.text
         earlier_round = earlier_round or self._unresolved_rounds.get(key)
-        refused_round, previous_duration_s, is_key_used = None, 0.0, False
+        refused_round, previous_duration_s = None, 0.0
         while True:
             start_time = time.monotonic()
             # The caller's key may be that of a saved draw.
@@ -156,15 +169,12 @@ class Writer:
                 on_round(draw_round)
             encoded = encode_json({**record, "draw": {"id": draw_id, "round": draw_round, **parameters}})
             try:
-                receipt = self.submit_request([encoded], key, deadline, earlier_round is not None, draw_round)
+                receipt = self.submit_request([encoded], request_key, deadline, earlier_round is not None, draw_round)
                 return receipt["first_position"]
             except ApiError as error:
                 # After `round_due` no attempt is saved, so a later round does not repeat a draw.
                 if error.code not in ("round_due", "idempotency_key_reused"):
-                    if is_key_used:
-                        raise UnknownOutcomeError(key, error, earlier_round) from error
                     raise
-                is_key_used = error.code == "idempotency_key_reused"
                 # The shorter of the last two attempts, because a single one may have waited through an outage.
                 duration_s = time.monotonic() - start_time
                 expected_duration_s, previous_duration_s = min(duration_s, previous_duration_s), duration_s
@@ -177,7 +187,7 @@ class Writer:
                         raise
                 elif deadline.get_remaining_s() <= 2 * max(FIRST_RETRY_DELAY_S, expected_duration_s):
                     # A further attempt could reach the deadline in flight, with an unknown outcome.
-                    if is_key_used:
+                    if error.code == "idempotency_key_reused":
                         raise UnknownOutcomeError(key, error, earlier_round) from error
                     message = f"draw {draw_id!r} was not saved, as each attempt was refused: {error}"
                     raise TimeoutError(message) from error
