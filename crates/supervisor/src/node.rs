@@ -430,14 +430,10 @@ impl NodeTask {
     }
 }
 
-/// Without a process, this closes the node's incoming connections and returns only an error.
+/// Without a process, this closes the node's incoming connections and never returns.
 async fn receive_event(process: &mut Option<Process>, listeners: &Listeners) -> Result<NodeEvent> {
     match process {
         Some(process) => process.channel.receive_message().await,
-        None => {
-            let Err(error) =
-                tokio::try_join!(close_connections(&listeners.peer), close_connections(&listeners.http));
-            Err(error).context("cannot watch the listeners")
-        }
+        None => match tokio::join!(close_connections(&listeners.peer), close_connections(&listeners.http)) {},
     }
 }

@@ -124,11 +124,12 @@ impl Listeners {
 }
 
 /// Accepts and closes connections, so that the clients of a node that is down fail at once.
-pub(crate) async fn close_connections(listener: &TcpListener) -> std::io::Result<Infallible> {
-    let listener = tokio::net::TcpListener::from_std(listener.try_clone()?)?;
+pub(crate) async fn close_connections(listener: &TcpListener) -> Infallible {
     loop {
-        if listener.accept().await.is_err() {
-            tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+        if let Ok(listener) = listener.try_clone().and_then(tokio::net::TcpListener::from_std) {
+            while listener.accept().await.is_ok() {}
         }
+        // An error such as EMFILE would recur at once.
+        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
     }
 }
