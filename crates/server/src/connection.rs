@@ -20,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::disconnect::{DisconnectDetector, ResponseStage};
 use crate::hyper_exchange::serve_exchange;
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
 
@@ -78,7 +79,13 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
         READ_BUFFER.with_borrow_mut(|buffer| (&stream).read(buffer).map(|count| buffer[..count].to_vec()));
     let stream = TcpStream::from_std(stream).ok()?;
     let timer = pin!(sleep(IDLE_TIMEOUT));
-    let mut connection = Connection { stream, input: input.unwrap_or_default(), timer, is_configured: false };
+    let mut connection = Connection {
+        stream,
+        input: input.unwrap_or_default(),
+        timer,
+        is_configured: false,
+        disconnect: DisconnectDetector::default(),
+    };
     let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
     loop {
         match connection.serve_request(admission, plain_path, &answer).await {
@@ -109,6 +116,7 @@ struct Connection<'a> {
     /// Reused, because moving a deadline forward costs less than registering one.
     timer: Pin<&'a mut Sleep>,
     is_configured: bool,
+    disconnect: DisconnectDetector,
 }
 
 impl Connection<'_> {
@@ -135,8 +143,9 @@ impl Connection<'_> {
             };
             let response = check_reset(self.wait_for_response(pin!(response)).await?)?;
             let bytes = encode_response(response).ok_or(ConnectionEnd::Closed)?;
+            let bytes = &bytes[self.disconnect.take_probe_byte_count()..];
             // `write_all` alone would wait for the poller to report a new stream as writable.
-            let sent_count = send(&self.stream, &bytes, SendFlags::NOSIGNAL).unwrap_or(0);
+            let sent_count = send(&self.stream, bytes, SendFlags::NOSIGNAL).unwrap_or(0);
             return self.stream.write_all(&bytes[sent_count..]).await.map_err(|_| ConnectionEnd::Closed);
         }
         // A connection that was made before the listener had its options has not inherited them.
@@ -145,8 +154,15 @@ impl Connection<'_> {
         }
         let input = Bytes::from(std::mem::take(&mut self.input));
         // Boxed, because every connection reserves space for this function's future.
-        self.input =
-            Box::pin(serve_exchange(&mut self.stream, input, header_deadline, admission, answer)).await?;
+        self.input = Box::pin(serve_exchange(
+            &mut self.stream,
+            &mut self.disconnect,
+            input,
+            header_deadline,
+            admission,
+            answer,
+        ))
+        .await?;
         Ok(())
     }
 
@@ -164,7 +180,7 @@ impl Connection<'_> {
         .await
     }
 
-    /// Fails if the client disconnects first, unless it has sent a further request.
+    /// Fails if the client disconnects first.
     async fn wait_for_response(
         &mut self,
         mut response: Pin<&mut impl Future<Output = Response>>,
@@ -186,10 +202,7 @@ impl Connection<'_> {
     }
 
     fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionEnd> {
-        if self.input.is_empty() {
-            let _ = self.poll_input(context)?;
-        }
-        Ok(())
+        self.disconnect.poll_disconnect(context, &self.stream, ResponseStage::Unsent)
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionEnd>> {

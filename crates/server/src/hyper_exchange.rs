@@ -17,23 +17,21 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 use wildgate_api::Problem;
 
 use crate::budget::StreamBudget;
 use crate::connection::{
     ConnectionAdmission, ConnectionEnd, IDLE_TIMEOUT, MAX_CONNECTION_BUFFER_BYTES, check_reset,
-    configure_socket,
 };
+use crate::disconnect::{DisconnectDetector, ResponseStage};
 use crate::plain_request::{encode_response, is_keep_alive};
+use crate::stall::StallDetector;
 
 /// For the rest of a request that was answered early. A write's body has as long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(60);
-/// See `LentStream::poll_stall`.
-const STALL_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Of the latest request. hyper does not tell when it is between two.
 #[derive(Default)]
@@ -48,6 +46,7 @@ struct ExchangeProgress {
     /// hyper could not parse the next request, and its response, which has no body, was not sent.
     is_error_response_dropped: bool,
     stream_budget: Option<StreamBudget>,
+    written_bytes: usize,
 }
 
 type SharedProgress = Arc<Mutex<ExchangeProgress>>;
@@ -57,6 +56,7 @@ type SharedProgress = Arc<Mutex<ExchangeProgress>>;
 /// If a handler leaves a request's body unread, hyper keeps the connection for the next request too, or closes it.
 pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     stream: &mut TcpStream,
+    disconnect: &mut DisconnectDetector,
     input: Bytes,
     header_deadline: Instant,
     admission: ConnectionAdmission,
@@ -81,32 +81,47 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
             )
         })
     });
+    let (disconnect, mut stall) = (Mutex::new(disconnect), StallDetector::new(stream));
     let mut connection = http1::Builder::new()
+        .half_close(true)
         .keep_alive(is_accepted)
         .max_buf_size(MAX_CONNECTION_BUFFER_BYTES)
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .serve_connection(
-            TokioIo::new(LentStream { input, stream, progress: progress.clone(), stall_timer: None }),
+            TokioIo::new(LentStream { input, stream, progress: progress.clone(), disconnect: &disconnect }),
             service,
         );
     // hyper's own timeout starts only now, and serves the later requests for which it keeps the connection.
     let mut header_timer = pin!(sleep_until(header_deadline));
-    let result = poll_fn(|context| match connection.poll_unpin(context) {
-        Poll::Pending if progress.lock().is_complete() => Poll::Ready(Ok(None)),
-        Poll::Pending if !progress.lock().has_request => {
-            header_timer.poll_unpin(context).map(|()| Err(ConnectionEnd::Closed))
+    let mut poll_client = |context: &mut Context<'_>| {
+        let progress = progress.lock();
+        if !progress.is_response_due() {
+            return Ok(());
         }
-        poll => poll.map(|result| Ok(Some(result))),
+        disconnect.lock().poll_disconnect(context, stream, progress.get_response_stage())?;
+        stall.poll_stall(context, progress.written_bytes, progress.stream_budget.as_ref())
+    };
+    let result = poll_fn(|context| {
+        // The handler must not count a response as delivered after its client has disconnected.
+        poll_client(context)?;
+        match connection.poll_unpin(context) {
+            Poll::Pending if progress.lock().is_complete() => Poll::Ready(Ok(None)),
+            Poll::Pending if !progress.lock().has_request => {
+                header_timer.poll_unpin(context).map(|()| Err(ConnectionEnd::Closed))
+            }
+            Poll::Pending => {
+                poll_client(context)?;
+                Poll::Pending
+            }
+            Poll::Ready(result) => Poll::Ready(Ok(Some(result))),
+        }
     })
     .await?;
+    drop(stall);
     let Some(result) = result else {
         let parts = connection.into_parts();
-        let LentStream { input, stream, stall_timer, .. } = parts.io.into_inner();
-        if stall_timer.is_some() {
-            configure_socket(SockRef::from(&*stream));
-        }
-        return Ok([parts.read_buf, input].concat());
+        return Ok([parts.read_buf, parts.io.into_inner().input].concat());
     };
     drop(connection);
     let progress = std::mem::take(&mut *progress.lock());
@@ -155,6 +170,14 @@ fn is_persistent(headers: &HeaderMap) -> bool {
 impl ExchangeProgress {
     fn is_complete(&self) -> bool {
         self.is_persistent && self.is_request_read && self.is_response_taken && self.is_flushed
+    }
+
+    fn get_response_stage(&self) -> ResponseStage {
+        match (self.written_bytes, &self.stream_budget) {
+            (0, _) => ResponseStage::Unsent,
+            (_, None) => ResponseStage::Sending,
+            (_, Some(_)) => ResponseStage::Streaming,
+        }
     }
 
     fn is_response_due(&self) -> bool {
@@ -222,35 +245,37 @@ impl Drop for ResponseBody {
 }
 
 /// Reads `input` before `stream`.
-struct LentStream<'a> {
+struct LentStream<'a, 'b> {
     input: Bytes,
-    stream: &'a mut TcpStream,
+    stream: &'a TcpStream,
     progress: SharedProgress,
-    /// Set once a write of a stream's response has blocked.
-    stall_timer: Option<Pin<Box<Sleep>>>,
+    disconnect: &'a Mutex<&'b mut DisconnectDetector>,
 }
 
-impl LentStream<'_> {
-    /// TCP shows no progress until a client has read much of its receive buffer, so a slow reader looks like a stalled
-    /// one. A blocked stream is therefore exempt from `IDLE_TIMEOUT`, except while other readers need its memory.
-    fn poll_stall(&mut self, context: &mut Context<'_>) {
-        let Some(StreamBudget(budget)) = self.progress.lock().stream_budget.clone() else { return };
-        while self.stall_timer.as_mut().is_none_or(|timer| timer.poll_unpin(context).is_ready()) {
-            let user_timeout = budget.is_under_pressure().then_some(IDLE_TIMEOUT);
-            let _ = SockRef::from(&*self.stream).set_tcp_user_timeout(user_timeout);
-            self.stall_timer = Some(Box::pin(sleep(STALL_CHECK_INTERVAL)));
+/// Repeats `operation` whenever `poll_ready` reports readiness, until it does not block.
+fn poll_operation(
+    mut poll_ready: impl FnMut() -> Poll<io::Result<()>>,
+    mut operation: impl FnMut() -> io::Result<usize>,
+) -> Poll<io::Result<usize>> {
+    loop {
+        ready!(poll_ready())?;
+        match operation() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return Poll::Ready(result),
         }
     }
 }
 
-impl AsyncRead for LentStream<'_> {
+impl AsyncRead for LentStream<'_, '_> {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         if self.input.is_empty() {
-            return Pin::new(&mut self.stream).poll_read(context, buffer);
+            let stream = self.stream;
+            return poll_operation(|| stream.poll_read_ready(context), || stream.try_read_buf(buffer))
+                .map_ok(drop);
         }
         let byte_count = self.input.len().min(buffer.remaining());
         buffer.put_slice(&self.input.split_to(byte_count));
@@ -258,13 +283,13 @@ impl AsyncRead for LentStream<'_> {
     }
 }
 
-impl AsyncWrite for LentStream<'_> {
+impl AsyncWrite for LentStream<'_, '_> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
@@ -274,12 +299,15 @@ impl AsyncWrite for LentStream<'_> {
             return Poll::Ready(Ok(slices.iter().map(|slice| slice.len()).sum()));
         }
         progress.is_flushed = false;
-        drop(progress);
-        let result = Pin::new(&mut self.stream).poll_write_vectored(context, slices);
-        if result.is_pending() {
-            self.poll_stall(context);
-        }
-        result
+        let byte_count = match self.disconnect.lock().take_probe_byte_count() {
+            0 => ready!(poll_operation(
+                || self.stream.poll_write_ready(context),
+                || self.stream.try_write_vectored(slices),
+            ))?,
+            probe_byte_count => probe_byte_count,
+        };
+        progress.written_bytes += byte_count;
+        Poll::Ready(Ok(byte_count))
     }
 
     fn is_write_vectored(&self) -> bool {

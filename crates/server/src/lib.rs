@@ -5,7 +5,9 @@ mod app_reads;
 mod backlog;
 mod batch_cache;
 mod budget;
+mod client_socket;
 mod connection;
+mod disconnect;
 mod drand;
 mod event_source;
 mod guard;
@@ -29,6 +31,7 @@ mod server;
 mod shared_scan;
 mod signer_counts;
 mod source;
+mod stall;
 #[cfg(test)]
 mod test_log;
 mod thread_pool;

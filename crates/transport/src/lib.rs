@@ -62,7 +62,7 @@ use crate::poller::MAX_QUEUED_NOTICE_COUNT;
 pub use crate::poller::Poller;
 use crate::proposal_repeats::ProposalRepeats;
 pub use crate::rate_limit::{PeerBudget, RateLimits};
-pub use crate::round_trip::{RoundTripSampler, read_send_idle_time};
+pub use crate::round_trip::{RoundTripSampler, read_close_delay, read_send_idle_time, read_unsent_bytes};
 use crate::traffic::Traffic;
 pub use crate::traffic::TrafficCount;
 

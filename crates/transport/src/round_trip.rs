@@ -51,7 +51,7 @@ pub(crate) fn read_round_trip(stream: &impl AsRawFd) -> Option<Duration> {
 }
 
 #[cfg(target_os = "linux")]
-pub(crate) fn read_unsent_bytes(stream: &impl AsRawFd) -> Option<usize> {
+pub fn read_unsent_bytes(stream: &impl AsRawFd) -> Option<usize> {
     Some(read_tcp_info(stream)?.tcpi_notsent_bytes as usize)
 }
 
@@ -61,13 +61,25 @@ pub fn read_send_idle_time(stream: &impl AsRawFd) -> Option<Duration> {
     Some(Duration::from_millis(read_tcp_info(stream)?.tcpi_last_data_sent.into()))
 }
 
+/// The time from the last received data to the last received segment, which is the FIN if the peer has just closed.
+#[cfg(target_os = "linux")]
+pub fn read_close_delay(stream: &impl AsRawFd) -> Option<Duration> {
+    let info = read_tcp_info(stream)?;
+    Some(Duration::from_millis(info.tcpi_last_data_recv.saturating_sub(info.tcpi_last_ack_recv).into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_close_delay(_stream: &impl AsRawFd) -> Option<Duration> {
+    None
+}
+
 #[cfg(not(target_os = "linux"))]
 pub fn read_send_idle_time(_stream: &impl AsRawFd) -> Option<Duration> {
     None
 }
 
 #[cfg(not(target_os = "linux"))]
-pub(crate) fn read_unsent_bytes(_stream: &impl AsRawFd) -> Option<usize> {
+pub fn read_unsent_bytes(_stream: &impl AsRawFd) -> Option<usize> {
     None
 }
 
