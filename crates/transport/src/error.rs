@@ -11,6 +11,8 @@ pub(crate) enum ConnectionError {
     Io(#[from] io::Error),
     #[error("the peer closed the connection")]
     Closed,
+    #[error("the peer closed the connection because it was idle")]
+    Idle,
     #[error("no response within {0:?}")]
     Timeout(Duration),
     #[error("the peer does not use the Wildgate wire protocol")]
@@ -47,6 +49,6 @@ impl ConnectionError {
 
     /// Whether a stopped or unreachable peer explains the error, which is then not worth a warning.
     pub fn is_outage(&self) -> bool {
-        matches!(self, Self::Io(_) | Self::Closed | Self::Timeout(_))
+        matches!(self, Self::Io(_) | Self::Closed | Self::Idle | Self::Timeout(_))
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A frame is a little-endian `u32` length and a Borsh-encoded message. The concatenated frames are
 //! cut into chunks, each sent as a little-endian `u16` length and a Noise ciphertext. An empty chunk aborts the
-//! incomplete frame before it.
+//! incomplete frame before it, and is otherwise a keepalive. An empty frame closes an idle connection.
 
 use std::sync::Arc;
 
@@ -18,6 +18,7 @@ const FIRST_DATA_NONCE: u64 = 1;
 pub(crate) const TAG_BYTES: usize = 16;
 pub(crate) const MAX_CHUNK_PLAINTEXT_BYTES: usize = u16::MAX as usize - TAG_BYTES;
 const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
+pub(crate) const CLOSE_FRAME: [u8; FRAME_PREFIX_BYTES] = 0_u32.to_le_bytes();
 const CHUNK_PREFIX_BYTES: usize = size_of::<u16>();
 
 /// Operators send and receive only single signatures, apart from their traffic with producers.
@@ -165,6 +166,9 @@ impl Decoder {
         let Some((byte_count, body)) = split_frame(&self.plaintext[self.plaintext_offset..]) else {
             return Ok(None);
         };
+        if byte_count == 0 {
+            return Err(ConnectionError::Idle);
+        }
         if byte_count > self.frame_limit {
             return Err(ConnectionError::FrameSize { byte_count, limit: self.frame_limit });
         }

@@ -4,7 +4,8 @@
 //! messages to one peer stay in order unless the connection is replaced.
 //!
 //! Producers and operators dial all validators and operators at start. So do validators among
-//! themselves, except on very crowded machines, where one dials another when it has a message for it.
+//! themselves, except on very crowded machines, where one dials another when it has a message for it, and
+//! closes the connection when it is idle.
 //!
 //! A sender writes to the socket itself, and one [`Poller`] reads all connections. Dials, handshakes and delayed
 //! frames are Tokio tasks.
@@ -20,6 +21,7 @@ mod error;
 mod event;
 mod framing;
 mod handshake;
+mod idle_links;
 mod link;
 mod link_faults;
 mod link_table;
@@ -38,7 +40,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::net::TcpListener;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -108,6 +110,7 @@ impl Transport {
         let endpoint = Arc::new(Endpoint {
             links: LinkTable::new(&committee, identity, create_link),
             has_mesh: dialer::is_mesh_affordable(&addresses.validators),
+            is_leader_turn_near: AtomicBool::default(),
             dial_window: DialWindow::new(committee.get_validator_count()),
             credentials: Credentials::new(committee, identity, keys),
             throttle_count: AtomicU64::default(),
@@ -127,6 +130,9 @@ impl Transport {
         }
         dialer::ensure_dialers(&endpoint, dialer::list_initial_links(&endpoint), DialPriority::Normal);
         endpoint.spawn_task(link_faults::watch_fault_changes(endpoint.clone()));
+        if !endpoint.has_mesh && matches!(identity, Peer::Validator(_)) {
+            endpoint.spawn_task(idle_links::schedule_idle_checks(endpoint.clone()));
+        }
         let guard = Arc::new(endpoint.shutdown.clone().drop_guard());
         let poller = Poller::new(endpoint.clone(), poll, notice_receiver);
         Ok((
@@ -197,10 +203,18 @@ impl Transport {
         self.endpoint.has_mesh
     }
 
-    /// Dials every validator that is not connected, for a validator that is about to lead.
+    /// Dials every validator that is not connected, for a validator that is about to lead. The connections stay open
+    /// until [`Self::release_validators`].
     pub fn connect_validators(&self) {
+        self.endpoint.is_leader_turn_near.store(true, Ordering::Relaxed);
+        idle_links::send_keepalives(&self.endpoint);
         let links = self.endpoint.links.iter().filter(|link| matches!(link.peer, Peer::Validator(_)));
         dialer::ensure_dialers(&self.endpoint, links.collect(), DialPriority::Urgent);
+    }
+
+    /// Lets the connections to validators close once they are idle, unless there is a mesh.
+    pub fn release_validators(&self) {
+        self.endpoint.is_leader_turn_near.store(false, Ordering::Relaxed);
     }
 
     /// Ends the current or the next wait in [`Poller::poll_sockets`].

@@ -3,6 +3,8 @@
 //! Two nodes that dial each other at once may disagree on which connection is newer, so neither
 //! closes the other's: a link reads from both and writes to the newer one.
 
+use std::net::Shutdown;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,6 +15,7 @@ use wildgate_types::limits::{MAX_EXPANSION_FACTOR, MAX_IN_FLIGHT_PAYLOAD_BYTES};
 
 use crate::error::ConnectionError;
 use crate::event::TransportEvent;
+use crate::framing::CLOSE_FRAME;
 use crate::outbox::{FlushOutcome, Outbox, Writer};
 use crate::rate_limit::HandshakeBudget;
 use crate::round_trip::read_round_trip;
@@ -50,6 +53,8 @@ pub(crate) struct Link {
     pub address: Option<String>,
     /// Signals each frame that waits for a connection.
     pub demand: Notify,
+    /// The idle checks since the latest traffic in either direction.
+    pub idle_check_count: AtomicU32,
     byte_limit: usize,
     state: Mutex<LinkState>,
 }
@@ -78,6 +83,10 @@ impl LinkState {
         })
     }
 
+    fn is_flushed(&self) -> bool {
+        self.outbox.is_empty() && self.connections.iter().all(|connection| connection.writer.is_idle())
+    }
+
     /// Writes to the newest connection, and returns the time of a delayed frame. The poller sees a failed
     /// socket at its next read, and a full one when it drains.
     fn flush_outbox(&mut self, now: Instant) -> Option<Instant> {
@@ -93,7 +102,14 @@ impl Link {
     pub fn new(identity: Peer, peer: Peer, address: Option<String>) -> Self {
         let is_producer = matches!(identity, Peer::Producer(_));
         let byte_limit = if is_producer { MAX_PRODUCER_QUEUED_BYTES } else { MAX_QUEUED_BYTES };
-        Self { peer, address, demand: Notify::new(), byte_limit, state: Mutex::default() }
+        Self {
+            peer,
+            address,
+            demand: Notify::new(),
+            idle_check_count: AtomicU32::default(),
+            byte_limit,
+            state: Mutex::default(),
+        }
     }
 
     pub fn is_connected(&self) -> bool {
@@ -132,6 +148,7 @@ impl Link {
 
     /// Returns `false` if the frame was dropped.
     pub fn send_frame(&self, frame: Bytes, now: Instant, delay: Duration) -> (bool, LinkNeed) {
+        self.record_traffic();
         let state = &mut *self.state.lock();
         if state.connections.is_empty() {
             self.demand.notify_one();
@@ -147,6 +164,32 @@ impl Link {
         (is_queued, state.flush_outbox(now).map_or(LinkNeed::Nothing, |_| LinkNeed::ReleaseTimer))
     }
 
+    pub fn record_traffic(&self) {
+        self.idle_check_count.store(0, Ordering::Relaxed);
+    }
+
+    pub fn send_keepalive(&self) {
+        let mut state = self.state.lock();
+        if state.is_flushed()
+            && let Some(newest) = state.connections.last_mut()
+        {
+            newest.writer.write_chunk(&[]);
+            self.record_traffic();
+        }
+    }
+
+    /// Ends the sending side of each connection, unless bytes are waiting. Neither node counts the other as down, and
+    /// the poller still reads what the peer has sent meanwhile.
+    pub fn close_connections(&self) {
+        let mut state = self.state.lock();
+        if state.is_flushed() {
+            for Connection { mut writer, .. } in std::mem::take(&mut state.connections) {
+                writer.write_chunk(&CLOSE_FRAME);
+                let _ = writer.get_stream().shutdown(Shutdown::Write);
+            }
+        }
+    }
+
     pub fn limit_delays(&self, max_delay: Duration) {
         self.state.lock().outbox.limit_delays(max_delay);
     }
@@ -158,7 +201,7 @@ impl Link {
     /// Continues after a socket has drained. An older connection only finishes what it has encrypted.
     pub fn flush_connections(&self) -> LinkNeed {
         let state = &mut *self.state.lock();
-        if state.outbox.is_empty() && state.connections.iter().all(|connection| connection.writer.is_idle()) {
+        if state.is_flushed() {
             return LinkNeed::Nothing;
         }
         let now = Instant::now();
@@ -170,6 +213,7 @@ impl Link {
 
     /// Returns the directions of the connections that `connection` replaces.
     pub fn add_connection(&self, connection: Connection) -> Vec<Direction> {
+        self.record_traffic();
         let mut state = self.state.lock();
         state.has_dialer &= connection.direction != Direction::Dialed;
         // A connection that stops in the middle of a frame can never carry another.
@@ -183,18 +227,19 @@ impl Link {
         replaced
     }
 
-    pub fn remove_connection(&self, direction: Direction) -> Option<TransportEvent> {
+    /// After an idle close, the peer is not down, and has read all that was sent.
+    pub fn remove_connection(&self, direction: Direction, is_idle_close: bool) -> Option<TransportEvent> {
         let mut state = self.state.lock();
         let index = state.connections.iter().position(|connection| connection.direction == direction)?;
         state.connections.remove(index);
-        if state.connections.is_empty() {
+        if state.connections.is_empty() && !is_idle_close {
             return state.mark_down(self.peer);
         }
         if index == state.connections.len() {
             state.outbox.rewind_queue(Instant::now());
         }
         // Frames in either direction may have been lost with the removed connection.
-        Some(TransportEvent::Connected(self.peer))
+        (!is_idle_close).then_some(TransportEvent::Connected(self.peer))
     }
 
     pub fn record_dial_error(&self, error: &ConnectionError) -> Option<TransportEvent> {

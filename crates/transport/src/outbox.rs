@@ -147,6 +147,13 @@ impl Writer {
         self.unsent.is_empty()
     }
 
+    /// Writes one chunk without an outbox, and so without the delay of a fault. No frame may be incomplete.
+    pub fn write_chunk(&mut self, plaintext: &[u8]) {
+        self.encryptor.encrypt_chunk(plaintext, &mut self.unsent);
+        // The poller sees a failed socket at its next read.
+        let _ = self.flush_outbox(&mut Outbox::default(), Instant::now());
+    }
+
     /// Writes the released frames of `outbox` until the socket would block.
     pub fn flush_outbox(&mut self, outbox: &mut Outbox, now: Instant) -> io::Result<FlushOutcome> {
         loop {

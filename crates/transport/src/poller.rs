@@ -23,6 +23,7 @@ use crate::endpoint::Endpoint;
 use crate::error::ConnectionError;
 use crate::event::TransportEvent;
 use crate::framing::{Decoder, Encryptor, compute_frame_limit};
+use crate::idle_links::check_idle_links;
 use crate::link::{Connection, Direction, Link, LinkNeed};
 use crate::link_faults::ensure_release_timer;
 use crate::outbox::Writer;
@@ -48,6 +49,7 @@ pub(crate) enum Notice {
     DialFailed(Peer, ConnectionError),
     /// A link fault no longer drops the messages for this peer.
     Unblocked(Peer),
+    IdleCheck,
 }
 
 impl Notice {
@@ -282,6 +284,7 @@ impl Poller {
             }
             let ReadCounts { byte_count, chunk_count } =
                 reader.read_socket(self.buffer.get_bytes(self.now))?;
+            link.record_traffic();
             self.buffer.record_read(self.now, byte_count);
             self.limits.charge_work(budget, peer, self.now, 1 + chunk_count, byte_count);
         }
@@ -316,6 +319,10 @@ impl Poller {
                 self.add_connection(peer, direction, socket, cipher)
             }
             Notice::DialFailed(peer, error) => self.endpoint.links[peer].record_dial_error(&error),
+            Notice::IdleCheck => {
+                check_idle_links(&self.endpoint);
+                None
+            }
             Notice::Unblocked(peer) => {
                 self.endpoint.links.get(peer)?.is_connected().then_some(TransportEvent::Connected(peer))
             }
@@ -383,7 +390,12 @@ impl Poller {
             tracing::warn!("dropped the connection to {}: {error}", link.peer);
         }
         self.slots[token.0].reader = None;
-        let event = link.remove_connection(direction);
+        let is_idle_close = !self.endpoint.has_mesh
+            && matches!(
+                (error, self.endpoint.credentials.identity, link.peer),
+                (ConnectionError::Idle, Peer::Validator(_), Peer::Validator(_))
+            );
+        let event = link.remove_connection(direction, is_idle_close);
         serve_link(&self.endpoint, link, link.flush_connections());
         ensure_dialer(&self.endpoint, link, DialPriority::Normal);
         event

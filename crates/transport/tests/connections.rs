@@ -445,3 +445,49 @@ async fn accepts_are_slowed_before_authentication() {
     }
     assert!(start_time.elapsed() >= Duration::from_secs(1));
 }
+
+/// Its addresses are too many for a mesh on one machine.
+fn create_crowded_network() -> Network {
+    let listeners = (0..201).map(|_| TcpListener::bind("127.0.0.1:0").unwrap()).collect();
+    Network { listeners, ..Network::new() }
+}
+
+/// Advances Tokio's clock by two minutes, in steps between which the sockets are polled.
+async fn advance_past_idle_timeout() {
+    for _ in 0..120 {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(1)).await;
+        tokio::time::resume();
+        tokio::time::sleep(Duration::from_millis(2)).await;
+    }
+}
+
+#[tokio::test]
+async fn idle_connection_without_a_mesh_closes_and_its_peer_is_not_down() {
+    for network in [Network::new(), create_crowded_network()] {
+        let (mut first, mut second) = network.start_pair().await;
+        let mut producer = network.start_node(PRODUCER);
+        producer.wait_for_event(TransportEvent::Connected(FIRST)).await;
+        advance_past_idle_timeout().await;
+        for (node, peer) in [(&mut first, SECOND), (&mut second, FIRST)] {
+            assert_eq!(node.transport.is_connected(peer), node.transport.has_mesh());
+            while let Ok(event) = node.events.try_recv() {
+                assert!(matches!(event, TransportEvent::Connected(_)), "{event:?}");
+            }
+        }
+        second.transport.send(FIRST, &create_message(1));
+        assert_eq!(first.receive_message().await, (SECOND, create_message(1)));
+    }
+}
+
+#[tokio::test]
+async fn next_leader_keeps_its_idle_connections() {
+    let network = create_crowded_network();
+    let (first, second) = network.start_pair().await;
+    second.transport.connect_validators();
+    advance_past_idle_timeout().await;
+    assert!(first.transport.is_connected(SECOND) && second.transport.is_connected(FIRST));
+    second.transport.release_validators();
+    advance_past_idle_timeout().await;
+    assert!(!first.transport.is_connected(SECOND) && !second.transport.is_connected(FIRST));
+}

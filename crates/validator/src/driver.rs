@@ -209,11 +209,13 @@ impl Driver {
     /// Without a mesh, the next leader connects to all validators.
     fn update_forecast(&mut self) {
         let Validator { transport, reader, .. } = &*self.validator;
-        if self.forecast.update_distance(&self.participant, reader)
-            && self.forecast.get_turn_distance() <= 1
-            && !transport.has_mesh()
-        {
+        if !self.forecast.update_distance(&self.participant, reader) || transport.has_mesh() {
+            return;
+        }
+        if self.forecast.get_turn_distance() <= 1 {
             transport.connect_validators();
+        } else {
+            transport.release_validators();
         }
     }
 
