@@ -7,11 +7,14 @@
 **Cause.** `TCP_USER_TIMEOUT` ends a connection whose window stays closed for 120 s, and the window opens only after
 about 64 KiB are read.
 
-**Fix.** A blocked stream has no such timeout, except while unread responses make pages shrink.
+**First fix.** A blocked stream had that timeout only while unread responses made pages shrink. A slow reader was still reset
+then, and a stalled one was never closed otherwise.
 
-**Cost.** TCP does not distinguish a slow reader from a stalled one. So a stalled stream stays open while its memory is
-not needed, and a very slow one is still reset while it is.
+**Fix.** Every 5 s, a response with unsent bytes reads the length of its client's receive queue through `sock_diag`. That shows each
+byte that the client reads, and the connection ends after 120 s without one.
 
-**Tests.** `test_slow_stream_reader_reset` in `tests/regressions` and
-`test_stalled_streams_release_the_response_budget`. `test_slow_stream_reader_reset_beside_unread_responses` shows
-the remainder, and is expected to fail.
+**What remains.** A client in another network namespace keeps the first fix. Until its window opens, its packets are the same whether it
+reads slowly or not at all, so no server can keep the one and close the other.
+
+**Tests.** `test_slow_stream_reader_reset`, `test_slow_stream_reader_reset_beside_unread_responses`,
+`test_stalled_stream_is_closed_after_the_idle_timeout`, `test_stalled_streams_release_the_response_budget`.
