@@ -42,6 +42,12 @@ impl FromStr for TimeSpan {
         if normalized == "0" {
             return Ok(Self::default());
         }
+        let count_digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();
+        if normalized.split(',').skip(1).any(|rest| count_digits(rest) == 3) {
+            return Err(format!(
+                "duration {text:?} is ambiguous; omit a thousands separator, or use a decimal point"
+            ));
+        }
         let duration: jiff::SignedDuration = normalized.parse().map_err(|_| {
             format!("invalid duration {text:?}; expected a number with a unit, such as \"250ms\", \"30s\" or \"2m\"")
         })?;
@@ -150,9 +156,19 @@ mod tests {
 
     #[test]
     fn parse_duration_spellings() {
-        for text in
-            ["90s", "90 S", " 90 seconds ", "1m30s", "1m 30s", "1.5 min", "90000ms", "PT1M30S", "00:01:30"]
-        {
+        for text in [
+            "90s",
+            "90 S",
+            " 90 seconds ",
+            "1m30s",
+            "1m 30s",
+            "1.5 min",
+            "1,5 min",
+            "1m, 30s",
+            "90000ms",
+            "PT1M30S",
+            "00:01:30",
+        ] {
             assert_eq!(text.parse(), Ok(TimeSpan::from_milliseconds(90_000)), "{text}");
         }
         assert_eq!("-250ms".parse(), Ok(TimeSpan::from_milliseconds(-250)));
@@ -160,7 +176,7 @@ mod tests {
 
     #[test]
     fn reject_ambiguous_and_extreme_durations() {
-        for text in ["90", "1:30", "soon", "", "99999999h"] {
+        for text in ["90", "1:30", "1,500ms", "soon", "", "99999999h"] {
             assert!(text.parse::<TimeSpan>().unwrap_err().contains(&format!("{text:?}")), "{text}");
         }
         assert!(parse_duration("-1s").is_err());

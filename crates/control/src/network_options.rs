@@ -77,9 +77,10 @@ impl NetworkOptions {
     }
 
     /// Fails if an option contradicts the `stored` scenario of the network in `data_dir`.
-    pub(crate) fn check_resume(&self, stored: &Scenario, data_dir: &Path) -> Result<()> {
+    pub(crate) fn check_resume(&self, stored: &Scenario, data_dir: &Path, is_copy: bool) -> Result<()> {
         let requested = match self.scenario {
             // The release that stored the scenario may have accepted more than this one.
+            Some(_) if is_copy => self.inherit_genesis_keys(stored, data_dir, |_| Ok(()))?,
             Some(_) => self.read_source()?.build_scenario(stored, |_| Ok(()))?,
             None => self.override_keys(stored.clone()),
         };
@@ -107,8 +108,22 @@ impl NetworkOptions {
 
     /// The scenario of a copy of the network in `source`. It keeps the keys that genesis has fixed.
     pub(crate) fn derive_scenario(&self, stored: &Scenario, source: &Path) -> Result<Scenario> {
+        let scenario = self.inherit_genesis_keys(stored, source, validate_scenario)?;
+        if scenario != *stored {
+            validate_scenario(&scenario)?;
+        }
+        Ok(scenario)
+    }
+
+    fn inherit_genesis_keys(
+        &self,
+        stored: &Scenario,
+        source: &Path,
+        validate: fn(&Scenario) -> Result<(), FieldError>,
+    ) -> Result<Scenario> {
+        let scenario_source = self.read_source()?;
         let mut requested = match &self.scenario {
-            Some(_) => self.read_source()?.build_scenario(stored, validate_scenario)?,
+            Some(_) => scenario_source.build_scenario(stored, validate)?,
             None => self.override_keys(stored.clone()),
         };
         if self.scenario.as_deref().is_some_and(|name| parse_name::<Preset>(name).is_ok()) {
@@ -131,7 +146,9 @@ impl NetworkOptions {
             }
             let mut changed_keys = stored_keys.clone();
             changed_keys[key] = std::mem::replace(&mut keys[key], stored_value.clone());
-            let is_unset = changed_keys[key] == default_keys[key] && option_keys[key] == *stored_value;
+            let is_unset = changed_keys[key] == default_keys[key]
+                && option_keys[key] == *stored_value
+                && !scenario_source.file.as_ref().is_some_and(|file| file.has_key(key));
             ensure!(
                 is_unset || describe_genesis(&changed_keys)? == describe_genesis(&stored_keys)?,
                 "the options require {key} = {}, but the genesis of the network in {} has another value",
@@ -139,11 +156,7 @@ impl NetworkOptions {
                 source.display()
             );
         }
-        let scenario = Scenario::deserialize(&keys)?;
-        if scenario != *stored {
-            validate_scenario(&scenario)?;
-        }
-        Ok(scenario)
+        Ok(Scenario::deserialize(&keys)?)
     }
 
     fn override_keys(&self, scenario: Scenario) -> Scenario {

@@ -293,6 +293,6 @@ pub fn select_scenario(
             "--host is {host:?}, but {directory} belongs to machine {stored_host:?}"
         );
     }
-    options.check_resume(&settings.scenario, data_dir.get_path())?;
+    options.check_resume(&settings.scenario, data_dir.get_path(), settings.copy_id != 0)?;
     Ok((data_dir, settings.scenario))
 }

@@ -21,6 +21,8 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 pub(crate) struct ScenarioFile {
     pub name: String,
     pub text: String,
+    /// Whether `text` has replacement characters for invalid bytes. They are harmless in comments.
+    has_invalid_bytes: bool,
 }
 
 impl ScenarioFile {
@@ -31,13 +33,17 @@ impl ScenarioFile {
             .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
             .with_context(|| format!("cannot read scenario {name}"))?;
         ensure!(bytes.len() as u64 <= MAX_FILE_BYTES, "scenario {name} exceeds {MAX_FILE_BYTES} bytes");
-        let text = encoding_rs::UTF_8.decode(&bytes).0.into_owned();
+        let (text, _, has_invalid_bytes) = encoding_rs::UTF_8.decode(&bytes);
         // A failed download or template step must not silently become a network without faults.
         ensure!(
             !text.trim().is_empty(),
             "scenario {name} is empty; for the defaults, use `--scenario healthy`"
         );
-        Ok(Self { name, text })
+        Ok(Self { name, text: text.into_owned(), has_invalid_bytes })
+    }
+
+    pub(crate) fn has_key(&self, key: &str) -> bool {
+        self.parse_document().is_ok_and(|document| document.get_ref().contains_key(key))
     }
 
     pub(crate) fn parse_scenario(&self) -> Result<Scenario> {
@@ -53,7 +59,7 @@ impl ScenarioFile {
         }
         let mut scenario: Scenario = self.deserialize_document()?;
         if let Some(preset) = scenario.preset
-            && !self.parse_document()?.get_ref().contains_key("beacon_mode")
+            && !self.has_key("beacon_mode")
         {
             scenario.beacon_mode = preset.get_beacon_mode();
         }
@@ -83,8 +89,15 @@ impl ScenarioFile {
                 child => vec![child],
             };
             for child in children {
-                if let DeValue::Table(child) = child {
-                    self.normalize_keys(child)?;
+                match child {
+                    DeValue::Table(child) => self.normalize_keys(child)?,
+                    DeValue::String(text)
+                        if self.has_invalid_bytes && text.contains(char::REPLACEMENT_CHARACTER) =>
+                    {
+                        let message = format!("`{key}` has invalid bytes; save the file as UTF-8");
+                        return Err(self.render_error(message, Some(key.span())));
+                    }
+                    _ => {}
                 }
             }
             *key.get_mut() = normalize_name(key.get_ref()).into();
