@@ -16,6 +16,7 @@ from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection, send_request
 from harness.disks import fill_disk, mount_tmpfs
 from harness.namespaces import run_ip_commands
+from harness.processes import run_tool
 from harness.records import build_bet
 
 
@@ -334,3 +335,39 @@ def test_machine_computes_other_operator_share(create_network):
     result = network.run_command("init", "--validators", 4, "--hosts", ",".join(hosts))
     share_counts = [len(list((network.directory / host).glob("keys/operator-*.json"))) for host in hosts]
     assert share_counts == [1, 1] or "operator" in result.stdout + result.stderr
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.parametrize("is_heal", [True, False])
+def test_heal_at_partition_end_is_discarded(start_cluster, is_heal):
+    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
+    *majority, isolated = cluster.machines
+    cluster.set_partition([isolated])
+    time.sleep(6)
+    majority[0].inject_fault("refuse_write")
+    # The pause delays the answers of the majority until the change is made.
+    for machine in majority:
+        machine.signal_processes(signal.SIGSTOP)
+    cluster.set_partition([])
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(isolated.heal_faults if is_heal else lambda: isolated.request_fault("beacon_stall"))
+        time.sleep(1.5)
+        for machine in majority:
+            machine.signal_processes(signal.SIGCONT)
+    response, fault_count = future.result(), len(cluster.get_state()["faults"])
+    assert (response.status, fault_count) in ([(200, 0)] if is_heal else [(200, 2), (503, 1)]), response
+
+
+@pytest.mark.needs("root", "nft")
+def test_status_wait_ignores_lag_after_machine_partition(start_cluster):
+    """Only the supervisors' port stays open, as after an outage whose other connections have not recovered yet."""
+    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
+    host, port = cluster.machines[1].host, cluster.descriptor["control_url"].rpartition(":")[2]
+    rules = f"tcp dport {port} accept; tcp sport {port} accept; ip saddr 10.77.0.11-10.77.0.14 drop"
+    script = f"table inet faults {{ chain input {{ type filter hook input priority 0; {rules}; }}; }}\n"
+    run_tool(*host.prefix, "nft", "-f", "-", input_text=script)
+    cluster.retry_write().require_body()
+    assert "validator 1: " in cluster.run_command("status", "--wait", "1s").stderr
+    cluster.set_partition([])
+    cluster.assert_command("status", "--wait", "60s")
+    assert cluster.get_status(role="validators", index=1)["record_count"] == 1

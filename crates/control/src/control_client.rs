@@ -87,6 +87,11 @@ impl ControlClient {
         self.request_json(Method::GET, "/v1/network", None).await
     }
 
+    /// As `get_state`. On several machines, each validator is then pending until it has the records confirmed so far.
+    pub async fn start_catch_up(&self) -> Result<NetworkState> {
+        self.request_json(Method::GET, "/v1/network?catch_up=true", None).await
+    }
+
     pub async fn get_timeline(&self) -> Result<Timeline> {
         self.request_json(Method::GET, "/v1/timeline", None).await
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::extract::{DefaultBodyLimit, Path, RawQuery, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
@@ -16,7 +16,7 @@ use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
 use wildgate_control::plan::FaultPlan;
-use wildgate_control::{ProcessState, Timeline, translate_type_names};
+use wildgate_control::{NetworkState, ProcessState, Timeline, translate_type_names};
 use wildgate_node::working_directory::expand_working_directory;
 
 use crate::attribution::{list_faults, report_test};
@@ -34,10 +34,7 @@ pub(crate) type SupervisorExtractor = State<Arc<Supervisor>>;
 
 pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpListener) -> Result<()> {
     let network_routes = Router::new()
-        .route(
-            "/v1/network",
-            get(async |State(supervisor): SupervisorExtractor| Json(supervisor.get_network_state())),
-        )
+        .route("/v1/network", get(get_network))
         .route("/v1/findings", get(crate::findings::get_findings))
         .route("/v1/timeline", get(get_timeline))
         .route("/v1/faults", get(list_faults).post(start_fault).delete(heal_network))
@@ -173,6 +170,27 @@ impl Supervisor {
         Ok(find_deferred())
     }
 
+    fn count_replacements(&self) -> u64 {
+        self.state.lock().links.replacement_count
+    }
+
+    /// Repeats the idempotent `change` if another plan has replaced this one meanwhile, as at the end of a partition.
+    async fn repeat_if_replaced<Change: Future<Output = Result<(), Problem>>>(
+        &self,
+        change: impl Fn() -> Change,
+    ) -> Result<(), Problem> {
+        const MAX_ATTEMPT_COUNT: usize = 4;
+        self.refresh_statuses().await;
+        for _ in 0..MAX_ATTEMPT_COUNT {
+            let replacement_count = self.count_replacements();
+            let result = change().await;
+            if self.count_replacements() == replacement_count {
+                return result;
+            }
+        }
+        Err(Problem::create_unavailable("another machine keeps changing the faults; repeat the request"))
+    }
+
     /// As `change_plan`, for a change that ends faults. The plan stays as it is if the history cannot be stored.
     fn end_faults<T>(&self, change: impl FnOnce(&mut FaultPlan) -> T) -> Result<T> {
         let fault_log = self.state.lock().fault_log.clone();
@@ -185,6 +203,16 @@ impl Supervisor {
         }
         Ok(result)
     }
+}
+
+async fn get_network(
+    State(supervisor): SupervisorExtractor,
+    RawQuery(query): RawQuery,
+) -> Result<Json<NetworkState>, Problem> {
+    if query.as_deref() == Some("catch_up=true") {
+        supervisor.start_catch_up().await.map_err(create_server_problem)?;
+    }
+    Ok(Json(supervisor.get_network_state()))
 }
 
 async fn get_timeline(State(supervisor): SupervisorExtractor) -> Json<Timeline> {
@@ -230,12 +258,21 @@ async fn start_fault(
         .await
         .map_err(create_server_problem)?
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
+    let replacement_count = supervisor.count_replacements();
     let deferred = supervisor.apply_new_fault(id).await.map_err(|error| {
         // The caller gets no id with which to end the fault.
         supervisor.change_plan(|plan, _| plan.end_fault(id));
         supervisor.spawn_replication();
         create_server_problem(error)
     })?;
+    if supervisor.count_replacements() != replacement_count
+        && supervisor.state.lock().plan.list_records().all(|record| record.id != id)
+    {
+        let detail = format!(
+            "fault {id} has ended, because the faults of machines that were cut off have replaced it; repeat the request"
+        );
+        return Err(Problem::create_unavailable(detail));
+    }
     if deferred.as_ref().is_some_and(|record| record.end_unix_ms.is_some()) {
         let detail = format!(
             "fault {id} has ended without changing a disk: it was healed, or the losses that other machines \
@@ -253,7 +290,11 @@ async fn end_fault(
     State(supervisor): SupervisorExtractor,
     Path(id): Path<FaultId>,
 ) -> Result<Json<FaultChange>, Problem> {
-    supervisor.refresh_statuses().await;
+    supervisor.repeat_if_replaced(|| end_fault_once(&supervisor, id)).await?;
+    Ok(Json(supervisor.describe_change(Some(id))))
+}
+
+async fn end_fault_once(supervisor: &Supervisor, id: FaultId) -> Result<(), Problem> {
     if !supervisor.end_faults(|plan| plan.end_fault(id)).map_err(create_server_problem)? {
         return Err(Problem::new(StatusCode::NOT_FOUND, format!("no fault has id {id}")));
     }
@@ -267,11 +308,15 @@ async fn end_fault(
             .await
             .map_err(convert_error)?;
     }
-    Ok(Json(supervisor.describe_change(Some(id))))
+    Ok(())
 }
 
 async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<FaultChange>, Problem> {
-    supervisor.refresh_statuses().await;
+    supervisor.repeat_if_replaced(|| heal_network_once(&supervisor)).await?;
+    Ok(Json(supervisor.describe_change(None)))
+}
+
+async fn heal_network_once(supervisor: &Supervisor) -> Result<(), Problem> {
     supervisor.end_faults(FaultPlan::heal_all).map_err(create_server_problem)?;
     let convert_error = |error| create_server_problem(anyhow!("all faults have ended, but {error:#}"));
     supervisor.apply_plan_everywhere().await.map_err(convert_error)?;
@@ -282,7 +327,7 @@ async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<Fau
         let cause = node.failure.as_deref().unwrap_or_default();
         return Err(convert_error(anyhow!("{} {} did not restart: {cause}", node.role, node.index)));
     }
-    Ok(Json(supervisor.describe_change(None)))
+    Ok(())
 }
 
 /// Answers once this machine's nodes have exited.

@@ -51,6 +51,7 @@ pub(crate) struct PlanUpdate {
     clock_ms: u64,
     plan: FaultPlan,
     confirmed_height: Height,
+    catch_up_height: Height,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,10 +76,14 @@ pub(crate) struct MachineLinks {
     own_rank: usize,
     /// The highest height that another machine has reported as confirmed.
     confirmed_height: Height,
+    /// The confirmed height at the latest `start_catch_up` on any machine.
+    pub catch_up_height: Height,
     /// When this machine last sent a plan that machines with more than half of the validators answered.
     pub majority_clock_ms: u64,
     /// No deferred loss of the plan has started after this time.
     pub deferral_time: Instant,
+    /// Counts the times that another machine's plan has replaced this one's.
+    pub replacement_count: u64,
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
     remotes: BTreeMap<usize, RemoteMachine>,
@@ -98,8 +103,10 @@ impl MachineLinks {
             ranks,
             own_rank,
             confirmed_height: Height(0),
+            catch_up_height: Height(0),
             majority_clock_ms: 0,
             deferral_time: Instant::now(),
+            replacement_count: 0,
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
         }
@@ -166,22 +173,26 @@ impl State {
             clock_ms: self.clock.get_time_ms(),
             plan: self.plan.clone(),
             confirmed_height: self.get_confirmed_height(),
+            catch_up_height: self.links.catch_up_height,
         }
     }
 
     fn merge_update(
         &mut self,
-        PlanUpdate { clock_ms, plan, confirmed_height }: PlanUpdate,
+        PlanUpdate { clock_ms, plan, confirmed_height, catch_up_height }: PlanUpdate,
         is_from_coordinator: bool,
     ) {
         let has_same_version = self.plan.version == plan.version;
-        if self.plan.merge_from(plan) || (is_from_coordinator && has_same_version) {
+        let is_replaced = self.plan.merge_from(plan);
+        self.links.replacement_count += u64::from(is_replaced);
+        if is_replaced || (is_from_coordinator && has_same_version) {
             self.links.deferral_time = Instant::now();
             self.clock = NetworkClock::new(clock_ms);
             // The clock of a later launch is behind.
             self.links.majority_clock_ms = self.links.majority_clock_ms.min(clock_ms);
         }
         self.links.confirmed_height = self.links.confirmed_height.max(confirmed_height);
+        self.links.catch_up_height = self.links.catch_up_height.max(catch_up_height);
     }
 }
 
@@ -259,6 +270,20 @@ impl Supervisor {
     /// Updates the remote statuses, so that `leader` selects the present one. A slow machine is not awaited.
     pub(crate) async fn refresh_statuses(&self) {
         let _ = tokio::time::timeout(REFRESH_TIMEOUT, self.replicate_plan()).await;
+    }
+
+    /// Makes the validators of several machines pending until they have every record that is confirmed now. A short
+    /// outage of a link leaves them behind, and no supervisor need notice it.
+    pub(crate) async fn start_catch_up(&self) -> Result<()> {
+        if self.get_settings().placement.hosts.len() == 1 {
+            return Ok(());
+        }
+        self.replicate_plan().await;
+        {
+            let state = &mut *self.state.lock();
+            state.links.catch_up_height = state.get_confirmed_height();
+        }
+        self.apply_plan_everywhere().await
     }
 
     pub(crate) fn spawn_replication(self: &Arc<Self>) {

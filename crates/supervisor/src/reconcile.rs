@@ -32,12 +32,13 @@ const STORE_RETRY_DELAY: Duration = Duration::from_millis(250);
 const MAX_LOGGED_FAULT_COUNT: usize = 4_000;
 
 impl LocalNode {
-    /// A validator whose faults end, or that is healed, must catch up to `confirmed_height`.
+    /// A validator whose faults end, or that is healed, must catch up to `confirmed_height`, and any other to `min_height`.
     fn compute_catch_up_height(
         &self,
         effects: &NodeEffects,
         heal_count: u64,
         confirmed_height: Height,
+        min_height: Height,
     ) -> Height {
         let previous = self.handle.directive.borrow();
         if effects.can_lag {
@@ -45,7 +46,7 @@ impl LocalNode {
         } else if self.can_lag || previous.heal_count != heal_count {
             confirmed_height
         } else {
-            previous.faults.catch_up_height
+            previous.faults.catch_up_height.max(min_height)
         }
     }
 
@@ -294,8 +295,12 @@ impl Supervisor {
                 } else {
                     effects.faults.has_been_hostile = plan.lasting.past_behaviors.contains_key(&index);
                 }
-                effects.faults.catch_up_height =
-                    node.compute_catch_up_height(&effects, plan.heal_count, confirmed_height);
+                effects.faults.catch_up_height = node.compute_catch_up_height(
+                    &effects,
+                    plan.heal_count,
+                    confirmed_height,
+                    state.links.catch_up_height,
+                );
                 losses.extend(plan.list_due_losses(index));
             }
             updates.push((effects, losses, next));

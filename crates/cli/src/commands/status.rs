@@ -24,10 +24,16 @@ pub struct Arguments {
 }
 
 pub async fn run_status(Arguments { wait, target, output }: Arguments) -> Result<ExitCode> {
-    let read_status = async || {
+    let is_settled = |state: &NetworkState| state.is_ready && state.pending.is_empty();
+    let mut needs_catch_up = wait.is_some();
+    let mut read_status = async || {
         let descriptor = target.find_network().await?;
-        let state = ControlClient::new(&descriptor)?.get_state().await?;
-        if wait.is_some() && !(state.is_ready && state.pending.is_empty()) {
+        let control = ControlClient::new(&descriptor)?;
+        let mut state = control.get_state().await?;
+        if needs_catch_up && is_settled(&state) {
+            (state, needs_catch_up) = (control.start_catch_up().await?, false);
+        }
+        if wait.is_some() && !is_settled(&state) {
             bail!("the network is not ready:\n{}", list_pending(&state).join("\n"));
         }
         Ok((state, descriptor.dashboard_url))
