@@ -269,7 +269,7 @@ def test_other_traffic_hides_duplicate_write(run):
     ("interval_s", "expected_counts"),
     [
         (0.15, {"retry_storm": 1}),
-        pytest.param(0.6, {"retry_storm": 1}, marks=pytest.mark.open_bug("interval_s=0.6")),
+        (0.6, {"retry_storm": 1}),
         (1, {}),
     ],
 )
@@ -355,3 +355,39 @@ def test_failover_leaves_refusal_for_late_bet(start_run):
     run.save_draw("spin")
     run.save_records(key="late")
     assert "bet_after_draw" in run.finish_run()["finding_counts"], "the refusal explains the late bet"
+
+
+@pytest.mark.parametrize("task_count", [4, 16])
+def test_false_retry_storm_of_tasks_with_one_key(run, task_count):
+    run.inject_fault("refuse_write", retry_window="900ms", count=1)
+    headers = run.build_headers("write_token") | {"Idempotency-Key": "bet"}
+
+    def save_bet(task_index):
+        time.sleep(task_index / task_count)
+        while True:
+            with open_connection(run.get_url()) as connection:
+                connection.request("POST", "/v1/records", json.dumps({"records": [BET]}), headers)
+                if (response := connection.getresponse()).status != 429:
+                    return response.status
+            time.sleep(int(response.getheader("Retry-After")))
+
+    require_setup(set(map_concurrently(save_bet, range(task_count))) == {200}, "a task got no receipt")
+    assert_no_finding(run)
+
+
+@pytest.mark.parametrize(("retry_count", "expected_counts"), [(60, {}), (1, {"retry_storm": 1})])
+def test_false_retry_storm_of_pooled_readers(run, retry_count, expected_counts):
+    """Each of 60 tasks on one connection repeats its read after `Retry-After`. A loop ends with its first answer."""
+    run.inject_fault("refuse_read", retry_after="3s", count=60)
+    with open_connection(run.get_url()) as connection:
+
+        def send_reads(read_count, expected_status):
+            for _ in range(read_count):
+                connection.request("GET", "/v1/status", headers=run.build_headers("write_token"))
+                response = connection.getresponse()
+                require_setup(response.status == expected_status, response.read())
+
+        send_reads(60, 503)
+        time.sleep(3)
+        send_reads(retry_count, 200)
+    assert run.finish_run()["finding_counts"] == expected_counts

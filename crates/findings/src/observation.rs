@@ -66,10 +66,15 @@ pub enum Observation {
     WriteUnchecked,
     /// The finding needs no further inquiry.
     RetryStorm {
+        id: u64,
         finding: Box<Finding>,
         fault_id: Option<FaultId>,
         /// The keys of the request's records, or the one in its filter.
         keys: Vec<String>,
+    },
+    /// The storm's request got an answer for each of its attempts, so these came from separate tasks.
+    RetryStormWithdrawn {
+        id: u64,
     },
     /// A validator or operator answered a `GET` of this path and query.
     DirectRead {

@@ -24,6 +24,10 @@ impl<Key: Hash + Eq, Value, const CAPACITY: usize> RecentMap<Key, Value, CAPACIT
         self.newer.get(key).or_else(|| self.older.get(key))
     }
 
+    pub fn get_value_mut(&mut self, key: &Key) -> Option<&mut Value> {
+        self.newer.get_mut(key).or_else(|| self.older.get_mut(key))
+    }
+
     pub fn list_values_mut(&mut self) -> impl Iterator<Item = &mut Value> {
         self.newer.values_mut().chain(self.older.values_mut())
     }

@@ -139,13 +139,19 @@ impl AppObserver {
         self.recorder.observer.observe_deferral(key, records, get_unix_time_ms());
     }
 
-    pub fn observe_refusal(&self, key: Option<&str>, body: &[u8], headers: &HeaderMap, problem: &Problem) {
-        if let Some(refusal) = describe_refusal(problem, is_sdk_request(headers)) {
-            self.recorder
-                .observer
-                .observe_refusal(RefusedRequest::Write { idempotency_key: key, body }, refusal);
-        }
-        self.observe_key_conflict(key.map(hash_key), problem);
+    /// Returns `problem`, with a longer `Retry-After` for a retry loop.
+    pub fn observe_refusal(
+        &self,
+        key: Option<&str>,
+        body: &[u8],
+        headers: &HeaderMap,
+        problem: Problem,
+    ) -> Problem {
+        self.observe_key_conflict(key.map(hash_key), &problem);
+        let Some(refusal) = describe_refusal(&problem, is_sdk_request(headers)) else { return problem };
+        let request = RefusedRequest::Write { idempotency_key: key, body };
+        let retry_after_s = self.recorder.observer.observe_refusal(request, refusal);
+        if retry_after_s > refusal.retry_after_s { problem.with_retry_after(retry_after_s) } else { problem }
     }
 
     /// This refusal also tells the app that the key's first write is saved.

@@ -13,7 +13,8 @@ use bytes::Bytes;
 use futures::StreamExt;
 use wildgate_api::Problem;
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
-use wildgate_node::RECEIPT_TIMEOUT;
+use wildgate_findings::RefusedRequest;
+use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
 use wildgate_server::QueryParameters;
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
@@ -62,7 +63,9 @@ pub(crate) async fn post_records(
     };
     let (mut watch, admission, faults) = write
         .and_then(admit_write)
-        .inspect_err(|problem| gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem))?;
+        .map_err(|problem| gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem))?;
+    let observer = &gateway.app_observer.recorder.observer;
+    let storm_hash = observer.find_storm_hash(RefusedRequest::Write { idempotency_key: key, body: &body });
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
 
@@ -75,6 +78,9 @@ pub(crate) async fn post_records(
         return Ok(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).await);
     }
     watch.deliver_receipt();
+    if let Some(storm_hash) = storm_hash {
+        observer.observe_answer(storm_hash, get_unix_time_ms());
+    }
     gateway.write_latency.record_latency(start_time.elapsed());
     if let Some(trusted) = &gateway.trusted_validator {
         Box::pin(trusted.wait_for_height(saved.receipt.height)).await;

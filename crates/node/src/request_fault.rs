@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 pub use wildgate_findings::FaultId;
-use wildgate_findings::{MAX_LOOP_INTERVAL, MAX_LOOP_REFUSAL_COUNT};
+use wildgate_findings::MAX_LOOP_DURATION;
 use wildgate_types::names::matches_pattern;
 use wildgate_types::{Height, Round};
 
@@ -161,7 +161,7 @@ impl RequestAction {
             Self::LoseResponse { mode: LossMode::Hang, retry_window } => Some(retry_window + RECEIPT_TIMEOUT),
             // A retry loop extends the window.
             Self::RefuseWrite { retry_window, retry_after_s: 1.., .. } if !retry_window.is_zero() => {
-                Some(retry_window.max(MAX_LOOP_INTERVAL * MAX_LOOP_REFUSAL_COUNT))
+                Some(retry_window.max(MAX_LOOP_DURATION))
             }
             Self::LoseResponse { retry_window, .. } | Self::RefuseWrite { retry_window, .. } => {
                 Some(retry_window)

@@ -130,6 +130,10 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         }
         return response;
     }
+    let request = target.as_deref().filter(|_| !is_from_sdk).map(|target| RefusedRequest::Read { target });
+    if let Some(storm_hash) = request.and_then(|request| observer.find_storm_hash(request)) {
+        observer.observe_answer(storm_hash, get_unix_time_ms());
+    }
     match response.extensions_mut().remove::<ReadCursor>() {
         Some(cursor @ ReadCursor::Stream { .. }) => {
             let observer = state.recorder.observer.clone();

@@ -190,8 +190,8 @@ pub struct Inspector {
     writes: LostWrites,
     draws: SuspectDraws,
     direct_reads: DirectReads,
-    /// Each with the keys of its request.
-    storms: Vec<(Finding, Option<FaultId>, Vec<String>)>,
+    /// Each with its id, and the keys of its request.
+    storms: Vec<(u64, Finding, Option<FaultId>, Vec<String>)>,
     selection_counts: BTreeMap<Peer, BTreeMap<FaultId, u64>>,
     /// The observations that a node or this has had no memory for.
     dropped_count: u64,
@@ -373,10 +373,14 @@ impl Inspector {
             | Observation::DrawIdRepeated { .. }
             | Observation::DrawRepeated { .. }
             | Observation::BetAfterDraw { .. } => self.draws.add_observation(node, observation, unix_ms),
-            Observation::RetryStorm { finding, fault_id, keys } => {
+            Observation::RetryStorm { id, finding, fault_id, keys } => {
                 let has_space = self.storms.len() < MAX_STORM_COUNT;
-                self.storms.extend(has_space.then_some((*finding, fault_id, keys)));
+                self.storms.extend(has_space.then_some((id, *finding, fault_id, keys)));
                 has_space
+            }
+            Observation::RetryStormWithdrawn { id } => {
+                self.storms.retain(|(storm_id, ..)| *storm_id != id);
+                true
             }
             Observation::WriteUnchecked => false,
             Observation::DirectRead { target, round } => {
@@ -389,7 +393,7 @@ impl Inspector {
     /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key
     /// or, for a final list, whether further inquiries may.
     pub fn list_findings(&self, options: &ListOptions, unix_ms: u64) -> (FindingList, bool) {
-        let storms = self.storms.iter().map(|(finding, fault_id, keys)| {
+        let storms = self.storms.iter().map(|(_, finding, fault_id, keys)| {
             let fault = fault_id.and_then(|id| faults::describe_fault(options.faults, id));
             (&keys[..], Judgement::Defect(Box::new(Finding { fault, ..finding.clone() })))
         });

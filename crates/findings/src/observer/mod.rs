@@ -9,7 +9,7 @@ mod refusals;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use http::{HeaderMap, header};
 use parking_lot::Mutex;
@@ -27,7 +27,7 @@ pub use self::open_writes::WriteIdentity;
 use self::readers::ReaderTable;
 pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
-pub use self::refusals::{MAX_LOOP_INTERVAL, MAX_LOOP_REFUSAL_COUNT, Refusal, RefusedRequest};
+pub use self::refusals::{MAX_LOOP_DURATION, Refusal, RefusedRequest};
 use crate::{FaultId, FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
 
 /// The `User-Agent` of Wildgate's own clients.
@@ -97,6 +97,7 @@ pub struct NodeObserver {
     /// When the gateway last skipped draws of another writer; 0 once a write has counted as unchecked for that.
     skipped_unix_ms: AtomicU64,
     refusals: Mutex<RefusalTable>,
+    has_retry_storm: AtomicBool,
     readers: Mutex<ReaderTable>,
     open_writes: Mutex<OpenWriteTable>,
     /// Only a gateway has one. It is locked before any table.
@@ -125,6 +126,7 @@ impl NodeObserver {
             draws: Mutex::default(),
             skipped_unix_ms: AtomicU64::default(),
             refusals: Mutex::default(),
+            has_retry_storm: AtomicBool::default(),
             readers: Mutex::default(),
             open_writes: Mutex::default(),
             event_log: None,

@@ -5,4 +5,5 @@ mod draws;
 mod log;
 mod network;
 mod reads;
+mod storms;
 mod writes;

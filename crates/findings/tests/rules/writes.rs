@@ -315,7 +315,6 @@ fn storm_needs_many_repeats_of_one_client_within_retry_after() {
     assert_eq!(list_storms(51, 1, 1, 0, 1), 1);
     assert_eq!(list_storms(8, 1, 1, 1, 1), 0);
     assert_eq!(list_storms(100, 250, 1, 1, 1), 1, "a loop on a busy machine");
-    assert_eq!(list_storms(100, 500, 1, 1, 1), 0, "two tasks with one key, which both wait");
     assert_eq!(list_storms(100, 250, 1, 0, 1), 0, "four tasks on one connection, which all wait");
     assert_eq!(list_storms(100, 1, 0, 1, 1), 0);
     assert_eq!(list_storms(100, 1, 1, 100, 1), 0, "equal writes with different keys");

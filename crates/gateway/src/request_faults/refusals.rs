@@ -4,8 +4,8 @@ use std::time::Instant;
 
 use axum::http::StatusCode;
 use wildgate_api::Problem;
-use wildgate_findings::{MAX_LOOP_INTERVAL, MAX_LOOP_REFUSAL_COUNT};
-use wildgate_node::{FaultId, RequestAction};
+use wildgate_findings::MAX_LOOP_DURATION;
+use wildgate_node::{FaultId, RequestAction, get_unix_time_ms};
 
 use super::RequestFaults;
 use super::selection::Selection;
@@ -22,27 +22,11 @@ pub(super) struct RefusalWindow {
     status: u16,
     retry_after_s: u32,
     end_time: Instant,
-    /// The idempotency key of the first attempt, while its retries ignore `Retry-After`.
-    loop_key_hash: Option<ShortHash>,
-    loop_refusal_count: u32,
-    last_loop_time: Instant,
+    /// A retry loop is refused beyond `end_time`, so that its `retry_storm` does not depend on its share of the CPU.
+    loop_end_time: Instant,
 }
 
 impl RefusalWindow {
-    /// Returns whether the attempt is refused. The window stays open for a number of attempts of a retry loop, so
-    /// that its `retry_storm` does not depend on the CPU time that it gets.
-    fn add_attempt(&mut self, key_hash: Option<ShortHash>, now: Instant) -> bool {
-        self.loop_key_hash.take_if(|_| {
-            now >= self.last_loop_time + MAX_LOOP_INTERVAL
-                || self.loop_refusal_count == MAX_LOOP_REFUSAL_COUNT
-        });
-        let is_in_loop = key_hash.is_some() && key_hash == self.loop_key_hash;
-        if is_in_loop {
-            (self.loop_refusal_count, self.last_loop_time) = (self.loop_refusal_count + 1, now);
-        }
-        is_in_loop || now < self.end_time
-    }
-
     fn create_problem(self) -> Problem {
         let detail =
             format!("fault {} (refuse_write) refused this attempt, which is not saved", self.fault_id);
@@ -63,18 +47,18 @@ impl RequestFaults {
             status,
             retry_after_s,
             end_time: now + retry_window,
-            loop_key_hash: write.get_key_hash().filter(|_| retry_after_s > 0),
-            loop_refusal_count: 1,
-            last_loop_time: now,
+            loop_end_time: if retry_after_s > 0 { now + MAX_LOOP_DURATION } else { now },
         };
         if !retry_window.is_zero() {
             let mut windows = self.refusal_windows.lock();
             if windows.len() == windows.capacity() {
-                windows
-                    .retain(|_, window| window.end_time.max(window.last_loop_time + MAX_LOOP_INTERVAL) > now);
+                windows.retain(|_, window| window.end_time.max(window.loop_end_time) > now);
             }
             if windows.len() >= MAX_REFUSAL_WINDOW_COUNT {
-                windows.clear();
+                windows.retain(|_, window| window.end_time > now);
+                if windows.len() >= MAX_REFUSAL_WINDOW_COUNT * 9 / 10 {
+                    windows.clear();
+                }
             }
             windows.insert(write.hash_records(), window);
         }
@@ -86,10 +70,11 @@ impl RequestFaults {
             return Ok(());
         }
         let records_hash = write.hash_records();
-        let mut windows = self.refusal_windows.lock();
-        let Some(window) = windows.get_mut(&records_hash) else { return Ok(()) };
-        let is_refused =
-            window.add_attempt(write.get_key_hash(), Instant::now()) && self.is_in_force(window.fault_id);
+        let Some(window) = self.refusal_windows.lock().get(&records_hash).copied() else { return Ok(()) };
+        let (key, now) = (write.request.idempotency_key.as_deref(), Instant::now());
+        let is_in_loop = |key| self.selector.recorder.observer.is_in_retry_loop(key, get_unix_time_ms());
+        let is_refused = (now < window.end_time || now < window.loop_end_time && key.is_some_and(is_in_loop))
+            && self.is_in_force(window.fault_id);
         if is_refused { Err(window.create_problem()) } else { Ok(()) }
     }
 }

@@ -32,7 +32,7 @@ struct SelectorState {
 
 pub(super) struct RequestSelector {
     faults: watch::Receiver<NodeFaults>,
-    recorder: AppRecorder,
+    pub recorder: AppRecorder,
     activity: Arc<ActivityLog>,
     counters: Mutex<CounterFile>,
     /// Separates the counters that each gateway has by itself.
