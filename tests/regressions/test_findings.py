@@ -345,16 +345,32 @@ def test_brief_clock_jump_changes_findings(start_network, tmp_path, has_lookup, 
     assert (findings["finding_counts"], findings["unchecked_request_count"]) == (expected_counts, 0)
 
 
-@pytest.mark.open_bug("the refusal explains the late bet")
-def test_failover_leaves_refusal_for_late_bet(start_run):
+@pytest.mark.parametrize("late_index", [0, 1])
+def test_failover_leaves_refusal_for_late_bet(start_run, late_index):
     run = start_run("gateways = 2")
     run.inject_fault("beacon_stall")
     run.inject_fault("refuse_write", kind="bet", count=1, gateways=[0])
     require_setup(run.write_records(key="first").status == 429, "the first bet was not refused")
     run.save_records(key="first", index=1)
     run.save_draw("spin")
-    run.save_records(key="late")
+    run.save_records(key="late", index=late_index)
     assert "bet_after_draw" in run.finish_run()["finding_counts"], "the refusal explains the late bet"
+
+
+def test_false_bet_after_draw_on_lagging_gateway(start_run):
+    run = start_run('gateways = 3\nbeacon_period = "1s"')
+    for hand_index in range(5):
+        wait_for_draw(run, run.save_draw(f"spin {hand_index}"), 30, "ready")
+        run.save_records(index=2)
+    assert_no_finding(run)
+
+
+def test_late_bet_passes_on_lagging_gateway(start_run):
+    run = start_run("gateways = 3")
+    run.inject_fault("beacon_stall")
+    run.save_draw("spin")
+    run.save_records(index=2)
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}
 
 
 @pytest.mark.parametrize("task_count", [4, 16])

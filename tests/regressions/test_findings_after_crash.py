@@ -124,8 +124,8 @@ def test_bet_after_failover_from_other_machine(start_cluster):
     assert (findings["finding_counts"], findings["unchecked_request_count"]) == ({}, 1)
 
 
-@pytest.mark.open_bug("the answered retry is forgotten")
-def test_false_abandoned_write_after_lost_machine(start_cluster):
+@pytest.mark.parametrize("is_read_back", [False, True])
+def test_false_abandoned_write_after_lost_machine(start_cluster, is_read_back):
     """The pause extends the second in which the coordinator has not collected the answer to the retry."""
     cluster = start_cluster(4, "gateways = 2", validator_count=4)
 
@@ -138,6 +138,9 @@ def test_false_abandoned_write_after_lost_machine(start_cluster):
     require_setup(wait_until(is_abandoned, 30), "the write was not listed as abandoned")
     with cluster.pause_supervisors():
         time.sleep(0.5)
-        cluster.save_records(key="bet", index=1)
+        if is_read_back:
+            cluster.get_json("/v1/records", index=1)
+        else:
+            cluster.save_records(key="bet", index=1)
         cluster.machines[1].kill_processes()
     assert not wait_until(is_abandoned, 30), "the answered retry is forgotten"

@@ -84,7 +84,6 @@ def test_file_size_limit_skips_request_faults(start_network):
     assert statuses == [429] * 40
 
 
-@pytest.mark.open_bug("the refusals exceed")
 @pytest.mark.parametrize("limit", [{"count": 1}, {"once_per_kind": True}], ids=["count", "once_per_kind"])
 def test_fault_count_exceeded_on_two_machines(start_cluster, limit):
     """The pause extends the time in which the second machine has not heard of the first one's selection."""
@@ -95,3 +94,13 @@ def test_fault_count_exceeded_on_two_machines(start_cluster, limit):
     with cluster.pause_supervisors():
         statuses = [cluster.write_records(index=index).status for index in range(2)]
     assert statuses == [429, 200], f"the refusals exceed {limit}"
+
+
+def test_gateways_of_one_machine_count_a_remote_selection_once(start_cluster):
+    cluster = start_cluster(2, "gateways = 4", validator_count=4)
+    for index in range(4):
+        cluster.retry_write(index=index).require_body()
+    cluster.inject_fault("refuse_write", count=4)
+    with cluster.pause_supervisors():
+        statuses = [cluster.write_records(index=index % 4).status for index in range(8)]
+    assert statuses == [429] * 4 + [200] * 4

@@ -9,10 +9,12 @@ use wildgate_payload::{DecodedBatch, RecordFields, write_positioned_record};
 use wildgate_types::{Height, Position};
 
 use crate::finding::{MAX_POSITION_COUNT, MAX_RECORD_COUNT, cut_record};
-use crate::{FaultId, FindingSettings, Observation, ReadFilter, compute_fingerprint};
+use crate::{DrawContext, FaultId, FindingSettings, Observation, ReadFilter, SavedDraw, compute_fingerprint};
 
 /// Every node takes an `Inquiry` by `POST` on this path, with the control token.
 pub const INQUIRY_PATH: &str = "/internal/inquiry";
+/// An operator likewise takes a list of `Observation::Replicated` on this path.
+pub const REPLICATION_PATH: &str = "/internal/observations";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Inquiry {
@@ -44,8 +46,13 @@ pub struct InquiryAnswer {
     pub dropped_count: u64,
     /// For each probe.
     pub reads: Vec<ReadSummary>,
-    /// The positions of the inquiry's bets whose first attempt this gateway got before their draw.
+    /// The positions of the inquiry's bets whose first attempt this gateway got before their draw, or at
+    /// whose arrival the draw was ready on this gateway.
     pub deferred_bets: BTreeSet<Position>,
+    /// The positions of those at whose arrival this gateway had committed their draw.
+    pub preceded_bets: BTreeSet<Position>,
+    /// The positions of those that it can decide only once it has read the other gateways' batches.
+    pub undecided_bets: BTreeSet<Position>,
     /// The positions of those whose first attempt may have found this gateway down before their draw.
     pub unchecked_bets: BTreeSet<Position>,
     /// The requests that each fault has selected on this gateway.
@@ -64,11 +71,44 @@ pub struct InquiryAnswer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BetProbe {
     pub position: Position,
+    pub height: Height,
     /// Of the request and of the record.
     pub fingerprints: [u64; 2],
     pub draw_position: Position,
     pub draw_saved_unix_ms: u64,
+    pub draw_height: Height,
+    /// From `DrawContext::find_ready_height`.
+    pub ready_height: Option<Height>,
     pub arrival_unix_ms: u64,
+    /// Whether the bet's own gateway gets the probe too.
+    pub is_provisional: bool,
+    /// Whether no gateway is known to have committed the draw before the bet's arrival.
+    pub is_draw_unseen: bool,
+}
+
+impl BetProbe {
+    /// Of the record at `index` in the write with `receipt`.
+    pub(crate) fn new(
+        receipt: &Receipt,
+        index: u64,
+        fingerprints: [u64; 2],
+        arrival_unix_ms: u64,
+        draw: &SavedDraw,
+        context: &impl DrawContext,
+    ) -> Self {
+        Self {
+            position: Position(receipt.first_position.0 + index),
+            height: receipt.height,
+            fingerprints,
+            draw_position: draw.position,
+            draw_saved_unix_ms: draw.saved_unix_ms,
+            draw_height: draw.height,
+            ready_height: context.find_ready_height(draw),
+            arrival_unix_ms,
+            is_provisional: false,
+            is_draw_unseen: false,
+        }
+    }
 }
 
 /// Asks what the app has read of one write.

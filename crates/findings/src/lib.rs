@@ -19,8 +19,8 @@ mod settings;
 
 pub use crate::finding::{Finding, FindingList, FindingName, MAX_FINDING_COUNT};
 pub use crate::inquiry::{
-    BetProbe, CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, ReadProbe,
-    ReadSummary, RecordCopy, WriteDescription,
+    BetProbe, CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, REPLICATION_PATH,
+    ReadProbe, ReadSummary, RecordCopy, WriteDescription,
 };
 pub use crate::inspector::{FaultEffect, FaultSpan, InquiryProgress, Inspector, ListOptions};
 pub use crate::log_inspector::{LogInspector, LoggedDraw};

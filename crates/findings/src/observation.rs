@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
-use wildgate_types::{Height, Position, Round};
+use wildgate_types::{Height, Peer, Position, Round};
 
 use crate::{BetProbe, Finding};
 
@@ -30,6 +30,15 @@ pub enum Observation {
     RetryAnswered {
         key_hash: u64,
     },
+    /// A response had a record of the probed write at `position`. It exists only in `Replicated`.
+    WriteRead {
+        position: Position,
+    },
+    /// An operator's copy of an observation of `gateway`, which is on another machine.
+    Replicated {
+        gateway: Peer,
+        observation: Box<Observation>,
+    },
     /// A fault withholds the rounds of the draws in this write.
     RoundWithheld {
         receipt: Receipt,
@@ -51,7 +60,6 @@ pub enum Observation {
     /// The bet first arrived at this gateway after `draw` was saved and while it was pending.
     BetAfterDraw {
         draw: SavedDraw,
-        height: Height,
         bet: BetProbe,
         is_overdue: bool,
     },

@@ -9,15 +9,16 @@ use tokio::sync::mpsc;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_beacon::RoundPolicy;
 use wildgate_findings::{
-    Attempt, DrawContext, FaultId, LocatedRecords, LossCause, Moment, NotableRecords, Observation,
-    RefusedRequest, SavedDraw, WriteIdentity, compute_fingerprint, is_sdk_request,
+    Attempt, DrawContext, FaultId, LocatedRecords, LossCause, Moment, NodeObserver, NotableRecords,
+    Observation, RefusedRequest, SavedDraw, WriteIdentity, compute_fingerprint, is_sdk_request,
 };
-use wildgate_node::{AppRecorder, get_unix_time_ms};
+use wildgate_node::{AppRecorder, NodeConfig, get_unix_time_ms};
 use wildgate_payload::Record;
 use wildgate_server::{ChainIndex, Readiness, describe_refusal};
-use wildgate_types::{Height, History, Position, TokenBucket};
+use wildgate_types::{Height, History, Peer, Position, TokenBucket};
 
 use crate::maintenance::FULL_COPY_COUNT;
+use crate::remote_nodes::RemoteNodes;
 use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite};
 
@@ -95,6 +96,28 @@ impl DrawContext for AppObserver {
             ledger.get_draw_state(draw.round, draw.position, draw.height).value.is_none()
         })
     }
+
+    fn find_ready_height(&self, draw: &SavedDraw) -> Option<Height> {
+        let state = self
+            .chain_index
+            .read_ledger(|ledger| ledger.get_draw_state(draw.round, draw.position, draw.height));
+        state.value.and(state.beacon_height).map(|height| height.max(draw.height))
+    }
+}
+
+/// Tells `observer` of the network's other gateways and machines.
+pub(crate) fn connect_observer(observer: &NodeObserver, config: &NodeConfig, remote_nodes: Arc<RemoteNodes>) {
+    if config.gateway_count > 1 {
+        let has_shared_clock = !config.remote_nodes.iter().any(|(node, _)| matches!(node, Peer::Producer(_)));
+        observer.track_foreign_batches(has_shared_clock);
+    }
+    if !config.remote_nodes.is_empty() {
+        let gateway = config.identity;
+        observer.start_replication(move |observation| {
+            let copy = Observation::Replicated { gateway, observation: Box::new(observation) };
+            remote_nodes.send_message(|node| matches!(node, Peer::Operator(_)), &copy);
+        });
+    }
 }
 
 impl AppObserver {
@@ -109,12 +132,10 @@ impl AppObserver {
         } else {
             recorder.observer.observe_launch(Moment { unix_ms, height });
         }
-        Arc::new(Self {
-            recorder,
-            policy: RoundPolicy::new(chain_index.get_committee()),
-            chain_index,
-            observed_height,
-        })
+        let policy = RoundPolicy::new(chain_index.get_committee());
+        let observer = Self { recorder, policy, chain_index, observed_height };
+        observer.recorder.observer.observe_foreign_height(height, &observer, unix_ms);
+        Arc::new(observer)
     }
 
     pub fn record_observation(&self, observation: Observation) {
@@ -301,14 +322,21 @@ pub(crate) async fn observe_interrupted_writes(gateway: &Gateway, last_height: H
     Ok(())
 }
 
-/// Lets the observer compare this gateway's writes with the draws of other writers, such as embedded clients.
+/// Lets the observer compare this gateway's writes with the draws and retries of other writers.
 pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>, mut heights: mpsc::Receiver<Height>) {
     let writer_count = gateway.chain_index.get_committee().get_genesis().writers.len() as u32;
-    let (start, interval, mut budget) =
-        (Instant::now(), FETCH_INTERVAL * writer_count.pow(2), TokenBucket::FULL);
-    let is_full_copy = gateway.producer.0 < FULL_COPY_COUNT;
-    let mut reserve_fetch =
-        || is_full_copy || budget.reserve_cost(start.elapsed(), interval, interval * FETCH_BURST_COUNT);
+    let (start, interval) = (Instant::now(), FETCH_INTERVAL * writer_count.pow(2));
+    let (is_full_copy, mut budgets) = (gateway.producer.0 < FULL_COPY_COUNT, [TokenBucket::FULL; 2]);
+    // The batches without a draw have a budget of their own, since a skipped one makes no request unchecked.
+    let mut reserve_fetch = |has_draw: bool| {
+        is_full_copy
+            || budgets[usize::from(has_draw)].reserve_cost(
+                start.elapsed(),
+                interval,
+                interval * FETCH_BURST_COUNT,
+            )
+    };
+    let context = &*gateway.app_observer;
     while let Some(height) = heights.recv().await {
         // The draws that a gateway catches up on are not recent, unless they were saved while it was down.
         if *gateway.chain_index.read_readiness() == Readiness::Ready
@@ -316,38 +344,44 @@ pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>, mut heights: mp
         {
             observe_block(&gateway, height, &mut reserve_fetch).await;
         }
+        context.recorder.observer.observe_foreign_height(height, context, get_unix_time_ms());
     }
 }
 
-async fn observe_block(gateway: &Gateway, height: Height, reserve_fetch: &mut impl FnMut() -> bool) {
+async fn observe_block(gateway: &Gateway, height: Height, reserve_fetch: &mut impl FnMut(bool) -> bool) {
     let (Some(block), context) = (gateway.read_block(height), &*gateway.app_observer) else { return };
     for (batch_index, (batch_position, header)) in block.locate_headers().enumerate() {
-        if header.draw_count == 0 || header.producer == gateway.producer {
+        let (observer, has_draw) = (&context.recorder.observer, header.draw_count > 0);
+        let may_have_retry =
+            || header.record_count > 0 && observer.may_have_foreign_retry(get_unix_time_ms());
+        if header.producer == gateway.producer || !(has_draw || may_have_retry()) {
             continue;
         }
-        let batch = match reserve_fetch() {
+        let batch = match reserve_fetch(has_draw) {
             true => gateway.payloads.load_batch(height, batch_index, header).await.ok(),
             false => None,
         };
-        let (observer, unix_ms) = (&context.recorder.observer, get_unix_time_ms());
+        let unix_ms = get_unix_time_ms();
         let Some(batch) = batch else {
-            observer.observe_skipped_draws(unix_ms);
+            if has_draw {
+                observer.observe_skipped_draws(unix_ms);
+            }
             continue;
         };
+        if may_have_retry() {
+            let records = LocatedRecords { first_position: batch_position, height, records: &batch };
+            observer.observe_foreign_requests(&records, unix_ms);
+        }
         for index in batch.list_draw_indexes() {
-            let notable = observer.inspect_records(
-                batch.get_record(index).map(|text| (text, true)),
-                0,
-                false,
-                context,
-                unix_ms,
-            );
+            let Some(text) = batch.get_record(index) else { continue };
+            let notable = observer.inspect_records([(text, true)], 0, false, context, unix_ms);
             let receipt = Receipt {
                 first_position: Position(batch_position.0 + index as u64),
                 record_count: 1,
                 height,
             };
             observer.observe_saved(notable, &receipt, context, unix_ms);
+            observer.observe_foreign_draw(text, receipt.first_position);
         }
     }
 }

@@ -19,6 +19,7 @@ mod local_log;
 mod maintenance;
 mod payloads;
 mod read_runtime;
+mod remote_nodes;
 mod repair_pacer;
 mod request_faults;
 mod shard_server;
@@ -38,7 +39,7 @@ use std::sync::Arc;
 use anyhow::Context as _;
 use axum::Router;
 use axum::extract::State;
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::IntoResponse;
 use axum::routing::post;
 use futures::FutureExt;
@@ -69,6 +70,7 @@ use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
+use crate::remote_nodes::RemoteNodes;
 use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
@@ -95,7 +97,10 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     start_blocking_thread(&Handle::current());
     let http_runtimes = start_http_threads(core_count)?;
     let read_limits = start_read_runtime(core_count)?;
-    let request_faults = RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new())?;
+    let remote_nodes = RemoteNodes::start_delivery(&config, &read_limits.runtime)?;
+    app_observer::connect_observer(&recorder.observer, &config, remote_nodes.clone());
+    let request_faults =
+        RequestFaults::new(&config, faults, recorder.clone(), ActivityLog::new(), remote_nodes)?;
     let (gateway, foreign_draw_heights) =
         start_gateway(config, committee, report, core_count, &read_limits.runtime, request_faults, recorder)?;
     let gateway = Arc::new(gateway);
@@ -141,7 +146,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     }
 }
 
-/// Restores the local log, and starts the client from its end. Also returns the heights that bring other writers' draws.
+/// Restores the local log, and starts the client from its end. Also returns the heights for `observe_foreign_draws`.
 fn start_gateway(
     config: NodeConfig,
     committee: Arc<Committee>,
@@ -252,12 +257,13 @@ fn create_observer(
             let commit = Arc::from(commit);
             log.push_commit(Arc::clone(&commit));
             for block in &commit.segment.blocks {
-                recorder.observer.observe_commit(block.get_height());
+                recorder.observer.observe_commit(block.get_height(), get_unix_time_ms());
                 chain_index.append_block(block);
-                if block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer)
-                    && foreign_draws.try_send(block.get_height()).is_err()
-                    && *chain_index.read_readiness() == Readiness::Ready
-                {
+                let has_foreign_draw =
+                    block.list_headers().any(|header| header.draw_count > 0 && header.producer != producer);
+                let is_skipped = (has_foreign_draw || recorder.observer.has_other_gateways())
+                    && foreign_draws.try_send(block.get_height()).is_err();
+                if is_skipped && has_foreign_draw && *chain_index.read_readiness() == Readiness::Ready {
                     recorder.observer.observe_skipped_draws(get_unix_time_ms());
                 }
             }
@@ -282,6 +288,7 @@ async fn run_tasks(
     let write_gateway = gateway.clone();
     let answer_write = move |request| {
         let answer = write_route::post_records(State(write_gateway.clone()), request);
+        let answer = write_gateway.request_faults.remote_nodes.clone().delay_response(answer);
         write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response))
     };
     let write_route = WriteRoute { path: RECORDS_PATH, handler: answer_write };
@@ -309,7 +316,14 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
     read_router = add_read_faults(read_router, gateway.request_faults.clone());
     let node = ObservedNode::Gateway { index, source: gateway.clone(), runtime };
     read_router = observe_app_reads(read_router, node, gateway.app_observer.recorder.clone(), access);
+    let remote_nodes = gateway.request_faults.remote_nodes.clone();
+    if !remote_nodes.is_empty() {
+        read_router = read_router.layer(from_fn(move |request, next: Next| {
+            remote_nodes.clone().delay_response(next.run(request))
+        }));
+    }
     if let Some(control_token) = &access.control_token {
+        read_router = read_router.merge(gateway.request_faults.build_router(control_token));
         read_router = read_router.merge(gateway.activity.clone().build_router(control_token));
     }
     // Writes bypass the router; the route puts POST in the `Allow` header of a 405.

@@ -56,11 +56,14 @@ impl AppRecorder {
     /// leaves before the response: the app's next request may be for its findings.
     pub async fn record_direct_read(&self, target: &str, round: Option<Round>) {
         if self.observer.observe_direct_read(target, round, get_unix_time_ms()) {
-            self.counters
-                .send_modify(|counters| *counters.totals.entry(DIRECT_READ_COUNTER).or_default() += 1);
+            self.request_inquiry();
             // The task that sends the reports runs on this thread.
             tokio::task::yield_now().await;
         }
+    }
+
+    pub fn request_inquiry(&self) {
+        self.counters.send_modify(|counters| *counters.totals.entry(DIRECT_READ_COUNTER).or_default() += 1);
     }
 
     pub fn record_beacon_use(&self) {

@@ -80,6 +80,9 @@ pub struct NodeConfig {
     pub http_access: HttpAccess,
     /// Makes a gateway believe this validator without verifying anything.
     pub trusted_validator: Option<ValidatorIndex>,
+    pub gateway_count: u16,
+    /// The HTTP addresses of the gateways and operators on other machines. Only a gateway gets any.
+    pub remote_nodes: Vec<(Peer, String)>,
 }
 
 /// `host:port` addresses, by node index.

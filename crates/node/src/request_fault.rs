@@ -181,7 +181,7 @@ impl RequestAction {
 pub const APP_COUNTER_PREFIX: &str = "app.";
 /// Positive once the app has saved a draw, or has read heights or beacon rounds.
 pub const BEACON_USE_COUNTER: &str = "app.beacon_use";
-/// It rises when a validator or operator has answered a read of the app that no inquiry has collected.
+/// It rises when a validator or operator has an observation that no inquiry has collected, such as a read of the app.
 pub const DIRECT_READ_COUNTER: &str = "app.direct_reads";
 
 /// The name of the counter of the requests that a fault has selected.

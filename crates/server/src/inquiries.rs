@@ -11,7 +11,8 @@ use axum::{Json, Router};
 use tokio::time::timeout;
 use wildgate_api::{Problem, Receipt};
 use wildgate_findings::{
-    CopySearch, FindingSettings, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, WriteDescription,
+    CopySearch, FindingSettings, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, Observation,
+    REPLICATION_PATH, WriteDescription,
 };
 use wildgate_node::HttpAccess;
 use wildgate_payload::DecodedBatch;
@@ -32,7 +33,21 @@ const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) fn build_inquiry_router(observer: Arc<ReadObserver>, access: &HttpAccess) -> Router {
     let Some(control_token) = &access.control_token else { return Router::new() };
     let route = post(answer_inquiry).layer(DefaultBodyLimit::max(MAX_INQUIRY_BYTES));
-    require_control_token(Router::new().route(INQUIRY_PATH, route).with_state(observer), control_token)
+    let mut router = Router::new().route(INQUIRY_PATH, route);
+    if let ObservedNode::Operator = observer.node {
+        router = router.route(REPLICATION_PATH, post(add_observations));
+    }
+    require_control_token(router.with_state(observer), control_token)
+}
+
+async fn add_observations(
+    State(state): State<Arc<ReadObserver>>,
+    Json(observations): Json<Vec<Observation>>,
+) {
+    for observation in observations {
+        state.recorder.observer.record_observation(observation, wildgate_node::get_unix_time_ms());
+    }
+    state.recorder.request_inquiry();
 }
 
 async fn answer_inquiry(

@@ -161,6 +161,16 @@ impl Supervisor {
                 break;
             }
         }
+        // The operators have copies of a lost gateway's last observations, although their counters may not show them yet.
+        let settings = self.get_settings();
+        if settings.is_spread()
+            && count_gateways(&nodes) < settings.scenario.get_node_count(Role::Gateway).into()
+        {
+            let is_running_operator =
+                |node: &&NodeState| node.role == Role::Operator && node.process == ProcessState::Running;
+            let mut operators = Vec::from_iter(state.list_nodes().filter(is_running_operator));
+            self.send_inquiries(&mut operators, &mut BTreeMap::new(), includes_old).await;
+        }
         self.findings.silent_gateway_count.store(gateway_count - count_gateways(&nodes), Ordering::Relaxed);
         let (mut state, inspector) = (self.state.lock(), self.findings.inspector.lock());
         for record in state.fault_log.iter_mut() {

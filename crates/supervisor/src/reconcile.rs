@@ -127,6 +127,15 @@ impl Supervisor {
         let scenario = &self.get_settings().scenario;
         let is_last_gateway =
             identity == Role::Gateway.to_identity(scenario.get_node_count(Role::Gateway) - 1);
+        let (placement, machine) = (&self.get_settings().placement, self.get_settings().machine);
+        let nodes = scenario.list_identities(Role::Gateway).chain(scenario.list_identities(Role::Operator));
+        let remote_nodes = nodes.filter(|node| {
+            matches!(identity, Peer::Producer(_))
+                && *node != identity
+                && placement.get_machine(*node) != machine
+        });
+        let format_address =
+            |node| placement.format_address(placement.get_machine(node), placement.get_ports(node).http);
         let config = NodeConfig {
             identity,
             keys,
@@ -137,6 +146,8 @@ impl Supervisor {
             was_network_ready: false,
             is_launch_complete: false,
             http_access: self.addresses.get_http_access(),
+            gateway_count: scenario.get_node_count(Role::Gateway),
+            remote_nodes: remote_nodes.map(|node| (node, format_address(node))).collect(),
             trusted_validator: scenario.trusted_validator.filter(|_| is_last_gateway).map(ValidatorIndex),
         };
         let handle = spawn_node(Arc::clone(&self.environment), config, listeners);

@@ -25,7 +25,6 @@ enum SuspicionKind {
 
 struct LateBet {
     probe: BetProbe,
-    height: Height,
     /// The gateways that have not seen an attempt of it before the draw.
     gateways: BTreeSet<Peer>,
     /// Whether one of them may have been down at such an attempt.
@@ -122,19 +121,17 @@ impl SuspectDraws {
                 let key = (second.position, FindingName::Redraw);
                 (key, first, convert_draw(second), true, SuspicionKind::Repetition { second, has_equal_data })
             }
-            Observation::BetAfterDraw { draw, height, bet: probe, is_overdue } => {
+            Observation::BetAfterDraw { draw, bet: probe, is_overdue } => {
                 let key = (draw.position, FindingName::BetAfterDraw);
-                let bet = (
-                    probe.position,
-                    LateBet { probe, height, gateways: [gateway].into(), is_unchecked: false },
-                );
+                let gateways = BTreeSet::from_iter((!probe.is_provisional).then_some(gateway));
+                let bet = (probe.position, LateBet { probe, gateways, is_unchecked: false });
                 if let Some(SuspicionKind::LateBets { bets }) =
                     self.suspicions.get_mut(&(key, draw.position)).map(|known| &mut known.kind)
                 {
                     bets.extend((bets.len() < MAX_POSITION_COUNT).then_some(bet));
                     return true;
                 }
-                let subject = create_subject(probe.position, height, probe.arrival_unix_ms);
+                let subject = create_subject(probe.position, probe.height, probe.arrival_unix_ms);
                 (key, draw, subject, is_overdue, SuspicionKind::LateBets { bets: [bet].into() })
             }
             _ => return true,
@@ -164,15 +161,23 @@ impl SuspectDraws {
         bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(|bet| bet.probe).collect()
     }
 
-    /// Removes the bets among `probes` that `gateway` has refused or held before their draws.
-    pub fn remove_deferred_bets(&mut self, gateway: Peer, probes: &[BetProbe], answer: &InquiryAnswer) {
-        let probed = BTreeSet::from_iter(probes.iter().map(|probe| probe.position));
+    /// Removes the bets among `probes` that are not late by the `answer` of `gateway`.
+    pub fn remove_deferred_bets(
+        &mut self,
+        gateway: Peer,
+        probes: &[BetProbe],
+        answer: &InquiryAnswer,
+        gateway_count: usize,
+    ) {
+        let probed = &BTreeSet::from_iter(probes.iter().map(|probe| probe.position)) - &answer.undecided_bets;
         self.suspicions.retain(|_, Suspicion { kind, second, .. }| {
             let SuspicionKind::LateBets { bets } = kind else { return true };
             bets.retain(|position, bet| {
                 bet.gateways.extend(probed.contains(position).then_some(gateway));
                 bet.is_unchecked |= answer.unchecked_bets.contains(position);
-                !answer.deferred_bets.contains(position)
+                bet.probe.is_draw_unseen &= !answer.preceded_bets.contains(position);
+                let was_in_flight = bet.probe.is_draw_unseen && bet.gateways.len() >= gateway_count;
+                !was_in_flight && !answer.deferred_bets.contains(position)
             });
             let Some((&first_position, bet)) = bets.iter().min_by_key(|(_, bet)| bet.is_unchecked) else {
                 return false;
@@ -181,7 +186,7 @@ impl SuspectDraws {
                 .get(&second.receipt.first_position)
                 .is_none_or(|described| described.is_unchecked != bet.is_unchecked)
             {
-                let receipt = Receipt { first_position, record_count: 1, height: bet.height };
+                let receipt = Receipt { first_position, record_count: 1, height: bet.probe.height };
                 *second =
                     Subject::new(second.gateway, receipt, bet.probe.arrival_unix_ms, second.observed_unix_ms);
             }
@@ -277,12 +282,16 @@ impl SuspectDraws {
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }
             SuspicionKind::LateBets { bets } => {
-                if bets.values().all(|bet| bet.is_unchecked) {
+                let bets = bets.iter().filter(|(_, bet)| !bet.probe.is_draw_unseen);
+                if bets.clone().next().is_none() {
+                    return Judgement::Correct;
+                }
+                if bets.clone().all(|(_, bet)| bet.is_unchecked) {
                     return Judgement::Undecidable;
                 }
                 // A gateway that has not answered the probe may have got an earlier attempt, or been down at one.
                 let checked_bets =
-                    bets.iter().filter(|(_, bet)| !bet.is_unchecked && bet.gateways.len() >= gateway_count);
+                    bets.filter(|(_, bet)| !bet.is_unchecked && bet.gateways.len() >= gateway_count);
                 let positions = Vec::from_iter(checked_bets.map(|(position, _)| position.0));
                 if positions.is_empty() {
                     return second.judge_unprobed();

@@ -327,7 +327,7 @@ impl Inspector {
         }
         let inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
-        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer);
+        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer, self.gateway_count);
         self.selection_counts.insert(node, answer.selection_counts);
         for (unix_ms, observation) in answer.observations {
             self.add_observation(node, observation, unix_ms);
@@ -366,6 +366,7 @@ impl Inspector {
             Observation::ReceiptLost { .. }
             | Observation::RetryWithheld { .. }
             | Observation::RetryLost { .. }
+            | Observation::WriteRead { .. }
             | Observation::GatewayRestarted
             | Observation::BatchInterrupted { .. }
             | Observation::RetryAnswered { .. } => self.writes.add_observation(node, &observation, unix_ms),
@@ -381,6 +382,9 @@ impl Inspector {
             Observation::RetryStormWithdrawn { id } => {
                 self.storms.retain(|(storm_id, ..)| *storm_id != id);
                 true
+            }
+            Observation::Replicated { gateway, observation } => {
+                return self.add_observation(gateway, *observation, unix_ms);
             }
             Observation::WriteUnchecked => false,
             Observation::DirectRead { target, round } => {

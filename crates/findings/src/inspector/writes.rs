@@ -278,6 +278,11 @@ impl LostWrites {
                 Some(position) => _ = self.by_position.remove(&position),
                 None => self.get_retries((gateway, key_hash)).is_answered = true,
             },
+            Observation::WriteRead { position } => {
+                if let Some(write) = self.by_position.get_mut(&position) {
+                    write.subject.reads.entry(gateway).or_default().is_served = true;
+                }
+            }
             Observation::BatchInterrupted { ref positions, crash_height } => {
                 self.interrupted_batches.insert(positions.clone(), (gateway, crash_height));
                 // A search that has taken one of these records for a copy starts again.

@@ -8,8 +8,9 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_beacon::RoundPolicy;
 use wildgate_payload::Record;
-use wildgate_types::{Position, Round};
+use wildgate_types::{Height, Position, Round};
 
+use super::bet_probes::{ArrivedBet, CommitTimes};
 use super::draw_slots::{DrawSlots, SlotFile};
 use super::events::Event;
 use super::{NodeObserver, ReadFilter};
@@ -39,6 +40,9 @@ pub trait DrawContext {
     fn get_policy(&self) -> &RoundPolicy;
 
     fn is_pending(&self, draw: &SavedDraw) -> bool;
+
+    /// The first height that has both `draw` and its round; `None` while it is pending.
+    fn find_ready_height(&self, draw: &SavedDraw) -> Option<Height>;
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -55,6 +59,12 @@ pub(super) struct PendingDraw {
     pub has_replaced_draw: bool,
     #[serde(skip)]
     pub slot_index: Option<u32>,
+}
+
+impl PendingDraw {
+    pub fn closes_bets(&self, unix_ms: u64) -> bool {
+        !self.is_scheduled || unix_ms >= self.saved.due_unix_ms
+    }
 }
 
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -86,8 +96,11 @@ pub(super) struct DrawTable {
     deferrals: RecentMap<u64, Deferral, { 1 << 15 }>,
     /// The rounds whose value the app got from the drand routes. Their draws count as ready.
     served_rounds: RecentMap<Round, (), { 1 << 10 }>,
-    /// The bets of other gateways that a deferral has explained.
-    explained_bets: RecentMap<Position, (), { 1 << 13 }>,
+    /// When a fault last refused or held a bet with an idempotency key.
+    keyed_bet_unix_ms: Option<u64>,
+    /// The probed or foreign bets that have ended a deferral, each with the time of its first attempt.
+    pub explained_bets: RecentMap<Position, u64, { 1 << 13 }>,
+    pub commit_times: CommitTimes,
     restart: Option<Restart>,
 }
 
@@ -112,6 +125,7 @@ pub(super) enum NotableRecord {
     LateBet {
         draw: SavedDraw,
         fingerprints: [u64; 2],
+        is_provisional: bool,
     },
     /// A bet beside a pending draw, whose first attempt may have found the gateway down.
     UncheckedBet,
@@ -124,6 +138,9 @@ pub struct NotableRecords {
     /// The deferrals that the write ends: of its request and of its bets.
     #[serde(skip)]
     pub(super) fingerprints: Vec<u64>,
+    /// Only one of several gateways has any.
+    #[serde(skip)]
+    pub(super) other_bets: Vec<ArrivedBet>,
     /// `DrawTable::draw_count` at the arrival.
     pub(super) draw_count: u64,
     pub(super) attempt_hash: u64,
@@ -150,7 +167,20 @@ impl DrawTable {
             Deferral { last_unix_ms: unix_ms, unsaved_count: deferral.unsaved_count + 1, ..deferral };
     }
 
-    pub fn add_deferrals(&mut self, fingerprints: &[u64], unix_ms: u64) {
+    pub fn find_first_attempt_time(&self, fingerprints: &[u64], unix_ms: u64) -> Option<u64> {
+        fingerprints.iter().filter_map(|hash| Some(self.find_deferral(*hash, unix_ms)?.first_unix_ms)).min()
+    }
+
+    pub fn has_keyed_bet_deferral(&self, unix_ms: u64) -> bool {
+        self.keyed_bet_unix_ms.is_some_and(|deferral_ms| unix_ms <= deferral_ms + RETRY_PERIOD_MS)
+    }
+
+    pub fn find_draw(&self, scope: Scope, position: Position) -> Option<PendingDraw> {
+        self.pending.get(&scope)?.iter().rfind(|draw| draw.saved.position == position).copied()
+    }
+
+    pub fn add_deferrals(&mut self, fingerprints: &[u64], has_keyed_bet: bool, unix_ms: u64) {
+        self.keyed_bet_unix_ms = has_keyed_bet.then_some(unix_ms).or(self.keyed_bet_unix_ms);
         fingerprints
             .iter()
             .for_each(|fingerprint| self.add_deferral(*fingerprint, self.draw_count, unix_ms, unix_ms));
@@ -281,38 +311,23 @@ impl NodeObserver {
         let is_retry = key_hash.is_some_and(|hash| self.draws.lock().find_deferral(hash, unix_ms).is_some());
         let bets = records.iter().map(Record::as_bytes).filter(|text| self.is_bet(text));
         let fingerprints = Vec::from_iter(bets.map(compute_fingerprint).chain(key_hash));
-        self.record_event(Event::WriteDeferred { fingerprints: fingerprints.clone(), filters, unix_ms });
+        let has_keyed_bet = key_hash.is_some() && fingerprints.len() > 1;
+        let event =
+            Event::WriteDeferred { fingerprints: fingerprints.clone(), filters, has_keyed_bet, unix_ms };
+        self.record_event(event);
         if is_retry {
             // This attempt replaces the earlier one.
             self.end_deferrals(fingerprints, unix_ms);
         }
     }
 
-    fn end_deferrals(&self, mut fingerprints: Vec<u64>, unix_ms: u64) {
+    pub(super) fn end_deferrals(&self, mut fingerprints: Vec<u64>, unix_ms: u64) {
         let table = self.draws.lock();
         fingerprints.retain(|fingerprint| table.find_deferral(*fingerprint, unix_ms).is_some());
         drop(table);
         if !fingerprints.is_empty() {
             self.record_event(Event::DeferralsEnded { fingerprints });
         }
-    }
-
-    /// Whether `bet`, which another gateway has saved, is the retry of an attempt that preceded its draw.
-    pub(super) fn answer_bet_probe(&self, bet: &BetProbe) -> bool {
-        let mut table = self.draws.lock();
-        if table.explained_bets.get_value(&bet.position).is_some() {
-            return true;
-        }
-        let deferrals =
-            bet.fingerprints.map(|fingerprint| table.find_deferral(fingerprint, bet.arrival_unix_ms));
-        let is_retry =
-            deferrals.iter().flatten().any(|deferral| deferral.first_unix_ms <= bet.draw_saved_unix_ms);
-        if is_retry {
-            table.explained_bets.get_or_default(bet.position);
-            drop(table);
-            self.end_deferrals(bet.fingerprints.to_vec(), bet.arrival_unix_ms);
-        }
-        is_retry
     }
 
     /// The gateway has not read some draws of another writer.
@@ -338,7 +353,7 @@ impl NodeObserver {
         self.record_event(Event::RoundServed { round });
     }
 
-    fn is_bet(&self, text: &[u8]) -> bool {
+    pub(super) fn is_bet(&self, text: &[u8]) -> bool {
         self.bet_prefixes.iter().any(|prefix| text.starts_with(prefix))
     }
 
@@ -354,7 +369,7 @@ impl NodeObserver {
     ) -> NotableRecords {
         let table = self.draws.lock();
         let is_retry = is_keyed && table.find_deferral(attempt_hash, unix_ms).is_some();
-        let (draw_count, mut fingerprints) = (table.draw_count, Vec::new());
+        let (draw_count, mut fingerprints, mut other_bets) = (table.draw_count, Vec::new(), Vec::new());
         drop(table);
         let inspect_record = |(index, (text, is_draw))| {
             // A bet that is itself a draw has its own outcome, which no earlier draw reveals.
@@ -362,8 +377,19 @@ impl NodeObserver {
                 self.inspect_draw(text, context, unix_ms)
             } else {
                 let fingerprint = self.is_bet(text).then(|| compute_fingerprint(text))?;
-                let (record, is_explained) =
-                    self.inspect_bet(text, [attempt_hash, fingerprint], context, unix_ms);
+                let (scope, hashes) =
+                    (Scope::identify_record(text, &self.settings), [attempt_hash, fingerprint]);
+                let (record, is_explained) = self.inspect_bet(scope, hashes, context, unix_ms);
+                if self.has_other_gateways() && record.is_none() && !is_retry && !is_explained {
+                    let create_bet = |scope| ArrivedBet {
+                        index,
+                        scope,
+                        fingerprints: hashes,
+                        draw_count,
+                        arrival_unix_ms: unix_ms,
+                    };
+                    other_bets.extend(scope.map(create_bet));
+                }
                 // Any other equal bet may be a second stake, beside a deferred one whose retry is still to come.
                 fingerprints.extend((is_retry || is_explained).then_some(fingerprint));
                 record
@@ -372,7 +398,14 @@ impl NodeObserver {
         };
         let records = (0..).zip(records).filter_map(inspect_record).collect();
         fingerprints.extend((!fingerprints.is_empty()).then_some(attempt_hash));
-        NotableRecords { records, fingerprints, draw_count, attempt_hash, arrival_unix_ms: unix_ms }
+        NotableRecords {
+            records,
+            fingerprints,
+            other_bets,
+            draw_count,
+            attempt_hash,
+            arrival_unix_ms: unix_ms,
+        }
     }
 
     fn inspect_draw(&self, text: &[u8], context: &impl DrawContext, unix_ms: u64) -> Option<NotableRecord> {
@@ -402,25 +435,31 @@ impl NodeObserver {
     /// Also returns whether the bet would be late for a draw without a deferral.
     fn inspect_bet(
         &self,
-        text: &[u8],
+        scope: Option<Scope>,
         fingerprints: [u64; 2],
         context: &impl DrawContext,
         unix_ms: u64,
     ) -> (Option<NotableRecord>, bool) {
-        let scope = Scope::identify_record(text, &self.settings);
-        let (table, mut is_explained) = (self.draws.lock(), false);
-        let closes_bets = |draw: &PendingDraw| !draw.is_scheduled || unix_ms >= draw.saved.due_unix_ms;
-        let draw = table.list_pending_draws(scope, context, closes_bets).find(|draw| {
+        let (table, mut explained_draw) = (self.draws.lock(), None);
+        let draw = table.list_pending_draws(scope, context, |draw| draw.closes_bets(unix_ms)).find(|draw| {
             let was_deferred =
                 fingerprints.iter().any(|fingerprint| table.was_deferred_before(*fingerprint, draw, unix_ms));
-            is_explained |= was_deferred;
+            explained_draw = explained_draw.or(was_deferred.then_some(draw.saved));
             !was_deferred
         });
+        // Another gateway may have saved the retry of the deferred bet, in a batch that this one has not read yet.
+        if let (None, Some(draw)) = (draw, explained_draw)
+            && self.has_other_gateways()
+            && table.has_keyed_bet_deferral(unix_ms)
+            && table.find_deferral(fingerprints[0], unix_ms).is_none()
+        {
+            return (Some(NotableRecord::LateBet { draw, fingerprints, is_provisional: true }), false);
+        }
         let record = draw.map(|draw| match table.find_restart(unix_ms) {
             Some(restart) if restart.draw_count <= draw.index => NotableRecord::UncheckedBet,
-            _ => NotableRecord::LateBet { draw: draw.saved, fingerprints },
+            _ => NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: false },
         });
-        (record, is_explained)
+        (record, explained_draw.is_some())
     }
 
     /// Call when the attempt that had `notable` has saved its write.
@@ -434,23 +473,15 @@ impl NodeObserver {
         let (policy, arrival_unix_ms) = (context.get_policy(), notable.arrival_unix_ms);
         let (height, mut draws) = (receipt.height, Vec::new());
         self.end_deferrals(notable.fingerprints, arrival_unix_ms);
+        self.add_saved_bets(notable.other_bets, receipt, context, unix_ms);
         for (index, record) in notable.records {
             let position = Position(receipt.first_position.0 + index);
             match record {
-                NotableRecord::LateBet { draw, fingerprints } => {
+                NotableRecord::LateBet { draw, fingerprints, is_provisional } => {
                     let is_overdue = is_overdue(&draw, policy, arrival_unix_ms);
-                    let (draw_position, draw_saved_unix_ms) = (draw.position, draw.saved_unix_ms);
-                    let bet = BetProbe {
-                        position,
-                        fingerprints,
-                        draw_position,
-                        draw_saved_unix_ms,
-                        arrival_unix_ms,
-                    };
-                    self.record_observation(
-                        Observation::BetAfterDraw { draw, height, bet, is_overdue },
-                        unix_ms,
-                    );
+                    let probe = BetProbe::new(receipt, index, fingerprints, arrival_unix_ms, &draw, context);
+                    let bet = BetProbe { is_provisional, ..probe };
+                    self.record_observation(Observation::BetAfterDraw { draw, bet, is_overdue }, unix_ms);
                 }
                 NotableRecord::UncheckedBet if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
                 NotableRecord::UncheckedBet => self.record_observation(Observation::WriteUnchecked, unix_ms),
@@ -527,6 +558,6 @@ impl NodeObserver {
 
 impl NotableRecords {
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.fingerprints.is_empty()
+        self.records.is_empty() && self.fingerprints.is_empty() && self.other_bets.is_empty()
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use wildgate_types::{Height, Round};
+use wildgate_types::{Height, Position, Round};
 
 use super::draws::{DrawTable, NotableRecord};
 use super::open_writes::OpenWriteTable;
@@ -65,10 +65,15 @@ pub(super) enum Event {
     WriteDeferred {
         fingerprints: Vec<u64>,
         filters: Vec<ReadFilter>,
+        has_keyed_bet: bool,
         unix_ms: u64,
     },
     DeferralsEnded {
         fingerprints: Vec<u64>,
+    },
+    BetExplained {
+        position: Position,
+        first_unix_ms: u64,
     },
     /// Every write has this event and `WriteEnded`, so they have no field names. The fields are the request's hash, its
     /// time and height, its `attempt_hash`, `draw_count` and notable records, and the filters of its kind and key.
@@ -77,6 +82,8 @@ pub(super) enum Event {
     WriteEnded(u64, Height, bool),
     BlockCommitted {
         height: Height,
+        /// `None` for the only gateway, which gets no `BetProbe`.
+        unix_ms: Option<u64>,
     },
     AttemptLost {
         request_hash: u64,
@@ -188,9 +195,9 @@ impl NodeObserver {
             Event::RoundServed { round } => self.draws.lock().add_served_round(round),
             Event::WaitStarted { position, unix_ms } => self.readers.lock().start_wait(position, unix_ms),
             Event::WaitEnded { position, unix_ms } => self.readers.lock().end_wait(position, unix_ms),
-            Event::WriteDeferred { fingerprints, filters, unix_ms } => {
+            Event::WriteDeferred { fingerprints, filters, has_keyed_bet, unix_ms } => {
                 self.readers.lock().explain_next_polls(&filters);
-                self.draws.lock().add_deferrals(&fingerprints, unix_ms);
+                self.draws.lock().add_deferrals(&fingerprints, has_keyed_bet, unix_ms);
             }
             Event::DeferralsEnded { fingerprints } => self.draws.lock().end_deferrals(&fingerprints),
             Event::WriteStarted(
@@ -212,7 +219,15 @@ impl NodeObserver {
             Event::WriteEnded(request_hash, height, was_lost) => {
                 self.open_writes.lock().end_write(request_hash, height, was_lost)
             }
-            Event::BlockCommitted { height } => self.open_writes.lock().advance_height(height),
+            Event::BlockCommitted { height, unix_ms } => {
+                self.open_writes.lock().advance_height(height);
+                if let Some(unix_ms) = unix_ms {
+                    self.draws.lock().commit_times.add_commit(height, unix_ms);
+                }
+            }
+            Event::BetExplained { position, first_unix_ms } => {
+                *self.draws.lock().explained_bets.get_or_default(position) = first_unix_ms
+            }
             Event::AttemptLost { request_hash, attempt, cause } => {
                 self.open_writes.lock().add_loss(request_hash, attempt, cause)
             }

@@ -1,14 +1,17 @@
 //! A node's part. It keeps state only for open writes, pending draws, recent refusals and recent readers, each with a limit.
 
+mod bet_probes;
 mod draw_slots;
 mod draws;
 mod events;
 mod open_writes;
 pub(crate) mod readers;
 mod refusals;
+mod replication;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use http::{HeaderMap, header};
@@ -17,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_payload::LabelFilter;
 use wildgate_types::{Height, Round};
 
+use self::bet_probes::ForeignBatches;
 pub use self::draw_slots::SlotFile;
 use self::draws::DrawTable;
 pub use self::draws::{DrawContext, NotableRecords};
@@ -28,6 +32,7 @@ use self::readers::ReaderTable;
 pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
 pub use self::refusals::{MAX_LOOP_DURATION, Refusal, RefusedRequest};
+use self::replication::Replication;
 use crate::{FaultId, FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
 
 /// The `User-Agent` of Wildgate's own clients.
@@ -100,6 +105,9 @@ pub struct NodeObserver {
     has_retry_storm: AtomicBool,
     readers: Mutex<ReaderTable>,
     open_writes: Mutex<OpenWriteTable>,
+    /// Only one of several gateways has it. It is locked before `event_log`.
+    foreign_batches: OnceLock<Mutex<ForeignBatches>>,
+    replication: OnceLock<Replication>,
     /// Only a gateway has one. It is locked before any table.
     event_log: Option<Mutex<Box<dyn EventLog>>>,
     /// The fingerprints of the targets that were reported recently.
@@ -129,6 +137,8 @@ impl NodeObserver {
             has_retry_storm: AtomicBool::default(),
             readers: Mutex::default(),
             open_writes: Mutex::default(),
+            foreign_batches: OnceLock::new(),
+            replication: OnceLock::new(),
             event_log: None,
             direct_reads: Mutex::default(),
         }
@@ -139,6 +149,7 @@ impl NodeObserver {
     }
 
     pub fn record_observation(&self, observation: Observation, unix_ms: u64) {
+        self.replicate_observation(&observation);
         self.record_event(Event::Observed { observation, unix_ms });
     }
 
@@ -188,16 +199,15 @@ impl NodeObserver {
 
     /// The caller adds the parts that need the log.
     pub fn answer_inquiry(&self, inquiry: &Inquiry, now: Moment) -> InquiryAnswer {
-        let reads = self.readers.lock().answer_probes(inquiry, now.unix_ms);
+        let summarize_reads = || self.readers.lock().answer_probes(inquiry, now.unix_ms);
+        let reads = self.track_unread_writes(&inquiry.probes, now.unix_ms, summarize_reads);
         let acknowledged = inquiry.acknowledged.filter(|(process_id, _)| *process_id == self.process_id);
         self.record_event(Event::Inquired {
             acknowledged_count: acknowledged.map_or(0, |(_, count)| count),
             now,
         });
-        let deferred_bets = inquiry.bets.iter().filter(|bet| self.answer_bet_probe(bet));
-        let deferred_bets = deferred_bets.map(|bet| bet.position).collect();
-        let unchecked_bets = inquiry.bets.iter().filter(|bet| self.draws.lock().may_have_missed_attempt(bet));
-        let unchecked_bets = unchecked_bets.map(|bet| bet.position).collect();
+        let mut answer = InquiryAnswer::default();
+        inquiry.bets.iter().for_each(|bet| self.answer_bet_probe(bet, &mut answer));
         let interrupted_count = self.open_writes.lock().interrupted.len() as u64;
         let mut queue = self.queue.lock();
         queue.has_direct_read = false;
@@ -211,12 +221,10 @@ impl NodeObserver {
             observations,
             dropped_count: queue.dropped_count,
             reads,
-            deferred_bets,
-            unchecked_bets,
             selection_counts: queue.selection_counts.clone(),
             interrupted_count,
             committed_height: now.height,
-            ..InquiryAnswer::default()
+            ..answer
         }
     }
 }

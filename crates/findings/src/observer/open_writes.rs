@@ -119,10 +119,11 @@ impl NodeObserver {
     }
 
     /// Call before the block at `height` is readable. After a later crash, its records are no retries of the open writes.
-    pub fn observe_commit(&self, height: Height) {
+    pub fn observe_commit(&self, height: Height, unix_ms: u64) {
         let has_open_write = !self.open_writes.lock().open.is_empty();
-        if has_open_write {
-            self.record_event(Event::BlockCommitted { height });
+        let unix_ms = self.has_other_gateways().then_some(unix_ms);
+        if has_open_write || unix_ms.is_some() {
+            self.record_event(Event::BlockCommitted { height, unix_ms });
         }
     }
 

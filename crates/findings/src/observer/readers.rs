@@ -464,7 +464,7 @@ impl ReaderTable {
         probes.iter().map(|probe| self.summarize_reads(probe, unix_ms)).collect()
     }
 
-    fn summarize_reads(&self, probe: &ReadProbe, unix_ms: u64) -> ReadSummary {
+    pub fn summarize_reads(&self, probe: &ReadProbe, unix_ms: u64) -> ReadSummary {
         let positions = probe.positions.clone().take(MAX_PROBED_POSITION_COUNT);
         let lookup_height = positions.filter_map(|position| self.lookups.get_value(&position).copied()).min();
         let wait = self.draw_waits.get_value(&probe.positions.start).map(|&(wait, open_count)| DrawWait {
@@ -497,11 +497,15 @@ impl NodeObserver {
                     self.readers.lock().get_readers(filter, unix_ms).served.gaps(&positions).next().is_some()
                 };
                 if !positions.is_empty() && has_gap() {
-                    self.record_event(Event::EventsServed { filter, positions, unix_ms });
+                    self.record_event(Event::EventsServed { filter, positions: positions.clone(), unix_ms });
+                    self.replicate_read(positions);
                 }
             }
             ReadCursor::Page { filter, positions, entry_end, is_at_end } if positions.end < u64::MAX => {
-                self.record_event(Event::PageServed { filter, positions, entry_end, is_at_end, now });
+                let event =
+                    Event::PageServed { filter, positions: positions.clone(), entry_end, is_at_end, now };
+                self.record_event(event);
+                self.replicate_read(positions);
             }
             // No log is that long.
             ReadCursor::Page { .. } => {}
@@ -511,6 +515,7 @@ impl NodeObserver {
     /// The app has asked for the draw or the proof at `position`, which is in the log.
     pub fn observe_lookup(&self, position: u64, height: Height) {
         self.record_event(Event::PositionServed { position, height });
+        self.replicate_read(position..position + 1);
     }
 
     /// A request for the draw at `position` has arrived. `end_draw_wait` must follow.

@@ -171,8 +171,8 @@ impl NodeObserver {
     pub fn observe_refusal(&self, request: RefusedRequest, refusal: Refusal) -> u32 {
         let content_hash = request.hash_content();
         if let RefusedRequest::Write { .. } = request {
-            let (fingerprints, filters) = (vec![content_hash], Vec::new());
-            self.record_event(Event::WriteDeferred { fingerprints, filters, unix_ms: refusal.unix_ms });
+            let (fingerprints, filters, unix_ms) = (vec![content_hash], Vec::new(), refusal.unix_ms);
+            self.record_event(Event::WriteDeferred { fingerprints, filters, has_keyed_bet: false, unix_ms });
         }
         let is_keyed = matches!(request, RefusedRequest::Write { idempotency_key: Some(_), .. });
         let (request_hash, storm_count) = match is_keyed {

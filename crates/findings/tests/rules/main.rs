@@ -2,6 +2,7 @@
 
 mod crashes;
 mod draws;
+mod gateways;
 mod log;
 mod network;
 mod reads;

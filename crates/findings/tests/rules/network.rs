@@ -112,6 +112,10 @@ impl DrawContext for Network {
     fn is_pending(&self, draw: &SavedDraw) -> bool {
         !self.ready_rounds.contains(&draw.round.0)
     }
+
+    fn find_ready_height(&self, draw: &SavedDraw) -> Option<Height> {
+        (!self.is_pending(draw)).then_some(draw.height.get_next())
+    }
 }
 
 impl Network {
@@ -334,7 +338,7 @@ impl Network {
         self.get_observer(GATEWAY).end_draw_wait(position, true, self.unix_ms);
     }
 
-    fn locate_block(&self, height: Height) -> LocatedRecords<'_> {
+    pub fn locate_block(&self, height: Height) -> LocatedRecords<'_> {
         let (first_position, records) = &self.blocks[height.0 as usize - 1];
         LocatedRecords { first_position: *first_position, height, records }
     }

@@ -15,19 +15,23 @@ use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::Context as _;
+use axum::routing::post;
+use axum::{Json, Router};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, watch};
 use wildgate_node::node_process::counter_file::CounterFile;
 use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
+use wildgate_server::require_control_token;
 
 use self::expiry::DrawEvent;
 use self::operators::OperatorClient;
 pub(crate) use self::reads::add_read_faults;
 use self::refusals::RefusalWindow;
-use self::selection::RequestSelector;
+use self::selection::{RemoteSelection, RequestSelector};
 use self::writes::{Hold, LossWindow};
 use crate::activity::ActivityLog;
 use crate::identity::ShortHash;
+use crate::remote_nodes::{RemoteNodes, SELECTIONS_PATH};
 
 /// The bodies of the writes that wait for a fault's release. Further ones get 429.
 const MAX_HELD_BYTES: usize = 128 << 20;
@@ -36,6 +40,7 @@ const MAX_DRAW_EVENT_COUNT: usize = 1_024;
 pub(crate) struct RequestFaults {
     /// Where the selected requests are reported.
     pub activity: Arc<ActivityLog>,
+    pub remote_nodes: Arc<RemoteNodes>,
     faults: watch::Receiver<NodeFaults>,
     selector: Arc<RequestSelector>,
     operators: OperatorClient,
@@ -57,6 +62,7 @@ impl RequestFaults {
         faults: watch::Receiver<NodeFaults>,
         recorder: AppRecorder,
         activity: Arc<ActivityLog>,
+        remote_nodes: Arc<RemoteNodes>,
     ) -> anyhow::Result<Arc<Self>> {
         let counters =
             CounterFile(recorder.counter_file.clone().context("the supervisor passed no counter file")?);
@@ -67,7 +73,9 @@ impl RequestFaults {
                 recorder,
                 counters,
                 activity.clone(),
+                remote_nodes.clone(),
             )),
+            remote_nodes,
             activity,
             faults,
             operators: OperatorClient::new(config)?,
@@ -78,6 +86,14 @@ impl RequestFaults {
             expiring_round: AtomicU64::new(0),
             draw_events: broadcast::Sender::new(MAX_DRAW_EVENT_COUNT),
         }))
+    }
+
+    pub fn build_router(&self, control_token: &str) -> Router {
+        let selector = self.selector.clone();
+        let add_selections = async move |Json(selections): Json<Vec<RemoteSelection>>| {
+            selector.add_remote_selections(&selections)
+        };
+        require_control_token(Router::new().route(SELECTIONS_PATH, post(add_selections)), control_token)
     }
 
     fn has_action(&self, is_relevant: fn(RequestAction) -> bool) -> bool {

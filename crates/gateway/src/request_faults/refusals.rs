@@ -10,7 +10,6 @@ use wildgate_node::{FaultId, RequestAction, get_unix_time_ms};
 use super::RequestFaults;
 use super::selection::Selection;
 use crate::admission::ParsedWrite;
-use crate::identity::ShortHash;
 use crate::write_table::create_overload;
 
 /// Beyond this, the open windows end early.

@@ -1,9 +1,11 @@
 //! Decides which requests a fault selects, and reports them.
 
 use std::collections::BTreeSet;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use wildgate_api::Receipt;
 use wildgate_api::activity::{MAX_SELECTED_REQUEST_COUNT, SelectedRequest, SelectionEvent};
@@ -16,12 +18,24 @@ use wildgate_types::{Peer, Round, hash_parts};
 
 use super::summary::{Labels, RequestSummary, hash_text};
 use crate::activity::ActivityLog;
+use crate::remote_nodes::RemoteNodes;
 
 /// Limits the selections that are reported with their details, beyond each fault's first ones.
 const MAX_REPORTS_PER_SECOND: usize = 2_000;
 /// The keys of one request that a `per_key` fault counts. Many more would evict each other's counters, and every
 /// retry would be refused again.
 const MAX_COUNTED_RECORD_COUNT: usize = 10_000;
+
+/// The counters of one selection that other machines learn of. It keeps a list of selections within the limit on a body.
+const MAX_SHARED_COUNTER_COUNT: usize = 256;
+
+/// A selection on another machine.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RemoteSelection {
+    /// Of a counter that keeps the gateways of one machine, and repeated messages, from counting it twice.
+    id: u64,
+    counter_ids: Vec<u64>,
+}
 
 #[derive(Default)]
 struct SelectorState {
@@ -35,6 +49,7 @@ pub(super) struct RequestSelector {
     pub recorder: AppRecorder,
     activity: Arc<ActivityLog>,
     counters: Mutex<CounterFile>,
+    remote_nodes: Arc<RemoteNodes>,
     /// Separates the counters that each gateway has by itself.
     gateway_hash: u64,
     state: Mutex<SelectorState>,
@@ -62,6 +77,8 @@ pub(super) struct Selection {
     /// The counters that this selection has raised.
     counter_ids: BTreeSet<u64>,
     ends_by_count: bool,
+    /// Whether all gateways share those counters.
+    is_shared: bool,
     is_confirmed: bool,
     record_index: usize,
     request: SelectedRequest,
@@ -75,9 +92,18 @@ impl RequestSelector {
         recorder: AppRecorder,
         counters: CounterFile,
         activity: Arc<ActivityLog>,
+        remote_nodes: Arc<RemoteNodes>,
     ) -> Self {
         let gateway_hash = hash_text(0, Some(&gateway.to_string()));
-        Self { faults, recorder, activity, counters: counters.into(), gateway_hash, state: Mutex::default() }
+        Self {
+            faults,
+            recorder,
+            activity,
+            counters: counters.into(),
+            remote_nodes,
+            gateway_hash,
+            state: Mutex::default(),
+        }
     }
 
     /// `None` if the changes cannot be stored. The request then counts as unchecked.
@@ -89,6 +115,22 @@ impl RequestSelector {
                 self.recorder.observer.record_observation(Observation::WriteUnchecked, get_unix_time_ms());
             })
             .ok()
+    }
+
+    pub fn add_remote_selections(&self, selections: &[RemoteSelection]) {
+        self.change_counters(|counters| {
+            for selection in selections {
+                if counters.add_count(selection.id, 1) == 1 {
+                    selection.counter_ids.iter().for_each(|id| _ = counters.add_count(*id, 1));
+                }
+            }
+        });
+    }
+
+    fn share_selection(&self, counter_ids: &BTreeSet<u64>) {
+        let counter_ids = counter_ids.iter().copied().take(MAX_SHARED_COUNTER_COUNT).collect();
+        let selection = RemoteSelection { id: RandomState::new().hash_one(0), counter_ids };
+        self.remote_nodes.send_message(|node| matches!(node, Peer::Producer(_)), &selection);
     }
 
     /// The injected faults, and then the scenario's, which apply only if none of the former selects `request`.
@@ -140,6 +182,7 @@ impl RequestSelector {
             selector: self.clone(),
             counter_ids,
             ends_by_count: fault.filter.get_max_count().is_some(),
+            is_shared: !fault.filter.per_key,
             is_confirmed: false,
             record_index,
             request: SelectedRequest {
@@ -210,6 +253,9 @@ pub(super) fn derive_fraction(seed: u64, index: u64) -> f64 {
 impl Selection {
     pub fn confirm_request(&mut self) -> FaultId {
         self.is_confirmed = true;
+        if self.is_shared && !self.counter_ids.is_empty() {
+            self.selector.share_selection(&self.counter_ids);
+        }
         let request_count = self.selector.recorder.count_request(self.fault_id, self.ends_by_count);
         self.report_id = self.selector.allocate_report_id(request_count);
         self.report_request();

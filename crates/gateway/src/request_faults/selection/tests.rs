@@ -12,7 +12,14 @@ fn create_selector(seed: u64, action: RequestAction, filter: RequestFilter) -> A
     let faults = watch::channel(NodeFaults { requests, ..Default::default() }).1;
     let (gateway, counters) =
         (Peer::Producer(ProducerId(0)), CounterFile(create_counter_file().unwrap().into()));
-    Arc::new(RequestSelector::new(gateway, faults, AppRecorder::default(), counters, ActivityLog::new()))
+    Arc::new(RequestSelector::new(
+        gateway,
+        faults,
+        AppRecorder::default(),
+        counters,
+        ActivityLog::new(),
+        Arc::default(),
+    ))
 }
 
 fn select_records(selector: &Arc<RequestSelector>, records: &str) -> Option<Selection> {

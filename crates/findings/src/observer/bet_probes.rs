@@ -1,0 +1,209 @@
+//! Bets on a network with several gateways, each of which sees only its own requests, and each commit at its own time.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use wildgate_api::Receipt;
+use wildgate_types::{Height, Position};
+
+use super::draws::PendingDraw;
+use super::events::Event;
+use super::{DrawContext, NodeObserver};
+use crate::draw::Scope;
+use crate::{BetProbe, InquiryAnswer, LocatedRecords, Observation, RecentMap, compute_fingerprint};
+
+/// It covers over a minute of blocks. A probe arrives within seconds.
+const MAX_COMMIT_TIME_COUNT: usize = 1 << 13;
+const MAX_UNCOMPARED_BET_COUNT: usize = 1 << 18;
+
+/// When this gateway made its latest blocks readable, in order of height.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct CommitTimes(VecDeque<(Height, u64)>);
+
+impl CommitTimes {
+    pub fn add_commit(&mut self, height: Height, unix_ms: u64) {
+        // After a wipe, the gateway commits its blocks again.
+        if self.0.back().is_none_or(|(last_height, _)| *last_height < height) {
+            self.0.drain(..usize::from(self.0.len() == MAX_COMMIT_TIME_COUNT));
+            self.0.push_back((height, unix_ms));
+        }
+    }
+
+    fn find_commit_time(&self, height: Height) -> Option<u64> {
+        self.0.get(self.0.partition_point(|(other, _)| *other < height)).map(|(_, unix_ms)| *unix_ms)
+    }
+}
+
+/// A bet that no draw known at its arrival made late.
+#[derive(Clone, Copy)]
+pub(super) struct ArrivedBet {
+    /// In its write.
+    pub index: u64,
+    pub scope: Scope,
+    pub fingerprints: [u64; 2],
+    /// `DrawTable::draw_count` at the arrival.
+    pub draw_count: u64,
+    pub arrival_unix_ms: u64,
+}
+
+/// How far this gateway has read the batches of the others.
+pub(super) struct ForeignBatches {
+    observed_height: Height,
+    /// Whether all gateways are on one machine. Only then do their times show that a draw preceded a bet.
+    has_shared_clock: bool,
+    last_draws: RecentMap<Scope, PendingDraw, { 1 << 13 }>,
+    /// The saved bets above `observed_height`.
+    uncompared_bets: Vec<(Receipt, ArrivedBet)>,
+}
+
+impl NodeObserver {
+    /// Call at the start of a gateway that is not the only one. `observe_foreign_height` must follow that start and each commit.
+    pub fn track_foreign_batches(&self, has_shared_clock: bool) {
+        let (observed_height, last_draws, uncompared_bets) = Default::default();
+        let batches = ForeignBatches { observed_height, has_shared_clock, last_draws, uncompared_bets };
+        self.foreign_batches.get_or_init(|| batches.into());
+    }
+
+    pub fn has_other_gateways(&self) -> bool {
+        self.foreign_batches.get().is_some()
+    }
+
+    /// Whether `observe_foreign_requests` needs the other gateways' batches.
+    pub fn may_have_foreign_retry(&self, unix_ms: u64) -> bool {
+        self.has_other_gateways() && self.draws.lock().has_keyed_bet_deferral(unix_ms)
+    }
+
+    /// Ends the deferrals of the bets whose retries another gateway has saved in `batch`.
+    pub fn observe_foreign_requests(&self, batch: &LocatedRecords, unix_ms: u64) {
+        for request in batch.records.list_requests() {
+            let key_hash = request.idempotency_key.as_deref().map(|key| compute_fingerprint(key.as_bytes()));
+            let is_deferred =
+                |hash: &u64| self.draws.lock().find_first_attempt_time(&[*hash], unix_ms).is_some();
+            let Some(key_hash) = key_hash.filter(is_deferred) else { continue };
+            let positions = (batch.first_position.0 + request.records.start as u64..).map(Position);
+            let records = positions.zip(batch.records.list_range(request.records.clone()));
+            for (position, text) in records.filter(|(_, text)| self.is_bet(text)) {
+                self.claim_deferrals(position, [key_hash, compute_fingerprint(text)], u64::MAX, unix_ms);
+            }
+        }
+    }
+
+    /// Whether the bet at `position` retries an attempt that arrived by `max_unix_ms`. The first such call ends its deferrals.
+    fn claim_deferrals(
+        &self,
+        position: Position,
+        fingerprints: [u64; 2],
+        max_unix_ms: u64,
+        unix_ms: u64,
+    ) -> bool {
+        // A probe and `observe_foreign_requests` can claim one bet concurrently.
+        let _batches = self.foreign_batches.get().map(|batches| batches.lock());
+        let table = self.draws.lock();
+        if let Some(first_unix_ms) = table.explained_bets.get_value(&position) {
+            return *first_unix_ms <= max_unix_ms;
+        }
+        let first_unix_ms = table.find_first_attempt_time(&fingerprints, unix_ms);
+        drop(table);
+        let Some(first_unix_ms) = first_unix_ms.filter(|first_ms| *first_ms <= max_unix_ms) else {
+            return false;
+        };
+        self.record_event(Event::BetExplained { position, first_unix_ms });
+        self.end_deferrals(fingerprints.to_vec(), unix_ms);
+        true
+    }
+
+    /// `observe_saved` has got the draw with `text` and `position`, which another writer has saved.
+    pub fn observe_foreign_draw(&self, text: &[u8], position: Position) {
+        let Some(batches) = self.foreign_batches.get() else { return };
+        let Some(scope) = Scope::identify_record(text, &self.settings) else { return };
+        let Some(draw) = self.draws.lock().find_draw(scope, position) else { return };
+        *batches.lock().last_draws.get_or_insert(scope, || draw) = draw;
+    }
+
+    /// The other writers' batches up to `height` are observed or skipped.
+    pub fn observe_foreign_height(&self, height: Height, context: &impl DrawContext, unix_ms: u64) {
+        let Some(batches) = self.foreign_batches.get() else { return };
+        let mut batches = batches.lock();
+        batches.observed_height = height;
+        let bets =
+            Vec::from_iter(batches.uncompared_bets.extract_if(.., |(receipt, _)| receipt.height <= height));
+        for (receipt, bet) in bets {
+            self.compare_bet(&batches, &receipt, bet, context, unix_ms);
+        }
+    }
+
+    pub(super) fn add_saved_bets(
+        &self,
+        bets: Vec<ArrivedBet>,
+        receipt: &Receipt,
+        context: &impl DrawContext,
+        unix_ms: u64,
+    ) {
+        let Some(batches) = self.foreign_batches.get() else { return };
+        let mut batches = batches.lock();
+        if receipt.height <= batches.observed_height {
+            bets.into_iter().for_each(|bet| self.compare_bet(&batches, receipt, bet, context, unix_ms));
+        } else if batches.uncompared_bets.len() < MAX_UNCOMPARED_BET_COUNT {
+            batches.uncompared_bets.extend(bets.into_iter().map(|bet| (*receipt, bet)));
+        } else if !bets.is_empty() {
+            self.record_observation(Observation::WriteUnchecked, unix_ms);
+        }
+    }
+
+    /// Reports `bet` if it follows a draw that this gateway had not seen at its arrival, but another one may have.
+    fn compare_bet(
+        &self,
+        batches: &ForeignBatches,
+        receipt: &Receipt,
+        bet: ArrivedBet,
+        context: &impl DrawContext,
+        unix_ms: u64,
+    ) {
+        let may_close_bets = |draw: &&PendingDraw| {
+            batches.has_shared_clock
+                && draw.index >= bet.draw_count
+                && draw.saved.height < receipt.height
+                && draw.closes_bets(bet.arrival_unix_ms)
+        };
+        let Some(draw) = batches.last_draws.get_value(&bet.scope).filter(may_close_bets) else { return };
+        let probe =
+            BetProbe::new(receipt, bet.index, bet.fingerprints, bet.arrival_unix_ms, &draw.saved, context);
+        let bet = BetProbe { is_provisional: true, is_draw_unseen: true, ..probe };
+        self.record_observation(
+            Observation::BetAfterDraw { draw: draw.saved, bet, is_overdue: false },
+            unix_ms,
+        );
+    }
+
+    pub(super) fn answer_bet_probe(&self, bet: &BetProbe, answer: &mut InquiryAnswer) {
+        let is_behind =
+            self.foreign_batches.get().is_some_and(|batches| batches.lock().observed_height < bet.height);
+        let (table, arrival_unix_ms) = (self.draws.lock(), bet.arrival_unix_ms);
+        let ready_unix_ms = bet.ready_height.and_then(|height| table.commit_times.find_commit_time(height));
+        if table
+            .commit_times
+            .find_commit_time(bet.draw_height)
+            .is_some_and(|unix_ms| unix_ms <= arrival_unix_ms)
+        {
+            answer.preceded_bets.insert(bet.position);
+        }
+        if table.may_have_missed_attempt(bet) {
+            answer.unchecked_bets.insert(bet.position);
+        }
+        let [is_key_deferred, is_record_deferred] =
+            bet.fingerprints.map(|hash| table.find_first_attempt_time(&[hash], arrival_unix_ms).is_some());
+        drop(table);
+        if ready_unix_ms.is_some_and(|unix_ms| unix_ms <= arrival_unix_ms) {
+            answer.deferred_bets.insert(bet.position);
+        } else if is_behind && is_record_deferred && !is_key_deferred {
+            answer.undecided_bets.insert(bet.position);
+        } else if self.claim_deferrals(
+            bet.position,
+            bet.fingerprints,
+            bet.draw_saved_unix_ms,
+            arrival_unix_ms,
+        ) {
+            answer.deferred_bets.insert(bet.position);
+        }
+    }
+}

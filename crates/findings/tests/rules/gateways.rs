@@ -1,0 +1,97 @@
+//! Bets on `OTHER_GATEWAY`, which learns of the commits and the batches of `GATEWAY` late.
+
+use wildgate_api::Receipt;
+use wildgate_findings::FindingName::BetAfterDraw;
+use wildgate_findings::NotableRecords;
+use wildgate_types::{Height, Position};
+
+use crate::network::*;
+
+const BET_RECEIPT: Receipt = Receipt { first_position: Position(2), record_count: 1, height: Height(3) };
+
+fn create_network(has_shared_clock: bool) -> Network {
+    let network = Network::new();
+    for gateway in [GATEWAY, OTHER_GATEWAY] {
+        network.get_observer(gateway).track_foreign_batches(has_shared_clock);
+    }
+    network
+}
+
+fn inspect_record(network: &Network, record: &serde_json::Value, key: &str) -> NotableRecords {
+    let record = parse_record(record);
+    let texts = [(record.as_bytes(), record.get_draw_round().is_some())];
+    network.get_observer(OTHER_GATEWAY).inspect_records(texts, hash_key(key), true, network, network.unix_ms)
+}
+
+fn observe_draw(network: &Network, receipt: &Receipt) {
+    let (observer, draw) = (network.get_observer(OTHER_GATEWAY), create_draw("a", 2));
+    observer.observe_saved(inspect_record(network, &draw, "draw"), receipt, network, network.unix_ms);
+    observer.observe_foreign_draw(parse_record(&draw).as_bytes(), receipt.first_position);
+}
+
+/// Other records stand for the bet, and for any before it, in the log.
+fn commit_bet(network: &mut Network, notable: NotableRecords) {
+    while network.get_moment().height < BET_RECEIPT.height {
+        network.save_record(create_bet("other", 1));
+    }
+    network.get_observer(OTHER_GATEWAY).observe_saved(notable, &BET_RECEIPT, network, network.unix_ms);
+}
+
+fn build_summary(is_late: bool, draw_position: u64) -> Summary {
+    Vec::from_iter(is_late.then(|| (BetAfterDraw, vec![draw_position, BET_RECEIPT.first_position.0])))
+}
+
+#[test]
+fn bet_is_not_late_if_another_gateway_had_the_draw_ready() {
+    for (ready_unix_ms, is_late) in [(100, false), (101, true)] {
+        let mut network = create_network(true);
+        let receipt = network.save_record(create_draw("a", 2));
+        observe_draw(&network, &receipt);
+        network.unix_ms = 100;
+        let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+        network.ready_rounds.insert(2);
+        network.get_observer(GATEWAY).observe_commit(receipt.height.get_next(), ready_unix_ms);
+        commit_bet(&mut network, notable);
+        assert_eq!(network.exit_app(), build_summary(is_late, 0), "ready_unix_ms={ready_unix_ms}");
+    }
+}
+
+#[test]
+fn bet_is_late_if_only_another_gateway_had_committed_the_draw() {
+    for (saved_unix_ms, has_shared_clock, is_late) in
+        [(100, true, true), (101, true, false), (100, false, false)]
+    {
+        let mut network = create_network(has_shared_clock);
+        let receipt = network.save_record(create_draw("a", 2));
+        network.get_observer(GATEWAY).observe_commit(receipt.height, saved_unix_ms);
+        network.unix_ms = 100;
+        let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+        commit_bet(&mut network, notable);
+        observe_draw(&network, &receipt);
+        network.get_observer(OTHER_GATEWAY).observe_foreign_height(
+            BET_RECEIPT.height,
+            &network,
+            network.unix_ms,
+        );
+        assert_eq!(network.exit_app(), build_summary(is_late, 0), "saved_unix_ms={saved_unix_ms}");
+    }
+}
+
+#[test]
+fn refusal_explains_no_bet_after_another_gateway_has_saved_its_retry() {
+    for (saved_key, is_late) in [("refused", true), ("second stake", false)] {
+        let (mut network, bet) = (create_network(true), create_bet("t", 1));
+        network.get_observer(OTHER_GATEWAY).observe_deferral(Some("refused"), &[parse_record(&bet)], 0);
+        network.save_records(saved_key, std::slice::from_ref(&bet));
+        let receipt = network.save_record(create_draw("a", 2));
+        observe_draw(&network, &receipt);
+        let notable = inspect_record(&network, &bet, "new key");
+        commit_bet(&mut network, notable);
+        // The probes precede the read of the first batch.
+        network.advance_time(2_000);
+        let observer = network.get_observer(OTHER_GATEWAY);
+        observer.observe_foreign_requests(&network.locate_block(Height(1)), network.unix_ms);
+        observer.observe_foreign_height(BET_RECEIPT.height, &network, network.unix_ms);
+        assert_eq!(network.exit_app(), build_summary(is_late, 1), "saved_key={saved_key}");
+    }
+}
