@@ -9,7 +9,7 @@ from typing import cast
 import urllib3
 
 from house import Hand, House
-from rules import SUIT_COUNT
+from rules import SUIT_COUNT, Settlement
 from wildgate import Client, Height, Record, SavedRecord, UnknownOutcomeError
 
 BET_TIMEOUT_S = 5
@@ -96,6 +96,16 @@ class OneValidatorHouse(House):
             return list(itertools.islice(records, hand.draw_position - hand.open_position))
 
 
+class InvertedRanksHouse(House):
+    """Pays the lower rank. A late draw hides that, because the house then forfeits without a comparison."""
+
+    def build_settlement(self, hand: Hand, outcome: list[int], stakes_cents: dict[str, int]) -> Settlement:
+        settlement = super().build_settlement(hand, outcome, stakes_cents)
+        if not self.client.get_draw(hand.draw_position)["late"]:
+            settlement["winnings_cents"] = {player: -cents for player, cents in settlement["winnings_cents"].items()}
+        return settlement
+
+
 DEFECTS: dict[str, type[House]] = {
     "no_key": NoKeyHouse,
     "new_key": NewKeyHouse,
@@ -105,4 +115,5 @@ DEFECTS: dict[str, type[House]] = {
     "public_value": PublicValueHouse,
     "ignored_missing": IgnoredMissingHouse,
     "one_validator": OneValidatorHouse,
+    "inverted_ranks": InvertedRanksHouse,
 }

@@ -53,8 +53,7 @@ class House:
         """Safe to call again after a timeout: it computes the same settlement, which is saved once."""
         outcome = self.fetch_outcome(hand)
         stakes_cents = sum_stakes(hand.id, self.read_hand(hand))
-        is_late = self.client.get_draw(hand.draw_position)["late"]
-        settlement = compute_settlement(hand.secret, outcome, stakes_cents, hand.bonus_suit, is_late=is_late)
+        settlement = self.build_settlement(hand, outcome, stakes_cents)
         record: Record = {"kind": "hand_settled", "key": hand.id, "data": settlement}
         self.client.submit_records([record], idempotency_key=f"{hand.id}/settlement")
         return settlement
@@ -82,3 +81,7 @@ class House:
 
     def fetch_outcome(self, hand: Hand) -> list[int]:
         return self.client.wait_for_draw(hand.draw_position)["outcome"]
+
+    def build_settlement(self, hand: Hand, outcome: list[int], stakes_cents: dict[str, int]) -> Settlement:
+        is_late = self.client.get_draw(hand.draw_position)["late"]
+        return compute_settlement(hand.secret, outcome, stakes_cents, hand.bonus_suit, is_late=is_late)

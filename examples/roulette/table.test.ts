@@ -8,6 +8,8 @@ import { type Bet, computePayouts, type Table } from "./table.js";
 
 const network = await Network.attachOrStart({ validators: 7, beaconMode: "on_demand" });
 afterAll(network.close);
+// Node.js compiles `fetch` at its first call, which must not count toward the first tests' timeouts.
+await (await fetch(`${network.readDescriptor().gateway_url}/readyz`)).text();
 
 const test = baseTest.extend<{ key: string; table: Table }>({
   // Each test has its own record key, and a failed one prints the faults and findings of its requests.

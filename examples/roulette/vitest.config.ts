@@ -1,4 +1,4 @@
 import { defineConfig } from "vitest/config";
 
-// The tests mostly wait, so all run at once. Each keeps the default timeout of 5 s.
-export default defineConfig({ test: { sequence: { concurrent: true }, maxConcurrency: 32 } });
+// Concurrent tests share one thread, so the default timeout of 5 s covers the CPU time of all that run at once.
+export default defineConfig({ test: { sequence: { concurrent: true }, maxConcurrency: 4 } });

@@ -86,3 +86,8 @@ def test_app_suite_exposes_the_defect_of_the_tutorial(tmp_path: Path) -> None:
     section = (tmp_path / "output.log").read_text().partition("- wildgate network -")[2].partition("\n=")[0]
     assert 'lose_response (reset, once per kind, count 8, per key): kind "bet"' in section
     assert "finding duplicate_write" in section
+
+
+def test_app_suite_exposes_a_wrong_comparison_of_cards(tmp_path: Path) -> None:
+    result = run_game(tmp_path, "app-suite", 1, "card_game", "--defect=inverted_ranks")
+    assert (result.exit_code, list(result.failures)) == (1, ["test_timely_hand_is_paid_by_rank"])

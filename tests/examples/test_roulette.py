@@ -10,8 +10,8 @@ import pytest
 
 from game_runs import PASSED, RESULTS_NAME, SEEDS, Result, run_tests
 
-# The tests have a timeout of 5 s, so the runs must not overload the machine.
-PARALLEL_RUN_COUNT = int(os.environ.get("WILDGATE_TEST_JOBS", "2"))
+# A run takes about a third of a core.
+PARALLEL_RUN_COUNT = int(os.environ.get("WILDGATE_TEST_JOBS", "5"))
 
 DISPLAY_TEST = "with two players > the display shows each bet once"
 LIST_TEST = "with two players > the table lists its bets"
