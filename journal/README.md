@@ -79,6 +79,7 @@ machines of its time. The [docs](../README.md#documentation) describe the presen
 
 ## Testing an app
 
+- [equal-requests](equal-requests.md): Correct and defective apps that send the same requests
 - [live-findings](live-findings.md): Findings from a running network, which other traffic neither hides nor invents
 - [request-faults-and-findings](request-faults-and-findings.md): Faults that select requests, and findings about the app
 - [test-suites](test-suites.md): Faults for every test of a suite, within its timeout

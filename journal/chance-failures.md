@@ -26,16 +26,16 @@ A short delay beside a write stands for the preemption that the woken reader cau
 |---|---|
 | A corrupt log is detected | The middle of the log is before the last fsynced write. A lagging validator had put over half of its log in that one. |
 | A correct app gets no finding | A wiped gateway is ready within 8 attempts. The test ignored `Retry-After`, so the finding was right. |
-| A fault ends by its count | The gateways know of the end as soon as the supervisor lists it. |
 | No shard is repaired from a crashed gateway | No validator had lagged, and repaired some, before the crash. |
 | A write is held | The request arrives before its client's timeout. |
-| The roulette example passes within 5 s per test | Its 100 validators get the CPU beside the compilers and all other jobs. It now runs after them. |
+| The roulette example passes within 5 s per test | The [one Node.js thread](bugs/roulette-tests-time-out-beside-other-jobs.md) of its 24 concurrent tests gets most of a core. Its network has only 7 validators. |
 | A draw is not late | A commit takes less than 1.5 s. This one was found by reading, and failed in no run. |
 
 ## Causes in the product
 
 | Symptom | Cause | Change |
 |---|---|---|
+| A refusal after a fault had ended by its count | Each gateway counted by itself. The test was first taken for wrong. | They [share the count](bugs/fault-count-exceeded-on-two-gateways.md). |
 | 503 for the newest height | The certificate is in the child block or in the latest proof. A commit between the two reads made both miss. | The child is read again. |
 | No finding right after a read from a validator | The supervisor asks only the nodes that have reported a read, and the report left after the response. | The report leaves first: 65 of 300 misses became 0 of 1,800. Asking all nodes would cost 100 requests for each failed test. |
 | No cause at the limit on processes | A thread that flushes files panicked, while the main thread went on logging or removed the log. | It returns an error. |
