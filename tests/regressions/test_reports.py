@@ -7,6 +7,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -198,3 +199,19 @@ def test_view_is_zero_without_running_validators(network):
     require_setup(wait_until(lambda: any(network.get_state()["view"].values()), 30), "the view did not change")
     network.inject_fault("crash", validators="all")
     assert any(network.get_state()["view"].values())
+
+
+def test_report_doubles_gateway_outage(tmp_path, start_run):
+    run = start_run(options=["--report-dir", "report"])
+    run.save_records()
+    os.kill(run.get_pid(), signal.SIGKILL)
+    time.sleep(3)
+    duration_s = run.finish_run()["duration_ms"] / 1000
+    outage_s = float(re.search(r"accepted no write for ([\d.]+) s", (tmp_path / "report/report.html").read_text())[1])
+    assert outage_s <= duration_s + 0.5
+
+
+def test_incomplete_audit_reports_no_late_draws(run):
+    (run.directory / "genesis.json").unlink()
+    report = run.finish_run()
+    assert (report["late_draw_count"], report["forced_draw_count"]) == (None, None)

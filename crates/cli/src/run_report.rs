@@ -145,7 +145,7 @@ fn check_process(run: &FinishedRun, node: &NodeState) -> Option<Check> {
 }
 
 pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
-    let draws = run.audit.as_ref().map(|audit| audit.run_draws.clone()).unwrap_or_default();
+    let draws = run.audit.as_ref().ok().map(|audit| &audit.run_draws);
     let mut checks = list_promise_checks(run.audit);
     checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
     checks.extend(
@@ -171,9 +171,9 @@ pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
             interruption: run.interruption,
             findings,
             fails_on_findings: run.fails_on_findings,
-            forced_draw_count: draws.forced_count,
-            late_draw_count: draws.late_count,
-            late_draws: draws.late,
+            forced_draw_count: draws.map(|draws| draws.forced_count),
+            late_draw_count: draws.map(|draws| draws.late_count),
+            late_draws: draws.map(|draws| draws.late.clone()).unwrap_or_default(),
         },
     ))
 }

@@ -72,6 +72,10 @@ pub(crate) fn is_gateway_outage(cause: &OutageCause) -> bool {
     )
 }
 
+pub(crate) fn describe_count(count: Option<u64>) -> String {
+    count.map_or("unknown".to_owned(), |count| count.to_string())
+}
+
 /// The attempts to write that ended without a receipt. A gateway that is down cannot count its own.
 pub(crate) fn describe_failed_writes(failed_count: u64, outages: &[Outage]) -> String {
     match (failed_count, outages.iter().any(|outage| is_gateway_outage(&outage.cause))) {
@@ -137,10 +141,17 @@ fn classify_turn(turn: LeaderTurn, faults: &[(&FaultRecord, Range<u64>)]) -> Opt
 }
 
 impl RunHistory {
-    /// What has not ended counts up to `now_ms`.
+    /// What has not ended counts up to `now_ms`. The time in which outages overlap counts once.
     pub(crate) fn measure_outage_ms(&self, now_ms: u64, is_counted: fn(&OutageCause) -> bool) -> u64 {
-        let outages = self.outages.iter().filter(|outage| is_counted(&outage.cause));
-        outages.map(|outage| outage.end_ms.unwrap_or(now_ms).saturating_sub(outage.start_ms)).sum()
+        let mut outages = Vec::from_iter(self.outages.iter().filter(|outage| is_counted(&outage.cause)));
+        outages.sort_by_key(|outage| outage.start_ms);
+        let (mut total_ms, mut counted_end_ms) = (0, 0);
+        for outage in outages {
+            let end_ms = outage.end_ms.unwrap_or(now_ms);
+            total_ms += end_ms.saturating_sub(outage.start_ms.max(counted_end_ms));
+            counted_end_ms = counted_end_ms.max(end_ms);
+        }
+        total_ms
     }
 
     /// Leaves out what ended before `start_ms`.

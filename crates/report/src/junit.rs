@@ -6,6 +6,7 @@ use quick_junit::{NonSuccessKind, Report, SerializeError, TestCase, TestCaseStat
 use wildgate_findings::{Finding, FindingName};
 
 use crate::format::{escape_forbidden_characters, format_count};
+use crate::history::describe_count;
 use crate::{Check, RunReport, Verdict};
 
 fn create_test_case(
@@ -72,7 +73,7 @@ pub(crate) fn render_report(report: &RunReport) -> Result<String, SerializeError
     let mut suite = TestSuite::new("wildgate run");
     suite.set_time(Duration::from_millis(report.duration_ms));
     suite.add_property(("seed", report.seed.to_string().as_str()));
-    suite.add_property(("forced_draw_count", report.forced_draw_count.to_string().as_str()));
+    suite.add_property(("forced_draw_count", describe_count(report.forced_draw_count).as_str()));
     suite.add_test_cases(report.checks.iter().map(|check| convert_check(check, report)));
     suite.add_test_cases(report.findings.list_groups().map(|group| convert_findings(group, report)));
     Report::new("wildgate").add_test_suite(suite).to_string()

@@ -15,7 +15,7 @@ use crate::events::{TimelineEvent, describe_outage, list_events};
 use crate::format::{
     escape_forbidden_characters, format_count, format_latency, format_nodes, format_seconds,
 };
-use crate::history::{describe_failed_writes, is_gateway_outage};
+use crate::history::{describe_count, describe_failed_writes, is_gateway_outage};
 use crate::run_report::sort_by_severity;
 use crate::sampler::series::sum_samples;
 use crate::spikes::list_spikes;
@@ -131,10 +131,10 @@ fn render_figures(report: &RunReport, total: &Sample) -> Markup {
         ("Failed writes", failed_writes.clone(), failed_writes != "0"),
         ("Longest wait", longest_wait, false),
         ("Views timed out", total.view_timeout_count.to_string(), false),
-        ("Late draws", report.late_draw_count.to_string(), report.late_draw_count > 0),
+        ("Late draws", describe_count(report.late_draw_count), report.late_draw_count != Some(0)),
     ];
-    let forced =
-        (report.forced_draw_count > 0).then(|| ("Forced draws", report.forced_draw_count.to_string(), false));
+    let forced = (report.forced_draw_count != Some(0))
+        .then(|| ("Forced draws", describe_count(report.forced_draw_count), false));
     html! {
         dl.figures {
             @for (name, value, is_bad) in figures.into_iter().chain(forced) {
@@ -240,7 +240,7 @@ fn render_late_draws(report: &RunReport) -> Markup {
     let note = format!(
         "{} of {} whose outcome may have been known before they were saved.",
         report.late_draws.len(),
-        format_count(report.late_draw_count, "draw")
+        format_count(report.late_draw_count.unwrap_or(0), "draw")
     );
     let rows = report.late_draws.iter().map(|draw| [render_word(draw.position.0), render_word(draw.round.0)]);
     render_table("Late draws", &note, ["Position", "Round"], rows)

@@ -45,8 +45,9 @@ pub struct RunInput {
     pub fails_on_findings: bool,
     /// The length of the audited log, with the records of earlier launches; 0 if it is unknown.
     pub log_record_count: u64,
-    pub forced_draw_count: u64,
-    pub late_draw_count: u64,
+    /// Both counts are `None` without an audit.
+    pub forced_draw_count: Option<u64>,
+    pub late_draw_count: Option<u64>,
     /// May list fewer than `late_draw_count`.
     pub late_draws: Vec<LateDraw>,
 }
@@ -71,8 +72,8 @@ pub struct RunReport {
     #[serde(skip)]
     pub(crate) fails_on_findings: bool,
     pub hostile_validators: Vec<HostileValidator>,
-    pub forced_draw_count: u64,
-    pub late_draw_count: u64,
+    pub forced_draw_count: Option<u64>,
+    pub late_draw_count: Option<u64>,
     pub late_draws: Vec<LateDraw>,
     #[serde(flatten)]
     pub(crate) history: RunHistory,

@@ -65,8 +65,8 @@ fn files_list_findings_hostile_actions_draws_and_unfired_faults() {
     state.validators[1].report.counters.insert("behavior.censor".to_owned(), 4);
     let input = RunInput {
         findings: create_findings("a second draw", 1),
-        forced_draw_count: 2,
-        late_draw_count: 1,
+        forced_draw_count: Some(2),
+        late_draw_count: Some(1),
         late_draws: vec![LateDraw {
             position: wildgate_types::Position(8_812),
             round: wildgate_types::Round(3),
