@@ -5,7 +5,7 @@
 - **Cause:** It is older than the fsync, which mainly changed the seeds that fail. In the five failing seeds that were traced, the slowest commits came 7 to 8 s after the outage; in the three that were read in full, an epoch started inside the check window of an ordinary round. An epoch's first blocks leave no idle CPU time, so validators verify the round on their voting threads, while the operators publish their missed rounds. The honest leader missed its deadline and was deposed.
 - **Fix:** The first new epoch in a check window postpones the checks on the voting threads, and the window's end, by the existing wait for idle CPU time. No constant changed.
 - **Cost:** Under load, such a round is committed up to 40% of a window later: at most 0.4 s.
-- **Side effect:** In 20 seeds of the bursts with silent predecessors, the longest stall fell from 2.5 s to 1.04 s, and the highest p99 from 2.3 s to 1.03 s. `bursts_with_silent_predecessors_keep_the_stall_bound` is no longer expected to fail. The attack was not adapted to the new timing.
+- **Side effect:** In 20 seeds of the bursts with silent predecessors, the longest stall fell from 2.5 s to 1.04 s, and the highest p99 from 2.3 s to 1.03 s. The attack was not adapted to the new timing.
 - **Still open:** The fix only halves the share of seeds above the bound. The worst of 40 has a ratio of 3.0.
 - **Tests:** The test above, with its original bound, seed and workload, and `only_the_first_new_epoch_extends_a_window`. `the_end_of_a_short_outage_keeps_the_p99_ratio_for_the_worst_seed` is expected to fail.
 

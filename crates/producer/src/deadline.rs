@@ -20,7 +20,7 @@ const BYTES_PER_TIMEOUT: f64 = (1 << 20) as f64;
 const FREE_BYTES: usize = 256 << 10;
 
 /// After a turn's first commit, for the rest of its backlog and the fsyncs of its commit proofs.
-const INITIAL_SLACK: f64 = 0.9;
+const INITIAL_SLACK: f64 = 0.7;
 /// The share of the time by which a commit is early that becomes slack.
 const SLACK_GAIN: f64 = 0.25;
 const MAX_SLACK: f64 = 3.0;

@@ -439,7 +439,7 @@ impl LeaderMonitor {
 
     /// A probe leaves shortly before the deadline, and then twice per base timeout until the turn has ended. One also
     /// leaves each second while `oldest` would be late on a quiet machine, so that the base timeout follows the load.
-    /// A slow result is measured again after one base timeout, or a leader that has stopped would keep the late deadline.
+    /// A slow result is measured again at that higher rate, or a leader that has stopped would keep the late deadline.
     fn compute_probe_time(&self, oldest: Option<PendingBatch>) -> Option<Duration> {
         // Prompt probes would postpone the failure. The periodic ones go on, since the last result may be from an outage:
         // while an honest validator is down, a hostile one chooses its duration by the open probe that it answers.
@@ -461,7 +461,7 @@ impl LeaderMonitor {
         let Some(send_time) = self.prober.get_send_time() else { return Some(late_time.min(final_time)) };
         let periodic_time = late_time.min(final_time).max(send_time + self.compute_probe_interval());
         let final_time = if self.base_timeout.is_set_by_latest_probe() {
-            final_time.min(send_time + base_timeout.max(MIN_REMEASURE_INTERVAL))
+            final_time.min(send_time + MIN_REMEASURE_INTERVAL)
         } else {
             final_time
         };

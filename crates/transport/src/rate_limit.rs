@@ -25,8 +25,10 @@ const PRODUCER_MESSAGE_RATE: u32 = 10_000;
 const MIN_PRODUCER_MESSAGE_RATE: u32 = 70;
 /// A block takes one message in each direction between the leader and a follower.
 const MESSAGES_PER_BLOCK: u32 = 4;
-/// The bursts of all hostile validators together must not make a new leader miss its deadline.
 const MESSAGE_BURST_COUNT: u32 = 16;
+/// A burst is at most the messages of this long, so that it shrinks with the rate in larger networks. The bursts of all
+/// hostile validators together must neither make a new leader miss its deadline nor raise that of a hostile one.
+const MAX_MESSAGE_BURST: Duration = Duration::from_millis(500);
 /// The most messages that a peer can save for its backlog: more than a sender's queue and both socket buffers hold.
 const MAX_READ_AHEAD_COUNT: u32 = 1 << 17;
 /// A backlog that would take longer to deliver is coalesced.
@@ -95,7 +97,7 @@ impl RateLimits {
     }
 
     pub(crate) fn is_message_rate_exceeded(&self, budget: &PeerBudget, now: Duration) -> bool {
-        let message_burst = self.message_interval * MESSAGE_BURST_COUNT;
+        let message_burst = MAX_MESSAGE_BURST.min(self.message_interval * MESSAGE_BURST_COUNT);
         !budget.messages.compute_wait(now + self.block_credit, message_burst).is_zero()
     }
 

@@ -41,6 +41,11 @@ pub fn check_seeds(seed_count: u64, check_seed: impl Fn(u64) + Send + Sync) {
     (1..=seed_count * get_seed_multiplier()).into_par_iter().for_each(check_seed);
 }
 
+/// For a known issue that only some seeds show. The first failure ends the test, and one among so many is all but certain.
+pub fn search_failing_seed(check_seed: impl Fn(u64)) {
+    (1..=100).for_each(check_seed);
+}
+
 /// Runs `cluster` for `duration`, and requires `BOUNDS` of the requests that were sent meanwhile. `--nocapture`
 /// prints the measured values.
 #[track_caller]

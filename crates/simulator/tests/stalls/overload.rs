@@ -2,21 +2,19 @@
 
 use std::time::Duration;
 
+use rayon::prelude::*;
 use wildgate_consensus::Input;
 use wildgate_simulator::ServiceBounds;
 use wildgate_types::*;
 
 use crate::coalition::*;
 use crate::load::*;
-use crate::measurement::{check_seeds, count_actions};
+use crate::measurement::{check_seeds, count_actions, search_failing_seed};
 use crate::support::*;
 
 const DURATION: Duration = Duration::from_secs(20);
 /// More than the transport admits at once from one validator.
 const BURST_COUNT: usize = 128;
-/// Bursts before a leader stops exceed the p99 of `BOUNDS`; see the limits in docs/protocol.md.
-const STOPPED_LEADER_BOUNDS: ServiceBounds =
-    ServiceBounds { max_p99_latency: Duration::from_secs(2), ..BOUNDS };
 
 /// Each member sends each of `recipients` `count` messages that have no effect.
 fn send_ignored_messages(coalition: &mut Coalition, recipients: &[Peer], count: usize) {
@@ -126,13 +124,17 @@ fn flood_of_the_producer_keeps_the_bounds() {
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn burst_at_all_validators_deposes_no_honest_leader() {
-    run_flood(1, &list_honest_peers(), BURST_COUNT, DURATION / 2).assert_no_honest_leader_is_deposed();
+    search_failing_seed(|seed| {
+        run_flood(seed, &list_honest_peers(), BURST_COUNT, DURATION / 2).assert_no_honest_leader_is_deposed()
+    });
 }
 
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn flood_of_all_validators_deposes_no_honest_leader() {
-    run_flood(1, &list_honest_peers(), 1, 25 * MILLISECOND).assert_no_honest_leader_is_deposed();
+    search_failing_seed(|seed| {
+        run_flood(seed, &list_honest_peers(), 1, 25 * MILLISECOND).assert_no_honest_leader_is_deposed()
+    });
 }
 
 /// Calls `send_messages` every `interval` for 60 s, while the members have `behavior`.
@@ -195,11 +197,7 @@ fn flood_of_all_validators_with_raise_deadlines_keeps_the_bounds() {
 }
 
 /// Members have `raise_deadlines` and propose no block after `LAST_STEP`, at which they call `send_bursts`.
-fn check_bursts_before_leaders_stop(
-    attack: &str,
-    bounds: ServiceBounds,
-    send_bursts: impl Fn(&mut Coalition) + Send + Sync,
-) {
+fn check_bursts_before_leaders_stop(attack: &str, send_bursts: impl Fn(&mut Coalition) + Send + Sync) {
     const LAST_STEP: u32 = 30;
     check_seeds(1, |seed| {
         let (mut coalition, mut burst_view) = (Coalition::start_seed(seed), None);
@@ -218,19 +216,21 @@ fn check_bursts_before_leaders_stop(
                 send_bursts(&mut coalition);
             }
         }
-        assert!(coalition.get_max_base_timeout() > SECOND / 4, "seed {seed}: no probe was slow");
-        coalition.assert_service(attack, bounds);
+        assert!(coalition.get_max_base_timeout() > SECOND / 6, "seed {seed}: no probe was slow");
+        coalition.assert_service(attack, BOUNDS);
     });
 }
 
-fn check_burst_before_a_leader_stops(bounds: ServiceBounds) {
-    check_bursts_before_leaders_stop("a burst before a leader stops", bounds, |coalition| {
+#[test]
+fn burst_before_a_leader_stops_keeps_the_bounds() {
+    check_bursts_before_leaders_stop("a burst before a leader stops", |coalition| {
         send_ignored_messages(coalition, &list_honest_peers(), 15)
     });
 }
 
-fn check_bursts_behind_two_probes(bounds: ServiceBounds) {
-    check_bursts_before_leaders_stop("bursts behind two probes", bounds, |coalition| {
+#[test]
+fn bursts_behind_two_probes_keep_the_bounds() {
+    check_bursts_before_leaders_stop("bursts behind two probes", |coalition| {
         let traffic = coalition.traffic.clone();
         for message_count in [6, 9] {
             let probe_count = traffic.borrow().probes.len();
@@ -241,34 +241,13 @@ fn check_bursts_behind_two_probes(bounds: ServiceBounds) {
     });
 }
 
-#[test]
-fn burst_before_a_leader_stops_keeps_the_stall_bound() {
-    check_burst_before_a_leader_stops(STOPPED_LEADER_BOUNDS);
-}
-
-#[test]
-#[should_panic(expected = "max_p99_latency is 1s")]
-fn burst_before_a_leader_stops_keeps_the_bounds() {
-    check_burst_before_a_leader_stops(BOUNDS);
-}
-
-#[test]
-fn bursts_behind_two_probes_keep_the_stall_bound() {
-    check_bursts_behind_two_probes(STOPPED_LEADER_BOUNDS);
-}
-
-#[test]
-#[should_panic(expected = "max_p99_latency is 1s")]
-fn bursts_behind_two_probes_keep_the_bounds() {
-    check_bursts_behind_two_probes(BOUNDS);
-}
-
 /// Members have `raise_deadlines`, and send a burst at each leader's `LAST_STEP`, after which a member proposes no block.
 /// Of members in a row, only the last proposes at all.
-fn check_bursts_with_silent_predecessors(seeds: &[u64], bounds: ServiceBounds) {
+#[test]
+fn bursts_with_silent_predecessors_keep_the_bounds() {
     const LAST_STEP: u32 = 40;
-    // Seed 18 has the highest p99 of the first 20. The others exceed the bounds under slightly different timers.
-    for &seed in seeds {
+    // Each of these seeds has exceeded the bounds with larger bursts.
+    [8, 11, 13, 17, 18].into_par_iter().for_each(|seed| {
         let (mut coalition, mut burst_view) = (Coalition::start_seed(seed), None);
         coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::RaiseDeadlines]);
         while coalition.get_elapsed_time() < 3 * DURATION {
@@ -287,31 +266,6 @@ fn check_bursts_with_silent_predecessors(seeds: &[u64], bounds: ServiceBounds) {
             }
         }
         assert!(burst_view.is_some(), "seed {seed}");
-        coalition.assert_service("bursts with silent predecessors", bounds);
-    }
-}
-
-#[test]
-#[should_panic(expected = "max_p99_latency is 1s")]
-fn bursts_with_silent_predecessors_keep_the_p99_bound() {
-    check_bursts_with_silent_predecessors(
-        &[11, 17, 18],
-        ServiceBounds { max_stall: Duration::MAX, ..BOUNDS },
-    );
-}
-
-#[test]
-fn bursts_with_silent_predecessors_keep_the_stall_bound() {
-    check_bursts_with_silent_predecessors(
-        &[11, 17, 18],
-        ServiceBounds { max_p99_latency: Duration::MAX, ..BOUNDS },
-    );
-}
-
-#[test]
-fn bursts_with_silent_predecessors_keep_the_stall_bound_with_further_seeds() {
-    check_bursts_with_silent_predecessors(
-        &[8, 13],
-        ServiceBounds { max_p99_latency: Duration::MAX, ..BOUNDS },
-    );
+        coalition.assert_service("bursts with silent predecessors", BOUNDS);
+    });
 }

@@ -3,18 +3,15 @@
 use std::time::Duration;
 
 use rayon::prelude::*;
-use wildgate_simulator::{Cluster, ClusterConfig, ServiceBounds};
+use wildgate_simulator::{Cluster, ClusterConfig};
 use wildgate_types::*;
 
 use crate::coalition::*;
 use crate::load::*;
-use crate::measurement::{check_seeds, count_actions};
+use crate::measurement::{check_seeds, count_actions, search_failing_seed};
 use crate::support::*;
 
 const DURATION: Duration = Duration::from_secs(20);
-/// `raise_deadlines` follows every producer's probes with work. Against five, about one seed in five misses `BOUNDS`.
-const MANY_PROBES_BOUNDS: ServiceBounds =
-    ServiceBounds { max_p99_latency: Duration::from_millis(1_500), ..BOUNDS };
 
 fn start_coalition(seed: u64, producer_count: usize, behavior: Behavior) -> Coalition {
     let config = ClusterConfig { producer_count, ..build_load_config(seed) };
@@ -39,9 +36,7 @@ fn check_behaviors(name: &str, producer_count: usize, run_step: impl Fn(&mut Clu
                     run_step(&mut coalition.cluster);
                 }
                 assert!(count_actions(&coalition.cluster, behavior) > 0, "seed {seed}: {behavior}");
-                let is_known_miss = behavior == Behavior::RaiseDeadlines && producer_count > 1;
-                let bounds = if is_known_miss { MANY_PROBES_BOUNDS } else { BOUNDS };
-                coalition.assert_service(&format!("{behavior} against {name}"), bounds);
+                coalition.assert_service(&format!("{behavior} against {name}"), BOUNDS);
                 coalition.assert_honest_leaders_stay();
                 if producer_count == 1 {
                     coalition.assert_no_honest_leader_is_deposed();
@@ -56,7 +51,6 @@ fn five_producers_keep_the_bounds() {
 }
 
 #[test]
-#[should_panic(expected = "max_p99_latency is 1s")]
 fn five_producers_keep_the_p99_bound_against_raise_deadlines() {
     check_seeds(4, |seed| {
         let mut coalition = start_coalition(seed, 5, Behavior::RaiseDeadlines);
@@ -68,7 +62,7 @@ fn five_producers_keep_the_p99_bound_against_raise_deadlines() {
 #[test]
 #[should_panic(expected = "an honest leader was deposed")]
 fn five_producers_depose_no_honest_leader_after_withheld_certificates() {
-    check_seeds(4, |seed| {
+    search_failing_seed(|seed| {
         let mut coalition = start_coalition(seed, 5, Behavior::WithholdCertificate);
         coalition.cluster.run_for(DURATION);
         coalition.assert_no_honest_leader_is_deposed();

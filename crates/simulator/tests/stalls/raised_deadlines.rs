@@ -97,11 +97,13 @@ fn slow_leaders_cannot_raise_their_deadlines_with_ignored_messages() {
 #[test]
 fn three_slow_votes_keep_the_bounds() {
     check_seeds(2, |seed| {
-        let (mut coalition, mut is_delayed) = (start_slow_leaders(seed), false);
+        let (mut coalition, mut is_delayed) = (Coalition::start_seed(seed), false);
         follow_proposals(&mut coalition, |coalition, step| {
             if step < 10 || std::mem::replace(&mut is_delayed, true) {
                 return 0;
             }
+            // A leader that is slow from its start seldom reaches this step on four cores, and has less slack.
+            coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::SlowLeader]);
             let probe_count = coalition.traffic.borrow().probes.len();
             for (delay, duration) in
                 [(200 * MILLISECOND, 600 * MILLISECOND), (Duration::ZERO, Duration::ZERO)]

@@ -96,7 +96,7 @@ impl Fixture {
 #[test]
 fn leader_has_three_base_timeouts_and_its_slack_and_a_new_leader_less() {
     let mut fixture = Fixture::start_active();
-    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 39 / 10);
+    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 37 / 10);
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
 }
 
@@ -148,7 +148,7 @@ fn early_commits_earn_bounded_slack_and_late_ones_spend_it() {
         (0..count).for_each(|_| fixture.complete_batch(latency));
         fixture.measure_deadline(PROMPT_REPLY)
     });
-    assert_eq!(deadlines, [60, 39, 34].map(|tenths| INTERVAL * tenths / 10));
+    assert_eq!(deadlines, [60, 37, 32].map(|tenths| INTERVAL * tenths / 10));
 }
 
 #[test]
@@ -167,19 +167,22 @@ fn slow_replies_scale_the_deadline() {
     let deadlines = [INTERVAL, Duration::from_secs(2)]
         .map(|reply_delay| Fixture::start_active().measure_deadline(reply_delay).as_millis());
     // The base timeouts are 200 and 5,960 ms. A batch is due after three, and the rest is slack and probing.
-    assert_eq!(deadlines, [672, 22_952]);
+    assert_eq!(deadlines, [656, 22_936]);
 }
 
 #[test]
-fn one_slow_probe_is_repeated_after_a_base_timeout_and_does_not_keep_a_stopped_leader() {
+fn one_slow_probe_is_repeated_promptly_and_does_not_keep_a_stopped_leader() {
     let mut fixture = Fixture::start_active();
     fixture.send_requests(&[1]);
     fixture.now.elapsed += 3 * INTERVAL;
     let probe = fixture.poll_probe();
     fixture.now.elapsed += 2 * INTERVAL;
     (0..3).for_each(|sender| fixture.deliver_probe_reply(sender, probe.view, probe.probe_id));
-    // The base timeout is 5.5 intervals, and counts from the first probe.
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 7 / 2 + 2 * PROMPT_REPLY);
+    // The base timeout is 5.5 intervals, but the next probe leaves 250 ms after the first.
+    assert_eq!(
+        fixture.wait_for_next_view(3, PROMPT_REPLY),
+        Duration::from_millis(250) - 2 * INTERVAL + 2 * PROMPT_REPLY
+    );
 }
 
 #[test]
@@ -245,7 +248,7 @@ fn backlog_extends_the_deadline_by_a_base_timeout_per_mebibyte() {
     let sealed = seal_batch(&fixture.committee, &[]).unwrap();
     let sealed = SealedPayload { payload: vec![0; (4 << 20) + (256 << 10)].into(), ..sealed };
     fixture.producer.send_batch(fixture.now, fixture.now.elapsed, sealed, Vec::new(), BatchDraws::default());
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 79 / 10);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 77 / 10);
 }
 
 #[test]
@@ -348,8 +351,8 @@ fn turn_starts_after_the_slow_start_that_its_time_as_standby_has_not_covered() {
     let mut fixture = Fixture::start_active();
     fixture.producer.set_round_trip(INTERVAL);
     // The second leader is the standby for the first one's slack, and the third for the whole second turn.
-    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 39 / 10);
-    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 31 / 10 + FIRST_DEADLINE);
+    assert_eq!(fixture.measure_deadline(PROMPT_REPLY), INTERVAL * 37 / 10);
+    assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL * 33 / 10 + FIRST_DEADLINE);
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), FIRST_DEADLINE);
 }
 
