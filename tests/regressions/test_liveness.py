@@ -122,7 +122,6 @@ def wait_for_leader(network, indexes):
     require_setup(wait_until(lambda: network.get_status()["leader"] in indexes, 60), f"none of {indexes} leads")
 
 
-@pytest.mark.open_bug("the first receipt is late", is_intermittent=True)
 def test_faulty_leaders_use_backoff_after_partition(start_network):
     """Three consecutive leaders answer probes late and do not lead. A split of over 30 s ends at the first's turn."""
     network = start_network("seed = 1", validator_count=10)

@@ -41,6 +41,8 @@ struct PeerBudget {
     blocks: TokenBucket,
     /// The highest committed block that was sent since the peer last counted as having lost its log.
     served_height: Height,
+    /// The peer has reconnected, so `served_height` is reset as soon as `log_losses` allows.
+    is_reset_pending: bool,
     log_losses: TokenBucket,
 }
 
@@ -69,12 +71,9 @@ impl Budgets {
     }
 
     /// The peer may be a new process with an empty log.
-    pub fn record_connection(&mut self, now: Duration, peer: Peer) {
-        if let Some(budget) = self.peers.get_mut(&peer)
-            && budget.served_height > Height(0)
-            && budget.log_losses.reserve_cost(now, LOG_LOSS_INTERVAL, Duration::ZERO)
-        {
-            budget.served_height = Height(0);
+    pub fn record_connection(&mut self, peer: Peer) {
+        if let Some(budget) = self.peers.get_mut(&peer) {
+            budget.is_reset_pending = budget.served_height > Height(0);
         }
     }
 
@@ -91,6 +90,9 @@ impl Budgets {
 
     pub fn charge_blocks(&mut self, now: Duration, peer: Peer, blocks: &[Block]) {
         let budget = self.peers.entry(peer).or_default();
+        if budget.is_reset_pending && budget.log_losses.reserve_cost(now, LOG_LOSS_INTERVAL, Duration::ZERO) {
+            (budget.served_height, budget.is_reset_pending) = (Height(0), false);
+        }
         for height in blocks.iter().map(Block::get_height) {
             let is_repeated = height <= budget.served_height;
             budget.blocks.charge_cost(now, if is_repeated { REPEATED_BLOCK_COST } else { NEW_BLOCK_COST });

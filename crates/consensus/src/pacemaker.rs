@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use wildgate_types::{
-    BlsSignature, Message, ProducerId, Timeout, TimeoutCertificate, ValidatorIndex, Verified,
+    BlsSignature, Message, ProducerId, Timeout, TimeoutCertificate, ValidatorIndex, Verified, View,
 };
 
 use crate::certificates::Certificates;
@@ -29,6 +29,9 @@ const ROTATION_STEP: usize = RECIPIENT_COUNT / 2;
 pub(crate) struct Pacemaker {
     /// The view's start or its last commit.
     progress_time: Duration,
+    /// The epoch's earlier views that ended after this validator's no-commit timeout. The others do not show that the
+    /// timeout is too short: a producer ends view after view while it spans a partition.
+    expired_view_count: u32,
     has_proposal: bool,
     /// The highest step of the leader's proposals, or 0.
     proposal_step: u32,
@@ -36,6 +39,8 @@ pub(crate) struct Pacemaker {
     forced_cause: Option<TimeoutCause>,
     own_signature: Option<Volatile<BlsSignature>>,
     has_timed_out: bool,
+    /// Of the timeout certificate that started the view; `None` before its check.
+    is_certificate_forged: Option<bool>,
     timeouts: Option<ShareCollector>,
     /// Into the list of next leaders. Sync info starts at the validator's own index, so that it spreads quickly.
     rotation_index: usize,
@@ -44,6 +49,17 @@ pub(crate) struct Pacemaker {
 impl Pacemaker {
     pub fn new(now: Duration, index: ValidatorIndex) -> Self {
         Self { progress_time: now, rotation_index: index.to_usize(), ..Self::default() }
+    }
+
+    /// The state for `view`. `context` still has the view that ends.
+    pub fn create_successor(&self, context: &Context, view: View) -> Self {
+        let has_expired = self.has_timed_out && self.forced_cause.is_none();
+        let expired_view_count = if view.epoch == context.view.epoch {
+            self.expired_view_count + u32::from(has_expired)
+        } else {
+            0
+        };
+        Self { expired_view_count, ..Self::new(context.now, context.index) }
     }
 
     /// The leader is in this view, even if its proposal gets no vote.
@@ -71,11 +87,20 @@ impl Pacemaker {
 
     /// When this validator times out unless there is a commit, and why.
     pub fn get_deadline(&self, context: &Context) -> (Duration, TimeoutCause) {
-        let timeout = context.timing.compute_no_commit_timeout(context.view.attempt);
+        let timeout = context.timing.compute_no_commit_timeout(self.expired_view_count);
         match self.forced_cause {
             Some(cause) => (Duration::ZERO, cause),
             None => (self.progress_time + timeout, TimeoutCause::NoCommit),
         }
+    }
+
+    /// Whether a producer's unchecked timeout certificate has proved invalid. It is checked once the view is overdue.
+    pub fn detect_forged_certificate(&mut self, context: &Context, certificates: &Certificates) -> bool {
+        let is_forged = || {
+            let certificate = certificates.get_timeout_certificate(context.view);
+            certificate.is_some_and(|certificate| certificate.verify_quorum(&context.committee).is_err())
+        };
+        self.has_timed_out && *self.is_certificate_forged.get_or_insert_with(is_forged)
     }
 
     /// `signature` is for the current view.

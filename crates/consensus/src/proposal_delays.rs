@@ -1,40 +1,101 @@
-//! Measures how late the leaders' proposals arrive while views fail. A producer's probes do not cross those links.
+//! Measures how late proposals and their votes arrive while views fail. A producer's probes do not cross those links.
+//!
+//! A delayed message arrives in the end and a lost one does not, so these delays tell a slow network from a partition.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use wildgate_types::{Block, Committee, ValidatorIndex, View};
+use wildgate_types::{Block, ValidatorIndex, View};
 
-/// A proposal of an older view counts from the start of the oldest one that is kept.
+use crate::context::Context;
+
+/// A message of an older view counts from the start of the oldest one that is kept.
 const MAX_VIEW_COUNT: usize = 1_024;
+/// A proposal is overdue after this multiple of its expected delay.
+const JITTER_FACTOR: u32 = 2;
+/// The delays of this many proposers are not expected of the others. Each sample takes a view, so it does not grow with `f`.
+const MAX_OUTLIER_COUNT: usize = 3;
+
+#[derive(Clone, Copy)]
+struct ViewStart {
+    time: Duration,
+    /// The longest delay of a proposal that had arrived by `time`.
+    max_proposal_delay: Duration,
+}
+
+/// By sender: its latest view, and the longest time from a view's start to its first message of that view.
+#[derive(Default)]
+struct SenderDelays(BTreeMap<ValidatorIndex, (View, Duration)>);
+
+impl SenderDelays {
+    fn record_delay(&mut self, sender: ValidatorIndex, view: View, delay: Duration) {
+        let (latest_view, max_delay) = self.0.entry(sender).or_insert((view, delay));
+        if *latest_view < view {
+            (*latest_view, *max_delay) = (view, delay.max(*max_delay));
+        }
+    }
+
+    fn get_delay(&self, sender: ValidatorIndex) -> Duration {
+        self.0.get(&sender).map_or(Duration::ZERO, |&(_, delay)| delay)
+    }
+
+    fn list_delays(&self) -> impl Iterator<Item = Duration> {
+        self.0.values().map(|&(_, delay)| delay)
+    }
+}
 
 /// The state since the last commit.
 #[derive(Default)]
 pub(crate) struct ProposalDelays {
-    start_times: BTreeMap<View, Duration>,
-    /// By proposer: its latest view, and the time from that view's start to its first proposal.
-    delays: BTreeMap<ValidatorIndex, (View, Duration)>,
+    view_starts: BTreeMap<View, ViewStart>,
+    max_proposal_delay: Duration,
+    proposals: SenderDelays,
+    votes: SenderDelays,
 }
 
 impl ProposalDelays {
     pub fn record_view(&mut self, now: Duration, view: View) {
-        self.start_times.insert(view, now);
-        if self.start_times.len() > MAX_VIEW_COUNT {
-            self.start_times.pop_first();
+        self.view_starts.insert(view, ViewStart { time: now, max_proposal_delay: self.max_proposal_delay });
+        if self.view_starts.len() > MAX_VIEW_COUNT {
+            self.view_starts.pop_first();
         }
     }
 
+    fn find_view_start(&self, view: View) -> Option<ViewStart> {
+        self.view_starts.range(view..).next().map(|(_, &start)| start)
+    }
+
+    /// A delay counts only if it recurs: the proposals that TCP delivers after an outage are all late, but only once.
     pub fn record_proposal(&mut self, now: Duration, block: &Block) {
-        let view = block.rank.view;
-        if let Some((_, &start_time)) = self.start_times.range(view..).next()
-            && self.delays.get(&block.proposer).is_none_or(|&(latest_view, _)| latest_view < view)
-        {
-            self.delays.insert(block.proposer, (view, now - start_time));
+        if let Some(ViewStart { time, max_proposal_delay }) = self.find_view_start(block.rank.view) {
+            self.proposals.record_delay(block.proposer, block.rank.view, max_proposal_delay.min(now - time));
+            self.max_proposal_delay = self.max_proposal_delay.max(now - time);
         }
     }
 
-    /// The delay that more than `f` proposers have reached, so an honest one has.
-    pub fn find_proven_delay(&self, committee: &Committee) -> Duration {
-        committee.find_proven_value(self.delays.values().map(|&(_, delay)| delay)).unwrap_or_default()
+    pub fn record_vote(&mut self, now: Duration, sender: ValidatorIndex, view: View) {
+        if let Some(start) = self.find_view_start(view) {
+            self.votes.record_delay(sender, view, now - start.time);
+        }
+    }
+
+    /// The delay of the current leader's earlier proposals, or a longer one that several proposers have reached.
+    fn find_expected_delay(&self, context: &Context) -> Duration {
+        let mut delays: Vec<_> = self.proposals.list_delays().collect();
+        delays.sort_unstable();
+        let outlier_count = context.committee.get_fault_limit().min(MAX_OUTLIER_COUNT);
+        let common_delay = delays.into_iter().nth_back(outlier_count).unwrap_or_default();
+        common_delay.max(self.proposals.get_delay(context.leader))
+    }
+
+    /// Whether the current view is too recent for its first proposal to have arrived.
+    pub fn is_proposal_in_transit(&self, context: &Context) -> bool {
+        let max_delay = self.find_expected_delay(context) * JITTER_FACTOR;
+        self.find_view_start(context.view).is_some_and(|start| context.now < start.time + max_delay)
+    }
+
+    /// The expected delay of the current leader's proposal, or the longest of a vote for this validator's own.
+    pub fn find_longest_delay(&self, context: &Context) -> Duration {
+        self.votes.list_delays().fold(self.find_expected_delay(context), Duration::max)
     }
 }

@@ -105,11 +105,11 @@ impl Timing {
         self.get_base_timeout().mul_f64(GRACE_FACTOR)
     }
 
-    /// Each failed view of an epoch adds a second, without a bound.
-    pub fn compute_no_commit_timeout(&self, attempt: u32) -> Duration {
+    /// Each view of the epoch in which this timeout expired adds a second, without a bound.
+    pub fn compute_no_commit_timeout(&self, expired_view_count: u32) -> Duration {
         MIN_NO_COMMIT_TIMEOUT
             + self.transfers.values().map(|transfer| transfer.timeout).max().unwrap_or_default()
             + self.get_base_timeout() * NO_COMMIT_FACTOR
-            + RETRANSMISSION_INTERVAL * attempt
+            + RETRANSMISSION_INTERVAL * expired_view_count
     }
 }

@@ -19,17 +19,15 @@ const FREE_FAILURE_COUNT: f64 = 3.5;
 const MAX_BACKOFF_STEP: Duration = Duration::from_millis(500);
 /// Above this backoff, and above the next factor times the slowest reply, turns most likely fail because of a partition
 /// among the validators. No deadline helps then, and a faulty leader would use all of it after the heal.
-const MAX_UNEXPLAINED_BACKOFF: Duration = Duration::from_millis(500);
+pub(crate) const MAX_UNEXPLAINED_BACKOFF: Duration = Duration::from_millis(500);
 /// Well above `PROBE_FACTOR`, which a turn on a slow network can miss.
 const REPLY_BACKOFF_FACTOR: u32 = 8;
 /// A hostile validator chooses the delay of its reply, so a reply counts up to this much unless a quorum was as slow.
 const MAX_SINGLE_REPLY: Duration = Duration::from_millis(150);
-/// The step from there on. It keeps the growth unbounded, for delays that no reply shows.
+/// The step from there on, unless the replies show a partition. It keeps the growth unbounded, for delays that no reply shows.
 const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
-/// The growth of the vote backoff per failed turn, and its limit as a multiple of the slowest reply.
+/// The growth of the vote backoff per failed turn, and its limit as a multiple of the slowest reply, proposal or vote.
 const VOTE_BACKOFF_FACTOR: f64 = 1.5;
-/// Below this multiple of the proposals' delay, each failed turn adds half. A block takes that delay twice.
-const PROPOSAL_DELAY_FACTOR: u32 = 3;
 /// Of that count with each commit, and of the backoff with each early one.
 const DECAY_PER_COMMIT: f64 = 0.9;
 
@@ -48,7 +46,7 @@ pub(crate) struct BaseTimeout {
     step_sum: Duration,
     /// Like `backoff`, but only for the turns whose proposal may have reached a quorum. It grows geometrically.
     vote_backoff: Duration,
-    /// Between validators: the highest proven value, cut to the latency of each later commit.
+    /// Between validators: the highest value that any has reported, cut to the latency of each later commit.
     proposal_delay: Duration,
     /// The block interval that leaders keep for some producer's transfer.
     transfer_interval: Duration,
@@ -114,15 +112,15 @@ impl BaseTimeout {
     }
 
     /// A leader has missed its deadline.
-    pub fn record_failure(&mut self) {
+    pub fn record_failure(&mut self, is_partitioned: bool) {
         self.failure_count += 1.0;
         if self.failure_count > FREE_FAILURE_COUNT {
             let value = self.get_value();
             let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply * REPLY_BACKOFF_FACTOR);
-            let step = if value < self.proposal_delay * PROPOSAL_DELAY_FACTOR {
-                value / 2
-            } else if is_explained {
+            let step = if is_explained {
                 MAX_BACKOFF_STEP.min(value / 4)
+            } else if is_partitioned {
+                Duration::ZERO
             } else {
                 SLOW_BACKOFF_STEP
             };
@@ -143,11 +141,8 @@ impl BaseTimeout {
     }
 
     pub fn limit_vote_backoff(&mut self, slowest_reply: Duration) {
-        self.vote_backoff = self.vote_backoff.min(slowest_reply.mul_f64(VOTE_BACKOFF_FACTOR));
-    }
-
-    pub fn get_proposal_delay(&self) -> Duration {
-        self.proposal_delay
+        let max_delay = slowest_reply.max(self.proposal_delay);
+        self.vote_backoff = self.vote_backoff.min(max_delay.mul_f64(VOTE_BACKOFF_FACTOR));
     }
 
     pub fn record_proposal_delay(&mut self, proposal_delay: Duration) {

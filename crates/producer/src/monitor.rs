@@ -15,11 +15,11 @@ use wildgate_types::{
     TimeoutCertificate, ValidatorIndex, Verified, View,
 };
 
-use crate::base_timeout::BaseTimeout;
+use crate::base_timeout::{BaseTimeout, MAX_UNEXPLAINED_BACKOFF};
 use crate::congestion::Congestion;
 use crate::deadline::{CommitDeadline, PendingBatch};
 use crate::prober::{ProbeResult, Prober};
-use crate::proposal_reach::{ProposalReach, ProposalReports, set_membership};
+use crate::proposal_reach::{ProposalReach, ProposalReports, ReachHistory};
 use crate::transfer::{TransferTimer, UPLOAD_IDLE_TIMEOUT};
 
 /// In base timeouts before the deadline: the latest time for a probe.
@@ -40,7 +40,7 @@ const START_SPREAD_FACTOR: f64 = 0.125;
 const UNPROVEN_LEADER_FACTOR: u32 = 2;
 /// Probes report at least this part of the vote backoff. A validator waits for eight reported base timeouts, which must
 /// cover the three votes of a first commit after an empty block.
-const REPORTED_BACKOFF_DIVISOR: u32 = 3;
+const REPORTED_BACKOFF_DIVISOR: u32 = 2;
 
 /// One leader's time in one view.
 struct Turn {
@@ -81,8 +81,7 @@ pub(crate) struct LeaderMonitor {
     statuses: Vec<ProbeStatus>,
     /// The other producers' batches, which share the leader's time, as of the latest probe since the last commit.
     foreign_backlog_bytes: usize,
-    /// The leaders whose latest failed turn had `ProposalReach::Unproven`, since the last early commit.
-    unproven_leaders: BTreeSet<ValidatorIndex>,
+    reach_history: ReachHistory,
     /// Until the first commit or probe result.
     is_starting: bool,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
@@ -105,7 +104,7 @@ impl LeaderMonitor {
             certified_rank: Rank::default(),
             foreign_backlog_bytes: 0,
             statuses: vec![ProbeStatus::default(); committee.get_validator_count()],
-            unproven_leaders: BTreeSet::new(),
+            reach_history: ReachHistory::default(),
             is_starting: true,
             suspects: BTreeSet::new(),
             turn: None,
@@ -123,12 +122,14 @@ impl LeaderMonitor {
     /// most a probe interval and its delay apart, which the growing backoff exceeds in the end.
     fn get_base_timeout(&self) -> Duration {
         let value = self.base_timeout.get_value();
+        let unproven_limit = self.get_block_interval() * UNPROVEN_LEADER_FACTOR;
         let value = match self.compute_reach() {
-            // Then honest leaders remain whose proposals arrive in time, and they get the backoff.
-            ProposalReach::Unproven if self.unproven_leaders.len() <= self.committee.get_fault_limit() => {
-                value.min(self.get_block_interval() * UNPROVEN_LEADER_FACTOR)
+            // No other turn limits the rate of view changes.
+            ProposalReach::Unproven if self.reach_history.is_every_leader_unproven(&self.committee) => {
+                value.min(unproven_limit.max(MAX_UNEXPLAINED_BACKOFF))
             }
-            ProposalReach::Unproven | ProposalReach::Partial => value,
+            ProposalReach::Unproven => value.min(unproven_limit),
+            ProposalReach::Partial => value,
             ProposalReach::PossibleQuorum => value.max(self.base_timeout.get_vote_backoff()),
         };
         let max_reply_age = self.compute_probe_interval() + value;
@@ -221,6 +222,7 @@ impl LeaderMonitor {
         self.transfer.record_commit(now);
         self.foreign_backlog_bytes = 0;
         self.max_reception_time = Duration::ZERO;
+        self.reach_history = ReachHistory::default();
         let Some(Turn { deadline, reception_start_time, .. }) = &mut self.turn else { return };
         *reception_start_time = None;
         let early_time = deadline.compute_due_time(oldest, base_timeout.mul_f64(EARLY_COMMIT_FACTOR));
@@ -234,9 +236,6 @@ impl LeaderMonitor {
         let was_start_early = deadline.get_start_timeout() <= base_timeout.mul_f64(EARLY_START_FACTOR);
         let is_early = now <= early_time && was_start_early;
         self.base_timeout.record_commit(is_early, self.prober.get_open_age(now));
-        if is_early {
-            self.unproven_leaders.clear();
-        }
     }
 
     /// Verifies `certificate` if it would be the turn's first, or its second in a view that may start with an empty block.
@@ -319,7 +318,9 @@ impl LeaderMonitor {
                 self.max_reception_time = self.max_reception_time.max(reception_time);
             }
         }
-        let delay = Duration::from_millis(self.find_proven_value(|status| status.proposal_delay_ms).into());
+        // A single report counts, since every certificate may need the vote of the one validator that sees the delay.
+        let delay_ms = self.statuses.iter().map(|status| status.proposal_delay_ms).max().unwrap_or_default();
+        let delay = Duration::from_millis(delay_ms.into());
         self.base_timeout.record_proposal_delay(delay.saturating_sub(self.max_reception_time));
         if !std::mem::take(&mut self.is_starting) {
             self.base_timeout.record_probe(now, duration, is_repeated);
@@ -337,14 +338,22 @@ impl LeaderMonitor {
         }
     }
 
-    /// `sender` has timed out by itself. The turn ends if that is the leader, or if a quorum has.
+    /// `sender` has timed out by itself. The turn ends if that is the leader, or if a quorum has. After an epoch's first view
+    /// that also takes a batch: an idle producer would end one expired view of a partition after another, and each lengthens
+    /// the validators' timeout.
     pub fn record_timeout(&mut self, now: Duration, sender: ValidatorIndex, view: View) {
         if let Some(turn) = self.turn.as_mut().filter(|turn| turn.view == view) {
             turn.timed_out.insert(sender);
-            if sender == turn.leader || turn.timed_out.len() >= self.committee.get_quorum() {
+            if view.attempt == 0 && self.is_turn_timed_out() {
                 self.depose_leader(now);
             }
         }
+    }
+
+    fn is_turn_timed_out(&self) -> bool {
+        self.turn.as_ref().is_some_and(|Turn { leader, timed_out, .. }| {
+            timed_out.contains(leader) || timed_out.len() >= self.committee.get_quorum()
+        })
     }
 
     /// Ends the turn without waiting for its deadline.
@@ -363,6 +372,9 @@ impl LeaderMonitor {
         light_client: &mut LightClient,
     ) -> Option<Message> {
         let oldest = oldest.map(|batch| self.add_allowance(batch));
+        if oldest.is_some() && self.is_turn_timed_out() {
+            self.depose_leader(now);
+        }
         if self.compute_failure_time(oldest).is_some_and(|time| time <= now) {
             self.record_failure();
             self.depose_leader(now);
@@ -390,12 +402,12 @@ impl LeaderMonitor {
     fn record_failure(&mut self) {
         let Some((_, leader)) = self.get_turn() else { return };
         let reach = self.compute_reach();
-        set_membership(&mut self.unproven_leaders, leader, reach == ProposalReach::Unproven);
+        self.reach_history.record_failure(leader, reach);
         // A transfer delays the probes that share its link, and the transfer timeout covers that time already.
         if let Some(turn) = self.turn.as_ref().filter(|_| self.transfer.announcer.is_interrupted()) {
             self.base_timeout.limit_slowest_reply(turn.min_probe_duration);
         }
-        self.base_timeout.record_failure();
+        self.base_timeout.record_failure(self.reach_history.indicates_partition(&self.committee));
         if reach == ProposalReach::PossibleQuorum {
             self.base_timeout.record_vote_failure(self.prober.find_slowest_reply());
         }
@@ -414,10 +426,8 @@ impl LeaderMonitor {
 
     fn build_probe(&mut self, now: Duration, light_client: &LightClient) -> Message {
         self.prober.start_probe(now);
-        let base_timeout = self
-            .get_block_interval()
-            .max(self.base_timeout.get_vote_backoff() / REPORTED_BACKOFF_DIVISOR)
-            .max(self.base_timeout.get_proposal_delay());
+        let base_timeout =
+            self.get_block_interval().max(self.base_timeout.get_vote_backoff() / REPORTED_BACKOFF_DIVISOR);
         Message::Probe(Probe {
             probe_id: now.as_nanos() as u64,
             base_timeout_us: base_timeout.as_micros().try_into().unwrap_or(u32::MAX),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use wildgate_types::{ProbeStatus, ValidatorIndex};
+use wildgate_types::{Committee, ProbeStatus, ValidatorIndex};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ProposalReach {
@@ -10,7 +10,7 @@ pub(crate) enum ProposalReach {
     Unproven,
     /// An honest validator has a proposal, and too many have none for a certificate.
     Partial,
-    /// The leader may be waiting for slow votes.
+    /// The leader may be waiting for slow proposals or votes.
     PossibleQuorum,
 }
 
@@ -18,11 +18,13 @@ pub(crate) enum ProposalReach {
 #[derive(Default)]
 pub(crate) struct ProposalReports {
     received: BTreeSet<ValidatorIndex>,
+    /// These have a proposal, or expect a delayed one.
+    reachable: BTreeSet<ValidatorIndex>,
     missing: BTreeSet<ValidatorIndex>,
     receiving: BTreeSet<ValidatorIndex>,
 }
 
-pub(crate) fn set_membership(set: &mut BTreeSet<ValidatorIndex>, validator: ValidatorIndex, is_member: bool) {
+fn set_membership(set: &mut BTreeSet<ValidatorIndex>, validator: ValidatorIndex, is_member: bool) {
     if is_member {
         set.insert(validator);
     } else {
@@ -34,19 +36,20 @@ impl ProposalReports {
     /// `certified_step` is that of the view's highest certificate, or 0. A leader repeats its proposal until that has a
     /// certificate, so a `sender` that has a proposal above `certified_step` is receiving a copy.
     pub fn record_status(&mut self, sender: ValidatorIndex, status: ProbeStatus, certified_step: u32) {
-        set_membership(&mut self.received, sender, !status.is_proposal_missing);
+        set_membership(&mut self.received, sender, status.proposal_step > 0);
+        set_membership(&mut self.reachable, sender, !status.is_proposal_missing);
         set_membership(&mut self.missing, sender, status.is_proposal_missing);
         let is_copy = status.proposal_step > certified_step;
         set_membership(&mut self.receiving, sender, status.is_receiving && !is_copy);
     }
 
     pub fn compute_reach(&self, fault_limit: usize) -> ProposalReach {
-        if self.received.len() <= fault_limit {
-            ProposalReach::Unproven
-        } else if self.missing.len() > fault_limit {
+        if self.reachable.len() > fault_limit && self.missing.len() <= fault_limit {
+            ProposalReach::PossibleQuorum
+        } else if self.received.len() > fault_limit {
             ProposalReach::Partial
         } else {
-            ProposalReach::PossibleQuorum
+            ProposalReach::Unproven
         }
     }
 
@@ -57,5 +60,31 @@ impl ProposalReports {
 
     pub fn has_receiver(&self) -> bool {
         !self.receiving.is_empty()
+    }
+}
+
+/// The reach of the failed turns since the last commit.
+#[derive(Default)]
+pub(crate) struct ReachHistory {
+    /// The leaders whose latest proposal reached no quorum.
+    isolated_leaders: BTreeSet<ValidatorIndex>,
+    /// Of the latest turns in a row with `ProposalReach::Unproven`.
+    unproven_turn_count: usize,
+}
+
+impl ReachHistory {
+    pub fn record_failure(&mut self, leader: ValidatorIndex, reach: ProposalReach) {
+        set_membership(&mut self.isolated_leaders, leader, reach != ProposalReach::PossibleQuorum);
+        self.unproven_turn_count =
+            if reach == ProposalReach::Unproven { self.unproven_turn_count + 1 } else { 0 };
+    }
+
+    /// Whether an honest leader's proposal was lost, and not just late. No timeout helps then.
+    pub fn indicates_partition(&self, committee: &Committee) -> bool {
+        self.isolated_leaders.len() > committee.get_fault_limit()
+    }
+
+    pub fn is_every_leader_unproven(&self, committee: &Committee) -> bool {
+        self.unproven_turn_count >= committee.get_validator_count()
     }
 }

@@ -213,12 +213,13 @@ pub struct Probe {
 /// What a validator claims about its view, for the producer's deadline.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ProbeStatus {
+    /// No proposal of the view has arrived, and the delays of earlier ones do not explain that.
     pub is_proposal_missing: bool,
     /// The highest step of the view whose proposal has arrived, or 0.
     pub proposal_step: u32,
     /// A message from the leader is incomplete and making progress. The driver sets this, since it owns the connections.
     pub is_receiving: bool,
-    /// Since the last commit, the proposals of more than `f` leaders have arrived this long after the start of their views.
+    /// Since the last commit, proposals or their votes have arrived this long after the start of their views.
     pub proposal_delay_ms: u32,
     /// The least block interval that `TransferNotice`s require at present.
     pub transfer_interval_ms: u32,

@@ -44,9 +44,11 @@ impl Replica {
                 return Ok(Some(ViewMessage::Probe { producer, probe_id, view }));
             }
             (Peer::Producer(_), Message::SyncInfo(sync_info)) => {
-                // A producer can get a real certificate for this view with one probe, so a check would prevent nothing.
+                // A producer can get a real certificate for this view with one probe. `answer_past_timeout`
+                // replaces each forged one in a view's time, so only an epoch's first few go unchecked.
                 if let Some(certificate) = &sync_info.timeout_certificate
                     && certificate.view == self.context.view
+                    && certificate.view.attempt as usize <= self.context.committee.get_fault_limit()
                     && certificate.view >= self.certificates.get_proven_view()
                 {
                     self.certificates
@@ -147,7 +149,7 @@ impl Replica {
 
     pub(super) fn handle_connection(&mut self, peer: Peer, is_connected: bool) {
         if is_connected {
-            self.budgets.record_connection(self.context.now, peer);
+            self.budgets.record_connection(peer);
         } else if let Peer::Producer(producer) = peer {
             self.context.timing.remove_transfer(producer);
         }
@@ -169,6 +171,7 @@ impl Replica {
 
     /// Returns whether a quorum of votes has arrived.
     pub(super) fn handle_vote(&mut self, sender: ValidatorIndex, vote: Vote) -> bool {
+        self.proposal_delays.record_vote(self.context.now, sender, vote.data.rank.view);
         let Some(proposer) = &mut self.proposer else { return false };
         proposer.insert_vote(&self.context, sender, vote, &self.signer_history, &mut self.misconduct)
     }

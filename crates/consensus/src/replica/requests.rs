@@ -1,7 +1,8 @@
 //! Answers the requests of validators and producers, within their budgets.
 
 use wildgate_types::{
-    Height, History, LogRecord, Message, Peer, ProbeStatus, ProducerId, Recovery, ValidatorIndex, View,
+    Height, History, LogRecord, Message, Peer, ProbeStatus, ProducerId, Recovery, SyncInfo, Timeout,
+    ValidatorIndex, View,
 };
 
 use super::Replica;
@@ -16,9 +17,10 @@ impl Replica {
             serving::send_progress(context, certificates, vec![producer.into()], None, time, effects);
         }
         if self.startup.can_vote(certificates) {
-            let proposal_delay = self.proposal_delays.find_proven_delay(&context.committee);
+            let proposal_delay = self.proposal_delays.find_longest_delay(context);
             let status = ProbeStatus {
-                is_proposal_missing: !self.pacemaker.has_proposal(),
+                is_proposal_missing: !self.pacemaker.has_proposal()
+                    && !self.proposal_delays.is_proposal_in_transit(context),
                 proposal_step: self.pacemaker.get_proposal_step(),
                 is_receiving: false,
                 proposal_delay_ms: proposal_delay.as_millis().try_into().unwrap_or(u32::MAX),
@@ -39,6 +41,20 @@ impl Replica {
     pub(super) fn reply_with_sync_info(&mut self, recipient: ValidatorIndex) {
         if self.budgets.reserve_reply(self.context.now, Peer::Validator(recipient)) {
             self.effects.send_message([recipient], Message::SyncInfo(self.build_sync_info()));
+        }
+    }
+
+    /// `sender` has timed out in `view`, which this validator has left.
+    pub(super) fn answer_past_timeout(&mut self, sender: ValidatorIndex, view: View) {
+        let (context, certificates, effects) = (&self.context, &mut self.certificates, &mut self.effects);
+        if !self.pacemaker.detect_forged_certificate(context, certificates) {
+            self.reply_with_sync_info(sender);
+        } else if self.budgets.reserve_reply(context.now, Peer::Validator(sender)) {
+            // `sender` would refuse the sync info, and may need this share for a valid certificate.
+            let sync_info = SyncInfo { timeout_certificate: None, ..certificates.build_sync_info(view) };
+            let signature = certificates.sign_timeout(view, effects);
+            let timeout = signature.map(|signature| Message::Timeout(Timeout { view, signature, sync_info }));
+            effects.send_after_fsync([sender], timeout);
         }
     }
 

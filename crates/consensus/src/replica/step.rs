@@ -7,7 +7,6 @@ use crate::deferral::Deferral;
 use crate::draft::Pools;
 use crate::effects::Volatile;
 use crate::interface::{Event, TimeoutCause, Violation};
-use crate::pacemaker::Pacemaker;
 use crate::proposal_delays::ProposalDelays;
 use crate::proposer::{Proposer, find_next_rank};
 use crate::serving::{self};
@@ -71,7 +70,7 @@ impl Replica {
                 self.pacemaker.insert_timeout(&self.context, sender, signature);
             }
             ViewMessage::Timeout { sender, view, .. } if view < current_view => {
-                self.reply_with_sync_info(sender)
+                self.answer_past_timeout(sender, view)
             }
             // The blocks that determine the view's leader are missing. The sender repeats its message.
             ViewMessage::Timeout { .. } => {}
@@ -122,10 +121,10 @@ impl Replica {
         };
         let now = self.context.now;
         let leader = schedule.get_leader(view.attempt);
+        self.pacemaker = self.pacemaker.create_successor(&self.context, view);
         self.context.view = view;
         self.context.leader = leader;
         self.context.schedule = schedule;
-        self.pacemaker = Pacemaker::new(now, self.context.index);
         self.proposal_delays.record_view(now, view);
         self.deferral = Deferral::default();
         self.voter = Voter::default();

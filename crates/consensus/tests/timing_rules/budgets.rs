@@ -84,6 +84,28 @@ fn repeated_requests_for_blocks_are_limited_and_a_reconnection_resets_that_once(
 }
 
 #[test]
+fn reset_for_an_early_reconnection_is_postponed_and_not_lost() {
+    let mut fixture = Fixture::start_replica(4, 3);
+    (0..30).for_each(|_| fixture.propose_block(false));
+    fixture.handle_input(Input::ReadRequested);
+    let count_responses = |fixture: &mut Fixture| {
+        fixture.sent.clear();
+        (0..10).for_each(|_| fixture.deliver_message(2, Message::SyncRequest { first_height: Height(1) }));
+        fixture.list_sent("sync_response").len()
+    };
+    let initial_count = count_responses(&mut fixture);
+    let extra_counts = [(true, 3), (true, 3), (false, 20), (false, 20)].map(|(is_reconnecting, pause_s)| {
+        fixture.run_for(pause_s * SECOND);
+        if is_reconnecting {
+            fixture.handle_input(Input::Connected(fixture.get_peer(2)));
+        }
+        count_responses(&mut fixture) + 1 - initial_count
+    });
+    // After a reset, one response has only new blocks.
+    assert_eq!(extra_counts, [1, 0, 1, 0]);
+}
+
+#[test]
 fn reads_after_every_block_commit_only_some_of_them() {
     let mut fixture = start_voter();
     let read_height = |_| {

@@ -1,10 +1,10 @@
-//! A forged timeout certificate moves no validator.
+//! A validator's forged timeout certificate moves nobody, and a producer's does no lasting damage.
 
 use wildgate_consensus::Input;
-use wildgate_simulator::Cluster;
+use wildgate_simulator::{Cluster, Invariant};
 use wildgate_types::{
-    AggregateSignature, Block, Message, Peer, QuorumCertificate, Rank, SignerSet, TimeoutCertificate,
-    ValidatorIndex, View, VoteData,
+    AggregateSignature, Block, Message, Peer, ProducerId, QuorumCertificate, Rank, SignerSet, SyncInfo,
+    TimeoutCertificate, ValidatorIndex, View, VoteData,
 };
 
 use crate::support::*;
@@ -70,4 +70,36 @@ fn forged_timeout_certificate_does_not_move_an_overdue_validator() {
     assert_eq!(get_view(&cluster, target), View::default());
     cluster.set_filter(move |sender, _, _| sender != Peer::Validator(forger));
     assert_live_and_safe(&mut cluster);
+}
+
+/// Half of the validators get the forgeries, so no view has a quorum.
+#[test]
+fn commits_resume_after_a_producer_has_forged_timeout_certificates() {
+    for (validator_count, forgery_count) in [(4, 1), (4, 1_000), (10, 1), (10, 1_000)] {
+        let mut cluster = start_cluster(1, validator_count, 32);
+        wait_for_height(&mut cluster, 3);
+        cluster.crash_producer(0);
+        for attempt in 0..forgery_count {
+            let view = View { attempt, ..View::default() };
+            let timeout_certificate = Some(TimeoutCertificate { view, aggregate: forge_aggregate(&cluster) });
+            let sync_info =
+                SyncInfo { timeout_certificate, ..SyncInfo::create_genesis(cluster.get_committee()) };
+            for target in 0..validator_count / 2 {
+                cluster.queue_input(
+                    target,
+                    Input::Message(ProducerId(0).into(), Message::SyncInfo(sync_info.clone())),
+                );
+            }
+        }
+        cluster.run_for(SECOND);
+        assert_ne!(
+            get_replica(&cluster, 0).get_view(),
+            get_replica(&cluster, validator_count - 1).get_view()
+        );
+        let has_resumed = cluster.run_until(300 * SECOND, |cluster| cluster.get_committed_height().0 > 40);
+        assert!(has_resumed, "{forgery_count} forgeries stopped {validator_count} validators");
+        // Honest validators have passed the forgeries on, and their recipients have refused them.
+        let failures = cluster.get_failures();
+        assert!(failures.keys().all(|&invariant| invariant == Invariant::NoFalseAccusation), "{failures:?}");
+    }
 }

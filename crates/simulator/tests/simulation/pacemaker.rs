@@ -25,44 +25,50 @@ fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
     }
 }
 
+/// The duration of a view after `outage` without the messages that `is_dropped` selects.
+fn measure_view_after_outage(
+    outage: Duration,
+    has_producer: bool,
+    is_dropped: fn(&Message) -> bool,
+) -> Duration {
+    let mut cluster = start_cluster(1, 4, 4);
+    wait_for_height(&mut cluster, 20);
+    if !has_producer {
+        cluster.crash_producer(0);
+    }
+    cluster.set_filter(move |_, _, message| !is_dropped(message));
+    cluster.run_for(outage);
+    let mut measure_view = || {
+        let (start_time, view_count) = (cluster.get_time(), cluster.get_leaders().len());
+        assert!(cluster.run_until(outage, |cluster| cluster.get_leaders().len() > view_count));
+        cluster.get_time() - start_time
+    };
+    let (_, duration) = (measure_view(), measure_view());
+    cluster.heal_faults();
+    let recovery_time = assert_live_and_safe(&mut cluster);
+    assert!(recovery_time < 5 * SECOND, "{recovery_time:?} after {outage:?}");
+    duration
+}
+
 /// A cap on the backoff would stop commits under any delay above it, so the backoff is bounded by the outage.
 #[test]
 fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
-    check_backoff_growth(true);
+    for outage_s in [100, 2_500, 10_000_u32] {
+        let (outage, root) = (outage_s * SECOND, outage_s.isqrt() * SECOND);
+        let duration = measure_view_after_outage(outage, false, |it| matches!(it, Message::Proposal(_)));
+        assert!((root..root * 8 / 5).contains(&duration), "{duration:?} after {outage:?} without a producer");
+        // The replies show neither a delay nor a partition, so the producer takes its small steps.
+        let duration = measure_view_after_outage(outage, true, |it| matches!(it, Message::Vote(_)));
+        assert!((root / 7..root / 5).contains(&duration), "{duration:?} after {outage:?} with a producer");
+    }
 }
 
-/// The producer's small steps make a delay slow to overcome if it shows in no reply to a probe.
+/// `stalls/slow_networks.rs` requires the growth for proposals that are late instead of lost.
 #[test]
-#[should_panic(expected = "has_producer true")]
-fn backoff_grows_as_fast_with_a_producer_as_without() {
-    check_backoff_growth(false);
-}
-
-fn check_backoff_growth(allows_small_steps: bool) {
-    for (outage_s, has_producer) in
-        [100, 2_500, 10_000_u32].into_iter().flat_map(|outage_s| [(outage_s, false), (outage_s, true)])
-    {
-        let mut cluster = start_cluster(1, 4, 4);
-        wait_for_height(&mut cluster, 20);
-        if !has_producer {
-            cluster.crash_producer(0);
-        }
-        drop_proposals(&mut cluster);
-        cluster.run_for(outage_s * SECOND);
-        let mut measure_view = || {
-            let (start_time, view_count) = (cluster.get_time(), cluster.get_leaders().len());
-            assert!(cluster.run_until(outage_s * SECOND, |cluster| cluster.get_leaders().len() > view_count));
-            cluster.get_time() - start_time
-        };
-        let (_, duration) = (measure_view(), measure_view());
-        let root = outage_s.isqrt() * SECOND;
-        // The producer gets prompt replies, so it takes its small steps.
-        let expected =
-            if has_producer && allows_small_steps { root / 7..root / 5 } else { root..root * 8 / 5 };
-        assert!(expected.contains(&duration), "{duration:?} after {outage_s} s, has_producer {has_producer}");
-        cluster.heal_faults();
-        let recovery_time = assert_live_and_safe(&mut cluster);
-        assert!(recovery_time < 5 * SECOND, "{recovery_time:?} after {outage_s} s");
+fn lost_proposals_do_not_raise_the_backoff_of_a_producer() {
+    for outage in [100, 2_500, 10_000].map(Duration::from_secs) {
+        let duration = measure_view_after_outage(outage, true, |it| matches!(it, Message::Proposal(_)));
+        assert!((SECOND / 2..SECOND).contains(&duration), "{duration:?} after {outage:?}");
     }
 }
 

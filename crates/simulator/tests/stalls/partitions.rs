@@ -3,6 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;
+use std::time::Duration;
 
 use wildgate_consensus::MAX_UNCERTIFIED_COPY_COUNT;
 use wildgate_simulator::{Cluster, DiskFault, Partition, ServiceBounds};
@@ -37,29 +38,78 @@ fn stall_beside_a_partition_is_linear_in_the_delay_of_a_needed_voter() {
     }
 }
 
-#[test]
-fn leaders_without_proposals_do_not_use_the_backoff_of_a_long_partition() {
+/// Three leaders in a row only answer probes. During the partition, the `isolated_count` leaders after them reach nobody either.
+fn check_leaders_without_proposals(isolated_count: usize, reply_delay: Duration, max_stall: Duration) {
     check_seeds(3, |seed| {
         let mut cluster = start_partition(seed, 10, 5);
         cluster.run_for(300 * SECOND);
         let members = list_leaders(&cluster)[1..4].to_vec();
         let first_member = members[0];
+        let mut groups: Vec<_> = (0..10).map(|index| u8::from(index < 5)).collect();
+        for (leader, group) in list_leaders(&cluster)[4..][..isolated_count].iter().zip(2..) {
+            groups[leader.to_usize()] = group;
+        }
+        cluster.set_partition(Partition { groups, is_one_way: false });
         for &member in &members {
             cluster.mark_byzantine(member);
-            cluster.set_send_delay(member.to_usize(), SECOND / 5);
+            cluster.set_send_delay(member.to_usize(), reply_delay);
         }
         cluster.set_filter(move |sender, _, message| {
             matches!(message, Message::ProbeReply { .. })
                 || !members.iter().any(|&member| sender == member.into())
         });
+        if isolated_count > 0 {
+            cluster.run_for(60 * SECOND);
+        }
         wait_until(&mut cluster, |cluster| get_leader(cluster) == first_member);
         cluster.set_partition(Partition::default());
-        assert_service(
-            &mut cluster,
-            5 * SECOND,
-            ServiceBounds { max_stall: SECOND, max_p99_latency: SECOND },
-        );
+        assert_service(&mut cluster, 5 * SECOND, ServiceBounds { max_stall, max_p99_latency: max_stall });
     });
+}
+
+#[test]
+fn leaders_without_proposals_do_not_use_the_backoff_of_a_long_partition() {
+    check_leaders_without_proposals(0, SECOND / 5, SECOND);
+}
+
+#[test]
+fn leaders_without_proposals_do_not_use_the_backoff_after_an_honest_leader_failed_like_them() {
+    check_leaders_without_proposals(1, Duration::ZERO, SECOND);
+}
+
+#[test]
+fn leaders_without_proposals_get_a_bounded_backoff_after_all_leaders_failed_like_them() {
+    check_leaders_without_proposals(6, SECOND / 5, 2 * SECOND);
+}
+
+/// Ends the outage of `cluster` after `outage_s` seconds. The next two leaders then propose, and receive no votes.
+fn assert_recovery_with_faulty_leaders(mut cluster: Cluster, outage_s: u32) {
+    cluster.set_batch_interval(Some(SECOND));
+    cluster.run_for(outage_s * SECOND);
+    let members: Vec<Peer> = list_leaders(&cluster)[..2].iter().map(|&leader| leader.into()).collect();
+    cluster.set_filter(move |_, recipient, message| {
+        !(matches!(message, Message::Vote(_)) && members.contains(&recipient))
+    });
+    cluster.set_partition(Partition::default());
+    let saved_height = cluster.get_saved_height(0);
+    let is_saved = cluster.run_until(2 * SECOND, |cluster| cluster.get_saved_height(0) > saved_height);
+    assert!(is_saved, "no receipt within 2 s of an outage of {outage_s} s");
+}
+
+#[test]
+fn recovery_time_with_faulty_leaders_does_not_depend_on_the_length_of_a_partition() {
+    for partition_s in [30, 3_000] {
+        assert_recovery_with_faulty_leaders(start_partition(1, 7, 3), partition_s);
+    }
+}
+
+/// The replies to probes do not tell lost votes from votes that are later than any message so far.
+#[test]
+#[should_panic(expected = "no receipt within 2 s")]
+fn recovery_time_with_faulty_leaders_does_not_depend_on_how_long_only_votes_were_lost() {
+    let mut cluster = start_partition(1, 7, 0);
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
+    assert_recovery_with_faulty_leaders(cluster, 1_000);
 }
 
 #[test]
@@ -108,8 +158,13 @@ fn assert_leader_replacement_without_producer(partition_s: u32) {
     cluster.set_partition(Partition::default());
     let saved_height = cluster.get_saved_height(0);
     wait_until(&mut cluster, |cluster| cluster.get_saved_height(0) > saved_height);
+    assert_prompt_replacement(&mut cluster);
+}
+
+/// Crashes the producer and the leader.
+fn assert_prompt_replacement(cluster: &mut Cluster) {
     cluster.crash_producer(0);
-    cluster.crash_validator(get_leader(&cluster).to_usize(), DiskFault::Keep);
+    cluster.crash_validator(get_leader(cluster).to_usize(), DiskFault::Keep);
     let (start_time, start_height) = (cluster.get_time(), cluster.get_committed_height());
     assert!(
         cluster.run_until(600 * SECOND, |cluster| cluster.get_committed_height().0 >= start_height.0 + 4)
@@ -124,7 +179,26 @@ fn crashed_leader_is_replaced_promptly_without_a_producer() {
 }
 
 #[test]
-#[should_panic(expected = "the leader's replacement took")]
 fn crashed_leader_is_replaced_promptly_without_a_producer_after_a_partition() {
     assert_leader_replacement_without_producer(60);
+}
+
+#[test]
+fn crashed_leader_is_replaced_promptly_after_a_partition_that_an_idle_producer_spans() {
+    let mut config = build_default_config(1, 7);
+    // Each beacon round would give the producer a batch.
+    config.parameters.beacon_period_s = 3_600;
+    let mut cluster = Cluster::new(config);
+    wait_for_height(&mut cluster, 5);
+    cluster.set_batch_interval(None);
+    cluster.run_for(10 * SECOND);
+    cluster.set_partition(Partition { groups: vec![0, 0, 0, 1, 1, 1, 1], is_one_way: false });
+    cluster.set_filter(|_, _, message| {
+        assert!(!matches!(message, Message::Batch(_)), "the producer is not idle");
+        true
+    });
+    cluster.run_for(600 * SECOND);
+    cluster.set_partition(Partition::default());
+    cluster.run_for(5 * SECOND);
+    assert_prompt_replacement(&mut cluster);
 }
