@@ -101,6 +101,7 @@ async fn forward_to_coordinator(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
+    const TAKEOVER_CHECK_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
     let (parts, body) = request.into_parts();
     let max_bytes =
         if parts.uri.path() == FORCED_DRAWS_PATH { MAX_FORCED_DRAW_BODY_BYTES } else { MAX_FAULT_BYTES };
@@ -110,14 +111,24 @@ async fn forward_to_coordinator(
             format!("the body is incomplete or exceeds {max_bytes} bytes"),
         )
     })?;
-    let coordinator = supervisor.state.lock().links.get_coordinator();
-    if let Some(machine) = coordinator {
+    let get_coordinator = || supervisor.state.lock().links.get_coordinator();
+    while let Some(machine) = get_coordinator() {
         let path = parts.uri.path_and_query().map_or("/", |path| path.as_str());
         let forwarded = supervisor
             .http
             .request(parts.method.clone(), supervisor.addresses.get_control_url(machine) + path);
-        match forwarded.bearer_auth(&supervisor.get_settings().control_token).body(body.clone()).send().await
-        {
+        let forwarded = forwarded.bearer_auth(&supervisor.get_settings().control_token).body(body.clone());
+        let wait_for_takeover = async {
+            while get_coordinator() == Some(machine) {
+                tokio::time::sleep(TAKEOVER_CHECK_INTERVAL).await;
+            }
+        };
+        let result = tokio::select! {
+            result = forwarded.send() => result,
+            // A paused coordinator accepts the connection and never answers.
+            () = wait_for_takeover, if parts.method.is_idempotent() => continue,
+        };
+        match result {
             Ok(response) => {
                 let content_type = response
                     .headers()
@@ -136,6 +147,7 @@ async fn forward_to_coordinator(
             }
         }
         supervisor.replicate_plan().await;
+        break;
     }
     Ok(next.run(Request::from_parts(parts, body.into())).await)
 }
