@@ -330,3 +330,99 @@ def test_submit_reports_no_records_for_saved_file(network):
     assert not re.search("saved (no|0) records", result.stdout + result.stderr)
     assert "may still be saved" in result.stderr
     assert "idempotency key" not in result.stderr or "idempotency" in run_tool(BINARY, "submit", "--help")
+
+
+def test_typescript_sdk_changes_large_number(network):
+    source = 'return new sdk.Client(argv[0]).submitRecords([{ kind: "bet", data: [2 ** 60, -(2 ** 69), 1e21] }]);'
+    run_typescript(source, network.get_url())
+    assert network.get_json("/v1/records")["records"][0]["data"] == [2**60, -(2**69), 1e21]
+
+
+def test_sdk_findings_hide_unchecked_requests(network):
+    network.inject_fault("lose_response", count=1, mode="504")
+    require_setup([network.write_records().status for _ in range(2)] == [504, 200], "the write was not duplicated")
+    os.kill(network.get_pid(), signal.SIGSTOP)
+    try:
+        source = "return sdk.Network.attach(argv[0]).listFindings().catch((error) => error.message);"
+        results = [run_typescript(source, network.directory)]
+        try:
+            results.append(wildgate.Network.attach(network.directory).list_findings())
+        except wildgate.WildgateError as error:
+            results.append(error)
+    finally:
+        os.kill(network.get_pid(), signal.SIGCONT)
+    assert all(re.search("duplicate_write|inconclusive", str(result)) for result in results), results
+
+
+def test_long_idempotency_key_fails_in_batches(network):
+    key, records = "é" * 127, [{"kind": "bet", "data": "x" * 1_000}] * 5_000
+    receipts = wildgate.Client(network.get_url()).submit_in_batches(records, idempotency_key=key)
+    source = """
+        const records = Array(5000).fill({ kind: "bet", data: "x".repeat(1000) });
+        return new sdk.Client(argv[0]).submitInBatches(records, { idempotencyKey: argv[1] });"""
+    assert run_typescript(source, network.get_url(), key) == receipts
+    for _ in range(2):
+        network.assert_command("submit", "--idempotency-key", key, input_text=json.dumps(BET))
+    assert network.get_status()["record_count"] == 5_001
+
+
+def test_submit_accepts_empty_idempotency_key(network):
+    result = network.run_command("submit", "--idempotency-key=", input_text=json.dumps(BET))
+    assert "expected 1 to 255 bytes" in result.stderr
+
+
+def test_submit_sends_partial_request_after_input_error(network):
+    text = "".join(json.dumps({"kind": "bet", "data": value}) + "\n" for value in range(100))
+    assert network.run_command("submit", "--idempotency-key=load", input_text=text[:-5]).returncode == 1
+    network.assert_command("submit", "--idempotency-key=load", input_text=text)
+    assert network.get_status()["record_count"] == 100
+
+
+@pytest.mark.parametrize("options", [[], ["--idempotency-key=load"]])
+def test_submit_never_saves_on_slow_uplink(network, options):
+    """The proxy takes 4 s for a request, and gives the gateway's 408 to one of over 2 MB."""
+
+    def delay_request(request):
+        if len(request) > 2_000_000:
+            oversized_lengths.append(len(request))
+            return build_response(408), False
+        time.sleep(4 * request.startswith(b"POST"))
+        return forward_request(network.get_url(), request), False
+
+    text, oversized_lengths = (json.dumps({"kind": "bet", "data": "x" * 100_000}) + "\n") * 30, []
+    with run_proxy(delay_request) as url:
+        run_process(BINARY, "submit", "--url", url, *options, input_text=text, timeout_s=200)
+    assert (network.get_status()["record_count"], oversized_lengths) == (30, [])
+
+
+def test_pytest_plugin_omits_diagnostics(tmp_path):
+    (tmp_path / "test_game.py").write_text("""
+import pytest
+
+def test_dynamic_fixture(request):
+    assert not request.getfixturevalue("wildgate_network")
+
+@pytest.fixture
+def checked_client(wildgate_client):
+    yield wildgate_client
+    assert False
+
+@pytest.mark.parametrize("is_last", [False, True])
+def test_teardown(checked_client, is_last):
+    pass
+""")
+    options = ["-q", "-p", "wildgate.pytest_plugin", "--wildgate-validators=4", "--wildgate-seed=7"]
+    environment = os.environ | {"PYTEST_DISABLE_PLUGIN_AUTOLOAD": "1"}
+    result = run_process(sys.executable, "-m", "pytest", *options, cwd=tmp_path, env=environment)
+    assert result.stdout.count("seed 7, 4 validators") == 3, result.stdout
+
+
+def test_paused_coordinator_leaves_fault_in_force(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    network, coordinator = wildgate.Network.attach(cluster.directory), cluster.machines[1]
+    try:
+        with network.inject_fault("refuse_write"):
+            coordinator.signal_processes(signal.SIGSTOP)
+        assert cluster.write_records().status == 200
+    finally:
+        coordinator.signal_processes(signal.SIGCONT)

@@ -27,7 +27,7 @@ pub use wildgate_control::{Fault, FaultId, FaultRecord, LaunchOptions, NetworkOp
 pub use wildgate_findings::{Finding, FindingName};
 pub use wildgate_payload::JsonText;
 pub use wildgate_types::{BeaconMode, Genesis, Height, Position, Round};
-pub use write::{KeyHistory, WriteIdentity, generate_idempotency_key};
+pub use write::{KeyHistory, WriteIdentity, derive_request_key, generate_idempotency_key};
 
 /// [`verify_record_proof`], with the name and the argument order of the other SDKs.
 pub fn verify_proof(proof: &RecordProof, genesis: &Genesis) -> Result<(), ProofError> {

@@ -181,8 +181,17 @@ impl Network {
     }
 
     /// The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
+    /// Fails instead of returning none if a request could not be checked.
     pub async fn list_findings(&self, key: Option<&str>) -> Result<Vec<Finding>, Error> {
-        Ok(self.control.list_findings(key).await?.findings)
+        let list = self.control.list_findings(key).await?;
+        let unchecked_count = list.unchecked_request_count;
+        if list.findings.is_empty() && unchecked_count > 0 {
+            return Err(anyhow!(
+                "the findings are inconclusive: unchecked_request_count is {unchecked_count}"
+            )
+            .into());
+        }
+        Ok(list.findings)
     }
 
     /// Releases the next round of a network with on-demand rounds, and returns it.

@@ -12,7 +12,7 @@ use reqwest::{Method, StatusCode, header};
 use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt, Status};
 use wildgate_beacon::{DrawKind, DrawRequest};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
-use wildgate_types::{Position, Round};
+use wildgate_types::{Position, Round, hash_parts};
 
 use crate::client::RecordPage;
 use crate::endpoint::fetch_json;
@@ -20,6 +20,7 @@ use crate::retry::{Deadline, FIRST_RETRY_DELAY, retry_request};
 use crate::{Client, Error, Record, build_request_body};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
+const MAX_KEY_BYTES: usize = 255;
 
 /// The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
 pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, Option<Round>>>>;
@@ -49,6 +50,16 @@ impl Default for WriteIdentity {
 /// A key that no other request has.
 pub fn generate_idempotency_key() -> String {
     format!("{:032x}", rand::random::<u128>())
+}
+
+/// The key of the request at `index` of a write with several. A valid `key` that leaves no space for the suffix is
+/// hashed, and an invalid one stays invalid.
+pub fn derive_request_key(key: &str, index: u64) -> String {
+    match format!("{key}#{index}") {
+        _ if !(1..=MAX_KEY_BYTES).contains(&key.len()) => key.to_owned(),
+        request_key if request_key.len() <= MAX_KEY_BYTES => request_key,
+        _ => format!("{}#{index}", hash_parts(&[key.as_bytes()])),
+    }
 }
 
 /// What a caller knows about earlier calls with its idempotency key.
@@ -177,8 +188,11 @@ impl Client {
                 batch.push(encoded);
                 if !matches!(encoded_records.peek(), Some(Ok(next)) if byte_count + next.len() <= MAX_BATCH_BYTES)
                 {
-                    let request_key =
-                        if saved_count == 0 { key.to_owned() } else { format!("{key}#{saved_count}") };
+                    let request_key = if saved_count == 0 {
+                        key.to_owned()
+                    } else {
+                        derive_request_key(key, saved_count as u64)
+                    };
                     receipts.push(self.submit_encoded_records(&request_key, key_history, &batch).await?);
                     saved_count += std::mem::take(&mut batch).len();
                     byte_count = 0;

@@ -24,6 +24,9 @@ function replaceNumber(key: string, value: unknown): unknown {
   // `JSON.stringify` would save it as null.
   if (typeof value === "number" && !Number.isFinite(value))
     throw new TypeError(`${JSON.stringify(key)} is ${value}, which JSON cannot represent`);
+  // `JSON.stringify` would replace the last digits with zeros. From 1e21 on it writes an exponent, which reads back equal.
+  if (typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER && Math.abs(value) < 1e21)
+    return BIGINT_MARKER + BigInt(value);
   return typeof value === "bigint" ? BIGINT_MARKER + value : value;
 }
 

@@ -173,10 +173,21 @@ export class Network {
     return faults.filter((record) => (record.end_unix_ms ?? Infinity) >= sinceUnixMs);
   }
 
-  /** The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix. */
+  /**
+   * The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
+   * Throws instead of returning none if a request could not be checked.
+   */
   async listFindings({ key }: { key?: string } = {}): Promise<Finding[]> {
     const query = key === undefined ? "" : `?${new URLSearchParams({ key }).toString()}`;
-    return (await this.#control.requestJson<{ findings: Finding[] }>("GET", `/v1/findings${query}`)).findings;
+    const list = await this.#control.requestJson<{ findings: Finding[]; unchecked_request_count: number }>(
+      "GET",
+      `/v1/findings${query}`,
+    );
+    if (list.findings.length === 0 && list.unchecked_request_count > 0)
+      throw new WildgateError(
+        `the findings are inconclusive: unchecked_request_count is ${list.unchecked_request_count}`,
+      );
+    return list.findings;
   }
 
   /**

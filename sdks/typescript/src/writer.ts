@@ -1,6 +1,6 @@
 /** Saves requests exactly once. */
 
-import { randomUUID } from "node:crypto";
+import { createHash, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 
@@ -13,6 +13,7 @@ import { noteKey } from "./test-keys.js";
 
 const MAX_BATCH_BYTES = 4 << 20;
 const MAX_REQUEST_BYTES = 16 << 20;
+const MAX_KEY_BYTES = 255;
 /** The index at the start of the `detail` with which the gateway refuses one record of a request. */
 const RECORD_INDEX_PATTERN = /(?<=^records\[)\d+/;
 /** The starts of the `detail` with which the gateway refuses a request's body or key at every attempt. */
@@ -73,6 +74,13 @@ function selectIdempotencyKey(key: string = randomUUID()): string {
     throw new TypeError(`idempotencyKey ${JSON.stringify(key)} has ${cause}`);
   }
   return key;
+}
+
+/** The key of the request that starts at record `index`. A `key` that leaves no space for the suffix is hashed. */
+function deriveRequestKey(key: string, index: number): string {
+  const requestKey = `${key}#${index}`;
+  if (Buffer.byteLength(requestKey) <= MAX_KEY_BYTES) return requestKey;
+  return `${createHash("sha256").update(key).digest("hex")}#${index}`;
 }
 
 function checkReceipt(response: Partial<Receipt> | null, recordCount: number): Receipt {
@@ -177,7 +185,7 @@ export class Writer {
           await this.submitRequest(batch, { idempotencyKey, isKeyGenerated }, new Deadline(timeoutMs)),
         );
         savedCount += batch.length;
-        idempotencyKey = `${key}#${savedCount}`;
+        idempotencyKey = deriveRequestKey(key, savedCount);
       }
     } catch (error) {
       // `records` may have thrown `error` before the resend of an earlier call's request.

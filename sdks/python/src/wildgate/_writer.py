@@ -1,5 +1,6 @@
 """Saves requests exactly once."""
 
+import hashlib
 import re
 import secrets
 import time
@@ -16,6 +17,7 @@ from wildgate.model import DrawParameters, Receipt, Record
 
 MAX_BATCH_BYTES = 4 << 20
 MAX_REQUEST_BYTES = 16 << 20
+MAX_KEY_BYTES = 255
 # The start of the `detail` with which the gateway refuses one record of a request.
 RECORD_INDEX_PATTERN = re.compile(r"\Arecords\[(\d+)\]")
 # The starts of the `detail` with which the gateway refuses a request's body or key at every attempt.
@@ -50,6 +52,14 @@ def select_idempotency_key(idempotency_key: str | None) -> IdempotencyKey:
     if re.search(r"[\x00-\x1f\x7f]|\A | \Z", idempotency_key):
         raise ValueError(f"{idempotency_key=} has a control character, or a leading or trailing space")
     return IdempotencyKey(idempotency_key, is_from_caller=True)
+
+
+def derive_request_key(key: str, index: int) -> str:
+    """The key of the request that starts at record `index`. A `key` that leaves no space for the suffix is hashed."""
+    request_key = f"{key}#{index}"
+    if len(request_key.encode()) <= MAX_KEY_BYTES:
+        return request_key
+    return f"{hashlib.sha256(key.encode()).hexdigest()}#{index}"
 
 
 def check_receipt(response: object, record_count: int) -> Receipt:
@@ -130,7 +140,7 @@ class Writer:
             for batch in split_batches(records):
                 receipts.append(self.submit_request(batch, request_key, Deadline(timeout_s), False))
                 saved_count += len(batch)
-                request_key = key._replace(text=f"{key.text}#{saved_count}")
+                request_key = key._replace(text=derive_request_key(key.text, saved_count))
         except Exception as error:
             # `records` may have raised `error` before the resend of an earlier call's request.
             if isinstance(error, UnknownOutcomeError) or (key.is_from_caller and not is_content_refused(error)):

@@ -58,6 +58,7 @@ class Network:
     def __init__(self, descriptor: NetworkDescriptor, data_dir: Path | None) -> None:
         self._data_dir = data_dir
         self._gateway_url = descriptor["gateway_url"]
+        self._initial_descriptor = descriptor
         instance_id = descriptor.get("instance_id")
         write_token = descriptor.get("write_token") or os.environ.get("WILDGATE_WRITE_TOKEN")
         self.client = Client(descriptor["gateway_url"], token=write_token, instance_id=instance_id)
@@ -147,6 +148,9 @@ class Network:
             raise WildgateError(f"the network at {self._control.url} has no data directory on this machine")
         return self._data_dir
 
+    def __str__(self) -> str:
+        return f"seed {self._initial_descriptor['seed']}, {len(self._initial_descriptor['validators'])} validators"
+
     def read_descriptor(self) -> NetworkDescriptor:
         if self._data_dir is None:
             return cast(
@@ -188,9 +192,15 @@ class Network:
         return [record for record in records if (record["end_unix_ms"] or since_unix_ms) >= since_unix_ms]
 
     def list_findings(self, key: str | None = None) -> list[Finding]:
-        """The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix."""
+        """The app's defects so far: all, or those on a record `key`, where a trailing `*` matches a prefix.
+
+        Raises `WildgateError` instead of returning none if a request could not be checked.
+        """
         query = "" if key is None else "?" + urlencode({"key": key})
-        return list(self._control.request_json("GET", f"/v1/findings{query}")["findings"])
+        response = self._control.request_json("GET", f"/v1/findings{query}")
+        if not response["findings"] and (unchecked_count := response["unchecked_request_count"]):
+            raise WildgateError(f"the findings are inconclusive: unchecked_request_count is {unchecked_count}")
+        return list(response["findings"])
 
     def report_test(self, name: str, keys: Iterable[str], duration_s: float, *, is_failed: bool = False) -> str | None:
         """Names a test that has ended beside the requests and findings on its `keys`, where `*` ends a prefix.

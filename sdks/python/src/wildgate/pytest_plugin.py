@@ -29,6 +29,9 @@ NETWORK_OPTIONS: dict[str, dict[str, Any]] = {
 MAX_NAME_LENGTH = 60
 MAX_NODE_ID_LENGTH = 500
 
+# The latest value of each fixture that provides a network.
+networks_by_fixture: dict[str, Network] = {}
+
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     group = parser.getgroup("wildgate", "the networks that the wildgate fixtures start")
@@ -54,6 +57,7 @@ def wildgate_network(pytestconfig: pytest.Config) -> Iterator[Network]:
             "pass them to the command that starts the network"
         )
     with Network.attach_or_start(**options) as network:
+        networks_by_fixture["wildgate_network"] = network
         yield network
 
 
@@ -69,7 +73,9 @@ def wildgate_fresh_network(request: pytest.FixtureRequest) -> Iterator[Network]:
     options = read_options(request.config)
     for marker in reversed(list(request.node.iter_markers("wildgate"))):
         options |= marker.kwargs
+    networks_by_fixture.pop("wildgate_fresh_network", None)
     with Network.start(**options) as network:
+        networks_by_fixture["wildgate_fresh_network"] = network
         yield network
 
 
@@ -99,7 +105,15 @@ def report_to_network(network: Network | None, item: pytest.Item, is_failed: boo
             return target.report_test(item.nodeid[:MAX_NODE_ID_LENGTH], keys, duration_s, is_failed=is_failed)
     # The test's mocks are still active, and may raise anything. An exception from a hook aborts the session.
     except (Exception, pytest.fail.Exception, pytest.skip.Exception) as error:
-        return f"the faults are unknown: {error}"
+        return f"{network}; the faults are unknown: {error}" if network else f"the faults are unknown: {error}"
+
+
+def list_fixture_networks(item: pytest.Item) -> list[Network]:
+    fixture_values = list((getattr(item, "funcargs", None) or {}).values())
+    # Unlike `funcargs`, the request also names the fixtures from `getfixturevalue`.
+    fixture_names = getattr(getattr(item, "_request", None), "fixturenames", ())
+    fixture_values.extend(map(networks_by_fixture.get, fixture_names))
+    return list({value for value in fixture_values if isinstance(value, Network)})
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -109,10 +123,9 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
     if outcome.excinfo or not active_key_sets:
         return
     report = outcome.get_result()
-    if report.when == "teardown" or not (report.failed or (report.when == "call" and active_key_sets[-1].keys)):
+    if not (report.failed or (report.when == "call" and active_key_sets[-1].keys)):
         return
-    fixture_values = (getattr(item, "funcargs", None) or {}).values()
-    networks: list[Network | None] = list({value for value in fixture_values if isinstance(value, Network)})
+    networks: list[Network | None] = [*list_fixture_networks(item)]
     for network in networks or ([None] if is_inside_run() else []):
         diagnostics = report_to_network(network, item, report.failed)
         if report.failed:
