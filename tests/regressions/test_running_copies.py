@@ -151,9 +151,9 @@ def test_copy_from_another_boot_needs_declaration(start_network, create_network)
 
 
 def test_running_copy_without_shards_of_earlier_records_is_refused(start_network, create_network):
-    """Three logs remain, and one of them is a hostile validator's."""
-    scenario = 'data_shards = 3\n[[faults]]\ntype = "hostile"\nvalidators = [6]\nbehaviors = ["withhold_data"]'
-    network, copy = start_network(scenario, validator_count=7), create_network("copy")
+    """Three logs remain, and one of them is of a validator that was down."""
+    network, copy = start_network("data_shards = 3", validator_count=7), create_network("copy")
+    network.inject_fault("crash", validators=[6])
     network.save_values(range(5))
     copy_files(network, copy)
     network.stop_nodes()

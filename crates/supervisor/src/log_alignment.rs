@@ -144,7 +144,7 @@ fn count_intact_logs(logs: &[NodeLog]) -> usize {
     logs.iter().filter(|log| log.get_intact_state().is_some()).count()
 }
 
-/// A hostile validator may withhold its shards.
+/// Whether the logs other than those of `hostile` can restore the records of `block`.
 fn has_records(committee: &Committee, logs: &[NodeLog], hostile: &BTreeSet<u16>, block: &Block) -> bool {
     let (height, hash) = (block.get_height(), block.compute_hash());
     let stored =
@@ -260,8 +260,7 @@ impl LogAlignment<'_> {
                 None => return Ok(None),
             };
             let blocks = source.read_blocks(quorum_height, certificate)?;
-            let Some(block) = blocks.iter().find(|block| !has_records(committee, &logs, hostile, block))
-            else {
+            let Some(block) = blocks.iter().find(|block| !self.can_keep_block(&logs, block)) else {
                 self.check_confirmed_height(certificate.vote.height)?;
                 self.complete_logs(&logs, source, certificate, lacks_quorum)?;
                 return Ok(Some(committed_height));
@@ -274,15 +273,26 @@ impl LogAlignment<'_> {
         matches!(log.owner, Peer::Validator(index) if self.history.lasting.list_lost().contains(&index.0))
     }
 
-    /// Whether `block` may have been confirmed before the first of `logs` was read. A quorum had then stored it.
-    fn may_precede_copy(&self, logs: &[NodeLog], block: &Block) -> bool {
-        let quorum = self.committee.get_quorum();
+    /// An upper bound of the validators that had voted for `block` before the first of `logs` was read.
+    fn count_possible_voters(&self, logs: &[NodeLog], block: &Block) -> usize {
         // Then `history` lists only some of the losses.
-        let has_successive_losses = count_intact_logs(logs) < quorum;
+        let has_successive_losses = count_intact_logs(logs) < self.committee.get_quorum();
         let nonvoters = logs
             .iter()
-            .filter(|log| !log.may_have_voted(block, has_successive_losses || self.is_recovering(log)));
-        self.committee.get_validator_count() - nonvoters.count() >= quorum
+            .filter(|log| !self.is_recovering(log) && !log.may_have_voted(block, has_successive_losses));
+        self.committee.get_validator_count() - nonvoters.count()
+    }
+
+    /// Hostile validators keep their shards, but may withhold them and so delay the start. A block that needs those is
+    /// kept unless it cannot have been confirmed before a copy began, even with rollbacks that `history` does not list.
+    fn can_keep_block(&self, logs: &[NodeLog], block: &Block) -> bool {
+        let Self { committee, hostile, .. } = self;
+        let quorum = committee.get_quorum();
+        let max_rollback_count = (committee.get_validator_count() - quorum).saturating_sub(hostile.len());
+        has_records(committee, logs, hostile, block)
+            || (has_records(committee, logs, &BTreeSet::new(), block)
+                && (self.running_copy.is_none()
+                    || self.count_possible_voters(logs, block) + max_rollback_count >= quorum))
     }
 
     /// Whether every quorum has a validator whose log is complete up to the moment at which it was read.
@@ -319,7 +329,8 @@ impl LogAlignment<'_> {
     fn drop_blocks(&self, logs: &[NodeLog], first_block: &Block) -> Result<()> {
         let height = first_block.get_height();
         ensure!(
-            self.running_copy.is_some() && !self.may_precede_copy(logs, first_block),
+            self.running_copy.is_some()
+                && self.count_possible_voters(logs, first_block) < self.committee.get_quorum(),
             self.create_loss_error(height)
         );
         self.check_confirmed_height(first_block.parent_certificate.vote.height)?;
