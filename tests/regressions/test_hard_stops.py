@@ -109,6 +109,53 @@ def test_audit_after_short_rollback_lacks_last_receipt(network):
     network.assert_command("audit")
 
 
+def test_export_ignores_detected_rollback(start_network):
+    """Two logs have the votes for the last commit, the third voter's is an old copy, and validator 3 is down."""
+    network = start_network()
+    network.inject_fault("crash", validators=[3])
+    network.save_values(range(5))
+    paths = [network.directory / f"validators/{index}/chain.log" for index in range(3)]
+    backup = paths[0].read_bytes()
+    network.save_values(range(5, 15))
+    network.kill_nodes()
+    shutil.rmtree(network.directory / "gateways")
+    paths[0].write_bytes(backup)
+    for path in paths[1:]:
+        os.truncate(path, find_commit_vote_end(path.read_bytes(), record_count=15))
+
+    result = network.run_command("audit", "--json")
+    assert result.returncode == 2 or json.loads(result.stdout)["record_count"] == 15
+
+
+def test_kill_after_rollback_and_wipe_loses_records(start_network, create_network):
+    """Five logs keep the shards, and three of them are of validators that were hostile."""
+    network, copies = start_network(validator_count=13), [create_network(name) for name in ("running", "killed")]
+    network.end_fault(network.inject_fault("hostile", validators=[0, 1, 2], behaviors=["lie_to_clients"]))
+    network.inject_fault("crash", validators=[9, 10, 11, 12])
+    network.save_values(range(60))
+    network.inject_fault("crash", validators=[3], disk="rollback")
+    network.inject_fault("crash", validators=[4, 5, 6], disk="wipe")
+    shutil.copytree(network.directory, copies[0].directory, ignore=shutil.ignore_patterns("*partial"))
+    network.kill_nodes()
+    shutil.copytree(network.directory, copies[1].directory)
+    for target in (network, *copies):
+        shutil.rmtree(target.directory / "gateways")
+        target.assert_launch()
+        assert target.read_values() == list(range(60))
+        target.stop_nodes()
+
+
+def test_audit_reads_height_of_copy(network, create_network):
+    network.save_values(range(3))
+    network.kill_nodes()
+    copy = create_network("copy")
+    shutil.copytree(network.directory, copy.directory)
+    copy.start_nodes()
+    require_setup(copy.get_url() == network.get_url(), "the copy has another gateway port")
+    copy.save_values(range(5))
+    network.assert_command("audit")
+
+
 def install_diverged_directory(network, create_network, node_path, stop_network):
     network.save_values(range(5))
     network.stop_nodes()

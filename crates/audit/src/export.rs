@@ -14,11 +14,12 @@ use wildgate_types::{
     Block, ByteArray, CommitProof, Digest, FormatVersion, Genesis, Height, Position, Round,
 };
 
-/// JSON takes at most 6 characters per encoded byte, as in `\u0000`. A header's other fields are smaller than its
-/// forced outcomes can be.
-const MAX_HEADER_JSON_BYTES: usize = 6 * 2 * MAX_FORCED_OUTCOME_BYTES;
-/// That of the largest valid block. A record with every byte escaped, or the genesis of 1,000 validators, is smaller.
-const MAX_LINE_BYTES: u64 = (MAX_BLOCK_BATCH_COUNT * MAX_HEADER_JSON_BYTES) as u64;
+/// As in `\u0000`.
+const MAX_JSON_BYTES_PER_BYTE: usize = 6;
+/// Exceeds a record with every byte escaped, the genesis of 1,000 validators, and a block without forced outcomes.
+const MAX_LINE_BYTES: usize = 8 << 20;
+const MAX_FORCED_JSON_BYTES: usize =
+    MAX_BLOCK_BATCH_COUNT * MAX_FORCED_OUTCOME_BYTES * MAX_JSON_BYTES_PER_BYTE;
 
 /// Any line but a record's.
 #[derive(Serialize, Deserialize)]
@@ -132,11 +133,13 @@ fn find_difference(actual: &Value, expected: &Value) -> Option<String> {
 pub struct LineReader<Input> {
     input: Input,
     line_number: u64,
+    /// Whether the next lines may have a block with forced outcomes.
+    pub allows_forced_outcomes: bool,
 }
 
 impl<Input: BufRead> LineReader<Input> {
     pub fn new(input: Input) -> Self {
-        Self { input, line_number: 0 }
+        Self { input, line_number: 0, allows_forced_outcomes: false }
     }
 
     /// The number of the last line that was read, from 1.
@@ -147,11 +150,13 @@ impl<Input: BufRead> LineReader<Input> {
     /// Appends the next line to `output`; returns `false` at the end of the input.
     pub fn read_line(&mut self, output: &mut Vec<u8>) -> io::Result<bool> {
         let start = output.len();
+        let max_bytes =
+            (MAX_LINE_BYTES + if self.allows_forced_outcomes { MAX_FORCED_JSON_BYTES } else { 0 }) as u64;
         loop {
-            let byte_count = self.input.by_ref().take(MAX_LINE_BYTES).read_until(b'\n', output)? as u64;
+            let byte_count = self.input.by_ref().take(max_bytes).read_until(b'\n', output)? as u64;
             self.line_number += u64::from(byte_count > 0);
-            if byte_count == MAX_LINE_BYTES {
-                let message = format!("line {} is longer than {MAX_LINE_BYTES} bytes", self.line_number);
+            if byte_count == max_bytes {
+                let message = format!("line {} is longer than {max_bytes} bytes", self.line_number);
                 return Err(io::Error::new(io::ErrorKind::InvalidData, message));
             }
             if byte_count == 0 || !output[start..].trim_ascii_start().is_empty() {

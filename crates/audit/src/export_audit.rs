@@ -49,12 +49,14 @@ pub fn audit_export(input: impl BufRead, expected_network_id: Option<Digest>) ->
             )));
         }
         let committee = verify_genesis(genesis)?;
+        reader.allows_forced_outcomes = committee.get_parameters().allow_forced_draws;
         let proof = read_chain_line(&mut reader, Promise::Saved, "the commit proof", |line| match line {
             ChainLine::Commit { proof } => Some(proof),
             _ => None,
         })?;
         let read_block = |height| read_height(&mut reader, height);
         let chain = VerifiedChain::verify_blocks(&committee, proof.as_deref(), read_block, check_summary)?;
+        reader.allows_forced_outcomes = false;
         chain.add_to_report(report, None);
         report.set_verdict(
             Promise::Agreement,

@@ -3,7 +3,7 @@
 //! Shards prove themselves, so any validator's are used. A hostile validator's or a gateway's chain
 //! counts only with a valid commit proof: it can be the only holder of the proof behind a receipt.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -104,8 +104,7 @@ impl LocalLogs {
             let is_last_attempt = Instant::now() >= deadline;
             let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
             logs.receipt_height = *receipt_height.get_or_insert_with(|| {
-                let voted_height = (!gateways.is_complete && !logs.has_all_proofs(&history))
-                    .then(|| logs.find_unproven_commit());
+                let voted_height = (!gateways.is_complete).then(|| logs.find_unproven_commit(&history));
                 gateways.max_height.max(stored_height).max(voted_height.flatten().unwrap_or_default())
             });
             if logs.longest.get_height() >= logs.receipt_height || is_last_attempt {
@@ -116,49 +115,49 @@ impl LocalLogs {
         }
     }
 
-    /// A validator fsyncs a commit proof before it sends it to a producer, but it may be the only one that has it.
-    fn has_all_proofs(&self, history: &MachineHistory) -> bool {
-        let is_intact = |log: &&NodeLog| {
-            matches!(log.owner, Peer::Validator(_))
-                && log.reader.get_voting_state().is_some_and(|state| state.recovery == Recovery::Intact)
-        };
-        history.has_durable_proofs
-            && history.lasting.list_lost().is_empty()
-            && self.logs.iter().filter(is_intact).count() == self.committee.get_validator_count()
-            && !self.has_rolled_back_log()
-    }
-
     /// An older copy of a log is intact, but lacks votes that the certificates in the other logs have.
-    fn has_rolled_back_log(&self) -> bool {
+    fn list_rolled_back_validators(&self) -> BTreeSet<Peer> {
         let min_height =
             self.logs.iter().map(|log| log.reader.get_committed_height()).min().unwrap_or_default();
-        let mut certificates = (min_height.0 + 1..=self.longest.get_height().0)
+        let certificates = (min_height.0 + 1..=self.longest.get_height().0)
             .filter_map(|height| self.longest.read_block(Height(height)))
             .chain(self.logs.iter().flat_map(|log| log.reader.list_uncommitted_blocks()))
             .map(|block| block.parent_certificate)
             .chain(
                 self.logs.iter().filter_map(|log| Some(log.reader.get_voting_state()?.highest_certificate)),
             );
-        certificates.any(|certificate| {
-            self.logs.iter().any(
-                |log| matches!(log.owner, Peer::Validator(index) if log.reader.lacks_vote(index, &certificate)),
-            )
-        })
+        let mut owners = BTreeSet::new();
+        for certificate in certificates {
+            let lacks_vote = |log: &&NodeLog| matches!(log.owner, Peer::Validator(index) if log.reader.lacks_vote(index, &certificate));
+            let logs =
+                self.logs.iter().filter(lacks_vote).filter(|log| log.reader.get_voting_state().is_some());
+            owners.extend(logs.map(|log| log.owner));
+        }
+        owners
     }
 
-    /// The highest height beyond the proven records for whose commit a quorum may have voted.
-    fn find_unproven_commit(&self) -> Option<Height> {
+    /// The highest height beyond the proven records for whose commit a quorum may have voted, if its proof may be lost.
+    fn find_unproven_commit(&self, history: &MachineHistory) -> Option<Height> {
         let proven_position =
             self.longest.get_proof().map(|proof| proof.child.first_position).unwrap_or_default();
+        let (rolled_back, lost_indexes) = (self.list_rolled_back_validators(), history.lasting.list_lost());
         let has_all_votes = |log: &&NodeLog| {
             let is_recovering =
                 log.reader.get_voting_state().is_some_and(|state| state.recovery != Recovery::Intact);
-            matches!(log.owner, Peer::Validator(_))
+            matches!(log.owner, Peer::Validator(index) if !lost_indexes.contains(&index.0))
                 && log.reader.get_damage().corrupt_offset.is_none()
                 && !is_recovering
+                && !rolled_back.contains(&log.owner)
         };
         let logs: Vec<_> = self.logs.iter().filter(has_all_votes).collect();
         let unknown_count = self.committee.get_validator_count() - logs.len();
+        // A validator fsyncs a commit proof before it sends it to a producer, but it may be the only one that has it.
+        if history.has_durable_proofs
+            && unknown_count == 0
+            && logs.iter().all(|log| log.reader.get_voting_state().is_some())
+        {
+            return None;
+        }
         let mut voter_counts = BTreeMap::new();
         for child in logs.iter().flat_map(|log| log.reader.list_uncommitted_blocks()) {
             if child.first_position > proven_position {

@@ -7,6 +7,7 @@ use tokio::task::JoinSet;
 use wildgate_api::Status;
 use wildgate_control::control_client::{create_http_client, wait_for_lookup};
 use wildgate_control::{DataDir, NetworkDescriptor};
+use wildgate_node::INSTANCE_HEADER;
 use wildgate_types::Height;
 
 use crate::confirmations::read_history;
@@ -29,15 +30,20 @@ pub(crate) fn fetch_gateway_heights(
 ) -> anyhow::Result<GatewayHeights> {
     let is_local =
         descriptor.gateways.iter().chain(&descriptor.validators).all(|node| node.data_dir.is_some());
-    let is_stopped = is_local
-        && descriptor.supervisor_pid.is_none()
-        && !read_history(&DataDir::new(data_dir)?)?.lacks_clean_stop;
+    let history = read_history(&DataDir::new(data_dir)?)?;
+    // Release 0.1.0 stored neither the last proofs nor the confirmations when it stopped.
+    let has_last_receipts = history.has_durable_proofs || !history.confirmed_blocks.is_empty();
+    let is_stopped =
+        is_local && descriptor.supervisor_pid.is_none() && !history.lacks_clean_stop && has_last_receipts;
     if is_stopped || NetworkDescriptor::read_running(data_dir).is_err() {
         return Ok(GatewayHeights { max_height: Height(0), is_complete: is_stopped });
     }
     let http = create_http_client()?;
     let requests = descriptor.gateways.iter().map(|gateway| {
-        let request = http.get(format!("{}/v1/status", gateway.url)).timeout(STATUS_TIMEOUT);
+        let mut request = http.get(format!("{}/v1/status", gateway.url)).timeout(STATUS_TIMEOUT);
+        if let Some(instance_id) = &descriptor.instance_id {
+            request = request.header(INSTANCE_HEADER, instance_id);
+        }
         let url = gateway.url.clone();
         async move {
             wait_for_lookup(&url).await?;

@@ -229,14 +229,13 @@ impl RemoteLogs {
             ChainDownload { committee: committee.clone(), transport, reports, certified_height: Height(0) };
         let heads = runtime.block_on(download.collect_heads(hostile_validators, notes));
         let mut receipt_height = gateways.max_height;
-        if !gateways.is_complete && !heads.is_empty() {
-            let unreported_count = committee.get_validator_count() - heads.len();
-            if unreported_count >= committee.get_quorum() {
-                let cause = format!(
-                    "a gateway does not answer, and {unreported_count} validators are silent or hostile"
-                );
-                return Err(anyhow!("cannot find the latest receipt: {cause}").into());
-            }
+        // A gateway's answer does not replace this check: a quorum elsewhere may have adopted that gateway.
+        let unreported_count = committee.get_validator_count() - heads.len();
+        if !heads.is_empty() && unreported_count >= committee.get_quorum() {
+            let cause = format!("{unreported_count} validators are silent, recovering or hostile");
+            return Err(anyhow!("cannot find the latest receipt: {cause}").into());
+        }
+        if !gateways.is_complete {
             receipt_height = receipt_height.max(download.certified_height);
         }
         let (blocks, proof) = runtime.block_on(download.fetch_blocks(&heads, receipt_height))?;

@@ -221,7 +221,8 @@ fn other_files_newer_versions_and_overlong_lines_cannot_be_checked() {
         (String::new(), "not the header"),
         (r#"{"kind":"bet","data":1}"#.to_owned(), "not the header"),
         (r#"{"type":"header","format_version":3,"new":[]}"#.to_owned(), "format_version is 3"),
-        ("[".repeat(193 << 20), "line 1 is longer than"),
+        ("[".repeat(9 << 20), "line 1 is longer than"),
+        (format!("{}\n{}", EXPORT.lines().next().unwrap(), "[".repeat(9 << 20)), "line 2 is longer than"),
     ] {
         let message = audit_export(text.as_bytes(), None).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");

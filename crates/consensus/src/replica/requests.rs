@@ -109,7 +109,10 @@ impl Replica {
         history: &dyn History,
     ) {
         let peer = Peer::Producer(producer);
-        if !self.budgets.reserve_reply(self.context.now, peer) {
+        // An audit asks for no block, and takes the answer as a bound of this validator's votes.
+        let would_hide_votes = first_height == Height(u64::MAX)
+            && self.certificates.get_voting_state().recovery != Recovery::Intact;
+        if would_hide_votes || !self.budgets.reserve_reply(self.context.now, peer) {
             return;
         }
         self.certificates.verify_commit(&mut self.effects);
