@@ -128,10 +128,13 @@ fn is_running(data_dir: &DataDir) -> Result<bool> {
     Ok(!is_free || !matches!(find_supervisor(data_dir)?, SupervisorProcess::Absent))
 }
 
-/// Whether the lock file has the inode number of another directory. Releases up to 0.3.0 wrote none.
+/// Whether the lock file has the inode number of another directory. Releases up to 0.3.0 wrote none; 0.1.0 wrote its
+/// pid, without a line end.
 fn has_copied_lock(data_dir: &DataDir) -> Result<bool> {
     let Some(file) = open_existing(&data_dir.get_lock_path())? else { return Ok(false) };
-    let Ok(inode) = io::read_to_string(&file)?.trim().parse::<u64>() else { return Ok(false) };
+    let Some(Ok(inode)) = io::read_to_string(&file)?.strip_suffix('\n').map(str::parse::<u64>) else {
+        return Ok(false);
+    };
     Ok(inode != data_dir.read_inode()?)
 }
 

@@ -319,7 +319,10 @@ impl Supervisor {
         if is_spread {
             self.announce_start().await?;
             self.apply_plan().await?;
-        } else if tokio::time::timeout(READY_TIMEOUT, self.wait_until_ready()).await.is_err() {
+        }
+        if self.get_settings().placement.hosts.len() == 1
+            && tokio::time::timeout(READY_TIMEOUT, self.wait_until_ready()).await.is_err()
+        {
             let pending = self.get_network_state().pending;
             let listed = pending[..pending.len().min(MAX_LISTED_PENDING_COUNT)].join("; ");
             bail!(

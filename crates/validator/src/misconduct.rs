@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, bail};
 use serde::Serialize;
 use wildgate_beacon::verify_attestation_signature;
 use wildgate_types::{
@@ -15,6 +15,8 @@ use wildgate_types::{
 
 const FILE_NAME: &str = "evidence.bin";
 const FORMAT_VERSION: u32 = 1;
+/// A higher number at the start of the file is damage.
+const MAX_FUTURE_VERSION: u32 = 127;
 
 /// At most two entries per validator and one per operator.
 pub(crate) struct MisconductStore {
@@ -68,6 +70,16 @@ pub(crate) fn verify_misconduct(committee: &Committee, misconduct: &Misconduct) 
     }
 }
 
+/// The version of a file that a later release has written. Without a checksum, a body in the present encoding under a
+/// version that differs in one bit counts as damage.
+fn find_later_version(bytes: &[u8]) -> Option<u32> {
+    let (version, body) = bytes.split_first_chunk()?;
+    let version = u32::from_le_bytes(*version);
+    let has_flipped_bit =
+        (version ^ FORMAT_VERSION).is_power_of_two() && borsh::from_slice::<Vec<Misconduct>>(body).is_ok();
+    ((FORMAT_VERSION + 1..=MAX_FUTURE_VERSION).contains(&version) && !has_flipped_bit).then_some(version)
+}
+
 impl MisconductStore {
     /// No promise depends on these proofs, so a damaged file does not stop the validator. Keeps those that pass `is_valid`.
     pub fn open(directory: &Path, is_valid: impl Fn(&Misconduct) -> bool) -> anyhow::Result<Self> {
@@ -78,6 +90,12 @@ impl MisconductStore {
             }
             result => result.with_context(|| format!("cannot read {}", path.display()))?,
         };
+        if let Some(version) = find_later_version(&bytes) {
+            bail!(
+                "{} has format version {version}; this release reads version {FORMAT_VERSION}",
+                path.display()
+            );
+        }
         let entries = match borsh::from_slice::<(u32, Vec<Misconduct>)>(&bytes) {
             Ok((FORMAT_VERSION, entries)) => entries.into_iter().filter(is_valid).collect(),
             _ => Vec::new(),
@@ -176,12 +194,24 @@ mod tests {
     }
 
     #[test]
-    fn ignores_a_damaged_file_or_version() {
+    fn refuses_an_unknown_version_and_ignores_a_damaged_file() {
         let directory = tempfile::tempdir().unwrap();
         let path = directory.path().join(FILE_NAME);
-        fs::write(&path, encode_value(&(2_u32, vec![create_double_vote(0, 1)]))).unwrap();
-        assert!(MisconductStore::open(directory.path(), |_| true).unwrap().entries.is_empty());
-        fs::write(&path, [1, 0, 0, 0, 9]).unwrap();
-        assert!(MisconductStore::open(directory.path(), |_| true).unwrap().entries.is_empty());
+        let open_bytes = |bytes: &[u8]| {
+            fs::write(&path, bytes).unwrap();
+            MisconductStore::open(directory.path(), |_| true)
+        };
+        let entries = vec![create_double_vote(0, 1)];
+        for (version, bytes) in
+            [(2, encode_value(&(2_u32, &entries))), (3, encode_value(&(3_u32, "new body")))]
+        {
+            let error = open_bytes(&bytes).err().unwrap();
+            assert!(error.to_string().contains(&format!("format version {version}")), "{error}");
+            assert_eq!(fs::read(&path).unwrap(), bytes);
+        }
+        let flipped = (0..32).map(|bit_index| encode_value(&(FORMAT_VERSION ^ (1 << bit_index), &entries)));
+        for bytes in flipped.chain([vec![], vec![1, 0, 0, 0, 9], vec![0; 512], vec![0xff; 512]]) {
+            assert!(open_bytes(&bytes).unwrap().entries.is_empty());
+        }
     }
 }

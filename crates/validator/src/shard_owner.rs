@@ -1,5 +1,6 @@
 //! Recognizes another validator's log by its shards or by `owner.json`, since the log does not name its owner.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -9,12 +10,15 @@ use wildgate_types::{Block, BlockData, Committee, Height, History, ValidatorInde
 
 /// Exists where the samples do not suffice: with `data_shards = 1`, under which all validators have equal shards, and
 /// once foreign data was found, whose samples may be repaired before the rest. A damaged file is written again.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 struct OwnerFile {
     format_version: u32,
     validator: ValidatorIndex,
     /// Identifies the log that the file describes.
     log_salt: u32,
+    /// Those of the logs that `validator` had before, which may be restored.
+    #[serde(default)]
+    previous_salts: BTreeSet<u32>,
     has_foreign_data: bool,
 }
 
@@ -52,15 +56,35 @@ impl OwnerCheck {
         owner: ValidatorIndex,
     ) -> anyhow::Result<()> {
         let (path, log_salt) = (directory.join(OWNER_FILE_NAME), log.get_salt());
-        let stored = read_versioned_json(&path).ok().filter(|file: &OwnerFile| file.log_salt == log_salt);
-        if let Some(source) = stored.map(|file| file.validator).filter(|&source| source != owner) {
+        let mut stored: Option<OwnerFile> = read_versioned_json(&path).ok();
+        let has_equal_shards = committee.get_parameters().data_shards == 1;
+        let own_file = stored.as_ref().filter(|file| file.validator == owner);
+        let mut previous_salts = own_file.map(|file| file.previous_salts.clone()).unwrap_or_default();
+        if let Some(file) = own_file.filter(|file| file.log_salt != log_salt) {
+            // A log that this validator creates has no voting state until the file names it.
+            anyhow::ensure!(
+                !has_equal_shards || log.get_voting_state().is_none() || previous_salts.contains(&log_salt),
+                "its {LOG_FILE_NAME} is not the one that {OWNER_FILE_NAME} names, and may be another validator's; restore \
+                 the directory of validator {owner}, or delete it so that the validator recovers; if the log is its own, \
+                 delete only {OWNER_FILE_NAME}"
+            );
+            previous_salts.insert(file.log_salt);
+        }
+        stored.take_if(|file| file.log_salt != log_salt);
+        if let Some(source) = stored.as_ref().map(|file| file.validator).filter(|&source| source != owner) {
             return Err(create_owner_error(source, owner));
         }
         let needs_scan = self.has_foreign_sample(log, committee, owner)?
-            || stored.is_some_and(|file| file.has_foreign_data);
+            || stored.as_ref().is_some_and(|file| file.has_foreign_data);
         let has_foreign_data = needs_scan && discard_foreign_data(log, committee, owner);
-        let file = OwnerFile { format_version: FORMAT_VERSION, validator: owner, log_salt, has_foreign_data };
-        let is_required = has_foreign_data || committee.get_parameters().data_shards == 1;
+        let file = OwnerFile {
+            format_version: FORMAT_VERSION,
+            validator: owner,
+            log_salt,
+            previous_salts,
+            has_foreign_data,
+        };
+        let is_required = has_foreign_data || has_equal_shards;
         if stored.map_or(is_required, |stored| stored != file) {
             write_json_durably(&path, &file)?;
         }

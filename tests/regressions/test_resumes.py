@@ -1,0 +1,47 @@
+"""What a launch accepts as its directory, and when it is ready."""
+
+import fcntl
+import os
+import shutil
+
+from harness.conditions import wait_until
+from harness.processes import REPOSITORY, start_process
+
+
+def test_peer_log_is_accepted_with_one_data_shard(network):
+    network.save_values(range(5))
+    network.stop_nodes()
+    path = network.directory / "validators/0/chain.log"
+    own_log = path.read_bytes()
+    shutil.copy(network.directory / "validators/1/chain.log", path)
+    assert "may be another validator's" in network.launch_nodes().stderr
+
+    # Its own log is accepted even after another has replaced it.
+    path.unlink()
+    network.assert_launch()
+    network.stop_nodes()
+    path.write_bytes(own_log)
+    network.assert_launch()
+    assert network.read_values() == list(range(5))
+
+
+def test_down_reports_running_old_release_stopped(create_network):
+    """Release 0.1.0 holds `supervisor.lock`, and writes its pid there."""
+    network = create_network()
+    shutil.copytree(REPOSITORY / "crates/cli/tests/fixtures/version-1/data", network.directory)
+    with (network.directory / "supervisor.lock").open("w") as file:
+        print(os.getpid(), end="", file=file, flush=True)
+        fcntl.flock(file, fcntl.LOCK_EX)
+        with start_process(*network.build_command("down")) as command:
+            assert not wait_until(lambda: command.poll() == 0, 2), "`down` succeeded while the lock was held"
+            fcntl.flock(file, fcntl.LOCK_UN)
+            assert command.wait() == 0
+
+
+def test_single_host_reports_ready_early(create_cluster):
+    cluster = create_cluster(1, has_namespaces=False)
+    cluster.init_network("validators = 10")
+    for _ in range(3):
+        cluster.start_machines(cluster.machines)
+        assert cluster.write_records().status == 200
+        cluster.machines[0].kill_processes()
