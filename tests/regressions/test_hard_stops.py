@@ -127,6 +127,23 @@ def test_export_ignores_detected_rollback(start_network):
     assert result.returncode == 2 or json.loads(result.stdout)["record_count"] == 15
 
 
+def test_export_after_down_under_load_lacks_receipts(network):
+    """The gateway exits before the supervisor has its last confirmation, and the only proof is lost."""
+    receipts = network.save_values(range(6))
+    network.stop_nodes()
+    history_path = network.directory / "history.json"
+    history = json.loads(history_path.read_text())
+    history["confirmed_blocks"] = [block for block in history["confirmed_blocks"] if block["record_count"] < 6]
+    history_path.write_text(json.dumps(history))
+    for name in ("gateways", "validators/0"):
+        shutil.rmtree(network.directory / name)
+    for path in network.directory.glob("validators/*/chain.log"):
+        os.truncate(path, find_commit_vote_end(path.read_bytes(), record_count=6))
+
+    result = network.run_command("audit", "--json")
+    assert result.returncode == 2 or json.loads(result.stdout)["record_count"] == len(receipts)
+
+
 def test_kill_after_rollback_and_wipe_loses_records(start_network, create_network):
     """Five logs keep the shards, and three of them are of validators that were hostile."""
     network, copies = start_network(validator_count=13), [create_network(name) for name in ("running", "killed")]

@@ -95,16 +95,18 @@ impl LocalLogs {
         let (gateways, mut receipt_height) = (fetch_gateway_heights(data_dir.get_path(), descriptor)?, None);
         let history = read_history(data_dir)?;
         // The only commit proof behind a receipt can be lost with no vote, so that its log still looks intact.
-        let stored_height = match gateways.is_complete {
-            true => Height(0),
-            false => read_receipt_height(data_dir, history.started_nodes.iter().copied())?,
-        };
+        let stored_height = read_receipt_height(data_dir, history.started_nodes.iter().copied())?;
         let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());
         loop {
             let is_last_attempt = Instant::now() >= deadline;
             let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
             logs.receipt_height = *receipt_height.get_or_insert_with(|| {
-                let voted_height = (!gateways.is_complete).then(|| logs.find_unproven_commit(&history));
+                // A gateway's last confirmations before a stop may be only in its directory.
+                let is_complete = gateways.is_complete
+                    && (descriptor.supervisor_pid.is_some()
+                        || logs.count_gateway_logs() == descriptor.gateways.len());
+                let voted_height =
+                    (!is_complete).then(|| logs.find_unproven_commit(&history, gateways.is_complete));
                 gateways.max_height.max(stored_height).max(voted_height.flatten().unwrap_or_default())
             });
             if logs.longest.get_height() >= logs.receipt_height || is_last_attempt {
@@ -113,6 +115,10 @@ impl LocalLogs {
             notes.truncate(note_count);
             std::thread::sleep(REOPEN_INTERVAL);
         }
+    }
+
+    fn count_gateway_logs(&self) -> usize {
+        self.logs.iter().filter(|log| matches!(log.owner, Peer::Producer(_))).count()
     }
 
     /// An older copy of a log is intact, but lacks votes that the certificates in the other logs have.
@@ -137,7 +143,7 @@ impl LocalLogs {
     }
 
     /// The highest height beyond the proven records for whose commit a quorum may have voted, if its proof may be lost.
-    fn find_unproven_commit(&self, history: &MachineHistory) -> Option<Height> {
+    fn find_unproven_commit(&self, history: &MachineHistory, was_stopped: bool) -> Option<Height> {
         let proven_position =
             self.longest.get_proof().map(|proof| proof.child.first_position).unwrap_or_default();
         let (rolled_back, lost_indexes) = (self.list_rolled_back_validators(), history.lasting.list_lost());
@@ -152,10 +158,9 @@ impl LocalLogs {
         let logs: Vec<_> = self.logs.iter().filter(has_all_votes).collect();
         let unknown_count = self.committee.get_validator_count() - logs.len();
         // A validator fsyncs a commit proof before it sends it to a producer, but it may be the only one that has it.
-        if history.has_durable_proofs
-            && unknown_count == 0
-            && logs.iter().all(|log| log.reader.get_voting_state().is_some())
-        {
+        let has_durable_proofs =
+            history.has_durable_proofs && logs.iter().all(|log| log.reader.get_voting_state().is_some());
+        if unknown_count == 0 && (was_stopped || has_durable_proofs) {
             return None;
         }
         let mut voter_counts = BTreeMap::new();

@@ -32,7 +32,8 @@ pub(crate) fn fetch_gateway_heights(
         descriptor.gateways.iter().chain(&descriptor.validators).all(|node| node.data_dir.is_some());
     let history = read_history(&DataDir::new(data_dir)?)?;
     // Release 0.1.0 stored neither the last proofs nor the confirmations when it stopped.
-    let has_last_receipts = history.has_durable_proofs || !history.confirmed_blocks.is_empty();
+    let has_last_receipts =
+        !history.was_ready || history.has_durable_proofs || !history.confirmed_blocks.is_empty();
     let is_stopped =
         is_local && descriptor.supervisor_pid.is_none() && !history.lacks_clean_stop && has_last_receipts;
     if is_stopped || NetworkDescriptor::read_running(data_dir).is_err() {

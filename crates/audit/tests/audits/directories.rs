@@ -297,7 +297,9 @@ fn votes_without_a_proof_are_no_receipt_only_if_proofs_were_fsynced_and_no_log_i
         audit_data_dir(directory.path()).unwrap().verdict
     };
     assert_eq!((run_audit(true), run_audit(false)), (Verdict::Passed, Verdict::Inconclusive));
-    MachineHistory { has_durable_proofs: false, ..MachineHistory::new() }.write_to(&data_dir).unwrap();
+    MachineHistory { has_durable_proofs: false, was_ready: true, ..MachineHistory::new() }
+        .write_to(&data_dir)
+        .unwrap();
     let verdict = audit_data_dir(directory.path()).unwrap().verdict;
     assert_eq!(verdict, Verdict::Inconclusive, "a clean stop of release 0.1.0 stores no confirmation");
     store_voting_state(0, false);

@@ -222,7 +222,7 @@ fn other_files_newer_versions_and_overlong_lines_cannot_be_checked() {
         (r#"{"kind":"bet","data":1}"#.to_owned(), "not the header"),
         (r#"{"type":"header","format_version":3,"new":[]}"#.to_owned(), "format_version is 3"),
         ("[".repeat(9 << 20), "line 1 is longer than"),
-        (format!("{}\n{}", EXPORT.lines().next().unwrap(), "[".repeat(9 << 20)), "line 2 is longer than"),
+        (EXPORT.clone() + &"[".repeat(9 << 20), "is longer than 8388608 bytes"),
     ] {
         let message = audit_export(text.as_bytes(), None).unwrap_err().to_string();
         assert!(message.contains(expected), "{message}");
