@@ -81,7 +81,11 @@ impl NetworkOptions {
         let requested = match self.scenario {
             // The release that stored the scenario may have accepted more than this one.
             Some(_) if is_copy => self.inherit_genesis_keys(stored, data_dir, |_| Ok(()))?,
-            Some(_) => self.read_source()?.build_scenario(stored, |_| Ok(()))?,
+            Some(_) => {
+                let mut source = self.read_source()?;
+                source.scenario.select_stored_preset(stored);
+                source.build_scenario(stored, |_| Ok(()))?
+            }
             None => self.override_keys(stored.clone()),
         };
         let list_keys = |scenario: &Scenario| {
@@ -231,6 +235,22 @@ impl ScenarioSource {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_preset_resumes_a_network_with_its_earlier_faults() {
+        let earlier: Scenario =
+            toml::from_str(include_str!("scenario/presets/app-hostile-0.2.0.toml")).unwrap();
+        let stored = Scenario { seed: Some(1), validators: Some(7), ..earlier }.expand_preset();
+        let check_preset = |name: &str| {
+            NetworkOptions { scenario: Some(name.to_owned()), ..NetworkOptions::default() }.check_resume(
+                &stored,
+                Path::new("data"),
+                false,
+            )
+        };
+        check_preset("app-hostile").unwrap();
+        assert!(check_preset("hostile").is_err());
+    }
 
     #[test]
     fn default_seeds_have_53_bits() {

@@ -35,6 +35,16 @@ impl<'de> Deserialize<'de> for Preset {
 }
 
 impl Scenario {
+    /// Expands `preset` as an earlier release did, if `stored` has that release's faults.
+    pub(crate) fn select_stored_preset(&mut self, stored: &Self) {
+        let earlier: Self = toml::from_str(include_str!("presets/app-hostile-0.2.0.toml"))
+            .expect("a test parses every preset");
+        if self.preset == Some(Preset::AppHostile) && stored.faults.ends_with(&earlier.faults) {
+            (self.preset, self.hostile) = (None, self.hostile.or(earlier.hostile));
+            self.faults.extend(earlier.faults);
+        }
+    }
+
     /// Replaces `preset` and `hostile = "max"` with what they stand for. The scenario's own faults keep their indexes.
     pub(crate) fn expand_preset(mut self) -> Self {
         let fault_limit = self.get_fault_limit();
