@@ -4,8 +4,12 @@ import fcntl
 import os
 import shutil
 
+import pytest
+
+from harness.clocks import build_clock_environment
 from harness.conditions import wait_until
 from harness.processes import REPOSITORY, start_process
+from harness.records import build_bet
 
 
 def test_peer_log_is_accepted_with_one_data_shard(network):
@@ -45,3 +49,20 @@ def test_single_host_reports_ready_early(create_cluster):
         cluster.start_machines(cluster.machines)
         assert cluster.write_records().status == 200
         cluster.machines[0].kill_processes()
+
+
+@pytest.mark.needs("strace")
+def test_slow_replay_exceeds_ready_timeout(tmp_path, network, create_network):
+    """About 40 reads of one log take 0.4 s each, and the clocks make the timeout of 120 s last 12 s."""
+    for _ in range(8):
+        network.save_records([build_bet(os.urandom(500_000).hex())])
+    network.stop_nodes()
+    (clock_path := tmp_path / "clock").write_text("+0 x10\n")
+    variables = build_clock_environment(clock_path) | {"FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+    prefix = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-P", network.directory / "validators/0/chain.log"]
+    prefix += ["-e", "trace=read", "-e", "inject=read:delay_enter=400ms", "env"]
+    slow = create_network(network.directory, prefix=[*prefix, *map("=".join, variables.items())])
+    with start_process(*slow.build_command("up", "--json")) as launcher:
+        descriptor_line = launcher.stdout.readline()
+        network.stop_nodes()
+        assert descriptor_line, "the network did not become ready"

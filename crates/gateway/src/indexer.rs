@@ -8,6 +8,7 @@ use futures::{StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use wildgate_client::ProducerPhase;
+use wildgate_node::progress::report_progress;
 use wildgate_payload::DecodedBatch;
 use wildgate_server::Store;
 use wildgate_types::Height;
@@ -131,6 +132,7 @@ impl Indexer {
             let ((update, height), index) = (result??, index.clone());
             let checkpoint = build_checkpoint(gateway, height, height.max(index.get_anchor_height()))?;
             spawn_blocking(move || index.write_update(&update, checkpoint)).await??;
+            report_progress();
         }
         for round in index.list_draw_rounds() {
             gateway.client.request_round(round).await;

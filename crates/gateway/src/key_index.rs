@@ -18,6 +18,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use wildgate_api::Receipt;
+use wildgate_node::progress::report_progress;
 use wildgate_types::{Digest, Height, Position, ProducerId, Round};
 
 use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
@@ -127,6 +128,7 @@ impl IndexSummary {
                 }
                 Some(entry @ KeyIndexEntry::Checkpoint(_)) => {
                     uncovered.drain(..).chain([entry]).for_each(|entry| summary.apply_entry(&entry));
+                    report_progress();
                     while let Some(group) = summary.write_full_segment(directory)? {
                         summary.replace_full_segment(group);
                     }

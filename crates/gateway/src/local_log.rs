@@ -11,6 +11,7 @@ use anyhow::Context as _;
 use parking_lot::{Mutex, RwLock};
 use wildgate_client::Commit;
 use wildgate_node::node_process::StorageDamage;
+use wildgate_node::progress::report_progress;
 use wildgate_storage::{LOG_FILE_NAME, Log, LogReader, StorageError};
 use wildgate_types::{
     Blob, Block, BlockData, CommitProof, Digest, Height, History, LogRecord, StoredPayload,
@@ -44,9 +45,12 @@ impl LocalLog {
     pub fn open(
         directory: &Path,
         network_id: Digest,
-        visit_block: impl FnMut(&Block),
+        mut visit_block: impl FnMut(&Block),
     ) -> Result<Self, StorageError> {
-        let log = Log::open_and_visit(directory, network_id, visit_block)?;
+        let log = Log::open_and_visit(directory, network_id, |block| {
+            visit_block(block);
+            report_progress();
+        })?;
         Ok(Self {
             directory: directory.to_owned(),
             network_id,

@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use tokio::task::spawn_blocking;
 use wildgate_client::shards::FetchedBlock;
 use wildgate_client::{Client, Commit};
+use wildgate_node::progress::report_progress;
 use wildgate_payload::{DecodedBatch, SealedPayload, verify_payload};
 use wildgate_types::{BatchHeader, Blob, Block, Committee, Height, LogRecord, Round};
 
@@ -119,7 +120,10 @@ impl PayloadStore {
         let mut outcome = Ok(());
         while let Some(result) = results.next().await {
             match result {
-                Ok((_, write_result)) => write_result?,
+                Ok((_, write_result)) => {
+                    write_result?;
+                    report_progress();
+                }
                 Err(error) => outcome = outcome.and(Err(error)),
             }
         }

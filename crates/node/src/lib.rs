@@ -12,6 +12,7 @@ pub mod node_process;
 pub mod ownership;
 mod priority;
 pub mod process_limits;
+pub mod progress;
 pub mod receipt_file;
 mod request_fault;
 pub mod role;

@@ -36,6 +36,7 @@ use crate::data_dir::DataDir;
 use crate::heap::HeapTrimmer;
 use crate::priority::disable_wakeup_preemption;
 use crate::process_limits::{CLIENT_DESCRIPTOR_COUNT, describe_thread_failure, reserve_descriptor_table};
+use crate::progress::{set_progress_socket, stop_progress_reports};
 use crate::working_directory::{enter_directory, expand_working_directory};
 use crate::{AppRecorder, ConfirmedBlock, NodeConfig, NodeContext, NodeFaults, NodeReport};
 
@@ -61,6 +62,8 @@ pub enum NodeEvent {
     Acknowledgement,
     Report(NodeReport),
     Confirmation(ConfirmedBlock),
+    /// The node is not ready yet, and its work on the log has advanced.
+    Progress,
     /// The process is about to exit. This arrives even if the disk is too full for its log.
     Failure(String),
     /// The process is about to exit with this [`StorageDamage`].
@@ -153,6 +156,7 @@ pub async fn run_node(run_role: impl AsyncFnOnce(NodeContext) -> Result<()>) -> 
     // The name would otherwise be `exe`, from /proc/self/exe.
     rustix::thread::set_name(c"wildgate")?;
     let socket = Arc::new(UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?));
+    set_progress_socket(Arc::clone(&socket));
     let (print_panic, hook_socket) = (std::panic::take_hook(), Arc::clone(&socket));
     std::panic::set_hook(Box::new(move |panic| {
         let cause = describe_thread_failure(panic).unwrap_or_else(|| panic.to_string());
@@ -228,6 +232,9 @@ fn create_report_event(
     app_counters: &watch::Receiver<AppCounters>,
 ) -> NodeEvent {
     let mut report = reports.borrow().clone();
+    if report.is_ready {
+        stop_progress_reports();
+    }
     report.counters.extend(app_counters.borrow().list_counts());
     NodeEvent::Report(report)
 }

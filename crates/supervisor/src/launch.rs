@@ -242,6 +242,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
             lock,
             finding_settings: request.scenario.findings.clone(),
             status_changed: Notify::new(),
+            progress_reported: Notify::new(),
         }),
         http: create_http_client()?,
         state: Mutex::new(state),
@@ -320,13 +321,11 @@ impl Supervisor {
             self.announce_start().await?;
             self.apply_plan().await?;
         }
-        if self.get_settings().placement.hosts.len() == 1
-            && tokio::time::timeout(READY_TIMEOUT, self.wait_until_ready()).await.is_err()
-        {
+        if self.get_settings().placement.hosts.len() == 1 && !self.wait_while_progressing().await {
             let pending = self.get_network_state().pending;
             let listed = pending[..pending.len().min(MAX_LISTED_PENDING_COUNT)].join("; ");
             bail!(
-                "the network was not ready after {READY_TIMEOUT:?}; {} nodes are pending: {listed}",
+                "the network was not ready after {READY_TIMEOUT:?} without progress; {} nodes are pending: {listed}",
                 pending.len()
             );
         }

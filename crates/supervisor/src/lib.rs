@@ -12,6 +12,7 @@ mod findings;
 mod gateway_files;
 mod gateway_permit;
 mod launch;
+mod launch_progress;
 mod limits;
 mod liveness_file;
 mod log_alignment;

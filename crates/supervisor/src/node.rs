@@ -98,6 +98,8 @@ pub(crate) struct NodeEnvironment {
     pub finding_settings: wildgate_findings::FindingSettings,
     /// Notified when a node starts, exits, or changes its readiness or its counts of the app's requests.
     pub status_changed: Notify,
+    /// Notified at each `NodeEvent::Progress`.
+    pub progress_reported: Notify,
 }
 
 struct Process {
@@ -229,6 +231,7 @@ impl NodeTask {
             Ok(NodeEvent::Confirmation(block)) => {
                 self.status.send_modify(|status| status.confirmed = Some(block))
             }
+            Ok(NodeEvent::Progress) => self.environment.progress_reported.notify_one(),
             Ok(NodeEvent::StorageDamage(cause)) => self.restart_after_damage(cause).await,
             Ok(NodeEvent::Failure(cause)) => process.reported_failure = Some(cause),
             Err(_) => {

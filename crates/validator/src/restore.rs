@@ -4,6 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use wildgate_consensus::ChainState;
+use wildgate_node::progress::report_progress;
 use wildgate_node::run_at_low_priority;
 use wildgate_server::ChainIndex;
 use wildgate_storage::{LOG_FILE_NAME, Log, PageFile};
@@ -44,6 +45,7 @@ fn replay_log(
         chain.append_block(block);
         chain_index.append_block(block);
         owner_check.visit_block(block);
+        report_progress();
     })?;
     owner_check.verify_owner(directory, &log, committee, owner)?;
     Ok(RestoredLog { log, chain, chain_index })

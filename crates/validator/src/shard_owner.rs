@@ -5,6 +5,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 use wildgate_node::data_dir::{FORMAT_VERSION, OWNER_FILE_NAME, read_versioned_json, write_json_durably};
+use wildgate_node::progress::report_progress;
 use wildgate_storage::{LOG_FILE_NAME, Log, LogReader};
 use wildgate_types::{Block, BlockData, Committee, Height, History, ValidatorIndex};
 
@@ -127,6 +128,7 @@ fn create_owner_error(source: ValidatorIndex, owner: ValidatorIndex) -> anyhow::
 fn discard_foreign_data(log: &LogReader, committee: &Committee, owner: ValidatorIndex) -> bool {
     let missing_count = log.count_missing_heights();
     for block in (1..=log.get_committed_height().0).filter_map(|height| log.read_block(Height(height))) {
+        report_progress();
         log.read_valid_data(block.get_height(), |data| {
             has_owner(committee, &block, &data, owner).then_some(())
         });
