@@ -52,8 +52,9 @@ def test_single_host_reports_ready_early(create_cluster):
 
 
 @pytest.mark.needs("strace")
-def test_slow_replay_exceeds_ready_timeout(tmp_path, network, create_network):
+def test_slow_replay_exceeds_ready_timeout(tmp_path, start_network, create_network):
     """About 40 reads of one log take 0.4 s each, and the clocks make the timeout of 120 s last 12 s."""
+    network = start_network("epoch_length = 4")
     for _ in range(8):
         network.save_records([build_bet(os.urandom(500_000).hex())])
     network.stop_nodes()

@@ -9,7 +9,7 @@ import time
 
 import pytest
 
-from harness.conditions import repeat_in_background, require_setup
+from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.log_frames import find_end_offset
 
 SECTOR_BYTES = 512
@@ -160,6 +160,24 @@ def test_running_copy_without_shards_of_earlier_records_is_refused(start_network
     for name in ["gateways/0", *(f"validators/{index}" for index in range(4))]:
         shutil.rmtree(copy.directory / name)
     assert_launch_keeps_logs(copy)
+
+
+def test_running_copy_keeps_future_timeout_certificate(start_network, create_network):
+    """Validator 3 learns of later epochs only from the gateway, and its log is copied last."""
+    network, copy = start_network("epoch_length = 8"), create_network("copy")
+    network.inject_fault("partition", validators=[3])
+    network.save_values(range(5))
+    copy_files(network, copy)
+
+    def get_epoch(index):
+        return network.get_state()["validators"][index]["view"]["epoch"]
+
+    min_epoch = network.get_status()["committed_height"] // 8 + 2
+    with repeat_in_background(network.write_records):
+        require_setup(wait_until(lambda: get_epoch(3) >= min_epoch, 90), "validator 3 entered no later epoch")
+    network.stop_nodes()
+    copy_files(network, copy, "validators/3/*")
+    assert_copy_resumes(copy)
 
 
 def test_running_copy_keeps_confirmations_of_earlier_launches(network, create_network):

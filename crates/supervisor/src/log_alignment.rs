@@ -252,7 +252,10 @@ impl LogAlignment<'_> {
                 && intact_count - outdated_count >= committee.get_quorum();
             let committed_height = source.reader.get_committed_height();
             let quorum_height = match find_quorum_height(committee, &logs, hostile) {
-                Some(_) if outdated_count == 0 || can_recover => return Ok(Some(committed_height)),
+                Some(_) if outdated_count == 0 || can_recover => {
+                    self.drop_future_timeouts(&logs, certificate, committed_height)?;
+                    return Ok(Some(committed_height));
+                }
                 Some(height) => height,
                 None if self.running_copy.is_none() => return Ok(None),
                 None if truncate_zero_gaps(&logs)? => continue,
@@ -262,6 +265,7 @@ impl LogAlignment<'_> {
             let blocks = source.read_blocks(quorum_height, certificate)?;
             let Some(block) = blocks.iter().find(|block| !self.can_keep_block(&logs, block)) else {
                 self.check_confirmed_height(certificate.vote.height)?;
+                self.drop_future_timeouts(&logs, certificate, committed_height)?;
                 self.complete_logs(&logs, source, certificate, lacks_quorum)?;
                 return Ok(Some(committed_height));
             };
@@ -336,6 +340,37 @@ impl LogAlignment<'_> {
         self.check_confirmed_height(first_block.parent_certificate.vote.height)?;
         tracing::warn!("the logs are from different moments; the heights from {height} on are dropped");
         Ok(logs.par_iter().try_for_each(|log| truncate_from_height(&log.directory, height))?)
+    }
+
+    /// A validator that is cut off stores timeout certificates without the blocks before their epochs. If no log has
+    /// those blocks, all validators would wait for them without end.
+    fn drop_future_timeouts(
+        &self,
+        logs: &[NodeLog],
+        certificate: &QuorumCertificate,
+        committed_height: Height,
+    ) -> Result<()> {
+        let VoteData { rank, height, .. } = certificate.vote;
+        let epoch_length = u64::from(self.committee.get_parameters().epoch_length);
+        for log in logs {
+            let Some(mut state) = log.reader.get_voting_state() else { continue };
+            let Some(timeouts) =
+                state.timeout_certificate.take_if(|timeouts| timeouts.view.epoch > rank.view.epoch)
+            else {
+                continue;
+            };
+            let epoch_start = Height(timeouts.view.epoch.0.saturating_mul(epoch_length));
+            if self.running_copy.is_none() {
+                // A validator stores a producer's certificate without verifying it.
+                let proves_loss = epoch_start > height && timeouts.verify_quorum(&self.committee).is_ok();
+                ensure!(!proves_loss, self.create_loss_error(epoch_start));
+            } else if epoch_start > committed_height {
+                let mut writer = Log::open(&log.directory, self.committee.get_network_id())?;
+                writer.append(&[LogRecord::VotingState(state)])?;
+                writer.fsync_file()?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives the chain up to `certificate` to each validator with an earlier voting state, and with `replaces_lost` also
