@@ -15,3 +15,6 @@ The slowest test of each of two or three runs, with the network, Vitest and busy
 | 6 | 3.2 to 3.4 s | 5.0 to 5.4 s |
 | 4 | | 3.9 to 4.4 s |
 | 4, with `fetch` compiled first | 2.4 to 2.7 s | 3.2 to 3.9 s |
+
+Both games and all their defects then ran on seeds 201 to 220, at a load average of 170 to 340 on 32 cores. 539 of 540 runs had their expected result. In the other, at 337,
+two tests of the correct service took 5.1 and 5.4 s: even a retry after 40 ms arrived after 380 ms. Before the change, all 520 runs on seeds 101 to 120 had theirs, at up to about 240.
