@@ -24,6 +24,8 @@ pub struct ActivityCursor {
 pub struct ActivityPage {
     pub next: ActivityCursor,
     pub now_ms: u64,
+    /// The gateway's wall clock, on which the times of the selected requests are.
+    pub unix_ms: u64,
     pub events: Vec<ActivityEvent>,
     /// The count of writes that have no answer yet, by send time.
     pub pending_counts: BTreeMap<u64, u64>,

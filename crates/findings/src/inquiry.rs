@@ -36,6 +36,8 @@ pub struct InquiryAnswer {
     /// Differs after a restart that has lost the observer's state.
     pub process_id: u64,
     pub unix_ms: u64,
+    /// The node's clock at this answer; `None` if its process has ended.
+    pub clock_unix_ms: Option<u64>,
     /// The node's clock without a large step forward that has not lasted yet; `None` if its process has ended.
     pub confirmed_unix_ms: Option<u64>,
     /// The process's observations so far, of which `observations` are the last.
@@ -47,7 +49,7 @@ pub struct InquiryAnswer {
     /// For each probe.
     pub reads: Vec<ReadSummary>,
     /// The positions of the inquiry's bets whose first attempt this gateway got before their draw, or at
-    /// whose arrival the draw was ready on this gateway.
+    /// whose arrival the draw was ready on this gateway, or scheduled and not due.
     pub deferred_bets: BTreeSet<Position>,
     /// The positions of those at whose arrival this gateway had committed their draw.
     pub preceded_bets: BTreeSet<Position>,

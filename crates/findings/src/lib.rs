@@ -7,6 +7,7 @@
 //! A finding follows from the requests that concern one write or draw, and no rule reports without them.
 //! `docs/findings.md` states the rules for users.
 
+mod clocks;
 mod draw;
 mod finding;
 mod inquiry;
@@ -17,6 +18,7 @@ mod observer;
 mod recent_map;
 mod settings;
 
+pub use crate::clocks::{ClockOffset, NodeClocks};
 pub use crate::finding::{Finding, FindingList, FindingName, MAX_FINDING_COUNT};
 pub use crate::inquiry::{
     BetProbe, CopySearch, DrawWait, INQUIRY_PATH, Inquiry, InquiryAnswer, LocatedRecords, REPLICATION_PATH,

@@ -126,6 +126,7 @@ impl ActivityLog {
         ActivityPage {
             next: ActivityCursor { process_id: self.process_id, event_index },
             now_ms: self.get_time_ms(),
+            unix_ms: wildgate_node::get_unix_time_ms(),
             events: entries.list_events(skipped_count),
             pending_counts: entries.pending_counts.clone(),
         }

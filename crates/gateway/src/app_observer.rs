@@ -26,6 +26,7 @@ use crate::write_table::{Admission, SavedWrite};
 /// draws. All gateways together then fetch at most about 50 a second.
 const FETCH_INTERVAL: Duration = Duration::from_millis(1);
 const FETCH_BURST_COUNT: u32 = 16;
+const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 pub(crate) struct AppObserver {
     pub recorder: AppRecorder,
@@ -126,8 +127,8 @@ impl AppObserver {
         let (unix_ms, height) = (get_unix_time_ms(), chain_index.get_committed_height());
         if is_restart {
             recorder.observer.observe_restart(unix_ms);
-            if observed_height.is_none() && height > Height(0) {
-                recorder.observer.observe_skipped_draws(unix_ms);
+            if observed_height.is_none() {
+                recorder.observer.observe_state_loss(unix_ms);
             }
         } else {
             recorder.observer.observe_launch(Moment { unix_ms, height });
@@ -322,6 +323,38 @@ pub(crate) async fn observe_interrupted_writes(gateway: &Gateway, last_height: H
     Ok(())
 }
 
+/// Reads the log's draws after a start without the observer's state. `observe_foreign_draws` covers later blocks.
+pub(crate) async fn restore_lost_draws(gateway: Arc<Gateway>) {
+    let (context, observer) = (&*gateway.app_observer, &gateway.app_observer.recorder.observer);
+    if !observer.is_restoring_draws() {
+        return;
+    }
+    while *gateway.chain_index.read_readiness() != Readiness::Ready {
+        tokio::time::sleep(READINESS_POLL_INTERVAL).await;
+    }
+    for height in (1..=gateway.chain_index.get_committed_height().0).map(Height) {
+        let restore_block = async {
+            let block = gateway.read_block(height)?;
+            for (batch_index, (first_position, header)) in block.locate_headers().enumerate() {
+                if header.draw_count > 0 {
+                    let records = &*gateway.payloads.load_batch(height, batch_index, header).await.ok()?;
+                    observer.restore_draws(
+                        &LocatedRecords { first_position, height, records },
+                        context,
+                        get_unix_time_ms(),
+                    );
+                }
+            }
+            Some(())
+        };
+        if restore_block.await.is_none() {
+            observer.observe_skipped_draws();
+        }
+        tokio::task::yield_now().await;
+    }
+    observer.end_draw_restoration();
+}
+
 /// Lets the observer compare this gateway's writes with the draws and retries of other writers.
 pub(crate) async fn observe_foreign_draws(gateway: Arc<Gateway>, mut heights: mpsc::Receiver<Height>) {
     let writer_count = gateway.chain_index.get_committee().get_genesis().writers.len() as u32;
@@ -364,7 +397,7 @@ async fn observe_block(gateway: &Gateway, height: Height, reserve_fetch: &mut im
         let unix_ms = get_unix_time_ms();
         let Some(batch) = batch else {
             if has_draw {
-                observer.observe_skipped_draws(unix_ms);
+                observer.observe_skipped_draws();
             }
             continue;
         };

@@ -107,6 +107,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
+    read_limits.runtime.spawn(app_observer::restore_lost_draws(gateway.clone()));
     read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
     let router = build_router(gateway.clone(), read_limits, &access)
         .merge(test_controls::build_router(gateway.clone(), access.control_token.clone()));
@@ -264,7 +265,7 @@ fn create_observer(
                 let is_skipped = (has_foreign_draw || recorder.observer.has_other_gateways())
                     && foreign_draws.try_send(block.get_height()).is_err();
                 if is_skipped && has_foreign_draw && *chain_index.read_readiness() == Readiness::Ready {
-                    recorder.observer.observe_skipped_draws(get_unix_time_ms());
+                    recorder.observer.observe_skipped_draws();
                 }
             }
         }

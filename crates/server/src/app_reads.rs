@@ -121,6 +121,9 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     let mut response = next.run(request).await;
     if let Some(draw_request) = &mut draw_request {
         draw_request.is_answered = true;
+        if let Some(seconds) = response.extensions().get().and_then(Problem::get_retry_after_s) {
+            observer.observe_refused_wait(draw_request.position, u64::from(seconds) * 1_000);
+        }
     }
     if !response.status().is_success() {
         let refusal =

@@ -69,6 +69,7 @@ async fn answer_inquiry(
         }
         false => create_answer()?,
     };
+    answer.clock_unix_ms = Some(wildgate_node::get_unix_time_ms());
     answer.confirmed_unix_ms = Some(wildgate_node::get_confirmed_time_ms());
     let ObservedNode::Gateway { source, runtime, .. } = &state.node else { return Ok(Json(answer)) };
     if inquiry.receipts.is_empty() && inquiry.copy_search.is_none() {

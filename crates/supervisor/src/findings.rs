@@ -1,6 +1,7 @@
 //! Sends the inspector's inquiries to the nodes, and serves its findings.
 
 use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -56,6 +57,8 @@ struct FindingsFile<'a> {
 
 pub(crate) struct FindingState {
     inspector: Mutex<Inspector>,
+    /// Differs after a restart of the supervisor.
+    inspector_id: u64,
     /// Held during an inspection. It has the `DIRECT_READ_COUNTER` of each node at its last answer.
     direct_read_counts: tokio::sync::Mutex<BTreeMap<Peer, u64>>,
     /// The ready gateways that did not answer the last inspection.
@@ -71,6 +74,7 @@ impl FindingState {
             Inspector::new(scenario.findings.clone(), scenario.get_fault_limit().into(), gateway_count);
         Self {
             inspector: Mutex::new(inspector),
+            inspector_id: RandomState::new().hash_one(0),
             direct_read_counts: Default::default(),
             silent_gateway_count: 0.into(),
             exit_time: Mutex::default(),
@@ -172,10 +176,25 @@ impl Supervisor {
             self.send_inquiries(&mut operators, &mut BTreeMap::new(), includes_old).await;
         }
         self.findings.silent_gateway_count.store(gateway_count - count_gateways(&nodes), Ordering::Relaxed);
+        let faults = self.list_fault_spans();
+        self.findings.inspector.lock().mark_delayed_writes(&faults);
+        if settings.is_spread() {
+            self.replicate_collected_count().await;
+        }
         let (mut state, inspector) = (self.state.lock(), self.findings.inspector.lock());
         for record in state.fault_log.iter_mut() {
             record.request_count =
                 record.request_count.map(|count| count.max(inspector.count_selections(record.id)));
+        }
+    }
+
+    /// Waits for the other machines only if the count was 0. Each exchange of the plan has the later changes.
+    async fn replicate_collected_count(&self) {
+        let count = self.findings.inspector.lock().count_collected_requests();
+        let previous_count =
+            self.state.lock().links.collected_counts.replace_count(self.findings.inspector_id, count);
+        if previous_count == 0 && count > 0 {
+            self.replicate_to_majority().await;
         }
     }
 
@@ -206,7 +225,7 @@ impl Supervisor {
                 let observer = replay_observer(identity, &self.environment.finding_settings).transpose()?;
                 observer.map(|observer| observer.answer_after_exit(&inquiry))
             } else {
-                self.send_inquiry(&node.url, &inquiry).await.map_err(Into::into)
+                self.send_inquiry(identity, &node.url, &inquiry).await.map_err(Into::into)
             };
             Some(answer.map(|answer| (inquiry, answer)))
         };
@@ -231,9 +250,17 @@ impl Supervisor {
         progress
     }
 
-    async fn send_inquiry(&self, url: &str, inquiry: &Inquiry) -> reqwest::Result<InquiryAnswer> {
+    async fn send_inquiry(&self, node: Peer, url: &str, inquiry: &Inquiry) -> reqwest::Result<InquiryAnswer> {
         let request = self.create_node_request(format!("{url}{INQUIRY_PATH}")).timeout(INQUIRY_TIMEOUT);
-        request.json(inquiry).send().await?.error_for_status()?.json().await
+        let (request, start_unix_ms) = (request.json(inquiry), get_unix_time_ms());
+        let response = request.send().await?.error_for_status()?;
+        let round_trip = start_unix_ms..=get_unix_time_ms();
+        let answer: InquiryAnswer = response.json().await?;
+        if let Some(unix_ms) = answer.clock_unix_ms {
+            let machine_index = self.addresses.get_machine(node, &self.state.lock().plan.lasting);
+            self.findings.inspector.lock().clocks.add_sample(node, machine_index, unix_ms, round_trip);
+        }
+        Ok(answer)
     }
 
     /// A `POST` to a route of a node that requires the control token.
@@ -275,6 +302,10 @@ impl Supervisor {
     fn list_findings(&self, options: &ListOptions) -> (FindingList, bool) {
         let (mut list, has_undecided) =
             self.findings.inspector.lock().list_findings(options, get_unix_time_ms());
+        // The nodes that still run reveal some of these to the inspector too.
+        let other_count =
+            self.state.lock().links.collected_counts.sum_other_counts(self.findings.inspector_id);
+        list.unchecked_request_count = list.unchecked_request_count.max(other_count);
         // Each may have at least one.
         list.unchecked_request_count += self.findings.silent_gateway_count.load(Ordering::Relaxed) as u64;
         if let Some(sampler) = self.sampler.get() {

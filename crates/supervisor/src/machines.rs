@@ -5,6 +5,8 @@
 //! second, and collects their statuses.
 //! A machine that stops hearing from a lower rank takes over. Each machine ends expired faults itself.
 
+mod collected_counts;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +28,7 @@ use wildgate_node::data_dir::{KeyFile, write_json_durably};
 use wildgate_node::role::Role;
 use wildgate_types::{Digest, Height, Peer};
 
+use self::collected_counts::CollectedCounts;
 use crate::node::NodeStatus;
 use crate::sockets::Listeners;
 use crate::{NetworkClock, State, Supervisor};
@@ -50,6 +53,7 @@ pub(crate) struct MachineMessage<T> {
 pub(crate) struct PlanUpdate {
     clock_ms: u64,
     plan: FaultPlan,
+    collected_counts: CollectedCounts,
     confirmed_height: Height,
     catch_up_height: Height,
 }
@@ -59,6 +63,7 @@ pub(crate) struct PlanResponse {
     /// Present if the machine's plan differs from the one that it was sent.
     update: Option<PlanUpdate>,
     statuses: Vec<(Peer, NodeStatus)>,
+    collected_counts: CollectedCounts,
     is_witness: bool,
 }
 
@@ -87,6 +92,7 @@ pub(crate) struct MachineLinks {
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
     remotes: BTreeMap<usize, RemoteMachine>,
+    pub collected_counts: CollectedCounts,
 }
 
 impl MachineLinks {
@@ -105,6 +111,7 @@ impl MachineLinks {
             confirmed_height: Height(0),
             catch_up_height: Height(0),
             majority_clock_ms: 0,
+            collected_counts: CollectedCounts::default(),
             deferral_time: Instant::now(),
             replacement_count: 0,
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
@@ -172,6 +179,7 @@ impl State {
         PlanUpdate {
             clock_ms: self.clock.get_time_ms(),
             plan: self.plan.clone(),
+            collected_counts: self.links.collected_counts.clone(),
             confirmed_height: self.get_confirmed_height(),
             catch_up_height: self.links.catch_up_height,
         }
@@ -179,7 +187,7 @@ impl State {
 
     fn merge_update(
         &mut self,
-        PlanUpdate { clock_ms, plan, confirmed_height, catch_up_height }: PlanUpdate,
+        PlanUpdate { clock_ms, plan, collected_counts, confirmed_height, catch_up_height }: PlanUpdate,
         is_from_coordinator: bool,
     ) {
         let has_same_version = self.plan.version == plan.version;
@@ -191,6 +199,7 @@ impl State {
             // The clock of a later launch is behind.
             self.links.majority_clock_ms = self.links.majority_clock_ms.min(clock_ms);
         }
+        self.links.collected_counts.merge_counts(collected_counts);
         self.links.confirmed_height = self.links.confirmed_height.max(confirmed_height);
         self.links.catch_up_height = self.links.catch_up_height.max(catch_up_height);
     }
@@ -337,9 +346,12 @@ impl Supervisor {
             let state = &mut *self.state.lock();
             let remote = state.links.remotes.entry(machine).or_default();
             remote.is_reachable = response.is_some();
-            let Some(PlanResponse { update, statuses, is_witness }) = response else { return };
+            let Some(PlanResponse { update, statuses, collected_counts, is_witness }) = response else {
+                return;
+            };
             remote.statuses = statuses.into_iter().collect();
             remote.witness_time = remote.witness_time.max(Some(start_time)).filter(|_| is_witness);
+            state.links.collected_counts.merge_counts(collected_counts);
             if let Some(update) = update {
                 state.merge_update(update, false);
             }
@@ -378,6 +390,7 @@ impl Supervisor {
         Ok(PlanResponse {
             update,
             statuses: self.list_local_statuses(&state),
+            collected_counts: state.links.collected_counts.clone(),
             is_witness: state.history.is_witness(),
         })
     }

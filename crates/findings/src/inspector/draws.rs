@@ -10,7 +10,7 @@ use super::writes::LostWrites;
 use super::{Judgement, ListOptions, RECENT_AGE_MS, Subject};
 use crate::draw::{create_redraw_finding, create_repeated_id_finding};
 use crate::finding::MAX_POSITION_COUNT;
-use crate::{BetProbe, FaultId, Finding, FindingName, InquiryAnswer, Observation, SavedDraw};
+use crate::{BetProbe, FaultId, Finding, FindingName, InquiryAnswer, NodeClocks, Observation, SavedDraw};
 
 const MAX_SUSPICION_COUNT: usize = 20_000;
 const MAX_WITHHELD_WRITE_COUNT: usize = 1 << 16;
@@ -25,6 +25,9 @@ enum SuspicionKind {
 
 struct LateBet {
     probe: BetProbe,
+    /// The gateway that saved it, on whose clock the times of `probe` are.
+    source: Peer,
+    observed_unix_ms: u64,
     /// The gateways that have not seen an attempt of it before the draw.
     gateways: BTreeSet<Peer>,
     /// Whether one of them may have been down at such an attempt.
@@ -124,7 +127,16 @@ impl SuspectDraws {
             Observation::BetAfterDraw { draw, bet: probe, is_overdue } => {
                 let key = (draw.position, FindingName::BetAfterDraw);
                 let gateways = BTreeSet::from_iter((!probe.is_provisional).then_some(gateway));
-                let bet = (probe.position, LateBet { probe, gateways, is_unchecked: false });
+                let bet = (
+                    probe.position,
+                    LateBet {
+                        probe,
+                        source: gateway,
+                        observed_unix_ms: unix_ms,
+                        gateways,
+                        is_unchecked: false,
+                    },
+                );
                 if let Some(SuspicionKind::LateBets { bets }) =
                     self.suspicions.get_mut(&(key, draw.position)).map(|known| &mut known.kind)
                 {
@@ -152,13 +164,19 @@ impl SuspectDraws {
         has_space
     }
 
-    /// The late bets that `gateway` has not been asked about.
-    pub fn list_bet_probes(&self, gateway: Peer) -> Vec<BetProbe> {
+    /// The late bets that `gateway` has not been asked about. Their times are the latest possible on its clock, so
+    /// the error of an offset gives no finding.
+    pub fn list_bet_probes(&self, gateway: Peer, clocks: &NodeClocks) -> Vec<BetProbe> {
         let bets = self.suspicions.values().filter_map(|suspicion| match &suspicion.kind {
             SuspicionKind::LateBets { bets } => Some(bets.values()),
             _ => None,
         });
-        bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(|bet| bet.probe).collect()
+        let convert_probe = |&LateBet { probe, source, .. }: &LateBet| BetProbe {
+            draw_saved_unix_ms: clocks.compute_latest_time(probe.draw_saved_unix_ms, source, gateway),
+            arrival_unix_ms: clocks.compute_latest_time(probe.arrival_unix_ms, source, gateway),
+            ..probe
+        };
+        bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(convert_probe).collect()
     }
 
     /// Removes the bets among `probes` that are not late by the `answer` of `gateway`.
@@ -187,8 +205,7 @@ impl SuspectDraws {
                 .is_none_or(|described| described.is_unchecked != bet.is_unchecked)
             {
                 let receipt = Receipt { first_position, record_count: 1, height: bet.probe.height };
-                *second =
-                    Subject::new(second.gateway, receipt, bet.probe.arrival_unix_ms, second.observed_unix_ms);
+                *second = Subject::new(bet.source, receipt, bet.probe.arrival_unix_ms, bet.observed_unix_ms);
             }
             true
         });
@@ -317,8 +334,10 @@ impl SuspectDraws {
                 describe_fault(options.faults, id)
             }
             _ => {
-                let end_unix_ms = suspicion.second.start_unix_ms;
-                find_delaying_fault(options.faults, FaultEffect::DelaysRounds, draw.due_unix_ms, end_unix_ms)
+                let Suspicion { first, second, .. } = suspicion;
+                let start_unix_ms = first.clock_offset.convert_to_local(draw.due_unix_ms);
+                let end_unix_ms = second.clock_offset.convert_to_local(second.start_unix_ms);
+                find_delaying_fault(options.faults, FaultEffect::DelaysRounds, start_unix_ms, end_unix_ms)
             }
         }
     }

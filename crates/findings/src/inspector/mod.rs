@@ -21,8 +21,8 @@ use crate::inquiry::format_record;
 use crate::observer::MAX_ANSWERED_COUNT;
 use crate::observer::readers::READER_RETENTION_MS;
 use crate::{
-    FaultId, Finding, FindingList, FindingName, FindingSettings, Inquiry, InquiryAnswer, Observation,
-    ReadProbe, ReadSummary, WriteDescription,
+    ClockOffset, DrawWait, FaultId, Finding, FindingList, FindingName, FindingSettings, Inquiry,
+    InquiryAnswer, NodeClocks, Observation, ReadProbe, ReadSummary, WriteDescription,
 };
 
 /// The fingerprints and filters of the descriptions in memory. A finding takes about five.
@@ -71,6 +71,8 @@ struct Subject {
     /// On the gateway's clock.
     start_unix_ms: u64,
     observed_unix_ms: u64,
+    /// Of the gateway's clock. It is fixed once `description` is set.
+    clock_offset: ClockOffset,
     description: Option<WriteDescription>,
     /// The nodes that have served it.
     reads: BTreeMap<Peer, ReadSummary>,
@@ -80,8 +82,17 @@ struct Subject {
 
 impl Subject {
     fn new(gateway: Peer, receipt: Receipt, start_unix_ms: u64, observed_unix_ms: u64) -> Self {
-        let (description, reads, probed_unix_ms) = Default::default();
-        Self { gateway, receipt, start_unix_ms, observed_unix_ms, description, reads, probed_unix_ms }
+        let (clock_offset, description, reads, probed_unix_ms) = Default::default();
+        Self {
+            gateway,
+            receipt,
+            start_unix_ms,
+            observed_unix_ms,
+            clock_offset,
+            description,
+            reads,
+            probed_unix_ms,
+        }
     }
 
     fn list_keys(&self) -> &[String] {
@@ -108,7 +119,9 @@ impl Subject {
         })
     }
 
-    fn add_reads(&mut self, node: Peer, summary: ReadSummary, unix_ms: u64) {
+    /// The times of `summary` and `unix_ms` are on the clock of `node`.
+    fn add_reads(&mut self, node: Peer, summary: ReadSummary, unix_ms: u64, clocks: &NodeClocks) {
+        let convert_time = |unix_ms| clocks.convert_time(unix_ms, node, self.gateway);
         if node == self.gateway {
             self.probed_unix_ms = Some(unix_ms);
         }
@@ -117,7 +130,7 @@ impl Subject {
         }
         let known = self.reads.entry(node).or_default();
         // A reader can turn out to follow the log. But later on, the node has only forgotten it.
-        let is_recent = unix_ms < self.observed_unix_ms + RECENT_AGE_MS;
+        let is_recent = convert_time(unix_ms) < self.observed_unix_ms + RECENT_AGE_MS;
         for (known, height) in [
             (&mut known.lookup_height, summary.lookup_height),
             (&mut known.ambiguous_height, summary.ambiguous_height),
@@ -125,8 +138,14 @@ impl Subject {
             *known = known.filter(|_| height.is_some() || !is_recent).into_iter().chain(height).min();
         }
         known.is_served |= summary.is_served;
-        known.listed_unix_ms = known.listed_unix_ms.max(summary.listed_unix_ms);
-        known.wait = summary.wait.or(known.wait);
+        known.listed_unix_ms = known.listed_unix_ms.max(summary.listed_unix_ms.map(convert_time));
+        let convert_wait = |wait: DrawWait| DrawWait {
+            first_unix_ms: convert_time(wait.first_unix_ms),
+            resumed_unix_ms: convert_time(wait.resumed_unix_ms),
+            last_unix_ms: convert_time(wait.last_unix_ms),
+            ..wait
+        };
+        known.wait = summary.wait.map(convert_wait).or(known.wait);
     }
 
     /// The first records, each with its position and height.
@@ -152,7 +171,7 @@ impl Subject {
             key: description.key,
             kind: description.kind,
             idempotency_key: description.idempotency_key,
-            time_unix_ms: Some(self.start_unix_ms),
+            time_unix_ms: Some(self.clock_offset.convert_to_local(self.start_unix_ms)),
             records: records.take(MAX_RECORD_COUNT).collect(),
             ..finding
         }
@@ -182,6 +201,8 @@ pub struct InquiryProgress {
 }
 
 pub struct Inspector {
+    /// Add the sample of an answer before `apply_answer`.
+    pub clocks: NodeClocks,
     settings: FindingSettings,
     /// The most validators that can lie.
     fault_limit: usize,
@@ -195,6 +216,8 @@ pub struct Inspector {
     selection_counts: BTreeMap<Peer, BTreeMap<FaultId, u64>>,
     /// The observations that a node or this has had no memory for.
     dropped_count: u64,
+    /// The part of `dropped_count` that the inspector of another machine has acknowledged.
+    taken_count: u64,
 }
 
 fn measure_progress(inquiry: &Inquiry, answer: &InquiryAnswer) -> InquiryProgress {
@@ -216,6 +239,7 @@ impl Inspector {
         let (nodes, writes, draws, direct_reads, storms, selection_counts, dropped_count) =
             Default::default();
         Self {
+            clocks: NodeClocks::default(),
             settings,
             fault_limit,
             gateway_count,
@@ -226,6 +250,7 @@ impl Inspector {
             storms,
             selection_counts,
             dropped_count,
+            taken_count: 0,
         }
     }
 
@@ -233,8 +258,8 @@ impl Inspector {
         self.writes.list_subjects().chain(self.draws.list_subjects())
     }
 
-    fn list_subjects_mut(&mut self) -> impl Iterator<Item = &mut Subject> {
-        self.writes.list_subjects_mut().chain(self.draws.list_subjects_mut())
+    fn list_subjects_mut(&mut self) -> (impl Iterator<Item = &mut Subject>, &NodeClocks) {
+        (self.writes.list_subjects_mut().chain(self.draws.list_subjects_mut()), &self.clocks)
     }
 
     fn get_time(&self, node: Peer) -> u64 {
@@ -252,30 +277,41 @@ impl Inspector {
     }
 
     /// The start of the earliest write whose reads are still needed. A gateway reports the writes that its crash has
-    /// interrupted only after its restart.
-    fn find_retained_time(&self) -> Option<u64> {
+    /// interrupted only after its restart. The result is on the clock of `target`.
+    fn find_retained_time(&self, target: Peer) -> Option<u64> {
         let gateways = self.nodes.iter().filter(|(node, _)| matches!(node, Peer::Producer(_)));
-        let unreported =
-            gateways.map(|(_, progress)| progress.resolved_unix_ms.saturating_sub(READER_RETENTION_MS));
+        let unreported = gateways.map(|(gateway, progress)| {
+            (*gateway, progress.resolved_unix_ms.saturating_sub(READER_RETENTION_MS))
+        });
         let reported = self.writes.list_subjects().filter(|subject| self.is_recent(subject));
-        unreported.chain(reported.map(|subject| subject.start_unix_ms)).min()
+        let times = unreported.chain(reported.map(|subject| (subject.gateway, subject.start_unix_ms)));
+        times.map(|(gateway, unix_ms)| self.clocks.convert_time(unix_ms, gateway, target)).min()
     }
 
     /// The same for all nodes. Call with `includes_old` at least every 30 s, or a node may forget a read.
-    pub fn list_probes(&self, includes_old: bool) -> Vec<ReadProbe> {
+    /// Each probe has the gateway on whose clock its time is.
+    pub fn list_probes(&self, includes_old: bool) -> Vec<(Peer, ReadProbe)> {
         let is_due = |subject: &&Subject| includes_old || self.is_recent(subject);
         let subjects = self.writes.list_subjects().chain(self.draws.list_awaited_subjects());
-        subjects.filter(is_due).filter_map(Subject::create_probe).collect()
+        subjects
+            .filter(is_due)
+            .filter_map(|subject| Some((subject.gateway, subject.create_probe()?)))
+            .collect()
     }
 
     /// `reads_log` must be set for one gateway, which then describes the writes and searches for their copies.
-    pub fn create_inquiry(&self, node: Peer, probes: Vec<ReadProbe>, reads_log: bool) -> Inquiry {
+    pub fn create_inquiry(&self, node: Peer, probes: Vec<(Peer, ReadProbe)>, reads_log: bool) -> Inquiry {
         let progress = self.nodes.get(&node);
         let acknowledged = progress.map(|progress| (progress.process_id, progress.observation_count));
-        let retained_unix_ms = self.find_retained_time();
+        let retained_unix_ms = self.find_retained_time(node);
+        let convert_probe = |(gateway, probe): (Peer, ReadProbe)| ReadProbe {
+            start_unix_ms: self.clocks.convert_time(probe.start_unix_ms, gateway, node),
+            ..probe
+        };
+        let probes = probes.into_iter().map(convert_probe).collect();
         let mut inquiry = Inquiry { acknowledged, probes, retained_unix_ms, ..Inquiry::default() };
         if matches!(node, Peer::Producer(_)) {
-            inquiry.bets = self.draws.list_bet_probes(node);
+            inquiry.bets = self.draws.list_bet_probes(node, &self.clocks);
         }
         if reads_log {
             inquiry.receipts.extend(self.list_undescribed_receipts().take(MAX_RECEIPT_COUNT));
@@ -320,6 +356,7 @@ impl Inspector {
             observation_count.saturating_sub(previous.observation_count + answer.observations.len() as u64);
         let new_dropped_count = dropped_count - previous.dropped_count + taken_count;
         self.dropped_count += new_dropped_count;
+        self.taken_count += taken_count;
         if is_restarted || new_dropped_count > 0 {
             // The answer to a retry, or a read, may be among what is lost.
             self.writes.record_gap(node);
@@ -331,6 +368,10 @@ impl Inspector {
         self.selection_counts.insert(node, answer.selection_counts);
         for (unix_ms, observation) in answer.observations {
             self.add_observation(node, observation, unix_ms);
+        }
+        let (subjects, clocks) = self.list_subjects_mut();
+        for subject in subjects.filter(|subject| subject.description.is_none()) {
+            subject.clock_offset = clocks.get_offset(subject.gateway);
         }
         self.writes.advance_time(node, &progress);
         self.draws.remove_acquitted(&self.writes);
@@ -347,10 +388,11 @@ impl Inspector {
         let descriptions: HashMap<_, _> = descriptions
             .filter_map(|(receipt, description)| Some((get_range(receipt), description.as_ref()?)))
             .collect();
-        for subject in self.list_subjects_mut() {
+        let (subjects, clocks) = self.list_subjects_mut();
+        for subject in subjects {
             let range = get_range(&subject.receipt);
             if let Some(summary) = reads.get(&range) {
-                subject.add_reads(node, **summary, answer.unix_ms);
+                subject.add_reads(node, **summary, answer.unix_ms, clocks);
             }
             if let Some(description) = descriptions.get(&range) {
                 subject.description = Some((*description).clone());
@@ -362,6 +404,7 @@ impl Inspector {
     }
 
     fn add_observation(&mut self, node: Peer, observation: Observation, unix_ms: u64) {
+        let clock_offset = self.clocks.get_offset(node);
         let is_stored = match observation {
             Observation::ReceiptLost { .. }
             | Observation::RetryWithheld { .. }
@@ -374,7 +417,9 @@ impl Inspector {
             | Observation::DrawIdRepeated { .. }
             | Observation::DrawRepeated { .. }
             | Observation::BetAfterDraw { .. } => self.draws.add_observation(node, observation, unix_ms),
-            Observation::RetryStorm { id, finding, fault_id, keys } => {
+            Observation::RetryStorm { id, mut finding, fault_id, keys } => {
+                finding.time_unix_ms =
+                    finding.time_unix_ms.map(|unix_ms| clock_offset.convert_to_local(unix_ms));
                 let has_space = self.storms.len() < MAX_STORM_COUNT;
                 self.storms.extend(has_space.then_some((id, *finding, fault_id, keys)));
                 has_space
@@ -388,10 +433,23 @@ impl Inspector {
             }
             Observation::WriteUnchecked => false,
             Observation::DirectRead { target, round } => {
+                let unix_ms = clock_offset.convert_to_local(unix_ms);
                 self.direct_reads.add_read((node, &target, round, unix_ms), self.fault_limit, &self.settings)
             }
         };
         self.dropped_count += u64::from(!is_stored);
+    }
+
+    /// Call after each inspection, because a cancelled write is forgotten.
+    pub fn mark_delayed_writes(&mut self, faults: &[FaultSpan]) {
+        self.writes.mark_delayed_writes(faults);
+    }
+
+    /// The findings and the undecided or unchecked requests that would be lost with this inspector.
+    pub fn count_collected_requests(&self) -> u64 {
+        let options = ListOptions { key: None, is_final: true, exit_age_ms: 0, faults: &[] };
+        let (list, _) = self.list_findings(&options, 0);
+        list.finding_counts.values().sum::<u64>() + list.unchecked_request_count - self.taken_count
     }
 
     /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key

@@ -14,6 +14,8 @@ use crate::{Attempt, CopySearch, Finding, FindingName, LossCause, Observation, R
 const MAX_LOST_WRITE_COUNT: usize = 1 << 19;
 /// A client that leaves sooner than this was cancelled, and did not time out.
 const MIN_TIMEOUT_MS: u64 = 1_000;
+/// A shorter attempt could have ended before its commit without any fault.
+const MIN_DELAYED_WAIT_MS: u64 = 400;
 /// The app may still retry for this long after an attempt, or for three times its longest pause between attempts.
 const MIN_RETRY_WAIT_MS: u64 = 1_200;
 /// Equal records that are saved later than this after the last attempt are no retry.
@@ -60,6 +62,8 @@ struct LostWrite {
     has_gap: bool,
     /// Whether the app could still retry it at the previous answer of its gateway.
     was_retrying: bool,
+    /// Whether a fault delayed its commit during the first attempt.
+    is_delayed: bool,
 }
 
 impl LostWrite {
@@ -98,8 +102,10 @@ impl LostWrite {
 
     /// An app that shuts down, or cancels a task, leaves its requests in flight.
     fn is_cancelled(&self) -> bool {
+        let retry_end_unix_ms = self.retries.first_start_unix_ms.map_or(0, |_| self.retries.last_end_unix_ms);
         self.cause == LossCause::Disconnect
-            && self.attempt.end_unix_ms < self.attempt.start_unix_ms + MIN_TIMEOUT_MS
+            && !self.is_delayed
+            && self.attempt.end_unix_ms.max(retry_end_unix_ms) < self.attempt.start_unix_ms + MIN_TIMEOUT_MS
     }
 
     /// Whether every record was saved again, in any grouping, before the app looked one of them up.
@@ -156,8 +162,14 @@ impl LostWrite {
         Judgement::Defect(Box::new(self.subject.describe_finding(finding, copies)))
     }
 
+    /// The start and the end of the first attempt, on the coordinator's clock.
+    fn convert_attempt_times(&self) -> [u64; 2] {
+        [self.attempt.start_unix_ms, self.attempt.end_unix_ms]
+            .map(|unix_ms| self.subject.clock_offset.convert_to_local(unix_ms))
+    }
+
     fn find_fault(&self, faults: &[FaultSpan]) -> Option<String> {
-        let Attempt { start_unix_ms, end_unix_ms, .. } = self.attempt;
+        let [start_unix_ms, end_unix_ms] = self.convert_attempt_times();
         match self.cause {
             LossCause::Fault(id) => describe_fault(faults, id),
             LossCause::GatewayCrash => find_crash_fault(faults, start_unix_ms..=end_unix_ms),
@@ -261,6 +273,7 @@ impl LostWrites {
                     last_copy_height,
                     has_gap: false,
                     was_retrying: true,
+                    is_delayed: false,
                 };
                 self.by_position.insert(receipt.first_position, write);
                 self.positions.extend(key.map(|key| (key, receipt.first_position)));
@@ -319,6 +332,15 @@ impl LostWrites {
         for write in self.by_position.values_mut().filter(|write| write.subject.gateway == gateway) {
             write.has_gap |= !write.has_stopped_retrying(0) && !write.is_replaced();
             write.retries.open_count = 0;
+        }
+    }
+
+    pub fn mark_delayed_writes(&mut self, faults: &[FaultSpan]) {
+        for write in self.by_position.values_mut().filter(|write| write.is_cancelled()) {
+            let [start_unix_ms, end_unix_ms] = write.convert_attempt_times();
+            write.is_delayed = end_unix_ms >= start_unix_ms + MIN_DELAYED_WAIT_MS
+                && find_delaying_fault(faults, FaultEffect::DelaysCommits, start_unix_ms, end_unix_ms)
+                    .is_some();
         }
     }
 

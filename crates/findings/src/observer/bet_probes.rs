@@ -192,8 +192,9 @@ impl NodeObserver {
         }
         let [is_key_deferred, is_record_deferred] =
             bet.fingerprints.map(|hash| table.find_first_attempt_time(&[hash], arrival_unix_ms).is_some());
+        let precedes_round = table.precedes_scheduled_round(bet);
         drop(table);
-        if ready_unix_ms.is_some_and(|unix_ms| unix_ms <= arrival_unix_ms) {
+        if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= arrival_unix_ms) {
             answer.deferred_bets.insert(bet.position);
         } else if is_behind && is_record_deferred && !is_key_deferred {
             answer.undecided_bets.insert(bet.position);

@@ -48,7 +48,7 @@ fn encode_draw(scope: Scope, draw: &PendingDraw) -> [u64; SLOT_BYTES / 8] {
         draw.is_scheduled.into(),
         draw.is_overflow.into(),
         draw.has_replaced_draw.into(),
-        0,
+        draw.is_restored.into(),
     ]
 }
 
@@ -75,6 +75,7 @@ fn decode_draw((slot_index, slot): (u32, &[u8; SLOT_BYTES])) -> (Scope, PendingD
         is_scheduled: read_word(12) != 0,
         is_overflow: read_word(13) != 0,
         has_replaced_draw: read_word(14) != 0,
+        is_restored: read_word(15) != 0,
         slot_index: Some(slot_index),
     };
     (scope, draw)

@@ -1,7 +1,6 @@
 //! Compares each arriving bet and draw with the pending draws of its scope.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::Ordering;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -11,6 +10,7 @@ use wildgate_payload::Record;
 use wildgate_types::{Height, Position, Round};
 
 use super::bet_probes::{ArrivedBet, CommitTimes};
+use super::draw_gaps::DrawGaps;
 use super::draw_slots::{DrawSlots, SlotFile};
 use super::events::Event;
 use super::{NodeObserver, ReadFilter};
@@ -24,8 +24,6 @@ const MAX_OVERFLOW_ROUND_COUNT: usize = 256;
 const MIN_SWEEP_SCOPE_COUNT: usize = 1 << 10;
 /// A draw that is still pending this long after its round fell due is overdue. Half of it is enough once the next round is due.
 const OVERDUE_AGE_MS: u64 = 2_000;
-/// A draw that the gateway has skipped may be pending for this long.
-const SKIPPED_DRAW_PERIOD_MS: u64 = 60_000;
 /// A write within this time of a refused or held attempt may be its retry.
 const RETRY_PERIOD_MS: u64 = 60_000;
 /// After a restart, a write may be the retry of an attempt that found the gateway down.
@@ -57,6 +55,8 @@ pub(super) struct PendingDraw {
     pub is_overflow: bool,
     /// Whether it has replaced a draw, which later draws are not compared with.
     pub has_replaced_draw: bool,
+    /// Whether it was read from the log after a loss of the observer's state, which had the requests for it.
+    pub is_restored: bool,
     #[serde(skip)]
     pub slot_index: Option<u32>,
 }
@@ -101,7 +101,11 @@ pub(super) struct DrawTable {
     /// The probed or foreign bets that have ended a deferral, each with the time of its first attempt.
     pub explained_bets: RecentMap<Position, u64, { 1 << 13 }>,
     pub commit_times: CommitTimes,
+    /// By position, when each scheduled draw falls due. Only the gateway of its first attempt may know it as scheduled.
+    #[serde(skip)]
+    scheduled_times: RecentMap<Position, u64, { 1 << 13 }>,
     restart: Option<Restart>,
+    pub gaps: DrawGaps,
 }
 
 /// The last restart, with the draws that preceded its outage.
@@ -119,8 +123,10 @@ pub(super) enum NotableRecord {
         summary: DrawSummary,
         id: String,
         earlier_draws: Vec<PendingDraw>,
-        /// Whether it may also repeat a draw that the table has replaced.
+        /// Whether it may also repeat a draw that the table has replaced, or whose requests are lost.
         is_unchecked: bool,
+        /// As of its first attempt.
+        is_scheduled: bool,
     },
     LateBet {
         draw: SavedDraw,
@@ -214,6 +220,16 @@ impl DrawTable {
             .is_some_and(|restart| restart.last_draw_position < Some(bet.draw_position))
     }
 
+    fn record_schedule(&mut self, draw: &PendingDraw) {
+        if draw.is_scheduled && !draw.is_restored && draw.saved.saved_unix_ms < draw.saved.due_unix_ms {
+            self.scheduled_times.get_or_insert(draw.saved.position, || draw.saved.due_unix_ms);
+        }
+    }
+
+    pub fn precedes_scheduled_round(&self, bet: &BetProbe) -> bool {
+        self.scheduled_times.get_value(&bet.draw_position).is_some_and(|due_ms| bet.arrival_unix_ms < *due_ms)
+    }
+
     pub fn add_served_round(&mut self, round: Round) {
         self.served_rounds.get_or_default(round);
     }
@@ -252,9 +268,37 @@ impl DrawTable {
         self.pending.get_mut(&scope).into_iter().for_each(remove_ready);
     }
 
+    fn create_pending_draw(&self, summary: DrawSummary, saved: SavedDraw, is_scheduled: bool) -> PendingDraw {
+        PendingDraw {
+            summary,
+            saved,
+            index: self.draw_count,
+            is_scheduled,
+            is_overflow: false,
+            has_replaced_draw: false,
+            is_restored: false,
+            slot_index: None,
+        }
+    }
+
+    /// Adds a draw of the log unless the table has it. Returns false if there is no memory for it.
+    pub fn restore_draw(
+        &mut self,
+        summary: DrawSummary,
+        saved: SavedDraw,
+        context: &impl DrawContext,
+    ) -> bool {
+        let is_missing =
+            |scope: &Scope| context.is_pending(&saved) && self.find_draw(*scope, saved.position).is_none();
+        // Its arrival time is lost, so it closes the bets only once its round is due.
+        let draw = PendingDraw { is_restored: true, ..self.create_pending_draw(summary, saved, true) };
+        summary.scope.filter(is_missing).is_none_or(|scope| self.add_draw(scope, draw))
+    }
+
     /// Returns false if there is no memory for `draw`.
     fn add_draw(&mut self, scope: Scope, mut draw: PendingDraw) -> bool {
         self.draw_count += 1;
+        self.record_schedule(&draw);
         if self.pending.len() >= MAX_PENDING_SCOPE_COUNT {
             return false;
         }
@@ -291,6 +335,7 @@ impl DrawTable {
         let draws;
         (self.slots, draws) = DrawSlots::open_file(file)?;
         for (scope, draw) in draws {
+            self.record_schedule(&draw);
             self.pending.entry(scope).or_insert_with(|| Vec::with_capacity(1)).push(draw);
             self.draw_count = self.draw_count.max(draw.index + 1);
         }
@@ -310,8 +355,10 @@ impl NodeObserver {
         let key_hash = idempotency_key.map(|key| compute_fingerprint(key.as_bytes()));
         let is_retry = key_hash.is_some_and(|hash| self.draws.lock().find_deferral(hash, unix_ms).is_some());
         let bets = records.iter().map(Record::as_bytes).filter(|text| self.is_bet(text));
-        let fingerprints = Vec::from_iter(bets.map(compute_fingerprint).chain(key_hash));
+        let mut fingerprints = Vec::from_iter(bets.map(compute_fingerprint).chain(key_hash));
         let has_keyed_bet = key_hash.is_some() && fingerprints.len() > 1;
+        let draws = records.iter().filter(|record| record.get_draw_round().is_some()).map(Record::as_bytes);
+        fingerprints.extend(draws.filter(|text| !self.is_bet(text)).map(compute_fingerprint));
         let event =
             Event::WriteDeferred { fingerprints: fingerprints.clone(), filters, has_keyed_bet, unix_ms };
         self.record_event(event);
@@ -327,25 +374,6 @@ impl NodeObserver {
         drop(table);
         if !fingerprints.is_empty() {
             self.record_event(Event::DeferralsEnded { fingerprints });
-        }
-    }
-
-    /// The gateway has not read some draws of another writer.
-    pub fn observe_skipped_draws(&self, unix_ms: u64) {
-        self.skipped_unix_ms.store(unix_ms, Ordering::Relaxed);
-    }
-
-    /// Call when an attempt arrives. The first one with a bet or a draw after each skip counts as unchecked.
-    pub fn check_skipped_draws(&self, records: &[Record], unix_ms: u64) {
-        let is_comparable =
-            |record: &Record| record.get_draw_round().is_some() || self.is_bet(record.as_bytes());
-        let skipped_unix_ms = self.skipped_unix_ms.load(Ordering::Relaxed);
-        if skipped_unix_ms > 0
-            && unix_ms < skipped_unix_ms + SKIPPED_DRAW_PERIOD_MS
-            && records.iter().any(is_comparable)
-        {
-            self.skipped_unix_ms.store(0, Ordering::Relaxed);
-            self.record_observation(Observation::WriteUnchecked, unix_ms);
         }
     }
 
@@ -427,9 +455,16 @@ impl NodeObserver {
             overdue_draws.into_iter().partition(|draw| count_requests(draw).is_some());
         earlier_draws.sort_by_key(|draw| (count_requests(draw) > Some(0), has_other_data(draw)));
         earlier_draws.truncate(MAX_AWAITED_DRAW_COUNT);
+        let is_unchecked =
+            !replacements.is_empty() || others.iter().any(|draw| draw.is_restored && has_other_data(draw));
+        drop(readers);
         // The draws that nobody has requested differ only in their data.
         earlier_draws.extend(others.into_iter().min_by_key(has_other_data));
-        Some(NotableRecord::Draw { summary, id, earlier_draws, is_unchecked: !replacements.is_empty() })
+        let first_unix_ms = self.draws.lock().find_first_attempt_time(&[compute_fingerprint(text)], unix_ms);
+        // One round more than the earliest is a margin, and no schedule.
+        let is_scheduled = summary.round
+            > context.get_policy().get_first_draw_round(first_unix_ms.unwrap_or(unix_ms)).get_next();
+        Some(NotableRecord::Draw { summary, id, earlier_draws, is_unchecked, is_scheduled })
     }
 
     /// Also returns whether the bet would be late for a draw without a deferral.
@@ -485,7 +520,7 @@ impl NodeObserver {
                 }
                 NotableRecord::UncheckedBet if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
                 NotableRecord::UncheckedBet => self.record_observation(Observation::WriteUnchecked, unix_ms),
-                NotableRecord::Draw { summary, id, earlier_draws, is_unchecked } => {
+                NotableRecord::Draw { summary, id, earlier_draws, is_unchecked, is_scheduled } => {
                     let round = summary.round;
                     let due_unix_ms = unix_ms.max(policy.get_due_time_ms(round).unwrap_or(0));
                     let second = SavedDraw {
@@ -496,7 +531,7 @@ impl NodeObserver {
                         saved_unix_ms: unix_ms,
                         due_unix_ms,
                     };
-                    self.add_saved_draw(summary, id, second, context, unix_ms);
+                    self.add_saved_draw(summary, id, second, is_scheduled, context, unix_ms);
                     draws.push((summary.id_hash, second));
                     if is_unchecked && !self.settings.ignore.contains(&FindingName::Redraw) {
                         self.record_observation(Observation::WriteUnchecked, unix_ms);
@@ -510,6 +545,11 @@ impl NodeObserver {
                 }
             }
         }
+        self.record_draw_ids(draws);
+    }
+
+    /// Each of `draws` has its `DrawSummary::id_hash`.
+    pub(super) fn record_draw_ids(&self, draws: Vec<(u64, SavedDraw)>) {
         if !draws.is_empty() {
             let DrawTable { draw_count, has_unstored_draw, .. } = *self.draws.lock();
             self.record_event(Event::DrawsSaved { draws, draw_count, has_unstored_draw });
@@ -521,23 +561,13 @@ impl NodeObserver {
         summary: DrawSummary,
         id: String,
         draw: SavedDraw,
+        is_scheduled: bool,
         context: &impl DrawContext,
         unix_ms: u64,
     ) {
         let mut table = self.draws.lock();
         let other = *table.first_draws.get_or_insert(summary.id_hash, || draw);
-        // One round more than the earliest is a margin, and no schedule.
-        let is_scheduled =
-            draw.round > context.get_policy().get_first_draw_round(draw.arrival_unix_ms).get_next();
-        let pending = PendingDraw {
-            summary,
-            saved: draw,
-            index: table.draw_count,
-            is_scheduled,
-            is_overflow: false,
-            has_replaced_draw: false,
-            slot_index: None,
-        };
+        let pending = table.create_pending_draw(summary, draw, is_scheduled);
         let has_space = summary.scope.is_none_or(|scope| {
             table.remove_ready_draws(scope, context);
             table.add_draw(scope, pending)

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wildgate_types::{Height, Position, Round};
 
+use super::draw_gaps::GapEvent;
 use super::draws::{DrawTable, NotableRecord};
 use super::open_writes::OpenWriteTable;
 use super::readers::ReaderTable;
@@ -62,6 +63,10 @@ pub(super) enum Event {
         position: u64,
         unix_ms: u64,
     },
+    WaitRefused {
+        position: u64,
+        retry_after_ms: u64,
+    },
     WriteDeferred {
         fingerprints: Vec<u64>,
         filters: Vec<ReadFilter>,
@@ -94,6 +99,7 @@ pub(super) enum Event {
         request_hash: u64,
     },
     InterruptedWritesResolved,
+    GapChanged(GapEvent),
     /// Each draw has its `DrawSummary::id_hash`. The pending draws are in the `SlotFile`.
     DrawsSaved {
         draws: Vec<(u64, SavedDraw)>,
@@ -195,6 +201,9 @@ impl NodeObserver {
             Event::RoundServed { round } => self.draws.lock().add_served_round(round),
             Event::WaitStarted { position, unix_ms } => self.readers.lock().start_wait(position, unix_ms),
             Event::WaitEnded { position, unix_ms } => self.readers.lock().end_wait(position, unix_ms),
+            Event::WaitRefused { position, retry_after_ms } => {
+                self.readers.lock().extend_max_pause(position, retry_after_ms)
+            }
             Event::WriteDeferred { fingerprints, filters, has_keyed_bet, unix_ms } => {
                 self.readers.lock().explain_next_polls(&filters);
                 self.draws.lock().add_deferrals(&fingerprints, has_keyed_bet, unix_ms);
@@ -235,6 +244,7 @@ impl NodeObserver {
                 self.open_writes.lock().interrupted.remove(&request_hash);
             }
             Event::InterruptedWritesResolved => self.open_writes.lock().interrupted.clear(),
+            Event::GapChanged(event) => self.draws.lock().gaps.apply_event(&event),
             Event::DrawsSaved { draws, draw_count, has_unstored_draw } => {
                 self.draws.lock().add_draw_ids(draws, draw_count, has_unstored_draw)
             }

@@ -1,6 +1,7 @@
 //! A node's part. It keeps state only for open writes, pending draws, recent refusals and recent readers, each with a limit.
 
 mod bet_probes;
+mod draw_gaps;
 mod draw_slots;
 mod draws;
 mod events;
@@ -12,7 +13,7 @@ mod replication;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
 
 use http::{HeaderMap, header};
 use parking_lot::Mutex;
@@ -99,8 +100,6 @@ pub struct NodeObserver {
     process_id: u64,
     queue: Mutex<ObservationQueue>,
     draws: Mutex<DrawTable>,
-    /// When the gateway last skipped draws of another writer; 0 once a write has counted as unchecked for that.
-    skipped_unix_ms: AtomicU64,
     refusals: Mutex<RefusalTable>,
     has_retry_storm: AtomicBool,
     readers: Mutex<ReaderTable>,
@@ -132,7 +131,6 @@ impl NodeObserver {
             process_id: RandomState::new().hash_one(0),
             queue: Mutex::default(),
             draws: Mutex::default(),
-            skipped_unix_ms: AtomicU64::default(),
             refusals: Mutex::default(),
             has_retry_storm: AtomicBool::default(),
             readers: Mutex::default(),
@@ -162,7 +160,7 @@ impl NodeObserver {
     pub fn observe_restart(&self, unix_ms: u64) {
         self.record_event(Event::Restarted { unix_ms });
         if self.draws.lock().has_unstored_draw {
-            self.observe_skipped_draws(unix_ms);
+            self.observe_skipped_draws();
         }
     }
 

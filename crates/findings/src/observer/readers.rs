@@ -435,6 +435,12 @@ impl ReaderTable {
         }
     }
 
+    pub fn extend_max_pause(&mut self, position: u64, retry_after_ms: u64) {
+        if let Some((wait, _)) = self.draw_waits.get_value_mut(&position) {
+            wait.max_pause_ms = wait.max_pause_ms.max(retry_after_ms + retry_after_ms.max(MIN_DRAW_PAUSE_MS));
+        }
+    }
+
     /// `None` if the app has never requested the draw at `position`.
     pub fn count_open_waits(&self, position: u64) -> Option<u32> {
         self.draw_waits.get_value(&position).map(|(_, open_count)| *open_count)
@@ -521,6 +527,11 @@ impl NodeObserver {
     /// A request for the draw at `position` has arrived. `end_draw_wait` must follow.
     pub fn start_draw_wait(&self, position: u64, unix_ms: u64) {
         self.record_event(Event::WaitStarted { position, unix_ms });
+    }
+
+    /// A request for the draw at `position` got `Retry-After`. That time, and a backoff as long, is no pause of the app.
+    pub fn observe_refused_wait(&self, position: u64, retry_after_ms: u64) {
+        self.record_event(Event::WaitRefused { position, retry_after_ms });
     }
 
     pub fn end_draw_wait(&self, position: u64, is_answered: bool, unix_ms: u64) {

@@ -231,7 +231,7 @@ fn bet_that_a_gateway_cannot_compare_is_unchecked() {
     let notable = observer.inspect_records([(bets[0].as_bytes(), false)], 0, false, &network, unix_ms);
     observer.observe_saved(notable, &receipt, &network, unix_ms);
     observer.check_skipped_draws(&bets, unix_ms);
-    observer.observe_skipped_draws(unix_ms);
+    observer.observe_skipped_draws();
     observer.check_skipped_draws(&[parse_record(&json!({"kind": "chat", "data": 0}))], unix_ms);
     assert_eq!(network.list_findings(None, true).0.unchecked_request_count, 1);
     network.get_observer(GATEWAY).check_skipped_draws(&bets, unix_ms);
@@ -316,4 +316,78 @@ fn draws_beyond_the_compared_ones_close_bets_and_make_a_later_draw_unchecked() {
     assert_eq!(network.exit_app(), [(BetAfterDraw, vec![69, 70])]);
     network.save_record(create_draw("repeated", 6));
     assert_eq!(network.list_findings(None, true).0.unchecked_request_count, 1);
+}
+
+#[test]
+fn retry_after_is_no_pause_of_an_app_that_resumes_its_wait() {
+    for (is_resumed, expected) in [(true, vec![]), (false, vec![(Redraw, vec![0, 1])])] {
+        let mut network = save_first_draw();
+        network.wait_for_draw(0, 10_000);
+        network.get_observer(GATEWAY).observe_refused_wait(0, 3_000);
+        network.advance_time(1_000);
+        network.save_record(create_draw("b", 6));
+        network.advance_time(2_500);
+        if is_resumed {
+            network.wait_for_draw(0, 1_000);
+        }
+        assert_eq!(network.finish_app(), expected);
+    }
+}
+
+#[test]
+fn refused_draw_is_scheduled_as_of_its_first_attempt() {
+    for gateway in [GATEWAY, OTHER_GATEWAY] {
+        let (mut network, draw) = (Network::new(), create_draw("lottery", 4));
+        let record = parse_record(&draw);
+        network.get_observer(gateway).observe_deferral(Some("draw"), std::slice::from_ref(&record), 0);
+        network.advance_time(3_000);
+        let receipt = network.save_records("draw", &[draw]);
+        let (observer, unix_ms) = (network.get_observer(OTHER_GATEWAY), network.unix_ms);
+        let notable = observer.inspect_records([(record.as_bytes(), true)], 0, false, &network, unix_ms);
+        observer.observe_saved(notable, &receipt, &network, unix_ms);
+        network.save_record(create_bet("t", 1));
+        assert_eq!(network.exit_app(), [], "{gateway}");
+        network.advance_time(6_000);
+        network.save_record(create_bet("t", 2));
+        assert_eq!(network.exit_app(), [(BetAfterDraw, vec![0, 2])], "{gateway}");
+    }
+}
+
+#[test]
+fn write_is_unchecked_at_any_time_after_a_skip_or_during_a_restoration() {
+    for is_skipped in [false, true] {
+        let mut network = Network::with_event_log(false);
+        match is_skipped {
+            true => network.get_observer(GATEWAY).observe_skipped_draws(),
+            false => network.get_observer(GATEWAY).observe_state_loss(0),
+        }
+        network.crash_gateway(300_000);
+        network
+            .get_observer(GATEWAY)
+            .check_skipped_draws(&[parse_record(&create_bet("t", 1))], network.unix_ms);
+        assert_eq!(network.list_findings(None, true).0.unchecked_request_count, 1);
+    }
+}
+
+#[test]
+fn write_is_compared_with_the_draws_that_are_restored_from_the_log() {
+    for (record, expected, unchecked_count) in [
+        (create_bet("other", 1), vec![], 0),
+        (create_bet("t", 1), vec![(BetAfterDraw, vec![0, 1])], 0),
+        (create_draw("a", 2), vec![(RepeatedDrawId, vec![0, 1])], 0),
+        (create_draw("b", 30), vec![(Redraw, vec![0, 1])], 0),
+        (change_field(create_draw("b", 30), "/data", json!(2)), vec![], 1),
+    ] {
+        let mut network = save_first_draw();
+        network.restart_gateway();
+        let observer = network.get_observer(GATEWAY);
+        observer.observe_state_loss(network.unix_ms);
+        observer.restore_draws(&network.locate_block(network.get_moment().height), &network, network.unix_ms);
+        observer.end_draw_restoration();
+        network.advance_time(65_000);
+        network.get_observer(GATEWAY).check_skipped_draws(&[parse_record(&record)], network.unix_ms);
+        network.save_record(record);
+        let (list, _) = network.list_findings(None, true);
+        assert_eq!((list.unchecked_request_count, summarize_list(list)), (unchecked_count, expected));
+    }
 }

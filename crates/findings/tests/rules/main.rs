@@ -1,5 +1,6 @@
 //! Each rule reports its defect, and stays silent for the correct apps that resemble it.
 
+mod clock_skew;
 mod crashes;
 mod draws;
 mod gateways;

@@ -87,6 +87,8 @@ impl SlotFile for MemoryFile {
 pub struct Network {
     /// Round 1 is due at 0.
     pub unix_ms: u64,
+    /// Each of these nodes has a machine of its own, whose clock is ahead of `unix_ms` by this much.
+    pub clock_offsets_ms: BTreeMap<Peer, i64>,
     pub policy: RoundPolicy,
     pub ready_rounds: BTreeSet<u64>,
     pub faults: Vec<FaultSpan>,
@@ -132,6 +134,7 @@ impl Network {
             FaultSpan { id: FAULT_ID, description: "selecting".into(), effect: None, times: 0..=u64::MAX };
         let mut network = Self {
             unix_ms: 0,
+            clock_offsets_ms: BTreeMap::new(),
             policy: RoundPolicy::new(&COMMITTEE),
             ready_rounds: BTreeSet::new(),
             faults: vec![fault],
@@ -221,6 +224,10 @@ impl Network {
 
     pub fn get_moment(&self) -> Moment {
         Moment { unix_ms: self.unix_ms, height: Height(self.blocks.len() as u64) }
+    }
+
+    pub fn get_node_time(&self, node: Peer) -> u64 {
+        self.unix_ms.saturating_add_signed(self.clock_offsets_ms.get(&node).copied().unwrap_or(0))
     }
 
     pub fn count_records(&self) -> u64 {
@@ -347,7 +354,8 @@ impl Network {
         if node == GATEWAY && self.is_gateway_down {
             return self.get_observer(node).answer_after_exit(inquiry);
         }
-        let mut answer = self.get_observer(node).answer_inquiry(inquiry, self.get_moment());
+        let now = Moment { unix_ms: self.get_node_time(node), ..self.get_moment() };
+        let mut answer = self.get_observer(node).answer_inquiry(inquiry, now);
         let describe_write = |receipt: &Receipt| {
             Some(self.locate_block(receipt.height).describe_write(receipt, &self.settings))
         };
@@ -362,6 +370,10 @@ impl Network {
     }
 
     fn inspect_nodes(&mut self) {
+        for (machine_index, &node) in self.clock_offsets_ms.keys().enumerate() {
+            let unix_ms = self.get_node_time(node);
+            self.inspector.clocks.add_sample(node, machine_index, unix_ms, self.unix_ms..=self.unix_ms);
+        }
         for _ in 0..3 {
             let probes = self.inspector.list_probes(true);
             for node in Vec::from_iter(self.observers.keys().copied()) {
@@ -371,6 +383,7 @@ impl Network {
                 self.inspector.apply_answer(node, &inquiry, answer);
             }
         }
+        self.inspector.mark_delayed_writes(&self.faults);
     }
 
     pub fn list_findings(&mut self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {

@@ -441,3 +441,28 @@ fn polls_beside_other_writers_are_no_certain_lookup_unlike_reads_before_each_wri
         );
     }
 }
+
+#[test]
+fn short_attempt_is_no_cancellation_after_retries_or_under_a_delaying_fault() {
+    for (wait_ms, retry_count, has_fault, is_abandoned) in
+        [(800, 0, false, false), (800, 0, true, true), (300, 0, true, false), (300, 3, false, true)]
+    {
+        let mut network = Network::new();
+        let effect = has_fault.then_some(FaultEffect::DelaysCommits);
+        network.faults.push(FaultSpan { id: 2, description: "pause".into(), effect, times: 0..=5_000 });
+        network.advance_time(wait_ms);
+        let attempt = network.create_attempt("first", wait_ms);
+        for _ in 0..retry_count {
+            network.advance_time(wait_ms);
+            network.observe(Observation::RetryLost {
+                attempt: network.create_attempt("first", wait_ms),
+                was_withheld: false,
+            });
+        }
+        let receipt = network.save_records("first", &create_bets(&[1]));
+        network.observe(Observation::ReceiptLost { attempt, receipt, cause: LossCause::Disconnect });
+        network.advance_time(100_000);
+        let expected = Vec::from_iter(is_abandoned.then(|| (AbandonedWrite, vec![0])));
+        assert_eq!(network.exit_app(), expected, "wait_ms={wait_ms} has_fault={has_fault}");
+    }
+}

@@ -1,10 +1,12 @@
 //! Applies the pages of one gateway's activity to the samples and the leader turns.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 
 use wildgate_api::activity::{ActivityCursor, ActivityEvent, ActivityPage, WriteGroup};
 use wildgate_control::attribution::AttributionLog;
 use wildgate_control::timeline::{LeaderTurn, SlowWrite};
+use wildgate_findings::ClockOffset;
 use wildgate_node::get_unix_time_ms;
 use wildgate_types::View;
 
@@ -19,6 +21,7 @@ pub(super) struct ActivityReader {
     pub cursor: ActivityCursor,
     /// The timeline's time minus the gateway's. A slow response can only raise it, so the lowest is kept.
     offset_ms: Option<i64>,
+    clock_offset: ClockOffset,
     view: Option<View>,
     /// The pending writes that the samples count as unanswered, by the timeline's time.
     pending_counts: BTreeMap<u64, u64>,
@@ -27,6 +30,11 @@ pub(super) struct ActivityReader {
 impl ActivityReader {
     pub fn get_oldest_pending_ms(&self) -> Option<u64> {
         self.pending_counts.keys().next().copied()
+    }
+
+    /// Call before `apply_page`. `round_trip` is that of the page's request, on the local wall clock.
+    pub fn sample_clock(&mut self, page: &ActivityPage, round_trip: RangeInclusive<u64>) {
+        self.clock_offset.add_sample(page.unix_ms, round_trip);
     }
 
     pub fn apply_page(
@@ -39,7 +47,7 @@ impl ActivityReader {
     ) {
         // The pending writes of a process that has ended stay unanswered.
         if page.next.process_id != self.cursor.process_id {
-            *self = Self::default();
+            *self = Self { clock_offset: self.clock_offset, ..Self::default() };
         }
         let measured_ms = now_ms.cast_signed() - page.now_ms.cast_signed();
         let offset_ms = self.offset_ms.unwrap_or(measured_ms).min(measured_ms);
@@ -53,7 +61,9 @@ impl ActivityReader {
                 ActivityEvent::ViewEntered { time_ms, view, leader } => {
                     self.start_turn(turns, convert_time(time_ms), view, leader.0);
                 }
-                ActivityEvent::RequestSelected(event) => {
+                ActivityEvent::RequestSelected(mut event) => {
+                    event.request.time_unix_ms =
+                        self.clock_offset.convert_to_local(event.request.time_unix_ms);
                     if event.request.position.is_none() {
                         let age_ms = get_unix_time_ms().saturating_sub(event.request.time_unix_ms);
                         let sample = series.find_sample(now_ms.saturating_sub(age_ms));
@@ -133,6 +143,7 @@ mod tests {
         ActivityPage {
             next: ActivityCursor { process_id, event_index: 0 },
             now_ms,
+            unix_ms: 0,
             events: views.iter().map(create_event).collect(),
             pending_counts: pending.iter().copied().collect(),
         }

@@ -159,9 +159,13 @@ impl Sampler {
     async fn read_activity(&self, index: u16, url: &str) -> Option<()> {
         let cursor = self.0.observations.lock().activities.entry(index).or_default().cursor;
         let request = self.0.client.get(format!("{url}{ACTIVITY_PATH}"));
+        let start_unix_ms = get_unix_time_ms();
         let page = read_json(request.header(CONTROL_TOKEN_HEADER, &self.0.control_token), &cursor).await?;
+        let round_trip = start_unix_ms..=get_unix_time_ms();
         let Observations { activities, series, turns, attribution, .. } = &mut *self.0.observations.lock();
-        activities.get_mut(&index)?.apply_page(page, self.get_elapsed_ms(), series, turns, attribution);
+        let reader = activities.get_mut(&index)?;
+        reader.sample_clock(&page, round_trip);
+        reader.apply_page(page, self.get_elapsed_ms(), series, turns, attribution);
         Some(())
     }
 
