@@ -49,6 +49,19 @@ At 35,000 writes/s with a timeout of 200 ms, which is below that network's p99, 
 The history check passed with its 16 faults on 3 shared cores, for 150 s of which a storm offered 15,000 writes/s with a timeout of 300 ms. That was before the last change. Of its 48,086 attempts, 12,713 got no
 response and 4,154 got 429 or 503.
 
+### Abandoned requests
+
+A request whose client has left before its accept is still parsed and admitted, which was suspected of sustaining the storm. An experimental
+build counted such connections, and optionally closed them unparsed. Seven validators shared one core of a busy machine, with a pause of 3 s and a timeout of 500 ms.
+
+| Two runs each | Connections abandoned before their accept | Runs that recovered in 15 s: parsed | Closed unparsed |
+|---|---|---|---|
+| 12,000 writes/s | 3 to 6% | 0 | 1 |
+| 20,000 writes/s | 0 to 7% | 0 | 0 |
+
+The short queue already keeps that share small, and a later disconnect drops the handler at once. Four further runs at 12,000, which closed none, recovered twice, so
+the one recovery is within the noise. The change was not kept. At 6,000 writes/s the timeouts stopped within 3 s.
+
 ## Memory over 40 minutes of `chaos`
 
 The gateway grew from 70 to 165 to 188 MiB. There were five causes.

@@ -14,7 +14,7 @@ then, and a stalled one was never closed otherwise.
 byte that the client reads, and the connection ends after 120 s without one.
 
 **What remains.** A client in another network namespace keeps the first fix. Until its window opens, its packets are the same whether it
-reads slowly or not at all, so no server can keep the one and close the other.
+reads slowly or not at all, so no server can keep the one and close the other. That variant of the second test is expected to fail.
 
 **Tests.** `test_slow_stream_reader_reset`, `test_slow_stream_reader_reset_beside_unread_responses`,
 `test_stalled_stream_is_closed_after_the_idle_timeout`, `test_stalled_streams_release_the_response_budget`.

@@ -175,7 +175,15 @@ def test_slow_stream_reader_reset(network):
     assert_slow_stream_completes(network)
 
 
-def test_slow_stream_reader_reset_beside_unread_responses(stack, network):
+@pytest.mark.parametrize(
+    "is_remote",
+    [
+        False,
+        pytest.param(True, marks=[pytest.mark.needs("root", "ip"), pytest.mark.open_bug("the stream ended early")]),
+    ],
+)
+def test_slow_stream_reader_reset_beside_unread_responses(stack, start_network, start_cluster, is_remote):
+    network = start_cluster(1, validator_count=4, has_namespaces=True) if is_remote else start_network()
     network.save_records(STREAM_RECORDS)
     network.save_records([build_bet("x" * 1_000)] * 6_000)
 
