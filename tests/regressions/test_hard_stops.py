@@ -93,29 +93,36 @@ def test_export_beside_rolled_back_log_lacks_receipts(create_network):
         assert json.loads(result.stdout)["record_count"] == 31
 
 
-def test_audit_after_short_rollback_lacks_last_receipt(network):
+@pytest.mark.parametrize(
+    "has_receipt_file",
+    [True, pytest.param(False, marks=pytest.mark.open_bug("lacks the last receipt", is_intermittent=True))],
+)
+def test_audit_after_short_rollback_lacks_last_receipt(network, has_receipt_file):
     """Each log ends at its vote for the last record's commit, so the proof is lost, and no vote."""
     network.save_values(range(5))
     network.kill_nodes()
     # The gateway writes its log up to 250 ms after a receipt.
     os.truncate(network.directory / "gateways/0/chain.log", FILE_HEADER_BYTES)
+    if not has_receipt_file:
+        (network.directory / "gateways/0/receipt.bin").unlink()
     for path in network.directory.glob("validators/*/chain.log"):
         os.truncate(path, find_commit_vote_end(path.read_bytes(), record_count=5))
 
     result = network.run_command("audit", "--json")
-    assert result.returncode == 2 or json.loads(result.stdout)["record_count"] == 5
+    assert result.returncode == 2 or json.loads(result.stdout)["record_count"] == 5, "the audit lacks the last receipt"
     network.assert_launch()
     assert network.read_values() == list(range(5))
     network.assert_command("audit")
 
 
-def test_export_ignores_detected_rollback(start_network):
+@pytest.mark.parametrize("backup_size", [None, FILE_HEADER_BYTES], ids=["old", "empty"])
+def test_export_ignores_detected_rollback(start_network, backup_size):
     """Two logs have the votes for the last commit, the third voter's is an old copy, and validator 3 is down."""
     network = start_network()
     network.inject_fault("crash", validators=[3])
     network.save_values(range(5))
     paths = [network.directory / f"validators/{index}/chain.log" for index in range(3)]
-    backup = paths[0].read_bytes()
+    backup = paths[0].read_bytes()[:backup_size]
     network.save_values(range(5, 15))
     network.kill_nodes()
     shutil.rmtree(network.directory / "gateways")

@@ -139,13 +139,15 @@ def test_alignment_drops_blocks_only_in_a_running_copy(start_network, create_net
         assert_launch_keeps_logs(network)
 
 
-def test_copy_from_another_boot_needs_declaration(start_network, create_network):
+@pytest.mark.parametrize("is_declared", [True, pytest.param(False, marks=pytest.mark.open_bug("running-copy to drop"))])
+def test_copy_from_another_boot_needs_declaration(start_network, create_network, is_declared):
     """Its files can equal those of a network that has lost power, and whose logs were then rolled back."""
     copy = copy_logs_between_writes(start_network("data_shards = 3", validator_count=7), create_network("copy"))
     path = copy.directory / "liveness.bin"
     path.write_bytes(path.read_bytes().replace(b'"boot_id":"', b'"boot_id":"0'))
     assert_launch_keeps_logs(copy)
-    (copy.directory / "running-copy").touch()
+    if is_declared:
+        (copy.directory / "running-copy").touch()
     assert_copy_resumes(copy)
     assert not (copy.directory / "running-copy").exists()
 
@@ -168,15 +170,26 @@ def test_running_copy_keeps_future_timeout_certificate(start_network, create_net
     network.inject_fault("partition", validators=[3])
     network.save_values(range(5))
     copy_files(network, copy)
-
-    def get_epoch(index):
-        return network.get_state()["validators"][index]["view"]["epoch"]
-
-    min_epoch = network.get_status()["committed_height"] // 8 + 2
+    path, min_height = network.directory / "validators/3/chain.log", network.get_status()["committed_height"] + 24
     with repeat_in_background(network.write_records):
-        require_setup(wait_until(lambda: get_epoch(3) >= min_epoch, 90), "validator 3 entered no later epoch")
+        require_setup(wait_until(lambda: network.get_status()["committed_height"] > min_height, 60), "no commits")
+        end_offset = find_end_offset(path.read_bytes())
+        require_setup(wait_until(lambda: find_end_offset(path.read_bytes()) > end_offset, 90), "no new certificate")
     network.stop_nodes()
     copy_files(network, copy, "validators/3/*")
+    assert_copy_resumes(copy)
+
+
+def test_aligned_records_are_only_in_gateway(stack, network, create_network):
+    """An occupied port ends the launch after the alignment, so no validator repairs its shards."""
+    copy, port = create_network("copy"), stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    copy_files(network, copy)
+    network.save_values(range(5))
+    network.stop_nodes()
+    copy_files(network, copy, "gateways/0/*")
+    require_setup("in use" in copy.launch_nodes("--port", port).stderr, "the port did not end the launch")
+    shutil.rmtree(copy.directory / "gateways")
+    copy.assert_command("audit")
     assert_copy_resumes(copy)
 
 

@@ -147,9 +147,12 @@ impl LocalLogs {
         let proven_position =
             self.longest.get_proof().map(|proof| proof.child.first_position).unwrap_or_default();
         let (rolled_back, lost_indexes) = (self.list_rolled_back_validators(), history.lasting.list_lost());
+        let has_voting_states = self.logs.iter().any(|log| log.reader.get_voting_state().is_some());
         let has_all_votes = |log: &&NodeLog| {
-            let is_recovering =
-                log.reader.get_voting_state().is_some_and(|state| state.recovery != Recovery::Intact);
+            let is_recovering = log
+                .reader
+                .get_voting_state()
+                .map_or(has_voting_states, |state| state.recovery != Recovery::Intact);
             matches!(log.owner, Peer::Validator(index) if !lost_indexes.contains(&index.0))
                 && log.reader.get_damage().corrupt_offset.is_none()
                 && !is_recovering

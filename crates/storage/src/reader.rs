@@ -160,6 +160,12 @@ impl LogReader {
         self.read_entry(height).is_some_and(|entry| entry.data != MISSING_DATA)
     }
 
+    /// Like [`Self::has_data`], for a block that may be uncommitted.
+    pub fn has_block_data(&self, height: Height, hash: Digest) -> bool {
+        let entry = self.0.index.lock().get_uncommitted_entry(height, hash);
+        entry.map_or_else(|| self.has_data(height), |entry| entry.data != MISSING_DATA)
+    }
+
     /// Like [`Self::read_data`]. Data for which `validate_data` returns `None` becomes missing too, until the next start.
     pub fn read_valid_data<T>(
         &self,
@@ -238,6 +244,7 @@ mod tests {
         }));
         assert_eq!((reader.read_data(Height(1)), reader.read_block(Height(1))), (None, None));
         assert_eq!(reader.count_missing_heights(), 0);
+        assert!(reader.has_block_data(Height(1), Digest::default()));
         assert!(reader.find_new_damage().is_none());
     }
 }

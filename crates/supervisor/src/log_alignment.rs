@@ -18,6 +18,7 @@ use wildgate_control::history::MachineHistory;
 use wildgate_node::data_dir::{DataDir, OWNER_FILE_NAME, remove_file};
 use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, read_receipt_height};
 use wildgate_node::role::Role;
+use wildgate_payload::SingleShardEncoder;
 use wildgate_storage::{
     LOG_FILE_NAME, Log, LogChain, LogReader, StorageError, truncate_at_offset, truncate_from_height,
 };
@@ -95,10 +96,19 @@ impl NodeLog {
     fn may_have_voted(&self, block: &Block, may_be_repairing: bool) -> bool {
         let may_lack_shards = may_be_repairing || self.reader.get_damage().damaged_data_count > 0;
         self.get_intact_state().is_none()
-            || self.read_block_data(block.get_height(), block.compute_hash()).is_some()
+            || self.reader.has_block_data(block.get_height(), block.compute_hash())
             || (may_lack_shards
                 && (self.reader.get_committed_height() >= block.get_height()
                     || self.reader.list_uncommitted_blocks().contains(block)))
+    }
+
+    /// `None` unless this log has the payloads of `block`. That of an undecodable batch is empty.
+    fn encode_shards(&self, encoder: &SingleShardEncoder<'_>, block: &Block) -> Option<LogRecord> {
+        let (height, hash) = (block.get_height(), block.compute_hash());
+        let BlockData::Payloads(payloads) = self.read_block_data(height, hash)? else { return None };
+        let shards =
+            payloads.iter().map(|payload| (!payload.bytes.is_empty()).then(|| encoder.encode_shard(payload)));
+        Some(LogRecord::Data { height, block: hash, data: BlockData::Shards(shards.collect::<Option<_>>()?) })
     }
 
     /// Extends the validator's log in `directory` with this one's chain up to `certificate`. The voting state is written
@@ -108,6 +118,7 @@ impl NodeLog {
         committee: &Committee,
         directory: &Path,
         certificate: &QuorumCertificate,
+        mut data_records: impl Iterator<Item = LogRecord>,
     ) -> Result<()> {
         let (mut log, rank) = (Log::open(directory, committee.get_network_id())?, certificate.vote.rank);
         let timeout_certificate = log.get_voting_state().and_then(|state| state.timeout_certificate);
@@ -124,8 +135,9 @@ impl NodeLog {
         }
         let height = height.max(self.reader.get_committed_height());
         records.extend(self.read_blocks(height, certificate)?.into_iter().map(LogRecord::Block));
-        records.push(LogRecord::VotingState(state));
         log.append(&records)?;
+        data_records.try_for_each(|record| log.append(&[record]))?;
+        log.append(&[LogRecord::VotingState(state)])?;
         Ok(log.fsync_file()?)
     }
 }
@@ -266,7 +278,7 @@ impl LogAlignment<'_> {
             let Some(block) = blocks.iter().find(|block| !self.can_keep_block(&logs, block)) else {
                 self.check_confirmed_height(certificate.vote.height)?;
                 self.drop_future_timeouts(&logs, certificate, committed_height)?;
-                self.complete_logs(&logs, source, certificate, lacks_quorum)?;
+                self.complete_logs(&logs, source, certificate, &blocks, lacks_quorum)?;
                 return Ok(Some(committed_height));
             };
             self.drop_blocks(&logs, block)?;
@@ -374,26 +386,35 @@ impl LogAlignment<'_> {
     }
 
     /// Gives the chain up to `certificate` to each validator with an earlier voting state, and with `replaces_lost` also
-    /// to those without one.
+    /// to those without one. Each also gets its shards of those `blocks` that only a gateway can restore.
     fn complete_logs(
         &self,
         logs: &[NodeLog],
         source: &NodeLog,
         certificate: &QuorumCertificate,
+        blocks: &[Block],
         replaces_lost: bool,
     ) -> Result<()> {
         let VoteData { rank, height, .. } = certificate.vote;
         tracing::warn!("the logs are from different moments; all are completed up to height {height}");
-        let validators =
-            self.history.started_nodes.par_iter().filter(|node| matches!(node, Peer::Validator(_)));
-        validators.try_for_each(|&owner| {
+        let (validator_logs, gateway_logs) =
+            logs.split_at(logs.partition_point(|log| matches!(log.owner, Peer::Validator(_))));
+        let lacks_shards =
+            |block: &&Block| !has_records(&self.committee, validator_logs, &self.hostile, block);
+        let blocks: Vec<_> = blocks.iter().filter(lacks_shards).collect();
+        self.history.started_nodes.par_iter().try_for_each(|&owner| {
+            let Peer::Validator(index) = owner else { return Ok(()) };
             let directory = self.data_dir.get_node_dir(owner);
             match logs.iter().find(|log| log.owner == owner).and_then(NodeLog::get_intact_state) {
                 Some(state) if state.last_voted < rank => {}
                 None if replaces_lost => remove_file(&directory.join(OWNER_FILE_NAME))?,
                 _ => return Ok(()),
             }
-            source.copy_chain(&self.committee, &directory, certificate)
+            let encoder = SingleShardEncoder::new(&self.committee, index);
+            let data_records = blocks
+                .iter()
+                .filter_map(|block| gateway_logs.iter().find_map(|log| log.encode_shards(&encoder, block)));
+            source.copy_chain(&self.committee, &directory, certificate, data_records)
         })
     }
 }
