@@ -158,6 +158,23 @@ fn omit_beacon_proposes_no_entry() {
 }
 
 #[test]
+fn omit_beacon_makes_no_height_show_missing() {
+    let mut cluster = start_cluster(1, 7, 512);
+    cluster.run_for(6 * SECOND);
+    let first_height = cluster.get_committed_height().0;
+    let leader = cluster.list_committed_blocks().last().unwrap().proposer;
+    cluster.set_behaviors(&[leader], &[Behavior::OmitBeacon]);
+    cluster.run_for(30 * SECOND);
+    assert!(cluster.build_statistics().behavior_actions.contains_key(&Behavior::OmitBeacon));
+    let mut ledger = wildgate_beacon::BeaconLedger::new(cluster.get_committee());
+    cluster.list_committed_blocks().for_each(|block| ledger.append_block(block));
+    assert!(
+        (first_height..ledger.get_height().0)
+            .all(|height| ledger.get_state(wildgate_types::Height(height)).is_some())
+    );
+}
+
+#[test]
 fn timeout_flood_deposes_no_honest_leader() {
     let (cluster, _) = run_behaviors(&[Behavior::TimeoutFlood]);
     let leaders = cluster.get_leaders();
