@@ -21,6 +21,10 @@ pub(crate) struct EarlyRoundReport {
 }
 
 impl EarlyRoundReport {
+    fn find_round(&self, round: Round) -> Option<&EarlyRound> {
+        self.rounds.range(round..).next().map(|(_, early)| early).filter(|early| early.first_round <= round)
+    }
+
     pub fn new(rounds: &[EarlyRound], arrival_round: Round) -> Self {
         Self { rounds: rounds.iter().map(|&early| (early.published.round, early)).collect(), arrival_round }
     }
@@ -74,7 +78,7 @@ impl EarlyRoundChecker {
         rounds.into_iter().rev().take_while(|round| *round > cutoff).find(|round| {
             let proofs = reports
                 .each_ref()
-                .map(|report| report.rounds.get(round).filter(|early| early.saved_height < batch.height));
+                .map(|report| report.find_round(*round).filter(|early| early.saved_height < batch.height));
             let has_proof = |index: usize| {
                 *round > reports[index].arrival_round
                     && proofs[index].is_some_and(|early| self.verify_proof(index, &early.published))

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use wildgate_node::data_dir::write_json_durably;
-use wildgate_types::{Digest, EarlyRound, Height, PublishedRound};
+use wildgate_types::{Digest, EarlyRound};
 
 use crate::state_file::read_state_file;
 
@@ -16,7 +16,7 @@ const FORMAT_VERSION: u32 = 1;
 struct EarlyRoundFileContent {
     format_version: u32,
     network_id: Digest,
-    rounds: Vec<PublishedRound>,
+    rounds: Vec<EarlyRound>,
 }
 
 pub(crate) struct EarlyRoundFile {
@@ -25,18 +25,16 @@ pub(crate) struct EarlyRoundFile {
 }
 
 impl EarlyRoundFile {
-    /// The file has no `saved_height`, because a restored backup may have other blocks at that height.
     pub fn read_rounds(&self) -> anyhow::Result<Vec<EarlyRound>> {
         let content = read_state_file::<EarlyRoundFileContent>(&self.path, FORMAT_VERSION)?
             .filter(|content| content.network_id == self.network_id);
-        let rounds = content.into_iter().flat_map(|content| content.rounds);
-        Ok(rounds.map(|published| EarlyRound { published, saved_height: Height(0) }).collect())
+        Ok(content.map(|content| content.rounds).unwrap_or_default())
     }
 
     /// Writes each new value of `updates`.
     pub async fn write_rounds(self, mut updates: watch::Receiver<Vec<EarlyRound>>) {
         while updates.changed().await.is_ok() {
-            let rounds = updates.borrow_and_update().iter().map(|early| early.published).collect();
+            let rounds = updates.borrow_and_update().clone();
             let content =
                 EarlyRoundFileContent { format_version: FORMAT_VERSION, network_id: self.network_id, rounds };
             let path = self.path.clone();

@@ -42,8 +42,7 @@ pub struct Operator {
     backlog_round: Round,
     /// The last round that was started or skipped.
     last_round: Round,
-    /// The highest computed round that has been due by Unix time, which may have stepped back since, or that
-    /// `early_rounds` has evicted. Writers take every round up to it for public.
+    /// The highest computed round that has been due by Unix time, which may have stepped back since.
     pub(crate) highest_due_round: Option<PublishedRound>,
     early_rounds: BTreeMap<Round, EarlyRound>,
     has_unsaved_early_round: bool,
@@ -178,10 +177,20 @@ impl Operator {
 
     /// `round` has just been computed.
     fn record_early_round(&mut self, unix_ms: u64, round: Round) {
-        let is_early = round > self.get_due_round(unix_ms);
+        let is_listed =
+            self.early_rounds.range(round..).next().is_some_and(|(_, early)| early.first_round <= round);
+        let due_round = self.get_due_round(unix_ms);
+        let is_early = round > due_round && !is_listed;
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
         let saved_height = self.outbox.get_selected_rounds().get_leak_height(round).unwrap_or_default();
+        if self.early_rounds.len() == MAX_EARLY_ROUND_COUNT {
+            match self.early_rounds.first_entry().filter(|entry| *entry.key() <= due_round) {
+                Some(entry) => _ = entry.remove(),
+                None => self.merge_early_rounds(),
+            }
+        }
         self.insert_early_round(EarlyRound {
+            first_round: round,
             published: PublishedRound { round, group_signature },
             saved_height,
         });
@@ -190,11 +199,18 @@ impl Operator {
 
     pub(crate) fn insert_early_round(&mut self, early: EarlyRound) {
         self.early_rounds.entry(early.published.round).or_insert(early);
-        if self.early_rounds.len() > MAX_EARLY_ROUND_COUNT {
-            let evicted = self.early_rounds.pop_first().map(|(_, early)| early.published);
-            self.highest_due_round =
-                evicted.into_iter().chain(self.highest_due_round).max_by_key(|published| published.round);
-        }
+    }
+
+    /// Merges the two closest entries, the lowest if several are, so that the list is bounded and loses no round.
+    fn merge_early_rounds(&mut self) {
+        let pairs = self.early_rounds.values().zip(self.early_rounds.values().skip(1));
+        let closest =
+            pairs.min_by_key(|(lower, upper)| upper.first_round.0.saturating_sub(lower.published.round.0));
+        let Some((&lower, &upper)) = closest else { return };
+        let first_round = lower.first_round.min(upper.first_round);
+        let saved_height = lower.saved_height.min(upper.saved_height);
+        self.early_rounds.remove(&lower.published.round);
+        self.early_rounds.insert(upper.published.round, EarlyRound { first_round, saved_height, ..upper });
     }
 
     /// The rounds above `round` that this operator has computed before their due times, ascending.

@@ -70,10 +70,15 @@ pub struct PublishedRound {
 }
 
 /// A round that an operator has computed before its due time, under a drift or a leak.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct EarlyRound {
+    /// It stands for all rounds from this one to `published`. They differ only after a merge.
+    pub first_round: Round,
     pub published: PublishedRound,
-    /// The draws up to this height were saved before the round was computed.
+    /// The draws up to this height were saved before the round was computed. It is not stored, because a restored
+    /// backup may have other blocks at that height.
+    #[serde(skip)]
     pub saved_height: Height,
 }
 

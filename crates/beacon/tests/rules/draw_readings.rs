@@ -350,14 +350,15 @@ fn a_published_round_above_the_writers_clock_raises_the_cutoff_only_with_its_sig
 
 fn build_early_round(round: u64, signed_round: u64, saved_height: u64) -> Option<EarlyRound> {
     let published = PublishedRound { round: Round(round), group_signature: sign_round(signed_round) };
-    Some(EarlyRound { published, saved_height: Height(saved_height) })
+    Some(EarlyRound { first_round: Round(round), published, saved_height: Height(saved_height) })
 }
 
 /// The batches alternate, so their cutoffs exceed one header.
 #[test]
 fn an_early_round_flags_only_the_later_batches_that_name_it() {
     let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
-    network.early_rounds[1] = build_early_round(8, 8, 1);
+    network.early_rounds[1] =
+        build_early_round(10, 10, 1).map(|early| EarlyRound { first_round: Round(8), ..early });
     let draws =
         Vec::from_iter((1..=limits::MAX_CUTOFF_COUNT as u64 + 9).map(|height| (7 + height % 2, height)));
     draws.iter().for_each(|&(round, _)| network.append_draw(&mut writer, round));

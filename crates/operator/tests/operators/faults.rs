@@ -219,6 +219,18 @@ fn two_fast_clocks_publish_early_but_one_cannot() {
 }
 
 #[test]
+fn a_full_list_of_early_rounds_neither_loses_one_nor_adds_those_below_the_drift() {
+    let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
+    cluster.set_faults(&[0, 1], &build_drift(-3_000_000_000, 0.0));
+    cluster.run_through_round(1_000);
+    let rounds = cluster.operators[0].list_early_rounds(Round(0));
+    assert_eq!(rounds.len(), wildgate_types::limits::MAX_EARLY_ROUND_COUNT);
+    let listed =
+        Vec::from_iter(rounds.iter().flat_map(|early| early.first_round.0..=early.published.round.0));
+    assert_eq!(listed, Vec::from_iter(1_000_002 - MAX_BACKLOG_ROUND_COUNT..=1_001_000));
+}
+
+#[test]
 fn a_healed_operator_signs_no_round_that_it_queued_while_its_clock_was_ahead() {
     let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
     cluster.set_faults(&[0], &build_drift(-120_000, 0.0));
