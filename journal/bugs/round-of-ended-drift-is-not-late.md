@@ -18,7 +18,8 @@ it, or one could flag a draw whose outcome it dislikes.
 
 - those of the same writer and block on a lower round;
 - those up to the highest early round whose cutoffs a successor or another writer states, since it does not know their rounds;
-- those up to a round that an operator has evicted, after 1,024 early ones.
+- those between two early rounds that an operator has merged, once 1,024 are not yet due. At first it evicted the lowest and flagged
+  all below it, so a long drift of a year would have made every draw late for that year.
 
 **Tests:** `test_round_of_ended_drift_is_not_late`, `both_signers_of_an_early_round_report_it_after_their_drift` and
 `a_successor_needs_a_signature_before_an_early_round_is_due_and_two_reports_afterwards`.

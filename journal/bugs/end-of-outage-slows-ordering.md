@@ -1,0 +1,25 @@
+# Open: the end of a beacon outage slows ordering on a saturated core
+
+**Found by:** the simulator's measurements of [a backlog's pace](../backlog-pace.md).
+
+**Symptom:** On one core that is 79% busy, 4 of 40 seeds have over 1.5 times the usual p99 in the 12 s after a 30 s outage, and the
+worst 2.5 times. Beside a busy neighbor, which leaves no idle time, the median p99 is 2.4 s.
+
+**Cause:** Every voter has to verify the backlog and the newest round. Without idle time, those checks run on the voting threads, and
+honest leaders miss their deadlines. In some seeds the outage also changes the schedule, which then has a silent leader.
+
+**Failed attempts:** Each ran on those 40 seeds, with an earlier producer's deadline unless it says otherwise.
+
+| Change | Seeds over 1.5 | Worst ratio | Draws ready, at most |
+|---|---|---|---|
+| None | 6 | 3.0 | 4.9 s |
+| The preview's timeout is 8 windows, not 1.4 | 7 | 2.6 | 11.1 s |
+| It is 1.5 windows | 13 | 2.4 | 5.2 s |
+| That, with the fallback from 10% or 70% of it, not 40% | 7, 40 | 5.3, 6.1 | 5.1 s, 5.8 s |
+| That, with a spread of 0.3 windows, not 0.75 | 13 | 2.8 | 5.2 s |
+| The overdue round that ends the outage gets no window, and leaders leave it to the preview | 2 or 3 | 1.6 | 4.8 s |
+| The same with today's deadline | 4 | 1.8 | 4.8 s |
+
+The last change was dropped: as many seeds failed as without it, and the median beside a busy neighbor rose to 2.7 s.
+
+**Tests:** `the_end_of_a_short_outage_keeps_the_p99_ratio_for_the_worst_seed`, which is expected to fail.
