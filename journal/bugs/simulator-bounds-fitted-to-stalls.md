@@ -9,7 +9,7 @@
 - **Bursts:** Three changes brought the burst scripts and `raise_deadlines` against five producers within the goal, for their tests' seeds. A peer's burst is half a second of its
   rate, so 4 messages at 100 validators in place of 16. A slow probe is repeated after `T / 2` in place of `T`. The initial slack is `0.7 T` again: bursts at new leaders
   then depose none in 12 seeds, against some in 6 of 12 with bursts of 16.
-- **Still open:** `raise_deadlines` at 80 ms round trips (p99 1.34 s before and after), and honest leaders deposed under bursts and floods or with five producers.
+- **Still open:** Bursts behind two probes in one of 6 seeds (p99 1.19 s), `raise_deadlines` at 80 ms round trips (p99 1.34 s before and after), and honest leaders deposed under bursts and floods or with five producers.
   In the traces, probes took 12 ms while the flooded leader missed its deadline, so the producer cannot tell it from a slow hostile one. With five producers, ten probes
   within 100 ms took the cores from a new leader. These tests are marked `should_panic`, and search up to 100 seeds where only some fail.
 - **Cost:** At over 50 validators, honest bursts are throttled sooner. A saturated machine gets up to twice as many probes.

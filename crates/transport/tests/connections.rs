@@ -327,8 +327,8 @@ async fn a_backlog_of_one_peer_does_not_delay_another() {
 
 #[tokio::test]
 async fn a_flood_is_slowed_without_loss_and_does_not_delay_another_peer() {
-    // Among 100 validators, each may send 16 messages at once and then 8 a second.
-    const MESSAGE_COUNT: u64 = 16 + 9;
+    // Among 100 validators, each may send 4 messages at once and then 8 a second.
+    const MESSAGE_COUNT: u64 = 4 + 9;
     let network = Network { committee: create_committee(0, 100), ..Network::new() };
     let start_time = Instant::now();
     let (first, mut second) = network.start_pair().await;
