@@ -12,7 +12,8 @@
 - **Still open:** Bursts behind two probes in one of 6 seeds (p99 1.19 s), `raise_deadlines` at 80 ms round trips (p99 1.34 s before and after), and honest leaders deposed under bursts and floods or with five producers.
   In the traces, probes took 12 ms while the flooded leader missed its deadline, so the producer cannot tell it from a slow hostile one. With five producers, ten probes
   within 100 ms took the cores from a new leader. These tests are marked `should_panic`, and search up to 100 seeds where only some fail.
-- **Cost:** At over 50 validators, honest bursts are throttled sooner. A saturated machine gets up to twice as many probes.
+- **Cost:** At over 50 validators, honest bursts are throttled sooner. A saturated machine gets up to twice as many probes. In the simulator, `flood_certificates` deposes
+  25 honest leaders a minute in place of 16, at the same p99 (medians of 3 seeds). The p99 of `hostile` went from 113 to 108 ms (medians of 9).
 - **Tests:** `crates/simulator/tests/stalls`.
 
 | Highest p99 | Before | Burst of 4 | Earlier probe | Both | Both and `0.7 T` |
