@@ -19,6 +19,7 @@ and a client that has left sends the same FIN.
 1xx would be the first line that a simple client reads. Answering a late FIN too would hide each timeout behind a proxy from the findings.
 
 **Cost.** One system call per disconnect, and six more for an early one. A client that disconnects within 250 ms behind such a proxy
-counts as answered, so its duplicate gets no finding. A client that half-closes later still loses its connection.
+counts as answered, so its duplicate gets no finding. A client that half-closes later still loses its connection. So can one whose FIN
+waits behind a pipelined request, unless both are small writes, a case that the model tester `retries` found.
 
 **Tests.** `tests/regressions/test_half_close.py`.

@@ -354,6 +354,17 @@ def test_sdk_findings_hide_unchecked_requests(network):
     assert all(re.search("duplicate_write|inconclusive", str(result)) for result in results), results
 
 
+def test_list_findings_fails_for_unrelated_key(network):
+    network.restart_gateway()
+    network.wait_for_gateway()
+    network.save_draw("spin")
+    network.save_records(key="bet")
+    findings = network.call_control("/v1/findings").require_body()
+    require_setup(findings["unchecked_request_count"], f"the bet after the restart was checked: {findings}")
+    assert wildgate.Network.attach(network.directory).list_findings("other") == []
+    assert run_typescript('return sdk.Network.attach(argv[0]).listFindings({ key: "other" });', network.directory) == []
+
+
 def test_long_idempotency_key_fails_in_batches(network):
     key, records = "é" * 127, [{"kind": "bet", "data": "x" * 1_000}] * 5_000
     receipts = wildgate.Client(network.get_url()).submit_in_batches(records, idempotency_key=key)

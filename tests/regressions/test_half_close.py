@@ -54,6 +54,16 @@ def test_half_closed_writes_wait_through_an_outage(located_network):
     assert {read_json(connection)["first_position"] for connection in connections} == {0, 1, 2, 3}
 
 
+def test_half_close_drops_pipelined_receipt(network):
+    network.inject_fault("hold_write", delay="1s")
+    body = json.dumps({"records": [BET]}).encode()
+    with send_write(network) as connection, connection.makefile("rb") as responses:
+        time.sleep(0.1)
+        connection.sendall(build_write_head(body) + body)
+        connection.shutdown(socket.SHUT_WR)
+        assert responses.read().count(b"HTTP/1.1 200") == 2
+
+
 def test_half_closed_read_gets_its_whole_page(located_network):
     located_network.save_records([build_bet("x" * 1_000)] * 1_000)
     connection = socket.create_connection(parse_address(located_network.get_url()), 35)

@@ -152,6 +152,8 @@ pub struct FindingList {
     pub finding_counts: BTreeMap<FindingName, u64>,
     /// The requests that may be a defect, and could not be checked.
     pub unchecked_request_count: u64,
+    /// The part of `unchecked_request_count` whose record keys are lost. It is the same for every `key`.
+    pub unattributed_request_count: u64,
 }
 
 impl FindingList {

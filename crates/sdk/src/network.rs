@@ -184,7 +184,8 @@ impl Network {
     /// Fails instead of returning none if a request could not be checked.
     pub async fn list_findings(&self, key: Option<&str>) -> Result<Vec<Finding>, Error> {
         let list = self.control.list_findings(key).await?;
-        let unchecked_count = list.unchecked_request_count;
+        let unchecked_count =
+            list.unchecked_request_count.saturating_sub(key.map_or(0, |_| list.unattributed_request_count));
         if list.findings.is_empty() && unchecked_count > 0 {
             return Err(anyhow!(
                 "the findings are inconclusive: unchecked_request_count is {unchecked_count}"

@@ -202,6 +202,10 @@ impl Connection<'_> {
     }
 
     fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionEnd> {
+        // The bytes of a pipelined request would hide a FIN.
+        while self.input.len() < MAX_CONNECTION_BUFFER_BYTES
+            && matches!(self.poll_input(context), Poll::Ready(Ok(())))
+        {}
         self.disconnect.poll_disconnect(context, &self.stream, ResponseStage::Unsent)
     }
 

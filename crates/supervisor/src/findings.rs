@@ -306,6 +306,7 @@ impl Supervisor {
         let other_count =
             self.state.lock().links.collected_counts.sum_other_counts(self.findings.inspector_id);
         list.unchecked_request_count = list.unchecked_request_count.max(other_count);
+        list.unattributed_request_count = list.unattributed_request_count.max(other_count);
         // Each may have at least one.
         list.unchecked_request_count += self.findings.silent_gateway_count.load(Ordering::Relaxed) as u64;
         if let Some(sampler) = self.sampler.get() {

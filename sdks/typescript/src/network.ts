@@ -179,14 +179,15 @@ export class Network {
    */
   async listFindings({ key }: { key?: string } = {}): Promise<Finding[]> {
     const query = key === undefined ? "" : `?${new URLSearchParams({ key }).toString()}`;
-    const list = await this.#control.requestJson<{ findings: Finding[]; unchecked_request_count: number }>(
-      "GET",
-      `/v1/findings${query}`,
-    );
-    if (list.findings.length === 0 && list.unchecked_request_count > 0)
-      throw new WildgateError(
-        `the findings are inconclusive: unchecked_request_count is ${list.unchecked_request_count}`,
-      );
+    const list = await this.#control.requestJson<{
+      findings: Finding[];
+      unchecked_request_count: number;
+      unattributed_request_count?: number;
+    }>("GET", `/v1/findings${query}`);
+    const uncheckedCount =
+      list.unchecked_request_count - (key === undefined ? 0 : (list.unattributed_request_count ?? 0));
+    if (list.findings.length === 0 && uncheckedCount > 0)
+      throw new WildgateError(`the findings are inconclusive: unchecked_request_count is ${uncheckedCount}`);
     return list.findings;
   }
 

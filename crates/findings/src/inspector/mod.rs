@@ -466,7 +466,11 @@ impl Inspector {
             .chain(self.draws.judge_draws(&self.writes, options, ignored, self.gateway_count))
             .chain(reads.filter(|_| is_reported(FindingName::UnverifiedRead)))
             .chain(storms.filter(|_| is_reported(FindingName::RetryStorm)));
-        let mut list = FindingList { unchecked_request_count: self.dropped_count, ..FindingList::default() };
+        let mut list = FindingList {
+            unchecked_request_count: self.dropped_count,
+            unattributed_request_count: self.dropped_count,
+            ..FindingList::default()
+        };
         if options.is_final
             && (is_reported(FindingName::AbandonedWrite) || is_reported(FindingName::DuplicateWrite))
         {

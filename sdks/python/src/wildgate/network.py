@@ -198,7 +198,10 @@ class Network:
         """
         query = "" if key is None else "?" + urlencode({"key": key})
         response = self._control.request_json("GET", f"/v1/findings{query}")
-        if not response["findings"] and (unchecked_count := response["unchecked_request_count"]):
+        unchecked_count = response["unchecked_request_count"]
+        if key is not None:
+            unchecked_count -= response.get("unattributed_request_count", 0)
+        if not response["findings"] and unchecked_count:
             raise WildgateError(f"the findings are inconclusive: unchecked_request_count is {unchecked_count}")
         return list(response["findings"])
 
