@@ -142,7 +142,8 @@ fn has_copied_lock(data_dir: &DataDir) -> Result<bool> {
 pub(crate) fn acquire_read_lock(data_dir: &DataDir) -> Result<Option<File>> {
     let file = open_existing(&data_dir.get_lock_path())?;
     ensure!(
-        !is_running(data_dir)? && file.as_ref().is_none_or(|file| file.try_lock_shared().is_ok()),
+        wait_for_killed_processes(data_dir).is_ok()
+            && file.as_ref().is_none_or(|file| file.try_lock_shared().is_ok()),
         "the network in {} is running; stop it with `wildgate down`",
         data_dir.get_path().display()
     );

@@ -10,6 +10,8 @@ use crate::arguments::TargetArguments;
 use crate::output::OutputArguments;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// Lets a short `--wait`, or its last attempt, get an answer.
+const MIN_ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_LISTED_PENDING_COUNT: usize = 10;
 
 #[derive(clap::Args)]
@@ -40,7 +42,10 @@ pub async fn run_status(Arguments { wait, target, output }: Arguments) -> Result
     };
     let deadline = Instant::now() + wait.unwrap_or_default();
     loop {
-        match read_status().await {
+        let remaining = deadline.saturating_duration_since(Instant::now());
+        let timeout = wait.map_or(Duration::MAX, |_| remaining.max(MIN_ATTEMPT_TIMEOUT));
+        let result = tokio::time::timeout(timeout, read_status()).await;
+        match result.unwrap_or_else(|_| bail!("the supervisor did not answer within --wait")) {
             Ok((state, dashboard_url)) => {
                 return output.print_result(&state, describe_state(&state, &dashboard_url));
             }
