@@ -215,3 +215,12 @@ def test_incomplete_audit_reports_no_late_draws(run):
     (run.directory / "genesis.json").unlink()
     report = run.finish_run()
     assert (report["late_draw_count"], report["forced_draw_count"]) == (None, None)
+
+
+def test_evicted_fault_hides_inconclusive_run(start_run):
+    run = start_run('[[faults]]\ntype = "lose_response"\nkind = "absent"')
+    run.save_records()
+    run.heal_faults().require_body()
+    for _ in range(4_100):
+        run.end_fault(run.inject_fault("refuse_read", key="unused", optional=True))
+    assert run.finish_run()["verdict"] == "inconclusive"

@@ -5,9 +5,8 @@ use std::time::Duration;
 
 use tokio::task::JoinSet;
 use wildgate_api::Status;
-use wildgate_control::control_client::{create_http_client, wait_for_lookup};
+use wildgate_control::control_client::{create_instance_client, wait_for_lookup};
 use wildgate_control::{DataDir, NetworkDescriptor};
-use wildgate_node::INSTANCE_HEADER;
 use wildgate_types::Height;
 
 use crate::confirmations::read_history;
@@ -39,12 +38,9 @@ pub(crate) fn fetch_gateway_heights(
     if is_stopped || NetworkDescriptor::read_running(data_dir).is_err() {
         return Ok(GatewayHeights { max_height: Height(0), is_complete: is_stopped });
     }
-    let http = create_http_client()?;
+    let http = create_instance_client(descriptor.instance_id.as_deref())?;
     let requests = descriptor.gateways.iter().map(|gateway| {
-        let mut request = http.get(format!("{}/v1/status", gateway.url)).timeout(STATUS_TIMEOUT);
-        if let Some(instance_id) = &descriptor.instance_id {
-            request = request.header(INSTANCE_HEADER, instance_id);
-        }
+        let request = http.get(format!("{}/v1/status", gateway.url)).timeout(STATUS_TIMEOUT);
         let url = gateway.url.clone();
         async move {
             wait_for_lookup(&url).await?;

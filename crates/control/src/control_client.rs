@@ -39,7 +39,16 @@ pub async fn wait_for_lookup(url: &str) -> io::Result<()> {
 
 /// Connections are not reused: a new one detects a lost machine within `CONNECT_TIMEOUT`.
 pub fn create_http_client() -> Result<reqwest::Client> {
-    let builder = build_http_client().pool_max_idle_per_host(0);
+    create_instance_client(None)
+}
+
+/// As `create_http_client`. With an `instance_id`, every other network refuses its requests.
+pub fn create_instance_client(instance_id: Option<&str>) -> Result<reqwest::Client> {
+    let mut headers = reqwest::header::HeaderMap::new();
+    if let Some(instance_id) = instance_id {
+        headers.insert(INSTANCE_HEADER, instance_id.parse()?);
+    }
+    let builder = build_http_client().default_headers(headers).pool_max_idle_per_host(0);
     Ok(builder.connect_timeout(CONNECT_TIMEOUT).timeout(REQUEST_TIMEOUT).build()?)
 }
 

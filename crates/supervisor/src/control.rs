@@ -123,12 +123,24 @@ async fn forward_to_coordinator(
                 tokio::time::sleep(TAKEOVER_CHECK_INTERVAL).await;
             }
         };
+        // A paused coordinator accepts the connection, and would carry out a change whenever it continues.
+        let (first_request, change) = if parts.method.is_safe() {
+            (forwarded, None)
+        } else {
+            (supervisor.http.head(supervisor.addresses.get_control_url(machine)), Some(forwarded))
+        };
         let result = tokio::select! {
-            result = forwarded.send() => result,
-            // A paused coordinator accepts the connection and never answers.
-            () = wait_for_takeover, if parts.method.is_idempotent() => continue,
+            result = first_request.send() => result,
+            () = wait_for_takeover => continue,
+        };
+        let result = match change.filter(|_| result.is_ok()) {
+            Some(change) => change.send().await,
+            None => result,
         };
         match result {
+            Ok(response) if response.status() == StatusCode::MISDIRECTED_REQUEST => {
+                supervisor.state.lock().links.take_over()
+            }
             Ok(response) => {
                 let content_type = response
                     .headers()

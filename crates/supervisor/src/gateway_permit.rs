@@ -25,28 +25,36 @@ const START_POLL_INTERVAL: Duration = Duration::from_millis(20);
 #[derive(Default)]
 pub(crate) struct GatewayPermit {
     is_granted: bool,
-    /// The gateway should run, and its process has not been ready yet.
+    /// The gateway should run, and its process has neither been ready nor confirmed a block, which follow its fence.
     is_needed: bool,
     supersession_count: u64,
     /// The adoption after which a superseded process has been restarted.
     restarted_adoption: Option<Adoption>,
+    /// The plan's `heal_count` when the running process was superseded.
+    superseded_heal_count: Option<u64>,
 }
 
 impl GatewayPermit {
     /// Returns whether the process may run. After each `adoption` a superseded process is restarted once: a machine
-    /// that was paused during its fence cannot notice the loss of its majority in time.
+    /// that was paused during its fence cannot notice the loss of its majority in time. A later heal restarts it too.
     pub fn update_permit(
         &mut self,
         should_run: bool,
         status: &NodeStatus,
         adoption: Option<Adoption>,
+        heal_count: u64,
     ) -> bool {
         let count = status.report.counters.get(SUPERSESSION_COUNTER).copied().unwrap_or(0);
-        let needs_restart = std::mem::replace(&mut self.supersession_count, count) < count
-            && std::mem::replace(&mut self.restarted_adoption, adoption) != adoption;
+        let needs_restart = if std::mem::replace(&mut self.supersession_count, count) < count {
+            self.superseded_heal_count = Some(heal_count);
+            std::mem::replace(&mut self.restarted_adoption, adoption) != adoption
+        } else {
+            self.superseded_heal_count.is_some_and(|previous_count| previous_count != heal_count)
+        };
         let can_run = should_run && status.process != ProcessState::Failed;
-        self.is_needed = can_run && !status.was_ready;
+        self.is_needed = can_run && !status.was_ready && status.confirmed.is_none();
         self.is_granted &= can_run && !needs_restart;
+        self.superseded_heal_count.take_if(|_| !self.is_granted);
         self.is_granted
     }
 

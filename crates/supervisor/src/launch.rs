@@ -11,7 +11,7 @@ use tokio::io::{AsyncBufReadExt, BufReader, Lines};
 use tokio::net::unix::pipe;
 use tokio::sync::{Notify, watch};
 use wildgate_control::addresses::NetworkAddresses;
-use wildgate_control::control_client::create_http_client;
+use wildgate_control::control_client::create_instance_client;
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::hard_links::separate_hard_links;
 use wildgate_control::history::MachineHistory;
@@ -231,6 +231,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         is_history_stored: false,
         stored_descriptor: None,
     };
+    let http = create_instance_client(Some(&addresses.get_http_access().instance_id))?;
     let supervisor = Arc::new(Supervisor {
         findings: FindingState::new(&addresses.settings.scenario),
         addresses,
@@ -244,7 +245,7 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
             status_changed: Notify::new(),
             progress_reported: Notify::new(),
         }),
-        http: create_http_client()?,
+        http,
         state: Mutex::new(state),
         registration_responses: tokio::sync::Mutex::default(),
         fault_start_lock: tokio::sync::Mutex::default(),

@@ -56,6 +56,8 @@ pub(crate) struct PlanUpdate {
     collected_counts: CollectedCounts,
     confirmed_height: Height,
     catch_up_height: Height,
+    /// Whether the response waits for the nodes' acknowledgements, and not only for the stored plan.
+    waits_for_nodes: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -182,12 +184,13 @@ impl State {
             collected_counts: self.links.collected_counts.clone(),
             confirmed_height: self.get_confirmed_height(),
             catch_up_height: self.links.catch_up_height,
+            waits_for_nodes: true,
         }
     }
 
     fn merge_update(
         &mut self,
-        PlanUpdate { clock_ms, plan, collected_counts, confirmed_height, catch_up_height }: PlanUpdate,
+        PlanUpdate { clock_ms, plan, collected_counts, confirmed_height, catch_up_height, .. }: PlanUpdate,
         is_from_coordinator: bool,
     ) {
         let has_same_version = self.plan.version == plan.version;
@@ -310,7 +313,7 @@ impl Supervisor {
     /// Returns `true` as soon as machines with more than half of the validators have stored the plan.
     pub(crate) async fn replicate_to_majority(&self) -> bool {
         let (sender, mut has_majority) = watch::channel(false);
-        let update = self.state.lock().build_update();
+        let update = PlanUpdate { waits_for_nodes: false, ..self.state.lock().build_update() };
         let exchange = self.exchange_plan(update, || _ = sender.send_replace(true));
         tokio::select! {
             biased;
@@ -372,7 +375,7 @@ impl Supervisor {
     ) -> Result<PlanResponse> {
         self.check_sender(&message)?;
         let MachineMessage { machine, body: update, .. } = message;
-        let plan = update.plan.clone();
+        let (plan, waits_for_nodes) = (update.plan.clone(), update.waits_for_nodes);
         {
             let state = &mut *self.state.lock();
             let links = &mut state.links;
@@ -384,7 +387,7 @@ impl Supervisor {
             }
             state.merge_update(update, is_coordinator);
         }
-        self.apply_plan().await?;
+        if waits_for_nodes { self.apply_plan().await } else { self.send_directives() }?;
         let state = self.state.lock();
         let update = (state.plan != plan).then(|| state.build_update());
         Ok(PlanResponse {

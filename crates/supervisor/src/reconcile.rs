@@ -110,8 +110,14 @@ impl State {
             self.fault_log.push_back(FaultRecord { start_unix_ms: now_ms, ..record.clone() });
         }
         let mut excess_count = self.fault_log.len().saturating_sub(MAX_LOGGED_FAULT_COUNT);
+        // One fault that has selected no request makes a run inconclusive.
+        let is_unmatched = |record: &&FaultRecord| {
+            record.end_unix_ms.is_some() && record.fault.every.is_none() && record.is_unmatched(&[])
+        };
+        let unmatched_id = self.fault_log.iter().find(is_unmatched).map(|record| record.id);
         self.fault_log.retain(|record| {
-            let is_dropped = excess_count > 0 && record.end_unix_ms.is_some();
+            let is_dropped =
+                excess_count > 0 && record.end_unix_ms.is_some() && Some(record.id) != unmatched_id;
             excess_count -= usize::from(is_dropped);
             !is_dropped
         });
@@ -254,7 +260,7 @@ impl Supervisor {
         result
     }
 
-    fn send_directives(&self) -> Result<()> {
+    pub(crate) fn send_directives(&self) -> Result<()> {
         let state = &mut *self.state.lock();
         state.plan.remove_expired(state.clock.get_time_ms());
         if self.fault_start_lock.try_lock().is_ok() {
@@ -286,8 +292,12 @@ impl Supervisor {
                 && self.addresses.get_machine(identity, &plan.lasting) == settings.machine;
             if let Some(permit) = &mut node.permit {
                 let adoption = plan.lasting.gateway_adoptions.get(&index).copied();
-                next.should_run =
-                    permit.update_permit(next.should_run, &node.handle.status.borrow(), adoption);
+                next.should_run = permit.update_permit(
+                    next.should_run,
+                    &node.handle.status.borrow(),
+                    adoption,
+                    plan.heal_count,
+                );
                 if permit.is_requested() {
                     self.permit_requested.notify_one();
                 }

@@ -1,0 +1,112 @@
+"""Commands and exchanges that reach a stopped process, a replaced machine or another network."""
+
+import os
+import signal
+import time
+
+import pytest
+
+from harness.cluster import Machine
+from harness.conditions import require_setup, wait_until
+from harness.namespaces import Host
+from harness.processes import is_running, run_tool, send_signal, start_process
+from harness.records import build_bet
+
+
+def test_forwarded_command_reaches_other_network(create_cluster, create_network):
+    cluster, successor = create_cluster(4, False), create_network("successor")
+    cluster.environment = successor.environment = {"WILDGATE_CONTROL_TOKEN": "shared-token"}
+    cluster.init_network("validators = 4")
+    *machines, redeployed = cluster.machines
+    cluster.start_machines(machines)
+    hosts, port = (
+        ",".join(machine.name for machine in cluster.machines),
+        cluster.descriptor["control_url"].split(":")[2],
+    )
+    successor.require_command("init", "--hosts", hosts, "--base-port", port, "--validators", 4)
+    machine = create_network(successor.directory / redeployed.name)
+    machine.start_nodes("--host", redeployed.name)
+    machine.run_command("fault", "beacon_stall")
+    assert cluster.get_state()["faults"] == []
+
+
+def test_stopped_operators_block_gateway_restart(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    pids = [operator["pid"] for operator in cluster.get_state()["operators"]]
+    cluster.inject_fault("beacon_stall", duration="2s")
+    send_signal(pids, signal.SIGSTOP)
+    time.sleep(3)
+    cluster.machines[0].kill_processes()
+    cluster.start_machines(cluster.machines[:1])
+    assert cluster.measure_write(40) < 40
+
+
+@pytest.mark.needs("root")
+def test_replaced_machine_supersedes_replacement(stack, tmp_path, create_cluster):
+    cluster, hosts_path = create_cluster(4, True), tmp_path / "hosts"
+    for index, machine in enumerate(cluster.machines):
+        machine.name = f"machine-{index}"
+    hosts_path.write_text("".join(f"{machine.host.address} {machine.name}\n" for machine in cluster.machines))
+    run_tool("mount", "--bind", hosts_path, "/etc/hosts")
+    cluster.init_network("validators = 4")
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    replaced = cluster.machines[0]
+    replaced.kill_processes()
+    replacement = cluster.machines[0] = Machine(tmp_path / "replacement", replaced.name, Host(stack, 4))
+    stack.callback(replacement.kill_processes)
+    hosts_path.write_text(hosts_path.read_text().replace(replaced.host.address, replacement.host.address))
+    cluster.install_fresh_copy(replacement)
+    cluster.start_machines([replacement])
+    cluster.wait_for_ready()
+    cluster.start_machines([replaced])
+    require_setup(wait_until(lambda: cluster.call_node("/readyz").status == 503, 40), "no gateway was superseded")
+    replaced.kill_processes()
+    require_setup(wait_until(lambda: "supersessions" in str(cluster.get_state()), 20), "the gateway sent no report")
+    cluster.assert_command("heal")
+    assert cluster.retry_write(timeout_s=30).status == 200
+
+
+def test_status_wait_exceeds_duration(stack, network):
+    pids = [network.descriptor["supervisor_pid"]]
+    stack.callback(send_signal, pids, signal.SIGCONT)
+    send_signal(pids, signal.SIGSTOP)
+    start_time = time.monotonic()
+    assert network.run_command("status", "--wait", "2s").returncode == 1
+    assert time.monotonic() - start_time < 20
+
+
+def test_paused_coordinator_blocks_new_fault(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    coordinator = cluster.machines[1]
+    coordinator.signal_processes(signal.SIGSTOP)
+    assert cluster.request_fault("refuse_write").status == 200
+    coordinator.signal_processes(signal.SIGCONT)
+    assert not wait_until(lambda: len(cluster.get_state()["faults"]) != 1, 3)
+
+
+@pytest.mark.needs("root", "tc")
+def test_permit_revocation_kills_rebuilding_gateway(start_cluster):
+    cluster = start_cluster(4, validator_count=8, has_namespaces=True)
+    for _ in range(20):
+        cluster.save_records([build_bet(os.urandom(200).hex()) for _ in range(1000)])
+    machine = cluster.machines[0]
+    machine.kill_processes()
+    machine.host.limit_downlink("8mbit")
+    cluster.install_fresh_copy(machine)
+    cluster.start_machines([machine])
+    log_path = machine.directory / "gateways/0/chain.log"
+    require_setup(wait_until(lambda: log_path.exists() and log_path.stat().st_size > 1e6, 120), "no payload arrived")
+    machine.read_descriptor()
+    paths = [other.directory / "supervisor.pid" for other in cluster.machines[1:]]
+    send_signal([int(path.read_text()) for path in paths], signal.SIGSTOP)
+    machine.host.limit_downlink("100kbit")
+    assert not wait_until(lambda: not is_running(machine.get_pid()), 6)
+
+
+def test_copy_refuses_just_killed_network(stack, network, create_network):
+    """`flock` stands for a killed node that has not exited yet."""
+    network.kill_nodes()
+    holder = stack.enter_context(start_process("flock", network.directory / "supervisor.lock", "-c", "echo; sleep 1"))
+    holder.stdout.readline()
+    create_network("copy").assert_launch("--from", network.directory)
