@@ -1,14 +1,20 @@
-# With two hosts, one machine computes the other's beacon share
+# With two hosts, one machine computed the other's beacon share
 
 **Found by:** the model tester `access`.
 
-**Symptom:** After `init --hosts A,B`, the two shares on B gave A's by interpolation, and `init` did not say so.
+**Symptom:** After `init --hosts A,B`, the two shares on B gave A's by interpolation, and so every beacon value.
 
 **Cause:** Three shares on two machines put two on one, and two are the threshold.
 
-**Fix:** None is possible for that placement. `init` now warns of it, and the manual states the limit. A refusal would break
-networks of two machines, which are useful in tests.
+**Fix:** Without a seed, `init` gives the two operators of that machine the same share. They keep their own signing keys, so genesis
+and entries are unchanged. Every value now needs the lone operator's partial, so that operator gives it for due rounds under any
+fault. A stall or drift of one operator thus still stops nothing.
 
-**Cost:** None.
+**Rejected:** A warning, which was the first change, left the secret on one machine. A refusal would break networks of two machines.
 
-**Tests:** `test_machine_computes_other_operator_share`, and `test_one_of_two_machines_has_two_beacon_shares`, which is expected to fail.
+**Cost:** The beacon stops while the lone operator's process is down. That cannot be avoided: if the other machine could continue
+alone, it could compute every value. Networks that exist keep their shares.
+
+**Tests:** `test_one_of_two_machines_has_two_beacon_shares` and
+`with_a_duplicate_share_one_fault_stops_no_round_and_one_machine_gets_none_early`. `test_beacon_of_two_machines_needs_operator_1`
+shows the cost, and is expected to fail.

@@ -335,12 +335,25 @@ def test_format_1_delayed_draw_is_not_late(format_1_network):
     assert network.get_draw(position, wait_s=30)["late"], "a draw on a known value is not late"
 
 
-@pytest.mark.open_bug("one machine has two beacon shares")
-def test_one_of_two_machines_has_two_beacon_shares(create_network):
-    network, hosts = create_network(), ["127.0.0.1", "127.0.0.2"]
-    network.require_command("init", "--validators", 4, "--hosts", ",".join(hosts))
-    share_counts = [len(list((network.directory / host).glob("keys/operator-*.json"))) for host in hosts]
-    assert max(share_counts) < 2, "one machine has two beacon shares"
+def test_one_of_two_machines_has_two_beacon_shares(start_cluster):
+    cluster = start_cluster(2, 'beacon_period = "1s"', validator_count=4)
+    for machine in cluster.machines:
+        paths = machine.directory.glob("keys/operator-*.json")
+        assert len({json.loads(path.read_text())["keys"]["bls"] for path in paths}) == 1
+
+    for index in range(3):
+        cluster.machines[0].require_command("fault", "beacon_stall", "--operators", index)
+        assert cluster.get_draw(cluster.save_draw(f"draw-{index}"), wait_s=30)["status"] == "ready"
+        cluster.machines[0].require_command("heal")
+    cluster.machines[0].assert_command("audit")
+
+
+@pytest.mark.open_bug("the draw is pending")
+def test_beacon_of_two_machines_needs_operator_1(start_cluster):
+    cluster = start_cluster(2, 'beacon_period = "1s"', validator_count=4)
+    descriptor = json.loads((cluster.machines[0].directory / "network.json").read_text())
+    send_signal([descriptor["operators"][1]["pid"]], signal.SIGKILL)
+    assert cluster.get_draw(cluster.save_draw("draw"), wait_s=10)["status"] == "ready", "the draw is pending"
 
 
 def measure_clock_offset_s(url):

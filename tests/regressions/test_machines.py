@@ -329,14 +329,6 @@ def test_superseded_gateway_keeps_streams_open(stack, start_cluster):
             assert time.monotonic() < deadline, "the stream has only keep-alive comments 40 s after a saved record"
 
 
-def test_machine_computes_other_operator_share(create_network):
-    """No machine has two shares of the 2-of-3 key, which give the third, unless `init` says so."""
-    network, hosts = create_network(), ["127.0.0.1", "127.0.0.2"]
-    result = network.run_command("init", "--validators", 4, "--hosts", ",".join(hosts))
-    share_counts = [len(list((network.directory / host).glob("keys/operator-*.json"))) for host in hosts]
-    assert share_counts == [1, 1] or "operator" in result.stdout + result.stderr
-
-
 @pytest.mark.needs("root", "nft")
 @pytest.mark.parametrize("is_heal", [True, False])
 def test_heal_at_partition_end_is_discarded(start_cluster, is_heal):

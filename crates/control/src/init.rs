@@ -106,10 +106,15 @@ fn list_warnings(settings: &Settings, hostile_count: usize) -> Vec<String> {
     }
 }
 
-/// No placement of three shares on two machines keeps each below the threshold of two.
-fn describe_colocated_operators(placement: &Placement) -> Option<String> {
-    let [first, third] = [0, 2].map(|index| placement.get_machine(Peer::Operator(OperatorIndex(index))));
-    (first == third && placement.hosts.len() > 1).then(|| {
+fn list_operator_machines(placement: &Placement) -> [usize; 3] {
+    [0, 1, 2].map(|index| placement.get_machine(Peer::Operator(OperatorIndex(index))))
+}
+
+fn describe_colocated_operators(
+    Settings { placement, has_duplicate_share, .. }: &Settings,
+) -> Option<String> {
+    let [first, _, third] = list_operator_machines(placement);
+    (first == third && placement.hosts.len() > 1 && !has_duplicate_share).then(|| {
         format!(
             "machine {} runs two or more beacon operators, so it can compute every operator's share and all future \
              beacon values, and its loss stops the beacon; use at least 3 machines for validators",
@@ -152,6 +157,8 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
     if !source.has_seed() {
         // Every machine stores the scenario's seed, and must not be able to derive the others' keys.
         settings.key_seed = rand::random();
+        let [first, second, third] = list_operator_machines(&settings.placement);
+        settings.has_duplicate_share = first == third && first != second;
     }
     let genesis = settings.generate_genesis();
     let lasting = FaultPlan::new(&settings.scenario, LastingState::default()).lasting;
@@ -178,7 +185,7 @@ pub fn init_network(path: &Path, options: &InitOptions) -> Result<InitSummary> {
     }
     root.fsync_static_files()?;
     let mut warnings = list_warnings(&addresses.settings, lasting.past_behaviors.len());
-    warnings.extend(describe_colocated_operators(&addresses.settings.placement));
+    warnings.extend(describe_colocated_operators(&addresses.settings));
     Ok(InitSummary {
         network_id,
         seed: descriptor.seed,

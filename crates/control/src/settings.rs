@@ -10,7 +10,9 @@ use wildgate_node::data_dir::{
     remove_empty_directory, write_json, write_json_durably,
 };
 use wildgate_node::get_unix_time_ms;
-use wildgate_types::{ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesis, hash_parts};
+use wildgate_types::{
+    ByteArray, Genesis, NodeKeys, Peer, Tuning, generate_genesis, get_share_index, hash_parts,
+};
 
 use crate::access::{AccessOptions, CONTROL_TOKEN_VARIABLE, WRITE_TOKEN_VARIABLE, read_token_variable};
 use crate::descriptor::NetworkDescriptor;
@@ -44,6 +46,9 @@ pub struct Settings {
     /// Distinguishes the copies that `--from` makes, which can get the inode of a removed one, and snapshots.
     #[serde(default)]
     pub copy_id: u32,
+    /// See `get_share_index`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_duplicate_share: bool,
     /// The seed of all keys. Only the process that writes the key files has it.
     #[serde(skip)]
     pub key_seed: u64,
@@ -68,6 +73,7 @@ impl Settings {
             write_token: None,
             access: AccessOptions::default(),
             copy_id: 0,
+            has_duplicate_share: false,
         }
     }
 
@@ -192,7 +198,11 @@ impl Settings {
     }
 
     fn write_key(&self, data_dir: &DataDir, identity: Peer) -> Result<()> {
-        let keys = NodeKeys::derive_from_seed(self.key_seed, identity);
+        let mut keys = NodeKeys::derive_from_seed(self.key_seed, identity);
+        if let Peer::Operator(index) = identity {
+            let owner = Peer::Operator(get_share_index(index, self.has_duplicate_share));
+            keys.bls = NodeKeys::derive_from_seed(self.key_seed, owner).bls;
+        }
         write_json(
             &data_dir.get_key_path(identity),
             &KeyFile { format_version: FORMAT_VERSION, identity, keys },

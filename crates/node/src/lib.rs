@@ -69,6 +69,8 @@ pub struct NodeContext {
 pub struct NodeConfig {
     pub identity: Peer,
     pub keys: NodeKeys,
+    /// See `wildgate_types::get_share_index`.
+    pub has_duplicate_share: bool,
     pub data_dir: PathBuf,
     pub addresses: AddressBook,
     pub tuning: Tuning,

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{BlsSignature, Committee, Message, OperatorIndex, Peer, Round};
+use wildgate_types::{BlsSignature, Committee, Message, OperatorIndex, Peer, Round, get_share_index};
 
 use crate::pacing::Pace;
 use crate::{MAX_BACKLOG_ROUND_COUNT, OperatorSigner, Recipient};
@@ -65,6 +65,8 @@ pub struct Exchange {
     committee: Arc<Committee>,
     index: OperatorIndex,
     signer: Box<dyn OperatorSigner>,
+    /// See `get_share_index`.
+    pub has_duplicate_share: bool,
     partials: BoundedMap<BlsSignature, MAX_PENDING_ROUND_COUNT>,
     signatures: BoundedMap<BlsSignature, MAX_CACHED_ROUND_COUNT>,
     /// The rounds for which this operator has only its own partial, with their recipients.
@@ -86,6 +88,7 @@ impl Exchange {
             committee,
             index,
             signer,
+            has_duplicate_share: false,
             partials: BoundedMap::new(),
             signatures: BoundedMap::new(),
             pending: BoundedMap::new(),
@@ -176,12 +179,15 @@ impl Exchange {
         round: Round,
         partial: BlsSignature,
     ) -> PartialOutcome {
-        if !self.pending.values.contains_key(&round)
+        let [own_share, sender_share] =
+            [self.index, sender].map(|index| get_share_index(index, self.has_duplicate_share));
+        if own_share == sender_share
+            || !self.pending.values.contains_key(&round)
             || self.invalid_partial_paces[sender.to_usize()].get_delay_ms(unix_ms) > 0
         {
             return PartialOutcome::Unneeded;
         }
-        let partials = [(self.index, self.load_partial(round)), (sender, partial)];
+        let partials = [(own_share, self.load_partial(round)), (sender_share, partial)];
         let is_valid =
             |signature: &BlsSignature| self.committee.get_scheme().verify_beacon_round(round, signature);
         let Some(signature) = self.signer.combine_partials(partials).filter(is_valid) else {

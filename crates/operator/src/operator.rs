@@ -81,6 +81,11 @@ impl Operator {
         }
     }
 
+    /// See `get_share_index`.
+    pub fn set_duplicate_share(&mut self, has_duplicate_share: bool) {
+        self.exchange.has_duplicate_share = has_duplicate_share;
+    }
+
     pub fn set_faults(&mut self, unix_ms: u64, faults: BeaconFaults) {
         // The ending stall covers the rounds that fell due since the last timer input.
         self.skip_backlog(unix_ms);
@@ -242,10 +247,15 @@ impl Operator {
     /// Another operator receives a partial signature, and anyone else an attestation. A round that is
     /// not yet due on this operator's clock is signed only if it is leaked.
     pub fn handle_request(&mut self, unix_ms: u64, requester: Recipient, round: Round) {
-        if self.faults.stall.is_some() {
+        // Operators with one share cannot do without the other share, and no fault of one operator may stop the beacon.
+        let is_partial_required = self.exchange.has_duplicate_share
+            && self.index == OperatorIndex(1)
+            && matches!(requester, Recipient::Peer(Peer::Operator(_)))
+            && round <= self.get_due_round(unix_ms);
+        if self.faults.stall.is_some() && !is_partial_required {
             return self.increment_counter("stalled_requests");
         }
-        if round == Round(0) || !self.may_sign_round(unix_ms, round) {
+        if round == Round(0) || !(is_partial_required || self.may_sign_round(unix_ms, round)) {
             return;
         }
         let queue = match requester {

@@ -147,6 +147,7 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     lower_thread_priority(ThreadPriority::Read);
     start_blocking_thread(&Handle::current());
     let mut operator = Operator::new(committee.clone(), index, Box::new(keys), get_confirmed_time_ms());
+    operator.set_duplicate_share(config.has_duplicate_share);
     let round_file =
         RoundFile { path: config.data_dir.join(ROUND_FILE_NAME), network_id: committee.get_network_id() };
     operator.highest_due_round = round_file.read_round()?;

@@ -145,6 +145,7 @@ impl Supervisor {
         let config = NodeConfig {
             identity,
             keys,
+            has_duplicate_share: self.get_settings().has_duplicate_share,
             data_dir: self.environment.data_dir.get_node_dir(identity),
             addresses: AddressBook::default(),
             tuning: self.tuning,

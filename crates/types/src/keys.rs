@@ -35,6 +35,12 @@ fn derive_beacon_share(seed: u64, x: u64) -> SecretKey {
     ByteArray(share.to_bytes_be())
 }
 
+/// The operator whose beacon share `operator` holds. With `has_duplicate_share`, operators 0 and 2 run on one machine
+/// and hold the same one, so that machine stays below the threshold.
+pub fn get_share_index(operator: OperatorIndex, has_duplicate_share: bool) -> OperatorIndex {
+    if has_duplicate_share && operator == OperatorIndex(2) { OperatorIndex(0) } else { operator }
+}
+
 fn create_signer(secret_key: &SecretKey) -> BlsSigner {
     BlsSigner::new(secret_key).expect("a derived scalar is not zero")
 }

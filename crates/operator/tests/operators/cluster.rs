@@ -63,6 +63,18 @@ impl Cluster {
         Self { committee, operators, unix_ms, deliveries: Vec::new(), corrupt_operator: None }
     }
 
+    /// Operators 0 and 2 hold the same share.
+    pub fn with_duplicate_share() -> Self {
+        let mut cluster = Self::new();
+        let [first, third] =
+            [0, 2].map(|index| NodeKeys::derive_from_seed(SEED, Peer::Operator(OperatorIndex(index))));
+        let signer = Box::new(OperatorKeys::new(&NodeKeys { bls: first.bls, ..third }).unwrap());
+        cluster.operators[2] =
+            Operator::new(cluster.committee.clone(), OperatorIndex(2), signer, cluster.unix_ms);
+        cluster.operators.iter_mut().for_each(|operator| operator.set_duplicate_share(true));
+        cluster
+    }
+
     pub fn get_due_time_ms(&self, round: u64) -> u64 {
         get_due_time_ms(self.committee.get_parameters(), Round(round))
     }

@@ -259,6 +259,25 @@ fn both_signers_of_an_early_round_report_it_after_their_drift() {
 }
 
 #[test]
+fn with_a_duplicate_share_one_fault_stops_no_round_and_one_machine_gets_none_early() {
+    let stall = build_stall(false);
+    for (indexes, faults, expected) in [
+        (&[0][..], &stall, &[1, 2][..]),
+        (&[1], &stall, &[1, 2]),
+        (&[2], &stall, &[1, 2]),
+        (&[1], &build_drift(60_000, 0.0), &[1, 2]),
+        (&[0, 1], &stall, &[]),
+        (&[0, 2], &stall, &[]),
+        (&[0, 2], &build_drift(-60_000, 0.0), &[]),
+    ] {
+        let mut cluster = Cluster::with_duplicate_share();
+        cluster.set_faults(indexes, faults);
+        cluster.run_through_round(2);
+        assert_eq!(cluster.list_entry_rounds(get_validator(0)), expected, "{indexes:?} have {faults:?}");
+    }
+}
+
+#[test]
 fn a_slow_clock_falls_further_behind_each_round() {
     let cluster = run_with_faults(&[1], &build_drift(0, 250.0), 5);
     let lags_ms: Vec<_> = (2..=4).map(|round| list_lags_ms(&cluster, 1, round)[0]).collect();

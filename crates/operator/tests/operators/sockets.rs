@@ -43,6 +43,7 @@ impl Operators {
         for (index, [peer_listener, http_listener]) in listeners.into_iter().enumerate() {
             let identity = Peer::Operator(OperatorIndex(index as u8));
             let config = NodeConfig {
+                has_duplicate_share: false,
                 identity,
                 keys: NodeKeys::derive_from_seed(SEED, identity),
                 data_dir: directories[index].path().to_owned(),
