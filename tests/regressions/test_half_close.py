@@ -44,6 +44,15 @@ def test_half_closed_write_gets_no_receipt(network):
         assert connection.recv(4096).startswith(b"HTTP/1.1 200"), "the write got no receipt"
 
 
+@pytest.mark.open_bug("the write got no receipt")
+def test_late_half_close_gets_no_receipt(network):
+    network.inject_fault("hold_write", delay="3s")
+    with send_write(network) as connection:
+        time.sleep(0.5)
+        connection.shutdown(socket.SHUT_WR)
+        assert connection.recv(4096).startswith(b"HTTP/1.1 200"), "the write got no receipt"
+
+
 def test_half_closed_writes_wait_through_an_outage(located_network):
     located_network.inject_fault("pause", validators="all", duration="2s")
     connections = []
