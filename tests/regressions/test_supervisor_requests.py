@@ -110,3 +110,16 @@ def test_copy_refuses_just_killed_network(stack, network, create_network):
     holder = stack.enter_context(start_process("flock", network.directory / "supervisor.lock", "-c", "echo; sleep 1"))
     holder.stdout.readline()
     create_network("copy").assert_launch("--from", network.directory)
+
+
+def test_status_wait_awaits_unreachable_height(start_cluster):
+    """Validator 3 lacks the last record when the others crash."""
+    cluster = start_cluster(4, validator_count=4)
+    pids = [cluster.get_state()["validators"][3]["pid"]]
+    send_signal(pids, signal.SIGSTOP)
+    cluster.retry_write([build_bet(os.urandom(400_000).hex()) for _ in range(15)]).require_body()
+    cluster.retry_write([build_bet(os.urandom(400_000).hex()) for _ in range(15)]).require_body()
+    send_signal([node["pid"] for node in cluster.get_state()["validators"][:3]], signal.SIGKILL)
+    send_signal(pids, signal.SIGCONT)
+    cluster.inject_fault("crash", validators=[0, 1, 2])
+    assert "catching up to height" not in cluster.run_command("status", "--wait", "3s").stderr

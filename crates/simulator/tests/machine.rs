@@ -179,7 +179,7 @@ fn a_flood_is_delivered_at_the_rate_limit_and_without_loss() {
         |cluster: &Cluster| cluster.get_trace().iter().filter(|line| line.contains(&pattern)).count();
     cluster.run_for(SECOND);
     // The burst and one second's rate: the leader's blocks allow a follower nothing.
-    assert!((8..=5 + 8).contains(&count_deliveries(&cluster)), "{} deliveries", count_deliveries(&cluster));
+    assert!((9..=5 + 8).contains(&count_deliveries(&cluster)), "{} deliveries", count_deliveries(&cluster));
     cluster.run_for(10 * SECOND);
     assert_eq!(count_deliveries(&cluster), MESSAGE_COUNT);
 }

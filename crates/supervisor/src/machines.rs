@@ -291,7 +291,10 @@ impl Supervisor {
             return Ok(());
         }
         self.replicate_plan().await;
-        {
+        let validators = self.get_network_state().validators;
+        let running_count = validators.iter().filter(|node| node.process == ProcessState::Running).count();
+        // Without a quorum, no running validator may have the last commit.
+        if running_count >= self.get_settings().get_quorum() {
             let state = &mut *self.state.lock();
             state.links.catch_up_height = state.get_confirmed_height();
         }

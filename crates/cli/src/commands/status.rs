@@ -1,5 +1,6 @@
 //! `wildgate status`
 
+use std::cell::Cell;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,7 @@ pub struct Arguments {
 
 pub async fn run_status(Arguments { wait, target, output }: Arguments) -> Result<ExitCode> {
     let is_settled = |state: &NetworkState| state.is_ready && state.pending.is_empty();
+    let deadline = Cell::new(Instant::now() + wait.unwrap_or_default());
     let mut needs_catch_up = wait.is_some();
     let mut read_status = async || {
         let descriptor = target.find_network().await?;
@@ -34,22 +36,23 @@ pub async fn run_status(Arguments { wait, target, output }: Arguments) -> Result
         let mut state = control.get_state().await?;
         if needs_catch_up && is_settled(&state) {
             (state, needs_catch_up) = (control.start_catch_up().await?, false);
+            // Under load, healthy validators are pending for a moment after that.
+            deadline.set(deadline.get().max(Instant::now() + MIN_ATTEMPT_TIMEOUT));
         }
         if wait.is_some() && !is_settled(&state) {
             bail!("the network is not ready:\n{}", list_pending(&state).join("\n"));
         }
         Ok((state, descriptor.dashboard_url))
     };
-    let deadline = Instant::now() + wait.unwrap_or_default();
     loop {
-        let remaining = deadline.saturating_duration_since(Instant::now());
+        let remaining = deadline.get().saturating_duration_since(Instant::now());
         let timeout = wait.map_or(Duration::MAX, |_| remaining.max(MIN_ATTEMPT_TIMEOUT));
         let result = tokio::time::timeout(timeout, read_status()).await;
         match result.unwrap_or_else(|_| bail!("the supervisor did not answer within --wait")) {
             Ok((state, dashboard_url)) => {
                 return output.print_result(&state, describe_state(&state, &dashboard_url));
             }
-            Err(error) if Instant::now() >= deadline => return Err(error),
+            Err(error) if Instant::now() >= deadline.get() => return Err(error),
             Err(_) => tokio::time::sleep(POLL_INTERVAL).await,
         }
     }
