@@ -373,21 +373,23 @@ def test_late_bet_passes_on_lagging_gateway(start_run):
     assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}
 
 
+def save_bet_after_waits(run, start_delay_s):
+    """Waits for each `Retry-After`, and returns their sum."""
+    headers, waits_s = run.build_headers("write_token") | {"Idempotency-Key": "bet"}, [start_delay_s]
+    while True:
+        time.sleep(waits_s[-1])
+        with open_connection(run.get_url()) as connection:
+            connection.request("POST", "/v1/records", json.dumps({"records": [BET]}), headers)
+            if (response := connection.getresponse()).status != 429:
+                require_setup(response.status == 200, "a task got no receipt")
+                return sum(waits_s[1:])
+        waits_s.append(int(response.getheader("Retry-After")))
+
+
 @pytest.mark.parametrize("task_count", [4, 16])
 def test_false_retry_storm_of_tasks_with_one_key(run, task_count):
     run.inject_fault("refuse_write", retry_window="900ms", count=1)
-    headers = run.build_headers("write_token") | {"Idempotency-Key": "bet"}
-
-    def save_bet(task_index):
-        time.sleep(task_index / task_count)
-        while True:
-            with open_connection(run.get_url()) as connection:
-                connection.request("POST", "/v1/records", json.dumps({"records": [BET]}), headers)
-                if (response := connection.getresponse()).status != 429:
-                    return response.status
-            time.sleep(int(response.getheader("Retry-After")))
-
-    require_setup(set(map_concurrently(save_bet, range(task_count))) == {200}, "a task got no receipt")
+    map_concurrently(lambda task_index: save_bet_after_waits(run, task_index / task_count), range(task_count))
     assert_no_finding(run)
 
 
@@ -407,3 +409,73 @@ def test_false_retry_storm_of_pooled_readers(run, retry_count, expected_counts):
         time.sleep(3)
         send_reads(retry_count, 200)
     assert run.finish_run()["finding_counts"] == expected_counts
+
+
+def test_other_reader_withdraws_retry_storm(run):
+    run.inject_fault("refuse_read", retry_after="2s", count=60)
+    with open_connection(run.get_url()) as connection:
+        for _ in range(61):
+            connection.request("GET", "/v1/status", headers=run.build_headers("write_token"))
+            connection.getresponse().read()
+    for _ in range(85):
+        run.get_status()
+        time.sleep(0.1)
+    assert run.finish_run()["finding_counts"] == {"retry_storm": 1}
+
+
+def test_short_fault_misses_slow_retry_loop(run):
+    run.inject_fault("refuse_write", count=12)
+    while run.write_records(key="bet").status == 429:
+        time.sleep(0.15)
+    assert run.finish_run()["finding_counts"] == {"retry_storm": 1}
+
+
+def test_waiting_tasks_are_refused_for_longer(run):
+    run.inject_fault("refuse_write", retry_window="900ms", count=1)
+    waits_s = map_concurrently(lambda task_index: save_bet_after_waits(run, task_index * 0.6), range(10))
+    assert max(waits_s) < 5
+    assert_no_finding(run)
+
+
+def test_false_bet_after_draw_on_paused_gateway(start_run):
+    run = start_run("gateways = 3")
+    run.inject_fault("beacon_stall")
+    for key in map(str, range(4)):
+        with open_connection(run.get_url(index=2)) as connection:
+            os.kill(run.get_pid(index=2), signal.SIGSTOP)
+            try:
+                body = json.dumps({"records": [BET | {"key": key}]})
+                connection.request("POST", "/v1/records", body, run.build_headers("write_token"))
+                time.sleep(0.3)
+                run.save_draw("spin", key=key)
+            finally:
+                os.kill(run.get_pid(index=2), signal.SIGCONT)
+            require_setup(connection.getresponse().status == 200, "the bet got no receipt")
+    assert_no_finding(run)
+
+
+def test_one_retry_ends_two_refusals(start_run):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    run.inject_fault("refuse_write", kind="bet", count=2)
+    for index in range(2):
+        require_setup(run.write_records(key=f"first-{index}", index=index).status == 429, "the bet was not refused")
+    run.save_draw("spin")
+    for index in range(2):
+        run.save_records(key=f"second-{index}", index=index)
+        run.call_control("/v1/findings").require_body()
+    assert_no_finding(run)
+
+
+def test_delayed_receipt_hides_duplicate_write(start_cluster):
+    """The answer to the retry waits for a paused machine until its client has timed out."""
+    cluster = start_cluster(4, validator_count=4)
+    cluster.inject_fault("lose_response", mode="504", count=1)
+    require_setup(cluster.write_records(key="first").status == 504, "the write did not get 504")
+    cluster.machines[3].signal_processes(signal.SIGSTOP)
+    try:
+        require_setup(cluster.write_records(key="first", timeout_s=0.4).status == 0, "the retry got a response")
+    finally:
+        cluster.machines[3].signal_processes(signal.SIGCONT)
+    cluster.save_records(key="second")
+    assert wait_until(lambda: cluster.call_control("/v1/findings").require_body()["finding_counts"], 15)

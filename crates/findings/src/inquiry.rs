@@ -53,8 +53,10 @@ pub struct InquiryAnswer {
     pub deferred_bets: BTreeSet<Position>,
     /// The positions of those at whose arrival this gateway had committed their draw.
     pub preceded_bets: BTreeSet<Position>,
-    /// The positions of those that it can decide only once it has read the other gateways' batches.
+    /// The positions of those that it can decide only once it has read the other gateways' batches, or with `may_claim`.
     pub undecided_bets: BTreeSet<Position>,
+    /// The positions of those that it would explain with `may_claim`.
+    pub claimable_bets: BTreeSet<Position>,
     /// The positions of those whose first attempt may have found this gateway down before their draw.
     pub unchecked_bets: BTreeSet<Position>,
     /// The requests that each fault has selected on this gateway.
@@ -86,6 +88,8 @@ pub struct BetProbe {
     pub is_provisional: bool,
     /// Whether no gateway is known to have committed the draw before the bet's arrival.
     pub is_draw_unseen: bool,
+    /// Whether the bet may end the deferral of an equal bet with another idempotency key. One gateway at a time gets it.
+    pub may_claim: bool,
 }
 
 impl BetProbe {
@@ -109,6 +113,7 @@ impl BetProbe {
             arrival_unix_ms,
             is_provisional: false,
             is_draw_unseen: false,
+            may_claim: false,
         }
     }
 }

@@ -28,9 +28,9 @@ pub use crate::inspector::{FaultEffect, FaultSpan, InquiryProgress, Inspector, L
 pub use crate::log_inspector::{LogInspector, LoggedDraw};
 pub use crate::observation::{Attempt, FaultId, LossCause, Observation, SavedDraw};
 pub use crate::observer::{
-    DrawContext, EventLog, INTERNAL_USER_AGENT, MAX_LOOP_DURATION, Moment, NodeObserver, NotableRecords,
-    ReadCursor, ReadFilter, Refusal, RefusedRequest, SDK_USER_AGENT, SlotFile, WriteIdentity, is_app_request,
-    is_sdk_request,
+    AnsweredRequest, DrawContext, EventLog, INTERNAL_USER_AGENT, MAX_LOOP_DURATION, Moment, NodeObserver,
+    NotableRecords, ReadCursor, ReadFilter, Refusal, RefusedRequest, SDK_USER_AGENT, SlotFile, WriteIdentity,
+    is_app_request, is_sdk_request,
 };
 pub use crate::recent_map::RecentMap;
 pub use crate::settings::FindingSettings;

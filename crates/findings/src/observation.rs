@@ -30,6 +30,17 @@ pub enum Observation {
     RetryAnswered {
         key_hash: u64,
     },
+    /// The retry that started at `start_unix_ms` gets its receipt, unless an `AnswerCancelled` exists for it. It
+    /// exists only in `Replicated`.
+    AnswerPrepared {
+        key_hash: u64,
+        start_unix_ms: u64,
+    },
+    /// That retry's client has disconnected during the replication.
+    AnswerCancelled {
+        key_hash: u64,
+        start_unix_ms: u64,
+    },
     /// A response had a record of the probed write at `position`. It exists only in `Replicated`.
     WriteRead {
         position: Position,
@@ -82,6 +93,10 @@ pub enum Observation {
     },
     /// The storm's request got an answer for each of its attempts, so these came from separate tasks.
     RetryStormWithdrawn {
+        id: u64,
+    },
+    /// It got that many answers on other connections, which may be those of its tasks or of other clients.
+    RetryStormUndecidable {
         id: u64,
     },
     /// A validator or operator answered a `GET` of this path and query.

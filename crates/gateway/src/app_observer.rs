@@ -14,7 +14,7 @@ use wildgate_findings::{
 };
 use wildgate_node::{AppRecorder, NodeConfig, get_unix_time_ms};
 use wildgate_payload::Record;
-use wildgate_server::{ChainIndex, Readiness, describe_refusal};
+use wildgate_server::{ChainIndex, Readiness, describe_refusal, read_queue_delay};
 use wildgate_types::{Height, History, Peer, Position, TokenBucket};
 
 use crate::maintenance::FULL_COPY_COUNT;
@@ -72,6 +72,8 @@ impl Drop for OpenWrite {
 enum AttemptProgress {
     Admitted(Admission),
     Saved(SavedWrite),
+    /// Its receipt waits for other machines.
+    Prepared(SavedWrite),
     Ended,
 }
 
@@ -150,8 +152,11 @@ impl AppObserver {
         let records = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
         let key_hash = key.map(hash_key);
         let attempt_hash = key_hash.unwrap_or_else(|| compute_fingerprint(body));
-        let notable =
+        let mut notable =
             self.recorder.observer.inspect_records(records, attempt_hash, key.is_some(), self, unix_ms);
+        self.recorder.observer.record_queue_delay(&mut notable, || {
+            (read_queue_delay().as_millis() as u64).saturating_sub(get_unix_time_ms().saturating_sub(unix_ms))
+        });
         let start = Moment { unix_ms, height: self.chain_index.get_committed_height() };
         ArrivedWrite { key_hash, identity, start, notable }
     }
@@ -236,14 +241,26 @@ impl WriteWatch<'_> {
     }
 
     fn get_retried_key(&self) -> Option<u64> {
-        self.key_hash
-            .filter(|_| matches!(self.progress, AttemptProgress::Saved(SavedWrite { is_new: false, .. })))
+        let (AttemptProgress::Saved(saved) | AttemptProgress::Prepared(saved)) = &self.progress else {
+            return None;
+        };
+        self.key_hash.filter(|_| !saved.is_new)
     }
 
     pub fn withhold_receipt(&mut self, fault_id: FaultId) {
         self.cause = LossCause::Fault(fault_id);
         if let Some(key_hash) = self.get_retried_key() {
             self.observer.record_observation(Observation::RetryWithheld { key_hash });
+        }
+    }
+
+    /// Tells other machines that `deliver_receipt` follows, unless the client disconnects first.
+    pub fn prepare_receipt(&mut self) {
+        if let AttemptProgress::Saved(saved) = self.progress
+            && let Some(key_hash) = self.get_retried_key()
+        {
+            self.observer.recorder.observer.prepare_answer(key_hash, self.start_unix_ms);
+            self.progress = AttemptProgress::Prepared(saved);
         }
     }
 
@@ -271,6 +288,14 @@ impl Drop for WriteWatch<'_> {
             AttemptProgress::Saved(saved) => {
                 let was_withheld = matches!(self.cause, LossCause::Fault(_));
                 self.observer.observe_loss(self.end_attempt(), saved, self.cause, was_withheld);
+            }
+            AttemptProgress::Prepared(saved) => {
+                let start_unix_ms = self.start_unix_ms;
+                if let Some(key_hash) = self.key_hash {
+                    self.observer
+                        .record_observation(Observation::AnswerCancelled { key_hash, start_unix_ms });
+                }
+                self.observer.observe_loss(self.end_attempt(), saved, self.cause, false);
             }
             // Without a task, because the retries of an outage have no bound.
             AttemptProgress::Admitted(Admission::Saved(_) | Admission::Pending(_)) => {

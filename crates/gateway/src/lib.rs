@@ -289,7 +289,13 @@ async fn run_tasks(
     let write_gateway = gateway.clone();
     let answer_write = move |request| {
         let answer = write_route::post_records(State(write_gateway.clone()), request);
-        let answer = write_gateway.request_faults.remote_nodes.clone().delay_response(answer);
+        let observer = write_gateway.app_observer.recorder.observer.clone();
+        // `post_records` delays the response to a saved write itself, before that counts as delivered.
+        let answer = write_gateway.request_faults.remote_nodes.clone().delay_response(
+            answer,
+            Result::is_err,
+            observer,
+        );
         write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response))
     };
     let write_route = WriteRoute { path: RECORDS_PATH, handler: answer_write };
@@ -319,8 +325,9 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
     read_router = observe_app_reads(read_router, node, gateway.app_observer.recorder.clone(), access);
     let remote_nodes = gateway.request_faults.remote_nodes.clone();
     if !remote_nodes.is_empty() {
+        let observer = gateway.app_observer.recorder.observer.clone();
         read_router = read_router.layer(from_fn(move |request, next: Next| {
-            remote_nodes.clone().delay_response(next.run(request))
+            remote_nodes.clone().delay_response(next.run(request), |_| true, observer.clone())
         }));
     }
     if let Some(control_token) = &access.control_token {

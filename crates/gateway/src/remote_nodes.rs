@@ -1,5 +1,6 @@
 //! Tells nodes on other machines what they must know before the app gets a response.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,8 +13,8 @@ use serde_json::Value;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use wildgate_api::CONTROL_TOKEN_HEADER;
-use wildgate_findings::REPLICATION_PATH;
-use wildgate_node::{INSTANCE_HEADER, NodeConfig, build_http_client};
+use wildgate_findings::{NodeObserver, Observation, REPLICATION_PATH};
+use wildgate_node::{INSTANCE_HEADER, NodeConfig, build_http_client, get_unix_time_ms};
 use wildgate_types::Peer;
 
 /// A gateway takes a list of the other machines' selections on this path, with the control token.
@@ -24,6 +25,22 @@ const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// For one node. Further messages are dropped.
 const MAX_QUEUED_COUNT: usize = 4_096;
 const MAX_BATCH_COUNT: usize = 256;
+
+tokio::task_local! {
+    /// Whether the request in `delay_response` has sent a message to an operator.
+    static HAS_SENT_OBSERVATION: Cell<bool>;
+}
+
+/// Counts an unchecked request if it is dropped with its observer.
+struct DisconnectGuard(Option<Arc<NodeObserver>>);
+
+impl Drop for DisconnectGuard {
+    fn drop(&mut self) {
+        if let Some(observer) = &self.0 {
+            observer.record_observation(Observation::WriteUnchecked, get_unix_time_ms());
+        }
+    }
+}
 
 #[derive(Default)]
 struct Outbox {
@@ -85,7 +102,10 @@ impl RemoteNodes {
 
     pub fn send_message(&self, is_recipient: fn(&Peer) -> bool, message: &impl Serialize) {
         let mut value = None;
-        for (_, outbox) in self.outboxes.iter().filter(|(node, _)| is_recipient(node)) {
+        for (node, outbox) in self.outboxes.iter().filter(|(node, _)| is_recipient(node)) {
+            if matches!(node, Peer::Operator(_)) {
+                let _ = HAS_SENT_OBSERVATION.try_with(|flag| flag.set(true));
+            }
             let value = value.get_or_insert_with(|| Arc::new(serde_json::json!(message)));
             outbox.send_modify(|outbox| {
                 outbox.messages.extend((outbox.messages.len() < MAX_QUEUED_COUNT).then(|| value.clone()))
@@ -94,16 +114,36 @@ impl RemoteNodes {
         }
     }
 
-    /// Completes once the nodes have the messages that were sent during `answer`, or have failed to take them.
-    pub fn delay_response<T>(self: Arc<Self>, answer: impl Future<Output = T>) -> impl Future<Output = T> {
-        let message_count = self.message_count.load(Ordering::Relaxed);
-        answer.then(async move |response| {
-            if self.message_count.load(Ordering::Relaxed) != message_count {
-                // Boxed, because every connection reserves space for this future.
-                let _ = Box::pin(tokio::time::timeout(DELIVERY_TIMEOUT, self.wait_for_delivery())).await;
+    pub fn count_messages(&self) -> u64 {
+        self.message_count.load(Ordering::Relaxed)
+    }
+
+    /// Completes once the nodes have the messages that followed the first `message_count`, or have failed to take them.
+    pub async fn flush_messages(&self, message_count: u64) {
+        if self.count_messages() != message_count {
+            // Boxed, because every connection reserves space for this future.
+            let _ = Box::pin(tokio::time::timeout(DELIVERY_TIMEOUT, self.wait_for_delivery())).await;
+        }
+    }
+
+    /// Flushes the messages that were sent during `answer`, if `should_wait` holds for its response. If that response
+    /// has resolved a lost write and its client disconnects meanwhile, `observer` counts an unchecked request.
+    pub fn delay_response<T>(
+        self: Arc<Self>,
+        answer: impl Future<Output = T>,
+        should_wait: impl FnOnce(&T) -> bool,
+        observer: Arc<NodeObserver>,
+    ) -> impl Future<Output = T> {
+        let message_count = self.count_messages();
+        let delayed_answer = answer.then(async move |response| {
+            if should_wait(&response) {
+                let mut guard = DisconnectGuard(HAS_SENT_OBSERVATION.with(Cell::get).then_some(observer));
+                self.flush_messages(message_count).await;
+                guard.0.take();
             }
             response
-        })
+        });
+        HAS_SENT_OBSERVATION.scope(Cell::new(false), delayed_answer)
     }
 
     async fn wait_for_delivery(&self) {

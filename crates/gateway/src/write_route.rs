@@ -15,7 +15,7 @@ use wildgate_api::Problem;
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_findings::RefusedRequest;
 use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
-use wildgate_server::QueryParameters;
+use wildgate_server::{QueryParameters, describe_answer};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
@@ -37,6 +37,8 @@ pub(crate) async fn post_records(
     let (parts, body) = request.into_parts();
     let (body, reservation) = read_body(body, &gateway.buffered_body_bytes).await?;
     let start_time = Instant::now();
+    let remote_nodes = &gateway.request_faults.remote_nodes;
+    let message_count = remote_nodes.count_messages();
     let key = parse_idempotency_key(&parts.headers)?;
     let allow_late = parse_allow_late(&parts.uri)?;
     if let Some(trusted) = &gateway.trusted_validator
@@ -65,7 +67,9 @@ pub(crate) async fn post_records(
         .and_then(admit_write)
         .map_err(|problem| gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem))?;
     let observer = &gateway.app_observer.recorder.observer;
-    let storm_hash = observer.find_storm_hash(RefusedRequest::Write { idempotency_key: key, body: &body });
+    let admission_unix_ms = get_unix_time_ms();
+    let storm_hash = observer
+        .observe_admission(RefusedRequest::Write { idempotency_key: key, body: &body }, admission_unix_ms);
     // These share the connection's read buffer, and the wait can be long.
     drop((parts, body, reservation));
 
@@ -74,12 +78,15 @@ pub(crate) async fn post_records(
     let saved = result?;
     if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(faults, start_time)) {
         watch.withhold_receipt(loss.fault_id);
+        remote_nodes.flush_messages(message_count).await;
         // Boxed, because every connection reserves space for this function's future.
         return Ok(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).await);
     }
+    watch.prepare_receipt();
+    remote_nodes.flush_messages(message_count).await;
     watch.deliver_receipt();
     if let Some(storm_hash) = storm_hash {
-        observer.observe_answer(storm_hash, get_unix_time_ms());
+        observer.observe_answer(storm_hash, describe_answer(admission_unix_ms));
     }
     gateway.write_latency.record_latency(start_time.elapsed());
     if let Some(trusted) = &gateway.trusted_validator {

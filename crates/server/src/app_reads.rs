@@ -13,7 +13,8 @@ use futures::StreamExt;
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_findings::{
-    Moment, NodeObserver, ReadCursor, Refusal, RefusedRequest, is_app_request, is_sdk_request,
+    AnsweredRequest, Moment, NodeObserver, ReadCursor, Refusal, RefusedRequest, is_app_request,
+    is_sdk_request,
 };
 use wildgate_node::{AppRecorder, HttpAccess, get_unix_time_ms};
 use wildgate_types::{Height, Round};
@@ -73,13 +74,22 @@ pub fn observe_app_reads(
         .merge(build_inquiry_router(observer, access))
 }
 
+fn get_connection_id() -> Option<u64> {
+    Some(BuildHasherDefault::<DefaultHasher>::default().hash_one(get_connection_index()?))
+}
+
+/// Call it in the request's handler.
+pub fn describe_answer(arrival_unix_ms: u64) -> AnsweredRequest {
+    AnsweredRequest { connection_id: get_connection_id(), arrival_unix_ms, unix_ms: get_unix_time_ms() }
+}
+
 /// `None` unless `problem` has `Retry-After`. Call it in the request's handler.
 pub fn describe_refusal(problem: &Problem, is_from_sdk: bool) -> Option<Refusal> {
     Some(Refusal {
         // No request comes before a wait of 0 s has passed.
         retry_after_s: problem.get_retry_after_s().map(|seconds| if is_from_sdk { 0 } else { seconds })?,
         fault_id: problem.fault_id,
-        connection_id: BuildHasherDefault::<DefaultHasher>::default().hash_one(get_connection_index()?),
+        connection_id: get_connection_id()?,
         unix_ms: get_unix_time_ms(),
     })
 }
@@ -117,7 +127,7 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     let position =
         draw_request.as_ref().map(|draw| draw.position).or_else(|| state.parse_position(path, "/v1/proofs/"));
 
-    let is_from_sdk = is_sdk_request(request.headers());
+    let (is_from_sdk, arrival_unix_ms) = (is_sdk_request(request.headers()), get_unix_time_ms());
     let mut response = next.run(request).await;
     if let Some(draw_request) = &mut draw_request {
         draw_request.is_answered = true;
@@ -134,8 +144,9 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         return response;
     }
     let request = target.as_deref().filter(|_| !is_from_sdk).map(|target| RefusedRequest::Read { target });
-    if let Some(storm_hash) = request.and_then(|request| observer.find_storm_hash(request)) {
-        observer.observe_answer(storm_hash, get_unix_time_ms());
+    if let Some(storm_hash) = request.and_then(|request| observer.observe_admission(request, arrival_unix_ms))
+    {
+        observer.observe_answer(storm_hash, describe_answer(arrival_unix_ms));
     }
     match response.extensions_mut().remove::<ReadCursor>() {
         Some(cursor @ ReadCursor::Stream { .. }) => {

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::net::{TcpListener, TcpStream};
+use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,7 +13,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use wildgate_transport::read_send_idle_time;
+use wildgate_transport::{read_receive_idle_time, read_send_idle_time};
 
 use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG};
 use crate::connection::{ConnectionAdmission, configure_socket};
@@ -48,6 +49,16 @@ impl Placement {
 tokio::task_local! {
     /// Unlike the task's id, it stays the same when the connection moves to another thread.
     static CONNECTION_INDEX: usize;
+    /// It is open while a handler runs.
+    static SOCKET_DESCRIPTOR: RawFd;
+}
+
+/// The time since the last byte arrived on the calling handler's connection. It is zero if too short to measure.
+pub fn read_queue_delay() -> Duration {
+    /// At the lowest frequency of the kernel's timer.
+    const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+    let idle_time = SOCKET_DESCRIPTOR.try_with(read_receive_idle_time).ok().flatten();
+    idle_time.filter(|time| *time > MAX_TICK_DURATION).unwrap_or_default()
 }
 
 /// Of the accepted connection whose request the calling task handles.
@@ -126,7 +137,9 @@ fn spawn_connection<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
 ) {
     placement.pool.runtimes[placement.thread_index].clone().spawn(async move {
         drop(start_permit);
-        let task = serve(stream, ConnectionAdmission::Accepted, placement.clone());
+        let descriptor = stream.as_raw_fd();
+        let task = SOCKET_DESCRIPTOR
+            .scope(descriptor, serve(stream, ConnectionAdmission::Accepted, placement.clone()));
         let Some(stream) = CONNECTION_INDEX.scope(placement.connection_index, task).await else {
             return drop(permit);
         };

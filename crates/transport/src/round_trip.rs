@@ -61,6 +61,17 @@ pub fn read_send_idle_time(stream: &impl AsRawFd) -> Option<Duration> {
     Some(Duration::from_millis(read_tcp_info(stream)?.tcpi_last_data_sent.into()))
 }
 
+/// The time since the connection last received data, in whole ticks of the kernel's timer.
+#[cfg(target_os = "linux")]
+pub fn read_receive_idle_time(stream: &impl AsRawFd) -> Option<Duration> {
+    Some(Duration::from_millis(read_tcp_info(stream)?.tcpi_last_data_recv.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_receive_idle_time(_stream: &impl AsRawFd) -> Option<Duration> {
+    None
+}
+
 /// The time from the last received data to the last received segment, which is the FIN if the peer has just closed.
 #[cfg(target_os = "linux")]
 pub fn read_close_delay(stream: &impl AsRawFd) -> Option<Duration> {

@@ -32,6 +32,8 @@ struct LateBet {
     gateways: BTreeSet<Peer>,
     /// Whether one of them may have been down at such an attempt.
     is_unchecked: bool,
+    /// The gateway whose probe has `may_claim`.
+    claimant: Option<Peer>,
 }
 
 /// A draw, and the first later record that may be a defect.
@@ -135,6 +137,7 @@ impl SuspectDraws {
                         observed_unix_ms: unix_ms,
                         gateways,
                         is_unchecked: false,
+                        claimant: None,
                     },
                 );
                 if let Some(SuspicionKind::LateBets { bets }) =
@@ -171,7 +174,8 @@ impl SuspectDraws {
             SuspicionKind::LateBets { bets } => Some(bets.values()),
             _ => None,
         });
-        let convert_probe = |&LateBet { probe, source, .. }: &LateBet| BetProbe {
+        let convert_probe = |&LateBet { probe, source, claimant, .. }: &LateBet| BetProbe {
+            may_claim: claimant == Some(gateway),
             draw_saved_unix_ms: clocks.compute_latest_time(probe.draw_saved_unix_ms, source, gateway),
             arrival_unix_ms: clocks.compute_latest_time(probe.arrival_unix_ms, source, gateway),
             ..probe
@@ -192,6 +196,11 @@ impl SuspectDraws {
             let SuspicionKind::LateBets { bets } = kind else { return true };
             bets.retain(|position, bet| {
                 bet.gateways.extend(probed.contains(position).then_some(gateway));
+                if answer.claimable_bets.contains(position)
+                    && bet.claimant.is_none_or(|claimant| bet.gateways.contains(&claimant))
+                {
+                    bet.claimant = Some(gateway);
+                }
                 bet.is_unchecked |= answer.unchecked_bets.contains(position);
                 bet.probe.is_draw_unseen &= !answer.preceded_bets.contains(position);
                 let was_in_flight = bet.probe.is_draw_unseen && bet.gateways.len() >= gateway_count;

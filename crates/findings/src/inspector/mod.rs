@@ -194,7 +194,7 @@ struct NodeProgress {
 /// What an answer says about the use of a further inquiry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct InquiryProgress {
-    /// It had observations or descriptions, about which the next inquiry asks.
+    /// It had observations, descriptions or claimable bets, about which the next inquiry asks.
     pub has_news: bool,
     /// It reached a limit of its size.
     pub has_backlog: bool,
@@ -213,6 +213,7 @@ pub struct Inspector {
     direct_reads: DirectReads,
     /// Each with its id, and the keys of its request.
     storms: Vec<(u64, Finding, Option<FaultId>, Vec<String>)>,
+    undecidable_storm_ids: BTreeSet<u64>,
     selection_counts: BTreeMap<Peer, BTreeMap<FaultId, u64>>,
     /// The observations that a node or this has had no memory for.
     dropped_count: u64,
@@ -226,7 +227,7 @@ fn measure_progress(inquiry: &Inquiry, answer: &InquiryAnswer) -> InquiryProgres
         (search.first_height..answer.committed_height).contains(&answer.searched_height)
     });
     InquiryProgress {
-        has_news: described_count > 0 || !answer.observations.is_empty(),
+        has_news: described_count > 0 || !answer.claimable_bets.is_empty() || !answer.observations.is_empty(),
         has_backlog: is_search_cut
             || described_count == MAX_RECEIPT_COUNT
             || (1..inquiry.receipts.len()).contains(&described_count)
@@ -248,6 +249,7 @@ impl Inspector {
             draws,
             direct_reads,
             storms,
+            undecidable_storm_ids: BTreeSet::new(),
             selection_counts,
             dropped_count,
             taken_count: 0,
@@ -409,6 +411,8 @@ impl Inspector {
             Observation::ReceiptLost { .. }
             | Observation::RetryWithheld { .. }
             | Observation::RetryLost { .. }
+            | Observation::AnswerPrepared { .. }
+            | Observation::AnswerCancelled { .. }
             | Observation::WriteRead { .. }
             | Observation::GatewayRestarted
             | Observation::BatchInterrupted { .. }
@@ -426,6 +430,12 @@ impl Inspector {
             }
             Observation::RetryStormWithdrawn { id } => {
                 self.storms.retain(|(storm_id, ..)| *storm_id != id);
+                self.undecidable_storm_ids.remove(&id);
+                true
+            }
+            Observation::RetryStormUndecidable { id } => {
+                let is_stored = self.storms.iter().any(|(storm_id, ..)| *storm_id == id);
+                self.undecidable_storm_ids.extend(is_stored.then_some(id));
                 true
             }
             Observation::Replicated { gateway, observation } => {
@@ -455,7 +465,10 @@ impl Inspector {
     /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key
     /// or, for a final list, whether further inquiries may.
     pub fn list_findings(&self, options: &ListOptions, unix_ms: u64) -> (FindingList, bool) {
-        let storms = self.storms.iter().map(|(_, finding, fault_id, keys)| {
+        let storms = self.storms.iter().map(|(storm_id, finding, fault_id, keys)| {
+            if self.undecidable_storm_ids.contains(storm_id) {
+                return (&keys[..], Judgement::Undecidable);
+            }
             let fault = fault_id.and_then(|id| faults::describe_fault(options.faults, id));
             (&keys[..], Judgement::Defect(Box::new(Finding { fault, ..finding.clone() })))
         });

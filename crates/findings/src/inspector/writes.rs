@@ -28,6 +28,10 @@ type InterruptedBatches = RangeMap<u64, (Peer, Height)>;
 #[derive(Clone, Copy, Default)]
 struct Retries {
     is_answered: bool,
+    /// The latest `start_unix_ms` of an `AnswerPrepared`. The operators' copies arrive in any order.
+    prepared_unix_ms: Option<u64>,
+    /// The same, of an `AnswerCancelled`.
+    cancelled_unix_ms: Option<u64>,
     open_count: u32,
     first_start_unix_ms: Option<u64>,
     last_end_unix_ms: u64,
@@ -36,6 +40,10 @@ struct Retries {
 }
 
 impl Retries {
+    fn has_prepared_answer(&self) -> bool {
+        self.prepared_unix_ms > self.cancelled_unix_ms
+    }
+
     fn add_attempt(&mut self, attempt: &Attempt) {
         if self.first_start_unix_ms.is_some() {
             self.max_pause_ms =
@@ -121,6 +129,9 @@ impl LostWrite {
     }
 
     fn judge_write(&self, options: &ListOptions) -> Judgement {
+        if self.retries.has_prepared_answer() {
+            return Judgement::Correct;
+        }
         if self.subject.probed_unix_ms.is_none() {
             return if self.retries.open_count > 0 && !options.is_final {
                 Judgement::Undecided
@@ -291,6 +302,14 @@ impl LostWrites {
                 Some(position) => _ = self.by_position.remove(&position),
                 None => self.get_retries((gateway, key_hash)).is_answered = true,
             },
+            Observation::AnswerPrepared { key_hash, start_unix_ms } => {
+                let retries = self.get_retries((gateway, key_hash));
+                retries.prepared_unix_ms = retries.prepared_unix_ms.max(Some(start_unix_ms));
+            }
+            Observation::AnswerCancelled { key_hash, start_unix_ms } => {
+                let retries = self.get_retries((gateway, key_hash));
+                retries.cancelled_unix_ms = retries.cancelled_unix_ms.max(Some(start_unix_ms));
+            }
             Observation::WriteRead { position } => {
                 if let Some(write) = self.by_position.get_mut(&position) {
                     write.subject.reads.entry(gateway).or_default().is_served = true;
@@ -412,7 +431,7 @@ impl LostWrites {
     }
 
     pub fn is_receipt_lost(&self, position: Position) -> bool {
-        self.find_write(position).is_some()
+        self.find_write(position).is_some_and(|write| !write.retries.has_prepared_answer())
     }
 
     pub fn find_loss_fault(&self, position: Position, faults: &[FaultSpan]) -> Option<String> {

@@ -6,11 +6,13 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Position};
 
-use super::draws::PendingDraw;
+use super::draws::{NotableRecord, NotableRecords, PendingDraw};
 use super::events::Event;
 use super::{DrawContext, NodeObserver};
 use crate::draw::Scope;
-use crate::{BetProbe, InquiryAnswer, LocatedRecords, Observation, RecentMap, compute_fingerprint};
+use crate::{
+    BetProbe, InquiryAnswer, LocatedRecords, Observation, RecentMap, SavedDraw, compute_fingerprint,
+};
 
 /// It covers over a minute of blocks. A probe arrives within seconds.
 const MAX_COMMIT_TIME_COUNT: usize = 1 << 13;
@@ -175,6 +177,39 @@ impl NodeObserver {
         );
     }
 
+    /// Reports `bet`, which this gateway inspected after it had seen `draw`, and `queue_delay_ms` after its socket had it.
+    pub(super) fn report_late_bet(
+        &self,
+        draw: SavedDraw,
+        bet: BetProbe,
+        queue_delay_ms: u64,
+        is_overdue: bool,
+        unix_ms: u64,
+    ) {
+        let arrival_unix_ms = bet.arrival_unix_ms.saturating_sub(queue_delay_ms);
+        let bet = if queue_delay_ms == 0 || draw.saved_unix_ms <= arrival_unix_ms {
+            bet
+        } else if self.foreign_batches.get().is_some_and(|batches| batches.lock().has_shared_clock) {
+            BetProbe { arrival_unix_ms, is_provisional: true, is_draw_unseen: true, ..bet }
+        } else {
+            return;
+        };
+        self.record_observation(Observation::BetAfterDraw { draw, bet, is_overdue }, unix_ms);
+    }
+
+    /// Call after `inspect_records`. `read_delay_ms` returns the time since the socket received the request's last byte.
+    /// Another gateway can save a draw while this one is paused or busy.
+    pub fn record_queue_delay(&self, notable: &mut NotableRecords, read_delay_ms: impl FnOnce() -> u64) {
+        let is_bet = |(_, record): &(u64, NotableRecord)| matches!(record, NotableRecord::LateBet { .. });
+        if self.has_other_gateways() && (!notable.other_bets.is_empty() || notable.records.iter().any(is_bet))
+        {
+            notable.queue_delay_ms = read_delay_ms();
+            for bet in &mut notable.other_bets {
+                bet.arrival_unix_ms = bet.arrival_unix_ms.saturating_sub(notable.queue_delay_ms);
+            }
+        }
+    }
+
     pub(super) fn answer_bet_probe(&self, bet: &BetProbe, answer: &mut InquiryAnswer) {
         let is_behind =
             self.foreign_batches.get().is_some_and(|batches| batches.lock().observed_height < bet.height);
@@ -192,12 +227,19 @@ impl NodeObserver {
         }
         let [is_key_deferred, is_record_deferred] =
             bet.fingerprints.map(|hash| table.find_first_attempt_time(&[hash], arrival_unix_ms).is_some());
+        let is_claimable = !is_key_deferred
+            && table.explained_bets.get_value(&bet.position).is_none()
+            && (table.find_first_attempt_time(&bet.fingerprints, arrival_unix_ms))
+                .is_some_and(|unix_ms| unix_ms <= bet.draw_saved_unix_ms);
         let precedes_round = table.precedes_scheduled_round(bet);
         drop(table);
         if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= arrival_unix_ms) {
             answer.deferred_bets.insert(bet.position);
         } else if is_behind && is_record_deferred && !is_key_deferred {
             answer.undecided_bets.insert(bet.position);
+        } else if is_claimable && !bet.may_claim {
+            answer.undecided_bets.insert(bet.position);
+            answer.claimable_bets.insert(bet.position);
         } else if self.claim_deferrals(
             bet.position,
             bet.fingerprints,

@@ -151,6 +151,8 @@ pub struct NotableRecords {
     pub(super) draw_count: u64,
     pub(super) attempt_hash: u64,
     pub(super) arrival_unix_ms: u64,
+    /// How long before `arrival_unix_ms` the socket had the request.
+    pub(super) queue_delay_ms: u64,
 }
 
 fn is_overdue(draw: &SavedDraw, policy: &RoundPolicy, unix_ms: u64) -> bool {
@@ -433,6 +435,7 @@ impl NodeObserver {
             draw_count,
             attempt_hash,
             arrival_unix_ms: unix_ms,
+            queue_delay_ms: 0,
         }
     }
 
@@ -516,7 +519,7 @@ impl NodeObserver {
                     let is_overdue = is_overdue(&draw, policy, arrival_unix_ms);
                     let probe = BetProbe::new(receipt, index, fingerprints, arrival_unix_ms, &draw, context);
                     let bet = BetProbe { is_provisional, ..probe };
-                    self.record_observation(Observation::BetAfterDraw { draw, bet, is_overdue }, unix_ms);
+                    self.report_late_bet(draw, bet, notable.queue_delay_ms, is_overdue, unix_ms);
                 }
                 NotableRecord::UncheckedBet if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
                 NotableRecord::UncheckedBet => self.record_observation(Observation::WriteUnchecked, unix_ms),

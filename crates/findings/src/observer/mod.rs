@@ -9,6 +9,7 @@ mod open_writes;
 pub(crate) mod readers;
 mod refusals;
 mod replication;
+mod retry_periods;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -34,6 +35,7 @@ pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
 pub use self::refusals::{MAX_LOOP_DURATION, Refusal, RefusedRequest};
 use self::replication::Replication;
+pub use self::retry_periods::AnsweredRequest;
 use crate::{FaultId, FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
 
 /// The `User-Agent` of Wildgate's own clients.
@@ -100,8 +102,9 @@ pub struct NodeObserver {
     process_id: u64,
     queue: Mutex<ObservationQueue>,
     draws: Mutex<DrawTable>,
+    /// It is locked before `event_log`.
     refusals: Mutex<RefusalTable>,
-    has_retry_storm: AtomicBool,
+    has_retry_loop: AtomicBool,
     readers: Mutex<ReaderTable>,
     open_writes: Mutex<OpenWriteTable>,
     /// Only one of several gateways has it. It is locked before `event_log`.
@@ -132,7 +135,7 @@ impl NodeObserver {
             queue: Mutex::default(),
             draws: Mutex::default(),
             refusals: Mutex::default(),
-            has_retry_storm: AtomicBool::default(),
+            has_retry_loop: AtomicBool::default(),
             readers: Mutex::default(),
             open_writes: Mutex::default(),
             foreign_batches: OnceLock::new(),

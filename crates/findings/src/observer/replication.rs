@@ -24,9 +24,17 @@ impl NodeObserver {
     }
 
     pub(super) fn replicate_observation(&self, observation: &Observation) {
-        if let (Some(replication), Observation::RetryAnswered { .. }) = (self.replication.get(), observation)
+        if let Some(replication) = self.replication.get()
+            && matches!(observation, Observation::RetryAnswered { .. } | Observation::AnswerCancelled { .. })
         {
             (replication.send_copy)(observation.clone());
+        }
+    }
+
+    /// Sends an `Observation::AnswerPrepared`.
+    pub fn prepare_answer(&self, key_hash: u64, start_unix_ms: u64) {
+        if let Some(replication) = self.replication.get() {
+            (replication.send_copy)(Observation::AnswerPrepared { key_hash, start_unix_ms });
         }
     }
 

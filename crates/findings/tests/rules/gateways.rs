@@ -95,3 +95,49 @@ fn refusal_explains_no_bet_after_another_gateway_has_saved_its_retry() {
         assert_eq!(network.exit_app(), build_summary(is_late, 1), "saved_key={saved_key}");
     }
 }
+
+#[test]
+fn bet_arrives_when_its_socket_receives_it() {
+    for (queue_delay_ms, is_late, is_draw_read) in
+        [(300, true, false), (301, false, false), (300, true, true), (301, false, true)]
+    {
+        let mut network = create_network(true);
+        let receipt = network.save_record(create_draw("a", 2));
+        network.get_observer(GATEWAY).observe_commit(receipt.height, 100);
+        network.unix_ms = 400;
+        if is_draw_read {
+            observe_draw(&network, &receipt);
+        }
+        let mut notable = inspect_record(&network, &create_bet("t", 1), "bet");
+        network.get_observer(OTHER_GATEWAY).record_queue_delay(&mut notable, || queue_delay_ms);
+        commit_bet(&mut network, notable);
+        if !is_draw_read {
+            observe_draw(&network, &receipt);
+        }
+        network.get_observer(OTHER_GATEWAY).observe_foreign_height(
+            BET_RECEIPT.height,
+            &network,
+            network.unix_ms,
+        );
+        let expected = build_summary(is_late, 0);
+        assert_eq!(
+            network.exit_app(),
+            expected,
+            "queue_delay_ms={queue_delay_ms}, is_draw_read={is_draw_read}"
+        );
+    }
+}
+
+#[test]
+fn equal_refused_bets_of_two_gateways_explain_one_bet_each() {
+    let (mut network, bet) = (create_network(true), create_bet("t", 1));
+    for (gateway, key) in [(GATEWAY, "first"), (OTHER_GATEWAY, "second")] {
+        network.get_observer(gateway).observe_deferral(Some(key), &[parse_record(&bet)], 0);
+        network.get_observer(gateway).observe_foreign_height(Height(u64::MAX), &network, 0);
+    }
+    network.save_record(create_draw("a", 2));
+    for expected in [vec![], vec![], vec![(BetAfterDraw, vec![0, 3])]] {
+        network.save_record(bet.clone());
+        assert_eq!(network.finish_app(), expected);
+    }
+}

@@ -1,9 +1,9 @@
 //! Retry loops, and waiting tasks that send the same request.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_findings::FindingName::RetryStorm;
-use wildgate_findings::{MAX_LOOP_DURATION, Refusal, RefusedRequest};
+use wildgate_findings::{AnsweredRequest, MAX_LOOP_DURATION, Refusal, RefusedRequest};
 
 use crate::network::*;
 
@@ -21,19 +21,53 @@ fn run_tasks(
     select_delay_ms: impl Fn(u64) -> u64,
 ) -> (Summary, u64) {
     let mut network = Network::new();
-    let (observer, mut end_unix_ms) = (network.get_observer(GATEWAY), 0);
-    let mut attempts = BTreeSet::from_iter(start_times_ms.into_iter().zip(0..));
-    while let Some((unix_ms, task_index)) = attempts.pop_first() {
-        end_unix_ms = unix_ms;
-        if unix_ms < RETRY_WINDOW_MS || observer.is_in_retry_loop(KEY, unix_ms) {
-            let refusal = Refusal { retry_after_s: 1, fault_id: Some(FAULT_ID), connection_id: 0, unix_ms };
-            let retry_after_ms = 1_000 * u64::from(observer.observe_refusal(request, refusal));
-            attempts.insert((unix_ms + select_delay_ms(retry_after_ms), task_index));
-        } else if let Some(storm_hash) = observer.find_storm_hash(request) {
-            observer.observe_answer(storm_hash, unix_ms);
+    let end_times_ms = send_attempts(&network, request, start_times_ms, select_delay_ms, |unix_ms| {
+        is_in_window(&network, unix_ms)
+    });
+    (network.exit_app(), end_times_ms.into_values().max().unwrap())
+}
+
+fn is_in_window(network: &Network, unix_ms: u64) -> bool {
+    unix_ms < RETRY_WINDOW_MS || network.get_observer(GATEWAY).is_in_retry_loop(KEY, unix_ms)
+}
+
+/// Returns the time of each task's answer, by its start time.
+fn send_attempts(
+    network: &Network,
+    request: RefusedRequest,
+    start_times_ms: impl IntoIterator<Item = u64>,
+    select_delay_ms: impl Fn(u64) -> u64,
+    is_refused: impl Fn(u64) -> bool,
+) -> BTreeMap<u64, u64> {
+    let mut attempts = BTreeSet::from_iter(start_times_ms.into_iter().map(|unix_ms| (unix_ms, unix_ms)));
+    let mut end_times_ms = BTreeMap::new();
+    while let Some((unix_ms, start_unix_ms)) = attempts.pop_first() {
+        if is_refused(unix_ms) {
+            attempts.insert((
+                unix_ms + select_delay_ms(refuse_request(network, request, unix_ms)),
+                start_unix_ms,
+            ));
+        } else {
+            answer_request(network, request, 0, unix_ms);
+            end_times_ms.insert(start_unix_ms, unix_ms);
         }
     }
-    (network.exit_app(), end_unix_ms)
+    end_times_ms
+}
+
+/// Returns the `Retry-After` in milliseconds.
+fn refuse_request(network: &Network, request: RefusedRequest, unix_ms: u64) -> u64 {
+    let refusal = Refusal { retry_after_s: 1, fault_id: Some(FAULT_ID), connection_id: 0, unix_ms };
+    1_000 * u64::from(network.get_observer(GATEWAY).observe_refusal(request, refusal))
+}
+
+fn answer_request(network: &Network, request: RefusedRequest, connection_id: u64, unix_ms: u64) {
+    let observer = network.get_observer(GATEWAY);
+    if let Some(storm_hash) = observer.observe_admission(request, unix_ms) {
+        let answer =
+            AnsweredRequest { connection_id: Some(connection_id), arrival_unix_ms: unix_ms, unix_ms };
+        observer.observe_answer(storm_hash, answer);
+    }
 }
 
 #[test]
@@ -66,5 +100,73 @@ fn single_task_is_refused_once_although_its_timer_is_early() {
 fn answers_to_several_loops_withdraw_no_storm() {
     for request in [WRITE, READ] {
         assert_eq!(run_tasks(request, 0..60, |_| 100).0, [(RetryStorm, vec![])]);
+    }
+}
+
+#[test]
+fn tasks_that_keep_starting_wait_at_most_three_seconds() {
+    for (interval_ms, task_count) in
+        (10..1_200).step_by(37).flat_map(|ms| [2, 3, 4, 5, 20].map(|count| (ms, count)))
+    {
+        let (mut network, start_times_ms) =
+            (Network::new(), (0..task_count).map(|index| index * interval_ms));
+        let end_times_ms = send_attempts(
+            &network,
+            WRITE,
+            start_times_ms,
+            |ms| ms,
+            |unix_ms| is_in_window(&network, unix_ms),
+        );
+        assert!(end_times_ms.iter().all(|(start_ms, end_ms)| end_ms - start_ms <= 3_000), "{end_times_ms:?}");
+        assert_eq!(network.exit_app(), [], "interval_ms={interval_ms}, task_count={task_count}");
+    }
+}
+
+#[test]
+fn tasks_that_wait_through_a_refusal_of_any_duration_are_no_storm() {
+    for (duration_ms, task_count) in
+        [1_500, 4_000, 50_000].into_iter().flat_map(|ms| (1..20).map(move |count| (ms, count)))
+    {
+        let (mut network, start_times_ms) =
+            (Network::new(), (0..task_count).map(|index| index * 1_000 / task_count));
+        send_attempts(&network, WRITE, start_times_ms, |ms| ms, |unix_ms| unix_ms < duration_ms);
+        assert_eq!(network.exit_app(), [], "duration_ms={duration_ms}, task_count={task_count}");
+    }
+}
+
+#[test]
+fn up_to_eight_waiting_tasks_that_get_no_answer_are_no_storm() {
+    for task_count in 1..=8 {
+        let mut network = Network::new();
+        let mut attempts = BTreeSet::from_iter((0..task_count).map(|index| index * 1_000 / task_count));
+        for _ in 0..100 {
+            let unix_ms = attempts.pop_first().unwrap();
+            attempts.insert(unix_ms + refuse_request(&network, WRITE, unix_ms));
+        }
+        assert_eq!(network.exit_app(), [], "task_count={task_count}");
+    }
+}
+
+#[test]
+fn loop_is_a_storm_after_nine_refusals_without_a_window() {
+    for interval_ms in (1..950).step_by(12) {
+        let mut network = Network::new();
+        send_attempts(&network, WRITE, [0], |_| interval_ms, |unix_ms| unix_ms < 9 * interval_ms);
+        assert_eq!(network.exit_app(), [(RetryStorm, vec![])], "interval_ms={interval_ms}");
+    }
+}
+
+#[test]
+fn polls_withdraw_no_storm() {
+    for (connection_id, interval_ms, expected_counts) in [(0, 100, (1, 0)), (1, 100, (1, 0)), (1, 5, (0, 1))]
+    {
+        let mut network = Network::new();
+        send_attempts(&network, READ, [0], |_| 1, |unix_ms| unix_ms < 60);
+        for unix_ms in (100..30_000).step_by(interval_ms) {
+            answer_request(&network, READ, connection_id, unix_ms);
+        }
+        let (list, _) = network.list_findings(None, true);
+        let counts = (list.findings.len(), list.unchecked_request_count);
+        assert_eq!(counts, expected_counts, "connection_id={connection_id}, interval_ms={interval_ms}");
     }
 }

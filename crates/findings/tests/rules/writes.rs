@@ -286,6 +286,24 @@ fn exhausted_memory_keeps_the_earlier_findings_and_counts_the_unchecked_requests
     assert_eq!((list.unchecked_request_count, summarize_list(list)), (5, vec![(AbandonedWrite, vec![0])]));
 }
 
+#[test]
+fn prepared_answer_resolves_a_write_unless_it_is_cancelled() {
+    let key_hash = hash_key("first");
+    let prepare_answer = |start_unix_ms| Observation::AnswerPrepared { key_hash, start_unix_ms };
+    let cancel_answer = |start_unix_ms| Observation::AnswerCancelled { key_hash, start_unix_ms };
+    for (observations, is_abandoned) in [
+        (vec![prepare_answer(20)], false),
+        (vec![prepare_answer(20), cancel_answer(20), prepare_answer(20)], true),
+        (vec![prepare_answer(20), prepare_answer(30), cancel_answer(20)], false),
+    ] {
+        let mut network = Network::new();
+        network.lose_records("first", &[create_bet("t", 1)]);
+        observations.iter().for_each(|observation| network.observe(observation.clone()));
+        let expected = Vec::from_iter(is_abandoned.then(|| (AbandonedWrite, vec![0])));
+        assert_eq!(network.finish_app(), expected, "{observations:?}");
+    }
+}
+
 /// Attempt `index` has the idempotency key `index % key_count`, and the connection `index % connection_count`.
 fn list_storms(
     attempt_count: u64,
