@@ -63,10 +63,11 @@ def test_half_closed_writes_wait_through_an_outage(located_network):
     assert {read_json(connection)["first_position"] for connection in connections} == {0, 1, 2, 3}
 
 
-def test_half_close_drops_pipelined_receipt(network):
+@pytest.mark.parametrize("headers", ["", "Expect: 100-continue\r\n"])
+def test_half_close_drops_pipelined_receipt(network, headers):
     network.inject_fault("hold_write", delay="1s")
     body = json.dumps({"records": [BET]}).encode()
-    with send_write(network) as connection, connection.makefile("rb") as responses:
+    with send_write(network, headers=headers) as connection, connection.makefile("rb") as responses:
         time.sleep(0.1)
         connection.sendall(build_write_head(body) + body)
         connection.shutdown(socket.SHUT_WR)

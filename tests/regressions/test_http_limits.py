@@ -170,6 +170,23 @@ def assert_slow_stream_completes(network):
     assert event_count == 20_000, "the stream ended early"
 
 
+def test_slow_reader_of_small_page_is_reset(network):
+    """The page fits the sockets' buffers, and its reader takes longer than the idle timeout."""
+    network.save_records([build_bet("x" * 1_000)] * 200)
+
+    def count_records(connection_option):
+        with open_connection(network.get_url()) as connection:
+            headers = network.build_headers("write_token") | {"Connection": connection_option}
+            connection.request("GET", "/v1/records?limit=200", headers=headers)
+            response, body = connection.getresponse(), b""
+            for _ in range(130):
+                time.sleep(1)
+                body += response.read(200)
+            return len(json.loads(body + response.read())["records"])
+
+    assert list(map_concurrently(count_records, ["keep-alive", "close"])) == [200, 200]
+
+
 def test_slow_stream_reader_reset(network):
     network.save_records(STREAM_RECORDS)
     assert_slow_stream_completes(network)

@@ -3,6 +3,7 @@
 use std::error::Error as _;
 use std::future::poll_fn;
 use std::io::{self, IoSlice};
+use std::net::Shutdown;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -17,10 +18,12 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use parking_lot::Mutex;
+use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep_until, timeout};
 use wildgate_api::Problem;
+use wildgate_transport::read_unsent_bytes;
 
 use crate::budget::StreamBudget;
 use crate::connection::{
@@ -32,6 +35,9 @@ use crate::stall::StallDetector;
 
 /// For the rest of a request that was answered early. A write's body has as long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The smallest receive buffer takes a response of this size at once.
+const MAX_UNBUFFERED_RESPONSE_BYTES: usize = 1 << 10;
 
 /// Of the latest request. hyper does not tell when it is between two.
 #[derive(Default)]
@@ -81,6 +87,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
             )
         })
     });
+    let input = Mutex::new(input);
     let (disconnect, mut stall) = (Mutex::new(disconnect), StallDetector::new(stream));
     let mut connection = http1::Builder::new()
         .half_close(true)
@@ -89,7 +96,12 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         .timer(TokioTimer::new())
         .header_read_timeout(IDLE_TIMEOUT)
         .serve_connection(
-            TokioIo::new(LentStream { input, stream, progress: progress.clone(), disconnect: &disconnect }),
+            TokioIo::new(LentStream {
+                input: &input,
+                stream,
+                progress: progress.clone(),
+                disconnect: &disconnect,
+            }),
             service,
         );
     // hyper's own timeout starts only now, and serves the later requests for which it keeps the connection.
@@ -98,6 +110,9 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         let progress = progress.lock();
         if !progress.is_response_due() {
             return Ok(());
+        }
+        if progress.is_request_read {
+            buffer_input(context, stream, &mut input.lock())?;
         }
         disconnect.lock().poll_disconnect(context, stream, progress.get_response_stage())?;
         stall.poll_stall(context, progress.written_bytes, progress.stream_budget.as_ref())
@@ -118,14 +133,61 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         }
     })
     .await?;
-    drop(stall);
     let Some(result) = result else {
-        let parts = connection.into_parts();
-        return Ok([parts.read_buf, parts.io.into_inner().input].concat());
+        let input = [connection.into_parts().read_buf, std::mem::take(&mut *input.lock())].concat();
+        let written_bytes = progress.lock().written_bytes;
+        if input.is_empty() && has_unsent_bytes(stream, written_bytes) {
+            wait_for_transmission(stream, &mut stall, written_bytes).await?;
+        }
+        return Ok(input);
     };
     drop(connection);
     let progress = std::mem::take(&mut *progress.lock());
+    if result.is_ok() && has_unsent_bytes(stream, progress.written_bytes) {
+        let _ = SockRef::from(&*stream).shutdown(Shutdown::Write);
+        wait_for_transmission(stream, &mut stall, progress.written_bytes).await?;
+    }
+    drop(stall);
     Err(close_connection(stream, result, progress).await)
+}
+
+/// Appends the bytes of pipelined requests to `input`, since they would hide a FIN.
+fn buffer_input(
+    context: &mut Context<'_>,
+    stream: &TcpStream,
+    input: &mut Bytes,
+) -> Result<(), ConnectionEnd> {
+    while input.len() < MAX_CONNECTION_BUFFER_BYTES && stream.poll_read_ready(context).is_ready() {
+        let mut buffer = [0; 1 << 12];
+        match stream.try_read(&mut buffer) {
+            Ok(byte_count @ 1..) => *input = [input, &buffer[..byte_count]].concat().into(),
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(ConnectionEnd::Closed),
+            _ => break,
+        }
+    }
+    Ok(())
+}
+
+fn has_unsent_bytes(stream: &TcpStream, written_bytes: usize) -> bool {
+    written_bytes > MAX_UNBUFFERED_RESPONSE_BYTES && read_unsent_bytes(stream) > Some(0)
+}
+
+/// Keeps `stall` in force until the socket has sent the response, or the client sends a request or a FIN.
+async fn wait_for_transmission(
+    stream: &TcpStream,
+    stall: &mut StallDetector<'_>,
+    written_bytes: usize,
+) -> Result<(), ConnectionEnd> {
+    poll_fn(|context| {
+        if stream.poll_peek(context, &mut ReadBuf::new(&mut [0])).is_ready()
+            || !has_unsent_bytes(stream, written_bytes)
+        {
+            return Poll::Ready(Ok(()));
+        }
+        stall.poll_stall(context, written_bytes, None)?;
+        Poll::Pending
+    })
+    .await
 }
 
 /// hyper has ended the connection with `result`.
@@ -246,7 +308,7 @@ impl Drop for ResponseBody {
 
 /// Reads `input` before `stream`.
 struct LentStream<'a, 'b> {
-    input: Bytes,
+    input: &'a Mutex<Bytes>,
     stream: &'a TcpStream,
     progress: SharedProgress,
     disconnect: &'a Mutex<&'b mut DisconnectDetector>,
@@ -268,17 +330,18 @@ fn poll_operation(
 
 impl AsyncRead for LentStream<'_, '_> {
     fn poll_read(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if self.input.is_empty() {
+        let mut input = self.input.lock();
+        if input.is_empty() {
             let stream = self.stream;
             return poll_operation(|| stream.poll_read_ready(context), || stream.try_read_buf(buffer))
                 .map_ok(drop);
         }
-        let byte_count = self.input.len().min(buffer.remaining());
-        buffer.put_slice(&self.input.split_to(byte_count));
+        let byte_count = input.len().min(buffer.remaining());
+        buffer.put_slice(&input.split_to(byte_count));
         Poll::Ready(Ok(()))
     }
 }
