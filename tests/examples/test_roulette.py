@@ -40,6 +40,10 @@ def run_suite(report_directory: Path, seed: int, defect: str, *vitest_arguments:
     return run_tests(report_directory, "app-suite", seed, command, {"DEFECT": defect, "NO_COLOR": "1"})
 
 
+def test_suite_passes_with_all_its_tests_at_once(tmp_path: Path) -> None:
+    assert run_suite(tmp_path, 1, "", "--maxConcurrency=32") == PASSED
+
+
 @pytest.fixture(scope="module")
 def results(tmp_path_factory: pytest.TempPathFactory) -> Iterator[dict[tuple[str, int], Future[Result]]]:
     with ThreadPoolExecutor(PARALLEL_RUN_COUNT) as executor:

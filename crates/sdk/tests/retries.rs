@@ -276,3 +276,12 @@ async fn a_refusal_is_definite_only_with_a_generated_key() {
     let result = client.submit_records_with_key("bet", &[create_bet()]).await;
     assert!(matches!(result, Err(Error::RetryTimeout { write: Some(_), .. })), "{result:?}");
 }
+
+#[tokio::test]
+async fn a_refused_later_batch_with_a_generated_key_is_a_definite_partial_write() {
+    let records = vec![Record::new("bet", &"x".repeat(3 << 20)).unwrap(); 2];
+    let (client, _) = serve_responses(&[RECEIPT, UNAUTHORIZED]).await;
+    let error = client.submit_in_batches(records).await.unwrap_err();
+    assert!(matches!(error, Error::PartialWrite { saved_count: 1, .. }), "{error:?}");
+    assert!(error.get_unresolved_write().is_none(), "{error}");
+}

@@ -94,15 +94,15 @@ fn slow_leaders_cannot_raise_their_deadlines_with_ignored_messages() {
 }
 
 /// No hostile message is involved: for 600 ms of a slow leader's turn, each honest validator's messages take 200 ms.
-#[test]
-fn three_slow_votes_keep_the_bounds() {
+fn check_three_slow_votes(start_coalition: fn(u64) -> Coalition) {
     check_seeds(2, |seed| {
-        let (mut coalition, mut is_delayed) = (Coalition::start_seed(seed), false);
+        let (mut coalition, mut is_delayed) = (start_coalition(seed), false);
         follow_proposals(&mut coalition, |coalition, step| {
-            if step < 10 || std::mem::replace(&mut is_delayed, true) {
+            // A leader that is slow from its start may never reach step 10, so each `DURATION` lowers the step.
+            let min_step = 10 >> (coalition.get_elapsed_time().as_secs() / DURATION.as_secs());
+            if step < min_step || std::mem::replace(&mut is_delayed, true) {
                 return 0;
             }
-            // A leader that is slow from its start seldom reaches this step on four cores, and has less slack.
             coalition.cluster.set_behaviors(&list_hostile(), &[Behavior::SlowLeader]);
             let probe_count = coalition.traffic.borrow().probes.len();
             for (delay, duration) in
@@ -119,6 +119,16 @@ fn three_slow_votes_keep_the_bounds() {
         coalition.cluster.run_for(5 * SECOND);
         coalition.assert_service("three slow votes", BOUNDS);
     });
+}
+
+#[test]
+fn three_slow_votes_keep_the_bounds() {
+    check_three_slow_votes(start_slow_leaders);
+}
+
+#[test]
+fn three_slow_votes_keep_the_bounds_when_a_leader_turns_slow() {
+    check_three_slow_votes(Coalition::start_seed);
 }
 
 /// The members only vote, so each timeout certificate needs the slow validator.
