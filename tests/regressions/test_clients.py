@@ -361,6 +361,8 @@ def test_list_findings_fails_for_unrelated_key(network):
     network.save_records(key="bet")
     findings = network.call_control("/v1/findings").require_body()
     require_setup(findings["unchecked_request_count"], f"the bet after the restart was checked: {findings}")
+    with pytest.raises(wildgate.WildgateError, match="inconclusive"):
+        wildgate.Network.attach(network.directory).list_findings("table")
     assert wildgate.Network.attach(network.directory).list_findings("other") == []
     assert run_typescript('return sdk.Network.attach(argv[0]).listFindings({ key: "other" });', network.directory) == []
 

@@ -467,15 +467,26 @@ def test_one_retry_ends_two_refusals(start_run):
     assert_no_finding(run)
 
 
-def test_delayed_receipt_hides_duplicate_write(start_cluster):
-    """The answer to the retry waits for a paused machine until its client has timed out."""
+@pytest.mark.parametrize("is_read_back", [False, True])
+def test_delayed_receipt_hides_duplicate_write(start_cluster, is_read_back):
+    """The answer to the retry or the lookup waits for a paused machine until its client has timed out."""
     cluster = start_cluster(4, validator_count=4)
     cluster.inject_fault("lose_response", mode="504", count=1)
     require_setup(cluster.write_records(key="first").status == 504, "the write did not get 504")
+    cluster.call_control("/v1/findings").require_body()
     cluster.machines[3].signal_processes(signal.SIGSTOP)
     try:
-        require_setup(cluster.write_records(key="first", timeout_s=0.4).status == 0, "the retry got a response")
+        if is_read_back:
+            response = cluster.call_node("/v1/records", timeout_s=0.5)
+        else:
+            response = cluster.write_records(key="first", timeout_s=0.5)
+        require_setup(response.status == 0, "the response was not delayed")
     finally:
         cluster.machines[3].signal_processes(signal.SIGCONT)
     cluster.save_records(key="second")
-    assert wait_until(lambda: cluster.call_control("/v1/findings").require_body()["finding_counts"], 15)
+
+    def is_reported():
+        findings = cluster.call_control("/v1/findings").require_body()
+        return findings["unchecked_request_count"] if is_read_back else "duplicate_write" in findings["finding_counts"]
+
+    assert wait_until(is_reported, 15)

@@ -40,6 +40,10 @@ pub(crate) struct DrawSummary {
     pub data_hash: u64,
 }
 
+pub(crate) fn parse_key(text: &[u8]) -> Option<String> {
+    RecordFields::parse_json(text).ok()?.key.map(Into::into)
+}
+
 pub(crate) fn hash_value(value: impl Hash) -> u64 {
     let mut hasher = Xxh3Default::new();
     value.hash(&mut hasher);

@@ -83,6 +83,10 @@ pub enum Observation {
     },
     /// The gateway lacks what it needs to tell whether a bet or a draw is a defect, or whether a fault selects a request.
     WriteUnchecked,
+    /// The same, for bets or draws with these record keys.
+    RecordsUnchecked {
+        keys: Vec<String>,
+    },
     /// The finding needs no further inquiry.
     RetryStorm {
         id: u64,

@@ -30,6 +30,8 @@ const MAX_DESCRIBED_ENTRY_COUNT: usize = 200_000;
 /// Of one inquiry.
 const MAX_RECEIPT_COUNT: usize = 2_000;
 const MAX_PROBE_DELAY_MS: u64 = 5_000;
+/// Further unchecked requests are unattributed.
+const MAX_UNCHECKED_KEY_LIST_COUNT: usize = 20_000;
 const MAX_STORM_COUNT: usize = 10_000;
 /// Older subjects are probed only as often as the nodes' retention of readers requires.
 const RECENT_AGE_MS: u64 = READER_RETENTION_MS * 3 / 4;
@@ -214,6 +216,8 @@ pub struct Inspector {
     /// Each with its id, and the keys of its request.
     storms: Vec<(u64, Finding, Option<FaultId>, Vec<String>)>,
     undecidable_storm_ids: BTreeSet<u64>,
+    /// Of each `Observation::RecordsUnchecked`.
+    unchecked_keys: Vec<Vec<String>>,
     selection_counts: BTreeMap<Peer, BTreeMap<FaultId, u64>>,
     /// The observations that a node or this has had no memory for.
     dropped_count: u64,
@@ -250,6 +254,7 @@ impl Inspector {
             direct_reads,
             storms,
             undecidable_storm_ids: BTreeSet::new(),
+            unchecked_keys: Vec::new(),
             selection_counts,
             dropped_count,
             taken_count: 0,
@@ -442,6 +447,11 @@ impl Inspector {
                 return self.add_observation(gateway, *observation, unix_ms);
             }
             Observation::WriteUnchecked => false,
+            Observation::RecordsUnchecked { keys } => {
+                let has_space = self.unchecked_keys.len() < MAX_UNCHECKED_KEY_LIST_COUNT;
+                self.unchecked_keys.extend(has_space.then_some(keys));
+                has_space
+            }
             Observation::DirectRead { target, round } => {
                 let unix_ms = clock_offset.convert_to_local(unix_ms);
                 self.direct_reads.add_read((node, &target, round, unix_ms), self.fault_limit, &self.settings)
@@ -477,6 +487,7 @@ impl Inspector {
         let reads = self.direct_reads.judge_reads(options, unix_ms);
         let judgements = (self.writes.judge_writes(options, ignored))
             .chain(self.draws.judge_draws(&self.writes, options, ignored, self.gateway_count))
+            .chain(self.unchecked_keys.iter().map(|keys| (&keys[..], Judgement::Undecidable)))
             .chain(reads.filter(|_| is_reported(FindingName::UnverifiedRead)))
             .chain(storms.filter(|_| is_reported(FindingName::RetryStorm)));
         let mut list = FindingList {

@@ -1,12 +1,14 @@
 //! The draws that a gateway lacks: those that it has skipped, and those whose state was lost with its machine.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use wildgate_payload::Record;
 use wildgate_types::Position;
 
 use super::events::Event;
 use super::{DrawContext, NodeObserver};
-use crate::draw::DrawSummary;
+use crate::draw::{DrawSummary, parse_key};
 use crate::{LocatedRecords, Observation, SavedDraw};
 
 /// A write within this time of a start without state may repeat a request that was lost with that state.
@@ -91,7 +93,9 @@ impl NodeObserver {
         let is_comparable =
             |record: &Record| record.get_draw_round().is_some() || self.is_bet(record.as_bytes());
         if self.draws.lock().gaps.has_uncounted_gap(unix_ms) && records.iter().any(is_comparable) {
-            self.record_observation(Observation::WriteUnchecked, unix_ms);
+            let records = records.iter().filter(|record| is_comparable(record));
+            let keys = BTreeSet::from_iter(records.filter_map(|record| parse_key(record.as_bytes())));
+            self.record_observation(Observation::RecordsUnchecked { keys: Vec::from_iter(keys) }, unix_ms);
             self.record_event(Event::GapChanged(GapEvent::WriteCounted));
         }
     }

@@ -14,7 +14,7 @@ use super::draw_gaps::DrawGaps;
 use super::draw_slots::{DrawSlots, SlotFile};
 use super::events::Event;
 use super::{NodeObserver, ReadFilter};
-use crate::draw::{DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope};
+use crate::draw::{DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope, parse_key};
 use crate::recent_map::RecentMap;
 use crate::{BetProbe, FindingName, Observation, SavedDraw, compute_fingerprint};
 
@@ -123,8 +123,8 @@ pub(super) enum NotableRecord {
         summary: DrawSummary,
         id: String,
         earlier_draws: Vec<PendingDraw>,
-        /// Whether it may also repeat a draw that the table has replaced, or whose requests are lost.
-        is_unchecked: bool,
+        /// Its record key, if it may also repeat a draw that the table has replaced, or whose requests are lost.
+        unchecked_keys: Option<Vec<String>>,
         /// As of its first attempt.
         is_scheduled: bool,
     },
@@ -134,7 +134,9 @@ pub(super) enum NotableRecord {
         is_provisional: bool,
     },
     /// A bet beside a pending draw, whose first attempt may have found the gateway down.
-    UncheckedBet,
+    UncheckedBet {
+        keys: Vec<String>,
+    },
 }
 
 /// The records of one attempt that matter once it is saved, each with its index in the write.
@@ -409,7 +411,7 @@ impl NodeObserver {
                 let fingerprint = self.is_bet(text).then(|| compute_fingerprint(text))?;
                 let (scope, hashes) =
                     (Scope::identify_record(text, &self.settings), [attempt_hash, fingerprint]);
-                let (record, is_explained) = self.inspect_bet(scope, hashes, context, unix_ms);
+                let (record, is_explained) = self.inspect_bet(text, scope, hashes, context, unix_ms);
                 if self.has_other_gateways() && record.is_none() && !is_retry && !is_explained {
                     let create_bet = |scope| ArrivedBet {
                         index,
@@ -467,12 +469,14 @@ impl NodeObserver {
         // One round more than the earliest is a margin, and no schedule.
         let is_scheduled = summary.round
             > context.get_policy().get_first_draw_round(first_unix_ms.unwrap_or(unix_ms)).get_next();
-        Some(NotableRecord::Draw { summary, id, earlier_draws, is_unchecked, is_scheduled })
+        let unchecked_keys = is_unchecked.then(|| Vec::from_iter(parse_key(text)));
+        Some(NotableRecord::Draw { summary, id, earlier_draws, unchecked_keys, is_scheduled })
     }
 
     /// Also returns whether the bet would be late for a draw without a deferral.
     fn inspect_bet(
         &self,
+        text: &[u8],
         scope: Option<Scope>,
         fingerprints: [u64; 2],
         context: &impl DrawContext,
@@ -494,7 +498,9 @@ impl NodeObserver {
             return (Some(NotableRecord::LateBet { draw, fingerprints, is_provisional: true }), false);
         }
         let record = draw.map(|draw| match table.find_restart(unix_ms) {
-            Some(restart) if restart.draw_count <= draw.index => NotableRecord::UncheckedBet,
+            Some(restart) if restart.draw_count <= draw.index => {
+                NotableRecord::UncheckedBet { keys: Vec::from_iter(parse_key(text)) }
+            }
             _ => NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: false },
         });
         (record, explained_draw.is_some())
@@ -521,9 +527,12 @@ impl NodeObserver {
                     let bet = BetProbe { is_provisional, ..probe };
                     self.report_late_bet(draw, bet, notable.queue_delay_ms, is_overdue, unix_ms);
                 }
-                NotableRecord::UncheckedBet if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
-                NotableRecord::UncheckedBet => self.record_observation(Observation::WriteUnchecked, unix_ms),
-                NotableRecord::Draw { summary, id, earlier_draws, is_unchecked, is_scheduled } => {
+                NotableRecord::UncheckedBet { .. }
+                    if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
+                NotableRecord::UncheckedBet { keys } => {
+                    self.record_observation(Observation::RecordsUnchecked { keys }, unix_ms)
+                }
+                NotableRecord::Draw { summary, id, earlier_draws, unchecked_keys, is_scheduled } => {
                     let round = summary.round;
                     let due_unix_ms = unix_ms.max(policy.get_due_time_ms(round).unwrap_or(0));
                     let second = SavedDraw {
@@ -536,8 +545,10 @@ impl NodeObserver {
                     };
                     self.add_saved_draw(summary, id, second, is_scheduled, context, unix_ms);
                     draws.push((summary.id_hash, second));
-                    if is_unchecked && !self.settings.ignore.contains(&FindingName::Redraw) {
-                        self.record_observation(Observation::WriteUnchecked, unix_ms);
+                    if let Some(keys) = unchecked_keys
+                        && !self.settings.ignore.contains(&FindingName::Redraw)
+                    {
+                        self.record_observation(Observation::RecordsUnchecked { keys }, unix_ms);
                     }
                     for first in earlier_draws {
                         let has_equal_data = first.summary.data_hash == summary.data_hash;
