@@ -376,10 +376,13 @@ impl Network {
         }
         for _ in 0..3 {
             let probes = self.inspector.list_probes(true);
-            for node in Vec::from_iter(self.observers.keys().copied()) {
+            let ask_node = |&node: &Peer| {
                 let inquiry =
                     self.inspector.create_inquiry(node, probes.clone(), node == self.get_running_gateway());
-                let answer = self.answer_inquiry(node, &inquiry);
+                (node, self.answer_inquiry(node, &inquiry), inquiry)
+            };
+            // The supervisor asks all nodes concurrently.
+            for (node, answer, inquiry) in Vec::from_iter(self.observers.keys().map(ask_node)) {
                 self.inspector.apply_answer(node, &inquiry, answer);
             }
         }
