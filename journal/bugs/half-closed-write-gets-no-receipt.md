@@ -20,6 +20,6 @@ and a client that has left sends the same FIN.
 
 **Cost.** One system call per disconnect, and six more for an early one. A client that disconnects within 250 ms behind such a proxy
 counts as answered, so its duplicate gets no finding. A client that half-closes later still loses its connection. So can one whose FIN
-waits behind a pipelined request, unless both are small writes, a case that the model tester `retries` found.
+waits behind over 32 KiB of pipelined requests. The server reads ahead that far, since the model tester `retries` found that any pipelined request hid the FIN.
 
 **Tests.** `tests/regressions/test_half_close.py`.

@@ -5,7 +5,7 @@
 - **Cause:** The example ran all 24 tests at once in one Node.js thread. They need about 0.9 s of its time, the largest part in `fetch`, and each test's timeout covered all of it, besides 1.3 s for the faults.
 - **Fix:** Four tests run at a time, and `fetch` is compiled before the first. The timeout and the preset are unchanged.
 - **Cost:** The suite takes about 10 s, not 2 s.
-- **Tests:** `tests/examples/test_roulette.py`, which `scripts/test` runs beside the other jobs again.
+- **Tests:** `tests/examples/test_roulette.py`, which `scripts/test` runs beside the other jobs again. One run with all 24 tests at once still runs alone.
 
 The slowest test of each of two or three runs, with the network, Vitest and busy loops pinned to one core of a loaded machine:
 
