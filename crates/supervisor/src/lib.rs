@@ -18,6 +18,7 @@ mod liveness_file;
 mod log_alignment;
 mod machines;
 mod node;
+mod node_log;
 mod openapi;
 mod reconcile;
 mod registration;
