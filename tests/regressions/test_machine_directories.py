@@ -75,3 +75,21 @@ def test_down_fails_if_another_machine_may_still_run(create_cluster):
 
     (cluster.machines[0].directory / "network.json").unlink()
     assert "other machines" in cluster.machines[0].stop_nodes().stderr
+
+
+def test_replaced_validator_host_forks_network(create_cluster):
+    """The only validator host is replaced while the gateway's machine, which knows its predecessor, is down."""
+    cluster = create_cluster(2, has_namespaces=False)
+    validator_machine, gateway_machine = cluster.machines
+    options = ["--gateway-hosts", gateway_machine.name]
+    cluster.init_network("validators = 4", *options, validator_machines=[validator_machine])
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values(range(5))
+    for machine in cluster.machines:
+        machine.kill_processes()
+    cluster.install_fresh_copy(validator_machine)
+    shutil.rmtree(gateway_machine.directory / "gateways")
+    cluster.start_machines(cluster.machines)
+    response = cluster.retry_write(timeout_s=10, attempt_timeout_s=5)
+    assert response.status != 200, f"a second receipt: {response.body}"

@@ -4,7 +4,8 @@
 //! whose validators have voted. So a machine announces a random incarnation, and each other machine
 //! durably keeps the first incarnation that it hears for that index. A machine is new only if machines
 //! with a quorum of validators, itself included, know no earlier one. Two quorums share more than `f`
-//! validators, so a replacement is detected unless more than `f` validators are lost at once.
+//! validators, so a replacement is detected unless more than `f` validators are lost at once. A machine that alone
+//! has a quorum needs the response of gateway 0's machine instead.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -91,7 +92,12 @@ impl Supervisor {
         for (machine, incarnation) in responses.values().flat_map(|known| &known.first_incarnations) {
             history.first_incarnations.entry(*machine).or_insert(*incarnation);
         }
-        if is_replacement || witness_count >= settings.get_quorum() {
+        let gateway_machine = settings.placement.get_machine(Role::Gateway.to_identity(0));
+        let lacks_witness = settings.placement.count_validators(settings.machine, validator_count)
+            >= settings.get_quorum()
+            && gateway_machine != settings.machine
+            && !responses.contains_key(&gateway_machine);
+        if is_replacement || (witness_count >= settings.get_quorum() && !lacks_witness) {
             tracing::info!(is_replacement, witness_count, "registered with the other machines");
             (history.is_replacement, history.lacks_lasting_state) = (Some(is_replacement), is_replacement);
             responses.clear();
