@@ -170,3 +170,23 @@ def test_audit_in_init_directory_omits_hostile_turns(start_cluster):
 
     require_setup(wait_until(lambda: count_hostile_turns(cluster.machines[0].directory), 120), "no hostile turn")
     assert count_hostile_turns(cluster.directory) > 0
+
+
+@pytest.mark.needs("strace")
+def test_audit_reports_read_error_as_loss(start_network, tmp_path):
+    """Every batch needs both remaining logs. strace counts per thread, and one thread reads the shorter log."""
+    network = start_network("data_shards = 2")
+    network.save_values(range(20))
+    network.require_command("status", "--wait", "60s")
+    network.stop_nodes()
+    for index in (2, 3):
+        shutil.rmtree(network.directory / f"validators/{index}")
+    trace_path, command, exit_codes = tmp_path / "strace.log", network.build_command("audit"), set()
+    for log_path in network.directory.glob("validators/*/chain.log"):
+        prefix = ["strace", "-f", "-E", "RAYON_NUM_THREADS=1", "-o", trace_path, "-P", log_path]
+        require_setup(run_process(*prefix, *command).returncode != 1, "a remaining log lacks a shard")
+        injection = f"inject=pread64:error=EIO:when={trace_path.read_text().count('pread64(')}"
+        result = run_process(*prefix, "-e", injection, *command)
+        if "INJECTED" in trace_path.read_text():
+            exit_codes.add(result.returncode)
+    assert exit_codes == {2}

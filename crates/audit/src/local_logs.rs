@@ -16,7 +16,7 @@ use wildgate_node::receipt_file::read_receipt_height;
 use wildgate_payload::restore_payload;
 use wildgate_storage::{LogChain, LogReader, StorageError};
 use wildgate_types::{
-    Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Recovery, Shard,
+    Blob, Block, BlockData, CommitProof, Committee, Digest, Height, Peer, ProducerId, Recovery,
     ValidatorIndex,
 };
 
@@ -31,16 +31,6 @@ const REOPEN_INTERVAL: Duration = Duration::from_millis(50);
 struct NodeLog {
     owner: Peer,
     reader: LogReader,
-}
-
-impl NodeLog {
-    fn read_shards(&self, height: Height, hash: Digest) -> Option<(ValidatorIndex, Vec<Shard>)> {
-        let Peer::Validator(owner) = self.owner else { return None };
-        match self.reader.read_data(height).or_else(|| self.reader.read_uncommitted_data(height, hash))? {
-            BlockData::Shards(shards) => Some((owner, shards)),
-            BlockData::Payloads(_) => None,
-        }
-    }
 }
 
 pub struct LocalLogs {
@@ -250,7 +240,11 @@ impl LocalLogs {
         let (height, hash) = (block.get_height(), block.compute_hash());
         let required_count = usize::from(self.committee.get_parameters().data_shards);
         let mut shards_by_batch = vec![Vec::new(); block.batches.len()];
-        for (owner, shards) in self.logs.iter().filter_map(|log| log.read_shards(height, hash)) {
+        let mut read_error = None;
+        for log in &self.logs {
+            let Peer::Validator(owner) = log.owner else { continue };
+            let data = log.reader.read_block_data(height, hash).map_err(|error| read_error = Some(error));
+            let Ok(Some(BlockData::Shards(shards))) = data else { continue };
             for ((header, shard), collected) in block.list_headers().zip(shards).zip(&mut shards_by_batch) {
                 if collected.len() < required_count
                     && shard.verify_path(&self.committee, header, owner).is_ok()
@@ -264,6 +258,9 @@ impl LocalLogs {
         }
         let restore_batch = |(header, shards): (_, Vec<_>)| {
             restore_payload(&self.committee, header, &shards).map_err(|error| {
+                if let Some(cause) = &read_error {
+                    return anyhow!("cannot read the shards of height {height}: {cause}").into();
+                }
                 if self.is_running_copy {
                     let cause =
                         "the directory is a copy of a running network's; audit it after `wildgate up`";
@@ -300,7 +297,8 @@ impl NetworkLogs for LocalLogs {
     fn may_hold_uncommitted(&self, height: Height, hash: Digest) -> bool {
         let is_empty_block = |block: &Block| block.batches.is_empty() && block.compute_hash() == hash;
         let holders = self.logs.iter().filter(|NodeLog { reader, .. }| {
-            reader.read_uncommitted_data(height, hash).is_some()
+            (reader.get_committed_height() < height
+                && !matches!(reader.read_block_data(height, hash), Ok(None)))
                 || reader.list_uncommitted_blocks().iter().any(is_empty_block)
         });
         holders.count() >= self.committee.get_parameters().data_shards.into()

@@ -76,11 +76,6 @@ impl Log {
         self.reader.clone()
     }
 
-    /// A random number that only this log and its copies have.
-    pub fn get_salt(&self) -> u32 {
-        self.reader.0.frames.salt
-    }
-
     /// Writes `records` to the page cache. They are durable after the next [`Self::fsync_file`].
     pub fn append(&mut self, records: &[LogRecord]) -> Result<(), StorageError> {
         self.append_with(records, |appender, frames, bytes| {

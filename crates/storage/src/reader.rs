@@ -111,6 +111,11 @@ impl LogReader {
         }
     }
 
+    /// A random number that only this log and its copies have.
+    pub fn get_salt(&self) -> u32 {
+        self.0.frames.salt
+    }
+
     pub fn get_damage(&self) -> Damage {
         self.0.damage
     }
@@ -192,12 +197,21 @@ impl LogReader {
         data
     }
 
-    /// The data of a block that this log holds but has not seen committed. A network can stop after
-    /// a commit that only the leader and the gateway have learned of.
-    pub fn read_uncommitted_data(&self, height: Height, hash: Digest) -> Option<BlockData> {
-        let location = self.0.index.lock().get_uncommitted_entry(height, hash)?.data;
-        let has_data = ![NO_BATCHES, MISSING_DATA].contains(&location);
-        has_data.then(|| self.0.frames.read_body(location).ok())?.map(|(_, _, data): DataBody| data)
+    /// The data of a block that may be uncommitted. `None` if it is missing or damaged, which a failed read does not show.
+    pub fn read_block_data(&self, height: Height, hash: Digest) -> Result<Option<BlockData>, StorageError> {
+        let mut index = self.0.index.lock();
+        let entry =
+            index.read_entry(height).name_operation("read the height table of", &self.0.frames.path)?;
+        let location = entry.or_else(|| index.get_uncommitted_entry(height, hash)).map(|entry| entry.data);
+        drop(index);
+        let Some(location) = location.filter(|location| ![NO_BATCHES, MISSING_DATA].contains(location))
+        else {
+            return Ok(None);
+        };
+        match self.0.frames.read_body::<DataBody>(location) {
+            Err(StorageError::DamagedFrame { .. }) => Ok(None),
+            result => result.map(|(_, _, data)| Some(data)),
+        }
     }
 
     /// The number of committed blocks that have batches but no data.

@@ -72,7 +72,10 @@ impl NodeLog {
     }
 
     pub fn read_block_data(&self, height: Height, hash: Digest) -> Option<BlockData> {
-        self.reader.read_data(height).or_else(|| self.reader.read_uncommitted_data(height, hash))
+        self.reader
+            .read_block_data(height, hash)
+            .inspect_err(|error| tracing::warn!(%height, "{error}"))
+            .ok()?
     }
 
     /// A voter stores the block with its shards. With `may_be_repairing`, it may have only the block again.
