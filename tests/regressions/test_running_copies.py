@@ -1,6 +1,7 @@
 """Copies of a running network, whose files are from different moments."""
 
 import contextlib
+import filecmp
 import itertools
 import os
 import shutil
@@ -113,6 +114,48 @@ def test_running_copy_resumes_in_original_directory(start_network, create_networ
     assert_copy_resumes(network)
 
 
+def test_rsync_restore_of_running_copy_is_refused(start_network, create_network):
+    """Like `rsync -a`, the restore renames a new file over each one that differs."""
+    network = start_network("data_shards = 3", validator_count=7)
+    backup = copy_logs_between_writes(network, create_network("backup"))
+    for path in [path for path in backup.directory.rglob("*") if path.is_file()]:
+        output_path = network.directory / path.relative_to(backup.directory)
+        if not (output_path.exists() and filecmp.cmp(path, output_path, shallow=False)):
+            path.replace(output_path)
+    assert_copy_resumes(network)
+
+
+@pytest.mark.parametrize("has_liveness_file", [True, False])
+def test_alignment_misses_vote_in_earlier_certificate(network, create_network, has_liveness_file):
+    """Validator 0 votes after its log is read, but not in the last certificates. The copy lacks validator 1."""
+    copy = create_network("copy")
+    network.save_values(range(5))
+    first_log = (network.directory / "validators/0/chain.log").read_bytes()
+    fault_id = network.inject_fault("pause", validators=[3])
+    network.save_values(range(10))
+    network.end_fault(fault_id)
+    network.inject_fault("pause", validators=[0])
+    network.save_values(range(10))
+    copy_files(network, copy)
+    network.stop_nodes()
+    (copy.directory / "validators/0/chain.log").write_bytes(first_log)
+    shutil.rmtree(copy.directory / "validators/1")
+    if not has_liveness_file:
+        (copy.directory / "liveness.bin").unlink()
+    assert_copy_resumes(copy)
+
+
+def test_wipe_during_copy_mismatches_owner_file(network, create_network):
+    copy = create_network("copy")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    network.end_fault(network.inject_fault("crash", validators=[3], disk="wipe"))
+    require_setup(network.wait_for_recovery(60), "validator 3 did not recover")
+    copy_files(network, copy, "validators/3/chain.log")
+    network.stop_nodes()
+    assert_copy_resumes(copy)
+
+
 def assert_launch_keeps_logs(network, *options):
     """The launch must be refused, with no change of a log."""
     logs = {path: path.read_bytes() for path in network.directory.glob("*/*/chain.log")}
@@ -150,6 +193,22 @@ def test_copy_from_another_boot_needs_declaration(start_network, create_network,
         (copy.directory / "running-copy").touch()
     assert_copy_resumes(copy)
     assert not (copy.directory / "running-copy").exists()
+
+
+def test_restart_during_copy_overrides_declaration(network, create_network):
+    copy = create_network("copy")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    network.save_values(range(5))
+    copy_files(network, copy, "validators/3/*")
+    network.save_values(range(10))
+    network.stop_nodes()
+    network.start_nodes()
+    copy_files(network, copy, "liveness.bin")
+    network.stop_nodes()
+    assert_launch_keeps_logs(copy)
+    (copy.directory / "running-copy").touch()
+    assert_copy_resumes(copy)
 
 
 def test_running_copy_without_shards_of_earlier_records_is_refused(start_network, create_network):
@@ -246,21 +305,39 @@ def test_slow_running_copy_has_corrupt_logs(network, create_network):
     assert_copy_resumes(copy)
 
 
+def kill_alignment(create_network, copy, relative_path, system_call, call_number):
+    """Returns whether the supervisor made that call. Otherwise an occupied port ends the launch after the alignment."""
+    injection = f"inject={system_call}:signal=KILL:when={call_number}"
+    prefix = ["strace", "-f", "-o", "/dev/null", "-P", copy.directory / relative_path, "-e", injection]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        result = create_network(copy.directory, prefix=prefix).launch_nodes("--port", server.getsockname()[1])
+    return "in use" not in result.stderr
+
+
 @pytest.mark.needs("strace")
 @pytest.mark.parametrize(("file_name", "system_call"), [("chain.new", "fsync"), ("chain.log", "pwrite64")])
 def test_kill_during_log_alignment_loses_nothing(stack, start_network, create_network, file_name, system_call):
     """Only the last log has the latest shards, so the supervisor truncates it, and then extends the earlier ones."""
     original = copy_under_load(start_network("data_shards = 2"), create_network("copy"))
-    # An occupied port ends each launch after the alignment.
-    kill_count, port = 0, stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    kill_count = 0
     for index, call_number in itertools.product(range(4), (1, 4)):
         copy = create_network(f"copy-{index}-{call_number}")
         copy_files(original, copy)
-        injection = f"inject={system_call}:signal=KILL:when={call_number}"
-        path = copy.directory / f"validators/{index}/{file_name}"
-        prefix = ["strace", "-f", "-o", "/dev/null", "-P", path, "-e", injection]
-        result = create_network(copy.directory, prefix=prefix).launch_nodes("--port", port)
-        if "in use" not in result.stderr:
+        if kill_alignment(create_network, copy, f"validators/{index}/{file_name}", system_call, call_number):
             kill_count += 1
             assert_copy_resumes(copy)
     require_setup(kill_count, f"no supervisor called {system_call} for {file_name}")
+
+
+@pytest.mark.needs("strace")
+@pytest.mark.parametrize("call_number", [1, 2, 3])
+def test_kill_during_replacement_of_wiped_logs_loses_nothing(network, create_network, call_number):
+    copy = create_network("copy")
+    copy_files(network, copy)
+    network.save_values(range(5))
+    network.stop_nodes()
+    copy_files(network, copy, "gateways/0/*")
+    for index in (0, 1):
+        shutil.rmtree(copy.directory / f"validators/{index}")
+    require_setup(kill_alignment(create_network, copy, "validators/1/chain.log", "pwrite64", call_number), "no SIGKILL")
+    assert_copy_resumes(copy)

@@ -9,6 +9,7 @@ pub mod heap;
 mod host_resolver;
 mod http_client;
 pub mod node_process;
+pub mod owner_file;
 pub mod ownership;
 mod priority;
 pub mod process_limits;

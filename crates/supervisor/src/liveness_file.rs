@@ -6,6 +6,7 @@
 
 use std::io::{self, Write as _};
 use std::os::unix::fs::{FileExt as _, MetadataExt as _};
+use std::time::SystemTime;
 use std::{fs, ptr};
 
 use anyhow::{Context, Result};
@@ -25,6 +26,8 @@ struct LaunchRecord {
     boot_id: String,
     /// Tells a copy, even one that is restored in place, from the original on a file system that has failed.
     genesis_identity: FileIdentity,
+    /// This file's, for a restore that skips the unchanged `genesis.json`.
+    own_identity: Option<InodeIdentity>,
     confirmed_height: Height,
 }
 
@@ -34,10 +37,23 @@ struct FileIdentity {
     change_time: (i64, i64),
 }
 
+/// Unlike a `FileIdentity`, stays the same when the file is written.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct InodeIdentity {
+    inode: u64,
+    creation_time: Option<SystemTime>,
+}
+
+impl From<fs::Metadata> for InodeIdentity {
+    fn from(metadata: fs::Metadata) -> Self {
+        Self { inode: metadata.ino(), creation_time: metadata.created().ok() }
+    }
+}
+
 /// A directory whose files were read at different moments of a run.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct RunningCopy {
-    /// Was confirmed before the launch, and so before the copy began.
+    /// Was confirmed before the last launch. It is 0 for a declared copy, which may have begun before that launch.
     pub confirmed_height: Height,
 }
 
@@ -48,18 +64,24 @@ fn read_genesis_identity(data_dir: &DataDir) -> io::Result<FileIdentity> {
 
 /// `Some` if `liveness.bin` proves that `data_dir` is such a copy, or if the user has declared it one.
 pub(crate) fn detect_running_copy(data_dir: &DataDir) -> Result<Option<RunningCopy>> {
+    if is_present(&data_dir.get_running_copy_path())? {
+        return Ok(Some(RunningCopy::default()));
+    }
     let path = data_dir.get_liveness_path();
     let bytes =
         ignore_not_found(fs::read(&path)).with_context(|| format!("cannot read {}", path.display()))?;
     let find_proof = || {
         let (word, json) = bytes.as_ref()?.split_first_chunk()?;
         let record: LaunchRecord = serde_json::from_slice(json).ok()?;
+        let own_identity = InodeIdentity::from(fs::metadata(&path).ok()?);
+        let is_copy = record.genesis_identity != read_genesis_identity(data_dir).ok()?
+            || record.own_identity.is_some_and(|identity| identity != own_identity);
         let is_proven = u32::from_ne_bytes(*word) & FUTEX_TID_MASK != 0
             && record.boot_id == fs::read_to_string(BOOT_ID_PATH).ok()?
-            && record.genesis_identity != read_genesis_identity(data_dir).ok()?;
+            && is_copy;
         is_proven.then_some(RunningCopy { confirmed_height: record.confirmed_height })
     };
-    Ok(find_proof().or(is_present(&data_dir.get_running_copy_path())?.then(RunningCopy::default)))
+    Ok(find_proof())
 }
 
 /// Replaces what `detect_running_copy` reads. Call it before any node starts, on a thread that ends with the process.
@@ -68,12 +90,13 @@ pub(crate) fn record_launch(data_dir: &DataDir, history: &MachineHistory) -> Res
     remove_file(&data_dir.get_running_copy_path())?;
     remove_file(&path)?;
     let create_file = || {
+        let mut file = recreate_file(&path, PRIVATE_FILE_MODE)?;
         let record = LaunchRecord {
             boot_id: fs::read_to_string(BOOT_ID_PATH)?,
             genesis_identity: read_genesis_identity(data_dir)?,
+            own_identity: Some(file.metadata()?.into()),
             confirmed_height: history.get_confirmed_height(),
         };
-        let mut file = recreate_file(&path, PRIVATE_FILE_MODE)?;
         file.write_all(&[&0_u32.to_ne_bytes(), &serde_json::to_vec(&record)?[..]].concat())?;
         register_robust_futex(&fs::File::options().read(true).write(true).open(&path)?)?;
         file.write_all_at(&rustix::thread::gettid().as_raw_nonzero().get().to_ne_bytes(), 0)

@@ -9,16 +9,17 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use rayon::prelude::*;
 use wildgate_control::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
 use wildgate_node::data_dir::{DataDir, OWNER_FILE_NAME, remove_file};
+use wildgate_node::owner_file::OwnerFile;
 use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, read_receipt_height};
 use wildgate_payload::SingleShardEncoder;
 use wildgate_storage::{LOG_FILE_NAME, Log, LogChain, truncate_at_offset, truncate_from_height};
 use wildgate_types::{
-    Block, BlockData, Committee, Height, LogRecord, Peer, ProducerId, QuorumCertificate, VoteData,
+    Block, BlockData, Committee, Height, History, LogRecord, Peer, ProducerId, QuorumCertificate, VoteData,
 };
 
 use crate::liveness_file::{RunningCopy, detect_running_copy};
@@ -27,13 +28,22 @@ use crate::node_log::NodeLog;
 const THREAD_COUNT: usize = 4;
 
 /// The validators that lack a vote which a stored certificate has. A hostile one also votes without storing it.
-fn count_outdated_logs(logs: &[NodeLog], hostile: &BTreeSet<u16>) -> usize {
-    let is_outdated = |log: &&NodeLog| {
-        let (Peer::Validator(index), Some(_)) = (log.owner, log.get_intact_state()) else { return false };
-        let mut certificates = logs.iter().flat_map(|log| &log.certificate);
-        log.is_honest(hostile) && certificates.any(|stored| log.reader.lacks_vote(index, stored))
-    };
-    logs.iter().filter(is_outdated).count()
+fn count_outdated_logs(logs: &[NodeLog], source: &NodeLog, hostile: &BTreeSet<u16>) -> usize {
+    let mut current_logs: Vec<_> =
+        logs.iter().filter(|log| log.is_honest(hostile) && log.get_intact_state().is_some()).collect();
+    let (honest_count, max_height) = (current_logs.len(), source.reader.get_committed_height());
+    let min_height =
+        current_logs.iter().map(|log| log.reader.get_committed_height()).fold(max_height, Height::min);
+    let blocks = (min_height.0 + 1..=max_height.0)
+        .filter_map(|height| source.reader.read_block(Height(height)))
+        .chain(source.reader.list_uncommitted_blocks());
+    let certificates = blocks.map(|block| block.parent_certificate);
+    for certificate in certificates.chain(logs.iter().filter_map(|log| log.certificate.clone())) {
+        current_logs.retain(
+            |log| !matches!(log.owner, Peer::Validator(index) if log.reader.lacks_vote(index, &certificate)),
+        );
+    }
+    honest_count - current_logs.len()
 }
 
 fn count_intact_logs(logs: &[NodeLog]) -> usize {
@@ -139,16 +149,10 @@ impl LogAlignment<'_> {
                 return Ok(None);
             };
             check_common_history(committee, &logs, source)?;
-            let (intact_count, outdated_count) =
-                (count_intact_logs(&logs), count_outdated_logs(&logs, hostile));
-            let lacks_quorum = intact_count < committee.get_quorum();
-            // Up to `f` validators recover by themselves. More lack votes if the network stopped during a copy.
-            let can_recover = self.was_stopped
-                && self.running_copy.is_none()
-                && intact_count - outdated_count >= committee.get_quorum();
+            let lacks_quorum = count_intact_logs(&logs) < committee.get_quorum();
             let committed_height = source.reader.get_committed_height();
             let quorum_height = match find_quorum_height(committee, &logs, hostile) {
-                Some(_) if outdated_count == 0 || can_recover => {
+                Some(_) if !self.needs_completion(&logs, source) => {
                     self.drop_future_timeouts(&logs, certificate, committed_height)?;
                     return Ok(Some(committed_height));
                 }
@@ -163,10 +167,21 @@ impl LogAlignment<'_> {
                 self.check_confirmed_height(certificate.vote.height)?;
                 self.drop_future_timeouts(&logs, certificate, committed_height)?;
                 self.complete_logs(&logs, source, certificate, &blocks, lacks_quorum)?;
+                // A validator may have been wiped between the reads of its two files.
+                for log in logs.iter().filter(|_| self.running_copy.is_some()) {
+                    OwnerFile::accept_salt(&log.directory, log.reader.get_salt())?;
+                }
                 return Ok(Some(committed_height));
             };
             self.drop_blocks(&logs, block)?;
         }
+    }
+
+    fn needs_completion(&self, logs: &[NodeLog], source: &NodeLog) -> bool {
+        // Up to `f` validators recover by themselves. More lack votes if the network stopped during a copy.
+        let surplus_count = count_intact_logs(logs).saturating_sub(self.committee.get_quorum());
+        let max_outdated_count = if self.was_stopped { surplus_count } else { 0 };
+        self.running_copy.is_some() || count_outdated_logs(logs, source, &self.hostile) > max_outdated_count
     }
 
     fn is_recovering(&self, log: &NodeLog) -> bool {
@@ -221,8 +236,15 @@ impl LogAlignment<'_> {
             Some(copy) => copy.confirmed_height,
             None => self.history.get_confirmed_height().max(read_receipt_height(self.data_dir, nodes)?),
         };
-        ensure!(confirmed_height <= last_height, self.create_loss_error(confirmed_height));
-        Ok(())
+        if confirmed_height <= last_height {
+            return Ok(());
+        }
+        let error = self.create_loss_error(confirmed_height);
+        ensure!(self.running_copy.is_some(), error);
+        bail!(
+            "{error}; if the network was resumed during the copy, create the file {} to drop what was saved during the copy",
+            self.data_dir.get_running_copy_path().display()
+        )
     }
 
     /// Removes `first_block` and all later ones from every log, if they were proposed during a copy.
@@ -280,7 +302,7 @@ impl LogAlignment<'_> {
         replaces_lost: bool,
     ) -> Result<()> {
         let VoteData { rank, height, .. } = certificate.vote;
-        tracing::warn!("the logs are from different moments; all are completed up to height {height}");
+        tracing::warn!("the logs may be from different moments; all are completed up to height {height}");
         let (validator_logs, gateway_logs) =
             logs.split_at(logs.partition_point(|log| matches!(log.owner, Peer::Validator(_))));
         let lacks_shards =

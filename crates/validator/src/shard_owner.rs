@@ -1,27 +1,12 @@
 //! Recognizes another validator's log by its shards or by `owner.json`, since the log does not name its owner.
 
-use std::collections::BTreeSet;
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
 use wildgate_node::data_dir::{FORMAT_VERSION, OWNER_FILE_NAME, read_versioned_json, write_json_durably};
+use wildgate_node::owner_file::OwnerFile;
 use wildgate_node::progress::report_progress;
 use wildgate_storage::{LOG_FILE_NAME, Log, LogReader};
 use wildgate_types::{Block, BlockData, Committee, Height, History, ValidatorIndex};
-
-/// Exists where the samples do not suffice: with `data_shards = 1`, under which all validators have equal shards, and
-/// once foreign data was found, whose samples may be repaired before the rest. A damaged file is written again.
-#[derive(PartialEq, Serialize, Deserialize)]
-struct OwnerFile {
-    format_version: u32,
-    validator: ValidatorIndex,
-    /// Identifies the log that the file describes.
-    log_salt: u32,
-    /// Those of the logs that `validator` had before, which may be restored.
-    #[serde(default)]
-    previous_salts: BTreeSet<u32>,
-    has_foreign_data: bool,
-}
 
 /// Samples each block whose payload is larger than all before it. Several validators can have equal shards of a
 /// small payload, and a check of all shards would slow every start.
