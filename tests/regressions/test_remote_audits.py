@@ -6,7 +6,9 @@ import time
 
 import pytest
 
-from harness.conditions import require_setup, wait_until
+from harness.conditions import map_concurrently, require_setup, wait_until
+from harness.processes import start_process
+from harness.records import build_bet
 
 
 def assert_audit_covers(machine, record_count):
@@ -38,3 +40,22 @@ def test_remote_export_trusts_wiped_validator(start_cluster):
     shutil.rmtree(second.directory / "validators/3")
     require_setup(wait_until((second.directory / "validators/3/chain.log").exists, 30), "validator 3 did not restart")
     assert_audit_covers(second, 10)
+
+
+def test_concurrent_remote_audits_fail(start_cluster):
+    """An audit whose connections are displaced fails, or has a note on each validator that it did not hear."""
+    cluster = start_cluster(2, validator_count=8)
+    cluster.save_values(range(50))
+    for result in map_concurrently(lambda machine: machine.run_command("audit", "--json"), cluster.machines * 16):
+        assert result.returncode == 0, result.stderr
+        assert json.loads(result.stdout)["notes"] == []
+
+
+def test_audit_follows_killed_remote_export(start_cluster):
+    """The export exceeds its pipe, so it has the lease when it is killed."""
+    cluster = start_cluster(2, validator_count=4)
+    cluster.save_records([build_bet("x" * 10_000)] * 200)
+    with start_process(*cluster.machines[0].build_command("export", "-")) as export:
+        require_setup(export.stdout.read(1), "the export has no output")
+        export.kill()
+    cluster.machines[1].assert_command("audit")

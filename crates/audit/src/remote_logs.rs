@@ -9,7 +9,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_consensus::LightClient;
-use wildgate_control::{DataDir, KeyFile, NetworkDescriptor};
+use wildgate_control::audit_lease::AuditLease;
+use wildgate_control::{ControlClient, DataDir, KeyFile, NetworkDescriptor};
 use wildgate_node::NodeFaults;
 use wildgate_shards::ShardFetcher;
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
@@ -29,7 +30,8 @@ const SEGMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_QUEUED_REPORT_COUNT: usize = 64;
 
 pub struct RemoteLogs {
-    runtime: Runtime,
+    lease: AuditLease,
+    _runtime: Runtime,
     fetcher: ShardFetcher,
     /// From height 1.
     blocks: Vec<Block>,
@@ -217,17 +219,17 @@ impl RemoteLogs {
         let (keys, addresses) =
             (KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, descriptor.build_address_book());
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let (transport, events) = {
-            let _context = runtime.enter();
+        let lease = AuditLease::new(ControlClient::new(descriptor)?, runtime.handle().clone());
+        let (transport, events) = lease.run_exclusively(async {
             let faults = watch::Sender::new(NodeFaults::default()).subscribe();
-            Transport::start(committee.clone(), identity, &keys, addresses, None, faults)?
-        };
+            Transport::start(committee.clone(), identity, &keys, addresses, None, faults)
+        })?;
         let fetcher = ShardFetcher::new(committee.clone(), transport.clone(), None);
         let (sender, reports) = mpsc::channel(MAX_QUEUED_REPORT_COUNT);
         runtime.spawn(route_events(events, transport.clone(), fetcher.clone(), sender));
         let mut download =
             ChainDownload { committee: committee.clone(), transport, reports, certified_height: Height(0) };
-        let heads = runtime.block_on(download.collect_heads(hostile_validators, notes));
+        let heads = lease.run_exclusively(download.collect_heads(hostile_validators, notes));
         let mut receipt_height = gateways.max_height;
         // A gateway's answer does not replace this check: a quorum elsewhere may have adopted that gateway.
         let unreported_count = committee.get_validator_count() - heads.len();
@@ -238,9 +240,9 @@ impl RemoteLogs {
         if !gateways.is_complete {
             receipt_height = receipt_height.max(download.certified_height);
         }
-        let (blocks, proof) = runtime.block_on(download.fetch_blocks(&heads, receipt_height))?;
-        let heads = runtime.block_on(download.confirm_heads(heads, &blocks, notes));
-        Ok(Self { runtime, fetcher, blocks, proof, heads, receipt_height })
+        let (blocks, proof) = lease.run_exclusively(download.fetch_blocks(&heads, receipt_height))?;
+        let heads = lease.run_exclusively(download.confirm_heads(heads, &blocks, notes));
+        Ok(Self { lease, _runtime: runtime, fetcher, blocks, proof, heads, receipt_height })
     }
 }
 
@@ -263,7 +265,7 @@ impl NetworkLogs for RemoteLogs {
 
     /// A shortage is no violation here, because the shards may be on validators that are down.
     fn restore_payloads(&self, blocks: &[Block]) -> Result<Vec<Blob>, AuditError> {
-        let payloads = self.runtime.block_on(self.fetcher.fetch_payloads(blocks));
+        let payloads = self.lease.run_exclusively(self.fetcher.fetch_payloads(blocks));
         Ok(payloads.map_err(|error| anyhow!("cannot fetch the records: {error}"))?.concat())
     }
 }

@@ -232,7 +232,7 @@ impl ControlClient {
         }
     }
 
-    async fn request_json<T: DeserializeOwned>(
+    pub(crate) async fn request_json<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,

@@ -6,6 +6,7 @@
 pub mod access;
 pub mod addresses;
 pub mod attribution;
+pub mod audit_lease;
 pub mod control_client;
 pub mod descriptor;
 pub mod fault;

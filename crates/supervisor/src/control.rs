@@ -20,6 +20,7 @@ use wildgate_control::{NetworkState, ProcessState, Timeline, translate_type_name
 use wildgate_node::working_directory::expand_working_directory;
 
 use crate::attribution::{list_faults, report_test};
+use crate::audit_lease::create_audit_lease_routes;
 use crate::dashboard::create_dashboard_routes;
 use crate::machines::PLAN_PATH;
 use crate::openapi::build_openapi_document;
@@ -41,6 +42,7 @@ pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpList
         .route("/v1/faults/{id}", delete(end_fault))
         .route("/v1/tests", post(report_test))
         .merge(create_test_control_routes())
+        .merge(create_audit_lease_routes())
         .merge(create_dashboard_routes())
         .route_layer(from_fn_with_state(Arc::clone(&supervisor), forward_to_coordinator));
     let router = create_machine_routes()

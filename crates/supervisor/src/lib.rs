@@ -6,6 +6,7 @@
 
 mod app_activity;
 mod attribution;
+mod audit_lease;
 mod control;
 mod dashboard;
 mod findings;
