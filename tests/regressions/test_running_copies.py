@@ -223,6 +223,20 @@ def test_running_copy_without_shards_of_earlier_records_is_refused(start_network
     assert_launch_keeps_logs(copy)
 
 
+@pytest.mark.open_bug("which may be confirmed")
+def test_successive_losses_during_copy_are_refused(start_network, create_network):
+    """Only validator 1 has the last shards, and with the two lost ones it forms a quorum."""
+    network, copy = start_network("data_shards = 2"), create_network("copy")
+    network.save_values(range(5))
+    copy_files(network, copy)
+    network.save_values(range(20))
+    network.stop_nodes()
+    copy_files(network, copy, "validators/1/*")
+    for index in (2, 3):
+        shutil.rmtree(copy.directory / f"validators/{index}")
+    assert_copy_resumes(copy)
+
+
 def test_running_copy_keeps_future_timeout_certificate(start_network, create_network):
     """Validator 3 learns of later epochs only from the gateway, and its log is copied last."""
     network, copy = start_network("epoch_length = 8"), create_network("copy")
