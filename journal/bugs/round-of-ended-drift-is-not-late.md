@@ -14,11 +14,10 @@ signers compute such a round, so any two replies include it. A writer knows whic
 cutoffs of those that name a listed one. A signature proves a round early only until it is due. From then on two operators must list
 it, or one could flag a draw whose outcome it dislikes.
 
-**Cost:** Wire version 5. The chain's format and rules are unchanged. Three kinds of timely draws are flagged too:
+**Cost:** Wire version 5. The chain's format and rules are unchanged. Two kinds of timely draws are flagged too:
 
 - those of the same writer and block on a lower round;
-- those up to the highest early round whose cutoffs a successor or another writer states, since it does not know their rounds;
-- those between two early rounds that an operator has merged, once 1,024 are not yet due. At first it evicted the lowest and flagged
+- those between two early rounds that an operator has [merged](merged-leaks-flag-unleaked-rounds.md). At first it evicted the lowest and flagged
   all below it, so a long drift of a year would have made every draw late for that year.
 
 **Tests:** `test_round_of_ended_drift_is_not_late`, `both_signers_of_an_early_round_report_it_after_their_drift` and

@@ -260,6 +260,20 @@ def test_round_of_ended_drift_is_not_late(network):
     assert_known_draw_is_late(network, round_number)
 
 
+def test_staggered_drifts_leave_known_draw_timely(network):
+    next_round = network.get_status()["next_draw_round"]
+    network.inject_fault("beacon_drift", operators=[0], offset="-10m")
+    time.sleep(0.2)
+    network.inject_fault("beacon_drift", operators=[1], offset="-1h")
+    require_setup(wait_until(lambda: get_latest_round(network) > next_round + 100, 30, 0.02), "no round is early")
+    round_number = get_latest_round(network)
+    network.heal_faults()
+    send_signal([network.get_pid("operators", 0)], signal.SIGKILL)
+
+    position = network.save_records([build_draw("known", round_number)])["first_position"]
+    assert wait_until(lambda: network.get_draw(position)["late"], 30)
+
+
 def test_leaked_round_is_not_late(network):
     network.inject_fault("leak_round", key="leak")
     round_number = network.get_status()["next_draw_round"] + 8
@@ -280,6 +294,37 @@ def test_leak_flags_only_later_draws_on_its_round(start_network):
 
     draws = [network.get_draw(receipt["first_position"], wait_s=50, index=1) for receipt in receipts]
     assert [(draw["status"], draw["late"]) for draw in draws] == [("ready", index == 2) for index in range(4)]
+
+
+@pytest.mark.parametrize("successor_index", [0, 1])
+def test_gateway_crash_flags_draw_on_unleaked_round(start_network, successor_index):
+    """Two operators are stopped, so the first process of gateway 0 states no cutoff."""
+    network = start_network('gateways = 2\nbeacon_period = "1s"')
+    network.inject_fault("leak_round", key="leak")
+    leaked_round = network.get_status()["next_draw_round"] + 86_400
+    network.save_records([build_draw("selected", leaked_round, "leak")])
+    paths = [network.directory / f"operators/{index}/early-rounds.json" for index in range(3)]
+    require_setup(wait_until(lambda: all(path.exists() for path in paths), 30), "no round leaked")
+    pids = [network.get_pid("operators", index) for index in (1, 2)]
+    send_signal(pids, signal.SIGSTOP)
+    rounds = [leaked_round, network.get_status()["next_draw_round"] + 15]
+    receipts = [network.save_records([build_draw("draw", round_number)]) for round_number in rounds]
+
+    def has_last_reading():
+        path = network.directory / "operators/0/readings.json"
+        readings = json.loads(path.read_text())["readings"]["0"] if path.exists() else []
+        return any(reading["clock"]["verified_height"] == receipts[-1]["height"] for reading in readings)
+
+    require_setup(wait_until(has_last_reading, 30), "operator 0 did not store the reading")
+    crash_id = network.inject_fault("gateway_crash", gateways=[0])
+    send_signal(pids, signal.SIGCONT)
+    if successor_index == 0:
+        network.end_fault(crash_id)
+        network.wait_for_gateway()
+
+    draw = network.get_draw(receipts[1]["first_position"], wait_s=60, index=successor_index)
+    assert (draw["status"], draw["late"]) == ("ready", False)
+    assert network.get_draw(receipts[0]["first_position"], index=successor_index)["late"]
 
 
 def test_leaked_round_is_late_after_resume(start_network):

@@ -363,3 +363,8 @@ def test_status_wait_ignores_lag_after_machine_partition(start_cluster):
     cluster.set_partition([])
     cluster.assert_command("status", "--wait", "60s")
     assert cluster.get_status(role="validators", index=1)["record_count"] == 1
+
+
+def test_init_warns_of_machine_with_two_beacon_shares(create_network):
+    result = create_network().run_command("init", "--validators", 4, "--seed", 1, "--hosts", "127.0.0.1,127.0.0.2")
+    assert "can compute every operator's share" in result.stdout + result.stderr

@@ -15,7 +15,7 @@ use wildgate_types::{
 };
 
 use crate::BeaconLedger;
-use crate::early_rounds::{EarlyRoundChecker, EarlyRoundReport};
+use crate::early_rounds::{BatchRounds, EarlyRoundChecker, EarlyRoundReport, MissingBatchRounds};
 use crate::reading_subject::Subject;
 use crate::uncovered_batches::UncoveredBatches;
 
@@ -211,12 +211,25 @@ impl DrawReadings {
     }
 
     pub fn has_ready_cutoff(&self) -> bool {
-        self.subjects.values().any(|subject| subject.find_ready_clock().is_some())
+        self.subjects
+            .values()
+            .any(|subject| subject.get_blocked_height().is_none() && subject.find_ready_clock().is_some())
+    }
+
+    /// The lowest height whose cutoffs wait for `set_batch_rounds`.
+    pub fn get_required_payload_height(&self) -> Option<Height> {
+        self.subjects.values().filter_map(Subject::get_blocked_height).min()
+    }
+
+    /// `rounds` replaces those of the previous call.
+    pub fn set_batch_rounds(&mut self, rounds: BatchRounds) {
+        self.checker.loaded_rounds = rounds;
+        self.subjects.values_mut().for_each(|subject| subject.blocked_height = None);
     }
 
     /// The cutoffs for a header that this writer will resend until it is committed. It states one reading per writer, since
     /// every validator works for each batch that they cover, and those of a long outage would all fall into one block.
-    /// A batch that names an early round gets that round as its cutoff.
+    /// A batch that names an early round gets that round as its cutoff, so one of another process may wait for its payload.
     pub fn take_cutoffs(&mut self, ledger: &BeaconLedger) -> Vec<Cutoff> {
         let mut cutoffs: Vec<Cutoff> = Vec::new();
         for (&producer, subject) in &mut self.subjects {
@@ -225,10 +238,17 @@ impl DrawReadings {
             let batches = ledger.get_cutoffs().get_uncovered_batches().get(&producer);
             let batches = batches.into_iter().flat_map(|batches| batches.list_from(first_height));
             let mut rounds = BTreeMap::from([(clock.verified_height, clock.round)]);
+            subject.blocked_height = None;
             for batch in batches.take_while(|batch| batch.height <= clock.verified_height) {
                 let round = rounds.entry(batch.height).or_insert(clock.round);
-                *round =
-                    self.checker.find_known_round(&subject.early_reports, batch, *round).unwrap_or(*round);
+                match self.checker.find_known_round(&subject.early_reports, batch, *round) {
+                    Ok(known_round) => *round = known_round.unwrap_or(*round),
+                    Err(MissingBatchRounds) => {
+                        subject.blocked_height = Some(batch.height);
+                        rounds.retain(|height, _| *height < batch.height);
+                        break;
+                    }
+                }
             }
             for (verified_height, round) in rounds {
                 cutoffs.pop_if(|last| (last.producer, last.clock.round) == (producer, round));

@@ -9,8 +9,14 @@ use wildgate_types::{Committee, EarlyRound, Position, PublishedRound, Round};
 use crate::reading_subject::OPERATOR_QUORUM;
 use crate::uncovered_batches::UncoveredBatch;
 
-/// Bounds the memory while draws get no cutoffs. A further batch counts as naming every round.
+/// Bounds the memory while draws get no cutoffs. The rounds of a further batch are loaded when they are needed.
 const MAX_BATCH_ROUND_COUNT: usize = 4_096;
+
+/// The rounds that the draws of committed batches name, by each batch's first position.
+pub type BatchRounds = BTreeMap<Position, BTreeSet<Round>>;
+
+/// A batch's cutoff depends on its rounds, which only its payload has.
+pub(crate) struct MissingBatchRounds;
 
 /// The early rounds in one operator's reply. They are not verified.
 #[derive(Default)]
@@ -34,6 +40,8 @@ pub(crate) struct EarlyRoundChecker {
     committee: Arc<Committee>,
     /// The first position of each uncovered batch of this process, with each round that its draws name.
     batch_rounds: BTreeSet<(Position, Round)>,
+    /// The last result of reading payloads.
+    pub loaded_rounds: BatchRounds,
     /// The rounds that an operator has proved to be published.
     proven_rounds: BTreeSet<Round>,
     /// By operator. Its proofs are then ignored, since each costs a pairing check.
@@ -45,6 +53,7 @@ impl EarlyRoundChecker {
         Self {
             committee,
             batch_rounds: BTreeSet::new(),
+            loaded_rounds: BatchRounds::new(),
             proven_rounds: BTreeSet::new(),
             has_forged_proof: [false; _],
         }
@@ -62,20 +71,22 @@ impl EarlyRoundChecker {
         }
     }
 
-    /// The highest round above `cutoff` that `batch` names and that may have been public before its commit. A batch
-    /// of another process counts as naming every round.
+    /// The highest round above `cutoff` that `batch` names and that may have been public before its commit.
     pub fn find_known_round(
         &mut self,
         reports: &[EarlyRoundReport; OPERATOR_COUNT],
         batch: UncoveredBatch,
         cutoff: Round,
-    ) -> Option<Round> {
+    ) -> Result<Option<Round>, MissingBatchRounds> {
         let range = (batch.first_position, Round(0))..=(batch.first_position, Round(u64::MAX));
         let mut rounds: BTreeSet<_> = self.batch_rounds.range(range).map(|(_, round)| *round).collect();
-        if rounds.is_empty() {
+        let loaded_rounds = self.loaded_rounds.get(&batch.first_position);
+        let are_rounds_missing = rounds.is_empty() && loaded_rounds.is_none();
+        rounds.extend(loaded_rounds.into_iter().flatten());
+        if are_rounds_missing {
             rounds = reports.iter().flat_map(|report| report.rounds.keys()).copied().collect();
         }
-        rounds.into_iter().rev().take_while(|round| *round > cutoff).find(|round| {
+        let known_round = rounds.into_iter().rev().take_while(|round| *round > cutoff).find(|round| {
             let proofs = reports
                 .each_ref()
                 .map(|report| report.find_round(*round).filter(|early| early.saved_height < batch.height));
@@ -84,7 +95,8 @@ impl EarlyRoundChecker {
                     && proofs[index].is_some_and(|early| self.verify_proof(index, &early.published))
             };
             proofs.iter().flatten().count() >= OPERATOR_QUORUM || (0..OPERATOR_COUNT).any(has_proof)
-        })
+        });
+        if are_rounds_missing && known_round.is_some() { Err(MissingBatchRounds) } else { Ok(known_round) }
     }
 
     pub fn verify_proof(&mut self, operator_index: usize, published: &PublishedRound) -> bool {

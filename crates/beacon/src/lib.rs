@@ -30,6 +30,7 @@ pub use drand::*;
 pub use draw::*;
 pub use draw_gate::*;
 pub use draw_readings::DrawReadings;
+pub use early_rounds::BatchRounds;
 pub use entry::*;
 pub use forcing::{CLAIM_RECORD_INDEX, InstructionClaim, find_forced_outcome};
 pub use header_clock::HeaderClock;

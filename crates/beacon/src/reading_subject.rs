@@ -46,9 +46,16 @@ pub(crate) struct Subject {
     /// The draws up to its height get at least its round, which was public while this writer's clock showed an earlier one.
     pub min_cutoff: WriterClock,
     pub next_send_time: Duration,
+    /// The height at which the last header's cutoffs stopped, because a batch's rounds were missing.
+    pub blocked_height: Option<Height>,
 }
 
 impl Subject {
+    /// `blocked_height`, unless another writer has covered it since.
+    pub fn get_blocked_height(&self) -> Option<Height> {
+        self.blocked_height.filter(|height| *height > self.stated_height)
+    }
+
     /// The highest height up to which a quorum of operators has stored a reading of `round` or earlier.
     fn find_stored_height(&self, round: Round) -> Height {
         let mut heights = self.replies.each_ref().map(|reply| {

@@ -11,7 +11,7 @@ use tokio::sync::{Notify, mpsc, watch};
 use wildgate_consensus::LightClient;
 use wildgate_node::{AddressBook, NodeFaults, get_unix_time_ms};
 use wildgate_payload::{Request, SealedPayload};
-use wildgate_producer::{HeaderSigner, Producer, ProducerConfig, WriteQueue};
+use wildgate_producer::{BatchRounds, HeaderSigner, Producer, ProducerConfig, WriteQueue};
 use wildgate_transport::Transport;
 use wildgate_types::{BeaconMode, ByteArray, NodeKeys, Peer, ProducerId, Round, Tuning};
 
@@ -41,6 +41,7 @@ pub struct Client {
     rounds: mpsc::Sender<Round>,
     /// The last one that `try_request_round` has queued, since a page of draws repeats it.
     last_round: Arc<AtomicU64>,
+    batch_rounds: mpsc::Sender<BatchRounds>,
     transport: Transport,
     fetcher: ShardFetcher,
     shard_server: Arc<OnceLock<ShardServer>>,
@@ -98,6 +99,7 @@ impl Client {
         let producer = Producer::new(config, light_client, clock.read_time());
         let (status_sender, status) = watch::channel(producer.get_status());
         let (rounds, round_receiver) = mpsc::channel(MAX_QUEUED_ROUND_COUNT);
+        let (batch_rounds, batch_round_receiver) = mpsc::channel(1);
         let (shard_server, seal_observer) = (Arc::new(OnceLock::new()), Arc::new(OnceLock::new()));
         let beacon_mode = committee.get_parameters().beacon_mode;
         let driver = ClientDriver {
@@ -112,6 +114,7 @@ impl Client {
             observer,
             clock_file,
             status: status_sender,
+            batch_rounds: batch_round_receiver,
             sealing: FuturesOrdered::new(),
         };
         tokio::spawn(driver.run_until_stopped(events, round_receiver));
@@ -122,6 +125,7 @@ impl Client {
             beacon_mode,
             rounds,
             last_round: Arc::default(),
+            batch_rounds,
             transport,
             fetcher,
             shard_server,
@@ -256,6 +260,11 @@ impl Client {
         if self.last_round.load(Ordering::Relaxed) != round.0 && self.rounds.try_send(round).is_ok() {
             self.last_round.store(round.0, Ordering::Relaxed);
         }
+    }
+
+    /// For an owner that stores payloads. `rounds` must include the batches at the status's `required_payload_height`.
+    pub async fn set_batch_rounds(&self, rounds: BatchRounds) {
+        let _ = self.batch_rounds.send(rounds).await;
     }
 
     pub fn get_status(&self) -> ClientStatus {

@@ -12,7 +12,7 @@ use tokio::task::JoinHandle;
 use wildgate_consensus::{Envelope, Now};
 use wildgate_node::{get_confirmed_time_ms, get_unix_time_ms};
 use wildgate_payload::{Request, SealError, SealedPayload, seal_batch};
-use wildgate_producer::{Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
+use wildgate_producer::{BatchRounds, Producer, ProducerOutput, QueueAccess, SealedWrites, WriteQueue};
 use wildgate_transport::{EventReceiver, RoundTripSampler, Transport, TransportEvent};
 use wildgate_types::{Committee, Message, Peer, Round};
 
@@ -67,6 +67,7 @@ pub(crate) struct ClientDriver {
     pub observer: ChainObserver,
     pub clock_file: Option<ClockFile>,
     pub status: watch::Sender<ClientStatus>,
+    pub batch_rounds: mpsc::Receiver<BatchRounds>,
     /// In stream order, whichever thread finishes first.
     pub sealing: FuturesOrdered<JoinHandle<Result<SealedWrites<Reply>, SealError>>>,
 }
@@ -113,6 +114,7 @@ impl ClientDriver {
                     Some(round) => self.producer.request_round(round),
                     None => return,
                 },
+                Some(rounds) = self.batch_rounds.recv() => self.producer.set_batch_rounds(rounds),
                 () = queue.wakeup.notified() => {}
                 () = &mut timer => {}
             }

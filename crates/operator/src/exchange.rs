@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{BlsSignature, Committee, Message, OperatorIndex, Peer, Round, get_share_index};
+use wildgate_types::{BlsSignature, Committee, Height, Message, OperatorIndex, Peer, Round, get_share_index};
 
 use crate::pacing::Pace;
 use crate::{MAX_BACKLOG_ROUND_COUNT, OperatorSigner, Recipient};
@@ -54,11 +54,18 @@ impl<Value, const CAPACITY: usize> BoundedMap<Value, CAPACITY> {
     }
 }
 
+/// A round for which this operator has only its own partial.
+pub struct PendingRound {
+    pub recipients: BTreeSet<Recipient>,
+    /// The draws up to this height were saved before this operator sent its partial.
+    pub saved_height: Height,
+}
+
 pub enum PartialOutcome {
     Unneeded,
     Invalid,
-    /// The round is complete, and these recipients were waiting for it.
-    Combined(BTreeSet<Recipient>),
+    /// The round is complete.
+    Combined(PendingRound),
 }
 
 pub struct Exchange {
@@ -69,8 +76,9 @@ pub struct Exchange {
     pub has_duplicate_share: bool,
     partials: BoundedMap<BlsSignature, MAX_PENDING_ROUND_COUNT>,
     signatures: BoundedMap<BlsSignature, MAX_CACHED_ROUND_COUNT>,
-    /// The rounds for which this operator has only its own partial, with their recipients.
-    pending: BoundedMap<BTreeSet<Recipient>, MAX_PENDING_ROUND_COUNT>,
+    pending: BoundedMap<PendingRound, MAX_PENDING_ROUND_COUNT>,
+    /// The highest height whose commit a writer has reported to this process.
+    pub saved_height: Height,
     /// The next retry continues below this round.
     retried_round: Round,
     /// By operator.
@@ -92,6 +100,7 @@ impl Exchange {
             partials: BoundedMap::new(),
             signatures: BoundedMap::new(),
             pending: BoundedMap::new(),
+            saved_height: Height(0),
             retried_round: Round(0),
             partial_paces: [PARTIAL_PACE; _],
             invalid_partial_paces: [INVALID_PARTIAL_PACE; _],
@@ -139,19 +148,32 @@ impl Exchange {
         recipients: impl IntoIterator<Item = Recipient>,
         messages: &mut Vec<(Peer, Message)>,
     ) {
+        self.send_request(round, messages);
+        let create_round = || PendingRound { recipients: BTreeSet::new(), saved_height: self.saved_height };
+        self.pending.get_or_insert(round, create_round).recipients.extend(recipients);
+    }
+
+    fn send_request(&mut self, round: Round, messages: &mut Vec<(Peer, Message)>) {
         let signature = self.load_partial(round);
         for peer in list_other_operators(self.index) {
             messages.push((peer, Message::PartialSignature { round, signature }));
             messages.push((peer, Message::AttestationRequest { round }));
         }
-        self.pending.get_or_insert(round, BTreeSet::new).extend(recipients);
     }
 
     /// Makes `recipient` wait for `round` if that is pending.
     pub fn join_round(&mut self, round: Round, recipient: Recipient) {
-        if let Some(recipients) = self.pending.values.get_mut(&round) {
-            recipients.insert(recipient);
+        if let Some(pending) = self.pending.values.get_mut(&round) {
+            pending.recipients.insert(recipient);
         }
+    }
+
+    pub fn list_pending_rounds(&self) -> Vec<Round> {
+        self.pending.values.keys().copied().collect()
+    }
+
+    pub fn remove_pending_round(&mut self, round: Round) {
+        self.pending.remove_round(round);
     }
 
     pub fn repeat_requests(&mut self, messages: &mut Vec<(Peer, Message)>) {
@@ -162,8 +184,7 @@ impl Exchange {
         rounds.truncate(RETRIED_OLD_ROUND_COUNT);
         self.retried_round = rounds.last().copied().unwrap_or_default();
         for round in [newest_round].into_iter().chain(rounds) {
-            let peers = list_other_operators(self.index);
-            messages.extend(peers.map(|peer| (peer, Message::AttestationRequest { round })));
+            self.send_request(round, messages);
         }
     }
 
@@ -195,6 +216,6 @@ impl Exchange {
             return PartialOutcome::Invalid;
         };
         self.signatures.get_or_insert(round, || signature);
-        PartialOutcome::Combined(self.pending.remove_round(round).unwrap_or_default())
+        self.pending.remove_round(round).map_or(PartialOutcome::Unneeded, PartialOutcome::Combined)
     }
 }

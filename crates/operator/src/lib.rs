@@ -25,7 +25,7 @@ mod state_file;
 mod threshold;
 
 pub use keys::{OperatorKeys, OperatorSigner};
-pub use operator::{MAX_BACKLOG_ROUND_COUNT, Operator};
+pub use operator::{EARLY_ROUND_MERGE_THRESHOLD, MAX_BACKLOG_ROUND_COUNT, Operator};
 pub use outbox::Recipient;
 pub use process::run_operator;
 pub use threshold::combine_partials;

@@ -8,18 +8,21 @@ use wildgate_node::{BeaconFaults, RequestAction, RequestFault};
 use wildgate_types::limits::MAX_EARLY_ROUND_COUNT;
 use wildgate_types::{
     BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message, OperatorIndex, Peer,
-    PublishedRound, Round,
+    PublishedRound, ReadingList, Round,
 };
 
 use crate::OperatorSigner;
 use crate::clock::{convert_to_real_ms, read_clock};
 use crate::equivocation::FalseValueId;
-use crate::exchange::{Exchange, PartialOutcome};
+use crate::exchange::{Exchange, PartialOutcome, PendingRound};
 use crate::outbox::{Recipient, RoundOutbox};
 use crate::pacing::{Pace, QueueOrder, RoundQueue};
+use crate::selected_rounds::MAX_ROUND_COUNT;
 
 /// The newest rounds that are published after a stall or a clock jump, newest first. Older ones are served on request.
 pub const MAX_BACKLOG_ROUND_COUNT: u64 = 128;
+/// From this many early rounds on, consecutive ones share an entry, which keeps the replies during a long drift small.
+pub const EARLY_ROUND_MERGE_THRESHOLD: usize = 1_024;
 /// The time between requests for a missing partial, and the longest time between timer inputs.
 const RETRY_INTERVAL_MS: u64 = 1_000;
 /// An old round costs the three operators about 6 ms. A producer's draws or a drand client wait for these.
@@ -97,8 +100,11 @@ impl Operator {
     /// A gateway has admitted a draw on `round` that `fault` selects. A leak follows the draw's commit at `saved_height`.
     pub fn select_round(&mut self, unix_ms: u64, fault: &RequestFault, round: Round, saved_height: Height) {
         // On demand the closure publishes the round. Until then it takes further draws, which no cutoff could flag.
+        // The early rounds include the leaks of earlier processes, and further ones would force a merge across a gap.
+        let mut future_rounds = self.early_rounds.range(self.get_due_round(unix_ms).get_next()..);
         if fault.action == RequestAction::LeakRound
-            && self.committee.get_parameters().beacon_mode == BeaconMode::OnDemand
+            && (self.committee.get_parameters().beacon_mode == BeaconMode::OnDemand
+                || future_rounds.nth(MAX_ROUND_COUNT - 1).is_some())
         {
             return;
         }
@@ -123,7 +129,7 @@ impl Operator {
         }
         if unix_ms.abs_diff(self.last_retry_unix_ms) >= RETRY_INTERVAL_MS {
             self.last_retry_unix_ms = unix_ms;
-            self.exchange.repeat_requests(&mut self.messages);
+            self.repeat_requests(unix_ms);
         }
         let current_round = self.get_clock_round(unix_ms);
         let skipped_round = self.last_round.0.max(current_round.0.saturating_sub(MAX_BACKLOG_ROUND_COUNT));
@@ -143,22 +149,38 @@ impl Operator {
         self.release_deliveries(unix_ms);
     }
 
+    /// A request includes this operator's partial, so the rounds of an ended drift are dropped first.
+    fn repeat_requests(&mut self, unix_ms: u64) {
+        for round in self.exchange.list_pending_rounds() {
+            if !self.may_sign_round(unix_ms, round) {
+                self.exchange.remove_pending_round(round);
+            }
+        }
+        self.exchange.repeat_requests(&mut self.messages);
+    }
+
+    /// `list` must be from a writer. A round that this operator signs from now on flags none of the draws that it covers.
+    pub fn record_readings(&mut self, list: &ReadingList) {
+        let heights = list.readings.iter().map(|reading| reading.clock.verified_height);
+        self.exchange.saved_height = heights.fold(self.exchange.saved_height, Height::max);
+    }
+
     pub fn handle_message(&mut self, unix_ms: u64, peer: Peer, message: &Message) {
         match (peer, message) {
             (_, &Message::AttestationRequest { round }) => {
                 self.handle_request(unix_ms, Recipient::Peer(peer), round)
             }
             (Peer::Operator(sender), &Message::PartialSignature { round, signature })
-                if self.faults.stall.is_none() =>
+                if self.faults.stall.is_none() && self.may_sign_round(unix_ms, round) =>
             {
                 self.join_early_round(unix_ms, sender, round);
                 match self.exchange.add_partial(unix_ms, sender, round, signature) {
                     PartialOutcome::Unneeded => {}
                     PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
-                    PartialOutcome::Combined(mut recipients) => {
+                    PartialOutcome::Combined(PendingRound { mut recipients, saved_height }) => {
                         recipients.extend(self.producer_requests.remove_round(round));
                         self.increment_counter("combined_rounds");
-                        self.record_early_round(unix_ms, round);
+                        self.record_early_round(unix_ms, round, saved_height);
                         self.deliver_combined_round(unix_ms, round, recipients);
                         self.release_deliveries(unix_ms);
                     }
@@ -181,14 +203,14 @@ impl Operator {
     }
 
     /// `round` has just been computed.
-    fn record_early_round(&mut self, unix_ms: u64, round: Round) {
+    fn record_early_round(&mut self, unix_ms: u64, round: Round, saved_height: Height) {
         let is_listed =
             self.early_rounds.range(round..).next().is_some_and(|(_, early)| early.first_round <= round);
         let due_round = self.get_due_round(unix_ms);
         let is_early = round > due_round && !is_listed;
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
-        let saved_height = self.outbox.get_selected_rounds().get_leak_height(round).unwrap_or_default();
-        if self.early_rounds.len() == MAX_EARLY_ROUND_COUNT {
+        let leak_height = self.outbox.get_selected_rounds().get_leak_height(round).unwrap_or_default();
+        if self.early_rounds.len() >= EARLY_ROUND_MERGE_THRESHOLD {
             match self.early_rounds.first_entry().filter(|entry| *entry.key() <= due_round) {
                 Some(entry) => _ = entry.remove(),
                 None => self.merge_early_rounds(),
@@ -197,7 +219,7 @@ impl Operator {
         self.insert_early_round(EarlyRound {
             first_round: round,
             published: PublishedRound { round, group_signature },
-            saved_height,
+            saved_height: saved_height.max(leak_height),
         });
         self.has_unsaved_early_round = true;
     }
@@ -207,11 +229,17 @@ impl Operator {
     }
 
     /// Merges the two closest entries, the lowest if several are, so that the list is bounded and loses no round.
+    /// A merge across a gap flags the draws on the rounds in it, so only a full list has one.
     fn merge_early_rounds(&mut self) {
         let pairs = self.early_rounds.values().zip(self.early_rounds.values().skip(1));
         let closest =
             pairs.min_by_key(|(lower, upper)| upper.first_round.0.saturating_sub(lower.published.round.0));
         let Some((&lower, &upper)) = closest else { return };
+        if upper.first_round > lower.published.round.get_next()
+            && self.early_rounds.len() < MAX_EARLY_ROUND_COUNT
+        {
+            return;
+        }
         let first_round = lower.first_round.min(upper.first_round);
         let saved_height = lower.saved_height.min(upper.saved_height);
         self.early_rounds.remove(&lower.published.round);
@@ -260,6 +288,10 @@ impl Operator {
         }
         let queue = match requester {
             Recipient::Peer(peer @ Peer::Operator(operator)) => {
+                // Otherwise only the requester would compute and list the early round.
+                if round > self.get_due_round(unix_ms) && self.exchange.get_signature(round).is_none() {
+                    return;
+                }
                 let partial = self.exchange.answer_request(unix_ms, operator, round);
                 return self.messages.extend(partial.map(|message| (peer, message)));
             }
@@ -289,7 +321,7 @@ impl Operator {
             return;
         }
         match peer {
-            Peer::Operator(_) => self.exchange.repeat_requests(&mut self.messages),
+            Peer::Operator(_) => self.repeat_requests(unix_ms),
             Peer::Validator(_) if self.exchange.get_signature(self.last_round).is_some() => {
                 self.outbox.add_deliveries(self.last_round, [Recipient::Peer(peer)]);
                 self.release_deliveries(unix_ms);

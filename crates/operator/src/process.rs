@@ -116,6 +116,7 @@ impl EventLoop {
                 }
                 event = self.events.recv() => match event.context("the transport has stopped")? {
                     TransportEvent::Message(peer @ Peer::Producer(_), Message::Readings(list)) => {
+                        operator.lock().record_readings(&list);
                         _ = self.reading_lists.try_send((peer, list));
                     }
                     TransportEvent::Message(peer, message) => operator.lock().handle_message(get_confirmed_time_ms(), peer, &message),

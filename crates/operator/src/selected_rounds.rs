@@ -6,7 +6,7 @@ use wildgate_node::{FaultId, RequestAction, RequestFault};
 use wildgate_types::{Height, Round};
 
 /// Further rounds of either kind are published as usual.
-const MAX_ROUND_COUNT: usize = 4_096;
+pub(crate) const MAX_ROUND_COUNT: usize = 4_096;
 
 #[derive(Default)]
 pub struct SelectedRounds {

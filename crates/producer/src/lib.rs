@@ -40,3 +40,4 @@ pub use producer::{Producer, ProducerConfig, ProducerOutput};
 pub use queue::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_QUEUED_BYTES, QueueAccess, WriteQueue};
 pub use sealing::{SealJob, SealedWrites};
 pub use stream::{HeaderSigner, ProducerPhase};
+pub use wildgate_beacon::BatchRounds;

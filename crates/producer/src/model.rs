@@ -80,6 +80,8 @@ pub struct ClientStatus {
     pub counters: ClientCounters,
     /// Increases when the client has room for due rounds that it had to drop. Its owner then requests all rounds again.
     pub round_rescan_count: u64,
+    /// The cutoff of a draw at this height waits until the client's owner calls `set_batch_rounds`, or another writer states it.
+    pub required_payload_height: Option<Height>,
 }
 
 /// Totals since the client started.

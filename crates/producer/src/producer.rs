@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use wildgate_beacon::{BeaconLedger, ClockReturnDetector, DrawGate};
+use wildgate_beacon::{BatchRounds, BeaconLedger, ClockReturnDetector, DrawGate};
 use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::{
@@ -224,6 +224,7 @@ impl<Reply> Producer<Reply> {
             leader: self.light_client.get_leader(),
             counters: self.counters,
             round_rescan_count: self.beacon.round_rescan_count,
+            required_payload_height: self.beacon.readings.get_required_payload_height(),
         }
     }
 
@@ -477,6 +478,11 @@ impl<Reply> Producer<Reply> {
     /// Makes sure that `round`, which a draw names, gets committed once it is due.
     pub fn request_round(&mut self, round: Round) {
         self.beacon.insert_draw_round(self.light_client.get_chain().get_ledger(), round);
+    }
+
+    /// `rounds` must include the batches at the status's `required_payload_height`.
+    pub fn set_batch_rounds(&mut self, rounds: BatchRounds) {
+        self.beacon.readings.set_batch_rounds(rounds);
     }
 
     /// Call when an operator connects: it stores no closure, so it has to learn which on-demand rounds are closed.

@@ -24,6 +24,7 @@ struct TestNetwork {
     published_round: Option<PublishedRound>,
     /// By operator.
     early_rounds: [Option<EarlyRound>; 3],
+    batch_rounds: BTreeMap<Height, BatchRounds>,
 }
 
 struct TestWriter {
@@ -46,6 +47,7 @@ impl TestNetwork {
             now: Duration::ZERO,
             published_round: None,
             early_rounds: [None; 3],
+            batch_rounds: BTreeMap::new(),
         }
     }
 
@@ -58,6 +60,7 @@ impl TestNetwork {
         self.append_header(build_draw_header(writer.producer.0, 4, 0));
         let position = Position(100 * self.ledger.get_height().0);
         writer.readings.record_batch(&self.ledger, position, &[Round(round)].into());
+        self.batch_rounds.insert(self.ledger.get_height(), [(position, [Round(round)].into())].into());
     }
 
     /// Lets `INQUIRY_TIMEOUT` pass, and exchanges the lists of `writer` with `operators`.
@@ -92,7 +95,14 @@ impl TestNetwork {
         for _ in 0..3 {
             self.exchange_readings(writer, get_time_ms(round), operators);
             self.append_header(self.build_cutoff_header(writer, round));
-            while writer.readings.has_ready_cutoff() {
+            loop {
+                if let Some(height) = writer.readings.get_required_payload_height() {
+                    assert!(!writer.readings.has_ready_cutoff());
+                    writer.readings.set_batch_rounds(self.batch_rounds[&height].clone());
+                }
+                if !writer.readings.has_ready_cutoff() {
+                    break;
+                }
                 self.append_header(self.build_cutoff_header(writer, round));
             }
         }
@@ -234,8 +244,10 @@ fn replayed_readings_do_not_evict_a_timely_one() {
     let timely_clock = WriterClock { round: Round(2_000), verified_height: network.ledger.get_height() };
     for (successor_index, is_behind) in [(0, false), (1, false), (0, true)] {
         let (ledger, operators) = (network.ledger.clone(), network.operators.clone());
-        let (mut run, mut successor) =
-            (TestNetwork { ledger, operators, ..network }, start_writer(successor_index, Vec::new()));
+        let (mut run, mut successor) = (
+            TestNetwork { ledger, operators, batch_rounds: BTreeMap::new(), ..network },
+            start_writer(successor_index, Vec::new()),
+        );
         if is_behind {
             run.ledger = TestNetwork::new().ledger;
             run.append_header(build_draw_header(0, 1, 0));
@@ -369,6 +381,20 @@ fn an_early_round_flags_only_the_later_batches_that_name_it() {
     network.cover_draws(&mut writer, 4, ALL_OPERATORS);
     for (round, height) in draws {
         assert_eq!(network.is_late(round, height), round == 8 && height > 1, "height is {height}");
+    }
+}
+
+#[test]
+fn another_process_flags_only_the_batches_that_name_an_early_round() {
+    for successor_index in [0, 1] {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        network.early_rounds.fill(build_early_round(1_000, 1_000, 0));
+        let draws = [(8, 1), (1_000, 2), (8, 3)];
+        draws.iter().for_each(|&(round, _)| network.append_draw(&mut writer, round));
+        network.exchange_readings(&mut writer, get_time_ms(4), ALL_OPERATORS);
+        network.cover_draws(&mut start_writer(successor_index, Vec::new()), 40, ALL_OPERATORS);
+        let flags = draws.map(|(round, height)| network.is_late(round, height));
+        assert_eq!(flags, [false, true, false], "successor_index is {successor_index}");
     }
 }
 

@@ -5,9 +5,14 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use wildgate_beacon::verify_attestation_signature;
-use wildgate_node::{BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift, Delay};
-use wildgate_operator::{MAX_BACKLOG_ROUND_COUNT, Recipient};
-use wildgate_types::{BlsSignature, ByteArray, Message, OperatorIndex, Peer, Round};
+use wildgate_node::{
+    BeaconEquivocation, BeaconFaults, BeaconStall, ClockDrift, Delay, RequestAction, RequestFault,
+};
+use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, MAX_BACKLOG_ROUND_COUNT, Recipient};
+use wildgate_types::{
+    BlsSignature, ByteArray, Height, Message, OperatorIndex, Peer, ProducerId, ReadingList, Round,
+    SignedReading, WriterClock,
+};
 
 use crate::cluster::{Cluster, PRODUCER, VALIDATOR_COUNT, get_validator};
 
@@ -224,7 +229,7 @@ fn a_full_list_of_early_rounds_neither_loses_one_nor_adds_those_below_the_drift(
     cluster.set_faults(&[0, 1], &build_drift(-3_000_000_000, 0.0));
     cluster.run_through_round(1_000);
     let rounds = cluster.operators[0].list_early_rounds(Round(0));
-    assert_eq!(rounds.len(), wildgate_types::limits::MAX_EARLY_ROUND_COUNT);
+    assert_eq!(rounds.len(), EARLY_ROUND_MERGE_THRESHOLD);
     let listed =
         Vec::from_iter(rounds.iter().flat_map(|early| early.first_round.0..=early.published.round.0));
     assert_eq!(listed, Vec::from_iter(1_000_002 - MAX_BACKLOG_ROUND_COUNT..=1_001_000));
@@ -275,6 +280,81 @@ fn with_a_duplicate_share_one_fault_stops_no_round_and_one_machine_gets_none_ear
         cluster.run_through_round(2);
         assert_eq!(cluster.list_entry_rounds(get_validator(0)), expected, "{indexes:?} have {faults:?}");
     }
+}
+
+#[test]
+fn both_signers_report_the_early_rounds_of_drifts_with_different_start_times() {
+    let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
+    cluster.set_faults(&[0], &build_drift(-30_000, 0.0));
+    cluster.run_for(200);
+    cluster.set_faults(&[1], &build_drift(-3_600_000, 0.0));
+    cluster.run_for(2_000);
+    let [first, second] = [0, 1].map(|index| cluster.operators[index].list_early_rounds(Round(0)));
+    assert!(!first.is_empty());
+    assert_eq!(first, second);
+}
+
+#[test]
+fn a_request_without_a_partial_gets_no_partial_of_an_early_round() {
+    let mut cluster = run_with_faults(&[1], &build_drift(-3_600_000, 0.0), 1);
+    let (sender, request) =
+        (Peer::Operator(OperatorIndex(0)), Message::AttestationRequest { round: Round(10) });
+    cluster.operators[1].handle_message(cluster.unix_ms, sender, &request);
+    assert!(cluster.operators[1].take_messages().is_empty());
+}
+
+#[test]
+fn drifts_that_do_not_overlap_compute_no_early_round() {
+    for offset_ms in [-30_000, -3_600_000] {
+        let mut cluster = run_with_faults(&[0], &build_drift(-30_000, 0.0), 1);
+        cluster.heal_all();
+        cluster.set_faults(&[1], &build_drift(offset_ms, 0.0));
+        cluster.run_for(3_000);
+        assert!(cluster.operators.iter().all(|operator| operator.list_early_rounds(Round(0)).is_empty()));
+    }
+}
+
+#[test]
+fn no_round_between_two_leaked_ones_is_listed() {
+    let mut cluster = Cluster::new();
+    let fault = RequestFault {
+        id: 1,
+        seed: 0,
+        is_from_scenario: false,
+        filter: Default::default(),
+        action: RequestAction::LeakRound,
+        is_exhausted: false,
+    };
+    let expected = Vec::from_iter((10..).step_by(2).take(EARLY_ROUND_MERGE_THRESHOLD + 2));
+    for &round in &expected {
+        for operator in &mut cluster.operators[..2] {
+            operator.select_round(cluster.unix_ms, &fault, Round(round), Height(1));
+        }
+        cluster.run_for(1);
+    }
+    let rounds = cluster.operators[0].list_early_rounds(Round(0));
+    assert_eq!(
+        Vec::from_iter(rounds.iter().flat_map(|early| early.first_round.0..=early.published.round.0)),
+        expected
+    );
+}
+
+/// The reading at height 9 arrives while operator 0 waits for the partial of operator 1, which may have computed the round.
+#[test]
+fn an_early_round_exempts_only_the_draws_whose_readings_preceded_the_partial() {
+    let build_list = |height| {
+        let clock = WriterClock { round: Round(1), verified_height: Height(height) };
+        let reading =
+            SignedReading { author: ProducerId(0), clock, anchor: None, signature: Default::default() };
+        ReadingList { readings: vec![reading], ..ReadingList::default() }
+    };
+    let mut cluster = run_with_faults(&[0, 1], &build_drift(-3_600_000, 0.0), 1);
+    cluster.operators[0].record_readings(&build_list(7));
+    cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
+    cluster.operators[0].record_readings(&build_list(9));
+    cluster.run_for(1);
+    let early = cluster.operators[0].list_early_rounds(Round(9))[0];
+    assert_eq!((early.published.round, early.saved_height), (Round(10), Height(7)));
 }
 
 #[test]
