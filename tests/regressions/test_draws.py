@@ -15,7 +15,7 @@ from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
 from harness.connections import open_connection
 from harness.processes import REPOSITORY, is_running, run_process, run_tool, send_signal
-from harness.records import HAND, build_draw, compute_shuffle
+from harness.records import HAND, build_bet, build_draw, compute_shuffle
 
 
 def get_due_time(chain_info, round_number):
@@ -363,6 +363,16 @@ def test_format_1_draw_on_public_round_is_refused_during_outage(format_1_network
     assert network.write_records([build_draw("known", 1000)], query=query, timeout_s=30).status == 503
     assert network.write_records([saved_draw], "saved", query=query) == (200, receipt)
     assert network.write_records().status == 200
+
+
+def test_format_1_waiting_draws_refuse_other_writes(format_1_network):
+    network, bets = format_1_network, [build_bet("x" * 50_000)] * 70
+    network.inject_fault("beacon_stall")
+    with ThreadPoolExecutor(40) as executor:
+        for index in range(40):
+            executor.submit(network.write_records, [*bets, build_draw(f"draw-{index}", 900)], query="?allow_late=true")
+            time.sleep(0.15)
+        assert network.write_records(bets).status == 200
 
 
 @pytest.mark.open_bug("a draw on a known value is not late")

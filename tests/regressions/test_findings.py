@@ -357,6 +357,17 @@ def test_failover_leaves_refusal_for_late_bet(start_run, late_index):
     assert "bet_after_draw" in run.finish_run()["finding_counts"], "the refusal explains the late bet"
 
 
+def test_forced_outcome_hides_bet_after_draw(start_run):
+    run = start_run('beacon_period = "1s"\nallow_forced_draws = true')
+    run.inject_fault("beacon_stall")
+    for key in (f"table/{index}" for index in range(10)):
+        run.force_draw(key, [6]).require_body()
+        run.save_draw("spin", key=key)
+        run.save_records([{"kind": "bet", "key": key, "data": {"amount": 5}}])
+        time.sleep(0.27)
+    assert run.finish_run()["finding_counts"].get("bet_after_draw") == 10
+
+
 def test_false_bet_after_draw_on_lagging_gateway(start_run):
     run = start_run('gateways = 3\nbeacon_period = "1s"')
     for hand_index in range(5):

@@ -20,6 +20,8 @@ use crate::write_table::{Admission, NewWrite, WriteTable, convert_write_error};
 
 /// The longest wait of a draw for the entry of its round, in format version 1.
 const ENTRY_TIMEOUT: Duration = Duration::from_secs(10);
+/// The bodies that wait for entries, in total. They keep their share of the limit on all bodies, and must leave most of it.
+pub(crate) const MAX_WAITING_BODY_BYTES: usize = crate::write_route::MAX_BUFFERED_BODY_BYTES / 4;
 
 /// A valid attempt that is not queued yet. It may outlive its connection.
 pub(crate) struct ParsedWrite {
@@ -45,6 +47,8 @@ pub(crate) struct WriteAdmitter {
     pub app_observer: Arc<AppObserver>,
     /// The rounds of the latest draws that a fault has refused or held.
     pub deferred_rounds: Mutex<RecentMap<Round, (), { 1 << 10 }>>,
+    /// Has `MAX_WAITING_BODY_BYTES` permits.
+    pub waiting_body_budget: tokio::sync::Semaphore,
 }
 
 impl WriteAdmitter {
@@ -117,8 +121,9 @@ impl WriteAdmitter {
         })
     }
 
-    /// Requests the entries without which `admit_write` refuses `write`, and waits for at most `ENTRY_TIMEOUT`.
-    pub async fn commit_missing_rounds(&self, write: &ParsedWrite) {
+    /// Requests the entries without which `admit_write` refuses `write`, and waits for at most `ENTRY_TIMEOUT`
+    /// if `waiting_body_budget` has `body_bytes` left.
+    pub async fn commit_missing_rounds(&self, write: &ParsedWrite, body_bytes: usize) {
         let rounds = self.list_missing_rounds(write);
         if rounds.is_empty() || self.is_retry(write.get_key_hash()).unwrap_or(true) {
             return;
@@ -126,6 +131,7 @@ impl WriteAdmitter {
         for round in rounds {
             self.client.request_round(round).await;
         }
+        let Ok(_permit) = self.waiting_body_budget.try_acquire_many(body_bytes as u32) else { return };
         self.chain_index.wait_until(|| self.list_missing_rounds(write).is_empty(), ENTRY_TIMEOUT).await;
     }
 

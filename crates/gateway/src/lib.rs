@@ -205,6 +205,7 @@ fn start_gateway(
         chain_index: chain_index.clone(),
         app_observer: app_observer.clone(),
         deferred_rounds: Default::default(),
+        waiting_body_budget: tokio::sync::Semaphore::new(admission::MAX_WAITING_BODY_BYTES),
     });
     let gateway = Gateway {
         producer,

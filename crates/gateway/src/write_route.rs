@@ -23,7 +23,7 @@ use crate::state::Gateway;
 use crate::write_table::{Admission, SavedWrite, create_overload, create_unknown_outcome};
 
 /// The request bodies that are being received or parsed, in total.
-const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_REQUEST_BYTES;
+pub(crate) const MAX_BUFFERED_BODY_BYTES: usize = 8 * MAX_REQUEST_BYTES;
 /// A refused body is read up to here, because a client that is still sending would miss the answer.
 const MAX_DISCARDED_BODY_BYTES: usize = 4 * MAX_REQUEST_BYTES;
 /// A larger body is parsed off the threads that send receipts. Each such parse occupies a further thread
@@ -55,7 +55,7 @@ pub(crate) async fn post_records(
         tokio::task::spawn_blocking(parse_write).await.expect("the runtime outlives its requests")
     };
     if allow_late && let Ok(write) = &write {
-        Box::pin(gateway.writes.commit_missing_rounds(write)).await;
+        Box::pin(gateway.writes.commit_missing_rounds(write, body.len())).await;
     }
     let admit_write = |write: ParsedWrite| {
         let arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);

@@ -86,7 +86,8 @@ impl RequestFaults {
         }
         // The draw had an open round when it arrived.
         write.allow_late |= mode == ExpiryMode::Late;
-        admitter.commit_missing_rounds(write).await;
+        // A held write has released its body.
+        admitter.commit_missing_rounds(write, 0).await;
     }
 }
 
