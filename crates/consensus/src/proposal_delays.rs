@@ -23,15 +23,14 @@ struct ViewStart {
     max_proposal_delay: Duration,
 }
 
-/// By sender: its latest view, and the longest time from a view's start to its first message of that view.
+/// By sender: its latest view, and the time from that view's start to its first message of it.
 #[derive(Default)]
 struct SenderDelays(BTreeMap<ValidatorIndex, (View, Duration)>);
 
 impl SenderDelays {
     fn record_delay(&mut self, sender: ValidatorIndex, view: View, delay: Duration) {
-        let (latest_view, max_delay) = self.0.entry(sender).or_insert((view, delay));
-        if *latest_view < view {
-            (*latest_view, *max_delay) = (view, delay.max(*max_delay));
+        if self.0.get(&sender).is_none_or(|&(latest_view, _)| latest_view < view) {
+            self.0.insert(sender, (view, delay));
         }
     }
 
@@ -79,7 +78,7 @@ impl ProposalDelays {
         }
     }
 
-    /// The delay of the current leader's earlier proposals, or a longer one that several proposers have reached.
+    /// The delay of the current leader's latest proposal, or a longer one that several proposers have reached.
     fn find_expected_delay(&self, context: &Context) -> Duration {
         let mut delays: Vec<_> = self.proposals.list_delays().collect();
         delays.sort_unstable();

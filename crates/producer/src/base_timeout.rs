@@ -2,6 +2,7 @@
 //!
 //! Only probes and failed turns raise it. The time that a leader takes can lower it, but never raise it.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 /// A probe that takes at most this share of the configured block interval shows a quiet machine.
@@ -46,8 +47,10 @@ pub(crate) struct BaseTimeout {
     step_sum: Duration,
     /// Like `backoff`, but only for the turns whose proposal may have reached a quorum. It grows geometrically.
     vote_backoff: Duration,
-    /// Between validators: the highest value that any has reported, cut to the latency of each later commit.
+    /// Between validators: the highest value that any has reported since the last failed turn, cut to the latency of each later commit.
     proposal_delay: Duration,
+    /// The `proposal_delay` of each of the latest failed turns, the newest first.
+    earlier_proposal_delays: VecDeque<Duration>,
     /// The block interval that leaders keep for some producer's transfer.
     transfer_interval: Duration,
 }
@@ -126,6 +129,8 @@ impl BaseTimeout {
             };
             (self.backoff, self.step_sum) = (value + step, self.step_sum + step);
         }
+        // A slower probe than the latest may have measured an outage, so it explains only this failure.
+        self.limit_slowest_reply(MAX_SINGLE_REPLY.max(self.latest_probe));
     }
 
     pub fn get_vote_backoff(&self) -> Duration {
@@ -141,7 +146,11 @@ impl BaseTimeout {
     }
 
     pub fn limit_vote_backoff(&mut self, slowest_reply: Duration) {
-        let max_delay = slowest_reply.max(self.proposal_delay);
+        let max_delay = self
+            .earlier_proposal_delays
+            .iter()
+            .copied()
+            .fold(slowest_reply.max(self.proposal_delay), Duration::max);
         self.vote_backoff = self.vote_backoff.min(max_delay.mul_f64(VOTE_BACKOFF_FACTOR));
     }
 
@@ -149,9 +158,17 @@ impl BaseTimeout {
         self.proposal_delay = self.proposal_delay.max(proposal_delay);
     }
 
+    /// Call after each failed turn. Reports depend on the leader, so a delay counts until it has not recurred in
+    /// `leader_count` such turns.
+    pub fn expire_proposal_delays(&mut self, leader_count: usize) {
+        self.earlier_proposal_delays.push_front(std::mem::take(&mut self.proposal_delay));
+        self.earlier_proposal_delays.truncate(leader_count);
+    }
+
     /// No message that a commit needed has taken longer than its `latency`.
     pub fn limit_delays(&mut self, latency: Duration) {
         self.proposal_delay = self.proposal_delay.min(latency);
+        self.earlier_proposal_delays.iter_mut().for_each(|delay| *delay = latency.min(*delay));
         self.limit_vote_backoff(latency);
     }
 

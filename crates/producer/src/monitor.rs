@@ -46,6 +46,9 @@ const REPORTED_BACKOFF_DIVISOR: u32 = 2;
 struct Turn {
     view: View,
     leader: ValidatorIndex,
+    start_time: Duration,
+    /// Those without a recent reply at `start_time`.
+    silent_validators: BTreeSet<ValidatorIndex>,
     deadline: CommitDeadline,
     /// Added to each deadline; see `Congestion`.
     allowance: Duration,
@@ -132,10 +135,26 @@ impl LeaderMonitor {
             ProposalReach::Partial => value,
             ProposalReach::PossibleQuorum => value.max(self.base_timeout.get_vote_backoff()),
         };
-        let max_reply_age = self.compute_probe_interval() + value;
+        // The vote backoff covers the delays of other links than the leader's to this producer.
+        let max_reply_age = self.compute_probe_interval() + value.min(self.base_timeout.get_value());
         let is_silent =
             self.turn.as_ref().is_some_and(|turn| self.prober.get_reply_age(turn.leader) > max_reply_age);
         if is_silent { self.base_timeout.get_measured_value() } else { value }
+    }
+
+    fn has_recent_reply(&self, validator: ValidatorIndex) -> bool {
+        self.prober.get_reply_age(validator) <= self.compute_probe_interval() + self.get_block_interval()
+    }
+
+    /// Those that answer probes, with any delay. Replies that arrive in bursts count for the turn of each burst.
+    fn list_responsive_validators(&self) -> impl Iterator<Item = ValidatorIndex> {
+        self.committee.list_validators().filter(|&index| {
+            self.has_recent_reply(index)
+                || self.turn.as_ref().is_some_and(|turn| {
+                    turn.silent_validators.contains(&index)
+                        && self.prober.get_reply_time(index) >= turn.start_time
+                })
+        })
     }
 
     fn compute_reach(&self) -> ProposalReach {
@@ -198,6 +217,12 @@ impl LeaderMonitor {
         self.turn = Some(Turn {
             view,
             leader,
+            start_time: now,
+            silent_validators: self
+                .committee
+                .list_validators()
+                .filter(|&index| !self.has_recent_reply(index))
+                .collect(),
             deadline,
             allowance,
             timeouts,
@@ -319,7 +344,8 @@ impl LeaderMonitor {
             }
         }
         // A single report counts, since every certificate may need the vote of the one validator that sees the delay.
-        let delay_ms = self.statuses.iter().map(|status| status.proposal_delay_ms).max().unwrap_or_default();
+        let statuses = self.list_responsive_validators().map(|index| &self.statuses[index.to_usize()]);
+        let delay_ms = statuses.map(|status| status.proposal_delay_ms).max().unwrap_or_default();
         let delay = Duration::from_millis(delay_ms.into());
         self.base_timeout.record_proposal_delay(delay.saturating_sub(self.max_reception_time));
         if !std::mem::take(&mut self.is_starting) {
@@ -400,17 +426,25 @@ impl LeaderMonitor {
     }
 
     fn record_failure(&mut self) {
-        let Some((_, leader)) = self.get_turn() else { return };
+        let Some(turn) = &self.turn else { return };
+        let voter_count = self
+            .list_responsive_validators()
+            .filter(|&index| !turn.reports.is_proposal_missing(index))
+            .count();
+        // A longer turn would not have brought the vote of a validator that has stopped.
+        let has_quorum = voter_count >= self.committee.get_quorum();
         let reach = self.compute_reach();
-        self.reach_history.record_failure(leader, reach);
+        self.reach_history.record_failure(turn.leader, reach);
         // A transfer delays the probes that share its link, and the transfer timeout covers that time already.
-        if let Some(turn) = self.turn.as_ref().filter(|_| self.transfer.announcer.is_interrupted()) {
+        if self.transfer.announcer.is_interrupted() {
             self.base_timeout.limit_slowest_reply(turn.min_probe_duration);
         }
-        self.base_timeout.record_failure(self.reach_history.indicates_partition(&self.committee));
-        if reach == ProposalReach::PossibleQuorum {
+        self.base_timeout
+            .record_failure(!has_quorum || self.reach_history.indicates_partition(&self.committee));
+        if has_quorum && reach == ProposalReach::PossibleQuorum {
             self.base_timeout.record_vote_failure(self.prober.find_slowest_reply());
         }
+        self.base_timeout.expire_proposal_delays(self.committee.get_validator_count());
     }
 
     fn form_certificate(&mut self, now: Duration) -> Option<Verified<TimeoutCertificate>> {

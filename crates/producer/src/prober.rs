@@ -86,9 +86,13 @@ impl Prober {
         self.open_times.first().map_or(Duration::ZERO, |&send_time| now - send_time)
     }
 
+    pub fn get_reply_time(&self, validator: ValidatorIndex) -> Duration {
+        self.reply_times[validator.to_usize()]
+    }
+
     /// How long before the latest result `validator` last replied.
     pub fn get_reply_age(&self, validator: ValidatorIndex) -> Duration {
-        self.result_time.saturating_sub(self.reply_times[validator.to_usize()])
+        self.result_time.saturating_sub(self.get_reply_time(validator))
     }
 
     /// Hostile validators are too few to answer a probe that no honest one has answered. Only the send time of an open

@@ -53,6 +53,10 @@ impl ProposalReports {
         }
     }
 
+    pub fn is_proposal_missing(&self, validator: ValidatorIndex) -> bool {
+        self.missing.contains(&validator)
+    }
+
     /// Whether no certificate can form before a transfer from the leader ends.
     pub fn is_transfer_running(&self, fault_limit: usize) -> bool {
         self.receiving.len() > fault_limit

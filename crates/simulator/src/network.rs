@@ -63,6 +63,8 @@ pub(crate) struct SimulatedNetwork {
     pub send_delays: Vec<Duration>,
     /// By sender and recipient: added likewise.
     pub link_delays: BTreeMap<(ProcessIndex, ProcessIndex), Duration>,
+    /// By endpoint: it handles no event before this time.
+    pub resume_times: Vec<Duration>,
     /// A link's latency is the sum for its two endpoints, so it keeps the order of undelayed messages.
     latencies: Vec<Duration>,
     /// The time in nanoseconds, a sequence number that breaks ties, and an index into `slots`.
@@ -80,6 +82,7 @@ impl SimulatedNetwork {
             partition: Partition::default(),
             send_delays: vec![Duration::ZERO; latencies.len()],
             link_delays: BTreeMap::new(),
+            resume_times: vec![Duration::ZERO; latencies.len()],
             latencies,
             queue: BinaryHeap::new(),
             slots: Vec::new(),

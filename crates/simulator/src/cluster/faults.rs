@@ -91,6 +91,12 @@ impl Cluster {
         }
     }
 
+    /// Postpones the messages and timers of `endpoint` until `duration` has passed.
+    pub fn pause_process(&mut self, endpoint: ProcessIndex, duration: Duration) {
+        self.record_trace(format_args!("{endpoint} pauses for {duration:?}"));
+        self.network.resume_times[endpoint] = self.get_time() + duration;
+    }
+
     pub fn crash_producer(&mut self, index: usize) {
         self.record_trace(format_args!("producer {index} crashes"));
         self.stop_producer(index);

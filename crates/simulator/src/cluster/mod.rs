@@ -309,6 +309,11 @@ impl Cluster {
     }
 
     fn handle_event(&mut self, endpoint: ProcessIndex, event: ScheduledEvent) {
+        let resume_time = self.network.resume_times.get(endpoint).copied().unwrap_or_default();
+        if self.get_time() < resume_time {
+            self.timer_times[endpoint] = self.timer_times[endpoint].max(resume_time);
+            return self.network.schedule_event(resume_time, endpoint, event);
+        }
         let input = match event {
             ScheduledEvent::Delivery(delivery) => return self.receive_delivery(endpoint, delivery),
             ScheduledEvent::ThrottleRetry => return self.release_deliveries(endpoint),

@@ -13,6 +13,7 @@ mod measurement;
 mod messages;
 mod overload;
 mod partitions;
+mod pauses;
 mod producers;
 mod raised_deadlines;
 mod restarted_validators;

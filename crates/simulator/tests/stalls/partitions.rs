@@ -13,7 +13,7 @@ use crate::measurement::{assert_service, build_default_config, check_seeds};
 use crate::support::*;
 
 /// Validators `0..separated_count` are cut off from the others.
-fn start_partition(seed: u64, validator_count: usize, separated_count: usize) -> Cluster {
+pub fn start_partition(seed: u64, validator_count: usize, separated_count: usize) -> Cluster {
     let mut cluster = Cluster::new(build_default_config(seed, validator_count));
     cluster.set_batch_interval(Some(SECOND / 5));
     wait_for_height(&mut cluster, 5);

@@ -224,7 +224,7 @@ fn leader_that_answers_no_probe_gets_no_backoff() {
 
 /// The sides of a partition reach the producer, so it ends turn after turn. A faulty leader may have the last one.
 #[test]
-fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_only_if_a_quorum_is_that_slow() {
+fn minute_of_failed_turns_after_one_slow_probe_does_not_raise_the_deadline_to_many_seconds() {
     let slow_reply = Duration::from_secs(3);
     let delays = [(PROMPT_REPLY, PROMPT_REPLY), (PROMPT_REPLY, slow_reply), (slow_reply, slow_reply)];
     let deadlines = delays.map(|(quorum_delay, slowest_delay)| {
@@ -239,7 +239,20 @@ fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_only_if_a_quorum_i
         fixture.wait_for_next_view(4, PROMPT_REPLY).as_millis()
     });
     assert!(deadlines[0] < 1_500, "{deadlines:?}");
-    assert!((1_500..2_500).contains(&deadlines[1]) && deadlines[2] > 5_000, "{deadlines:?}");
+    assert!(deadlines[1..].iter().all(|deadline| (1_500..2_500).contains(deadline)), "{deadlines:?}");
+}
+
+/// The last turn's probes are prompt, so only the backoff lengthens it.
+#[test]
+fn minute_of_failed_turns_raises_the_deadline_to_many_seconds_if_a_quorum_is_repeatedly_slow() {
+    let mut fixture = Fixture::start_active();
+    fixture.measure_deadline(PROMPT_REPLY);
+    while fixture.now.elapsed < Duration::from_secs(60) {
+        fixture.wait_for_next_view(4, Duration::from_millis(600));
+        fixture.wait_for_next_view(4, PROMPT_REPLY);
+    }
+    let deadline = fixture.wait_for_next_view(4, PROMPT_REPLY);
+    assert!(deadline.as_millis() > 5_000, "{deadline:?}");
 }
 
 #[test]
