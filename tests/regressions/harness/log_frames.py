@@ -22,11 +22,16 @@ def find_end_offset(content):
 
 
 def find_commit_vote_end(content, record_count):
-    """The end of the vote for the first block after `record_count` records, or that of `content` if it has none."""
-    has_block = False
+    """The end of the vote that commits `record_count` records, or that of `content` if it has none.
+
+    That vote is for the first later block with the view of its parent.
+    """
+    has_block, view = False, None
     for start, end in itertools.pairwise(list_frame_offsets(content)):
         if content[start] == BLOCK_KIND:
-            has_block |= struct.unpack_from("<Q", content, start + FIRST_POSITION_OFFSET)[0] == record_count
+            parent_view, view = view, struct.unpack_from("<QI", content, start + FRAME_HEADER_BYTES)
+            (first_position,) = struct.unpack_from("<Q", content, start + FIRST_POSITION_OFFSET)
+            has_block |= first_position == record_count and view == parent_view
         elif has_block and content[start] == VOTING_STATE_KIND:
             return end
     return len(content)
