@@ -11,9 +11,9 @@ serial commits.
 **Fix:** A writer claims for all its sealed batches at once, whatever is in flight.
 
 The one commit of a claim remained: in the same run the median was 1.34 s, and 2 of 60 draws were late. A network with one gateway
-needs claims too, because an embedded client can use a spare writer key. So while an instruction is pending, `next_draw_round` allows
+needs claims too, because an embedded client can use a spare writer key. So with `allow_forced_draws`, `next_draw_round` allows
 the 1.5 s of a commit twice.
 
-**Cost:** While an instruction is pending, periodic draws wait 1.5 s longer on average.
+**Cost:** In such a network, periodic draws wait 1.5 s longer on average.
 
 **Tests:** `test_forced_draw_makes_other_draws_late` and `test_next_draw_round_leaves_time_for_claim`.

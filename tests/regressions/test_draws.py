@@ -493,9 +493,11 @@ def test_forced_draw_makes_other_draws_late(start_network):
     assert heights[-1] - heights[0] < 4 * (len(keys) - 1)
 
 
-def test_next_draw_round_leaves_time_for_claim(start_network):
+@pytest.mark.parametrize("has_instruction", [False, True])
+def test_next_draw_round_leaves_time_for_claim(start_network, has_instruction):
     network = start_network('allow_forced_draws = true\nbeacon_period = "1s"')
-    network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
+    if has_instruction:
+        network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
     chain_info, start_time = network.get_json("/drand/info"), time.time()
     assert get_due_time(chain_info, network.get_status()["next_draw_round"]) > start_time + 3.49
 

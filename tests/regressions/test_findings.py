@@ -368,6 +368,19 @@ def test_forced_outcome_hides_bet_after_draw(start_run):
     assert run.finish_run()["finding_counts"].get("bet_after_draw") == 10
 
 
+def test_forced_outcome_hides_bet_on_other_gateway(start_run):
+    run = start_run('gateways = 2\nbeacon_period = "1s"\nallow_forced_draws = true')
+    run.inject_fault("beacon_stall")
+    for key in (f"table/{index}" for index in range(10)):
+        run.force_draw(key, [6]).require_body()
+        run.save_draw("spin", key=key)
+        # Gateway 1 has the draw's block once it has saved a later record.
+        run.save_records([{"kind": "note", "data": 1}], index=1)
+        time.sleep(1.2)
+        run.save_records([{"kind": "bet", "key": key, "data": {"amount": 5}}], index=1)
+    assert run.finish_run()["finding_counts"].get("bet_after_draw") == 10
+
+
 def test_false_bet_after_draw_on_lagging_gateway(start_run):
     run = start_run('gateways = 3\nbeacon_period = "1s"')
     for hand_index in range(5):

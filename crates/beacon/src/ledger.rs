@@ -17,7 +17,7 @@ use wildgate_types::{
 use crate::cutoffs::DrawCutoffs;
 use crate::forcing::{ForcedOutcomes, InstructionClaim};
 use crate::uncovered_batches::UncoveredBatch;
-use crate::{CLOCK_MARGIN_MS, ChainClock, DRAW_MARGIN_MS, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
+use crate::{ChainClock, MAX_AGE_PERIOD_COUNT, RoundPolicy, is_timely};
 
 /// The value that a height shows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -192,17 +192,12 @@ impl BeaconLedger {
         clock_round.max(proven_round.unwrap_or_default())
     }
 
-    /// The first round that leaves the time to save a draw that is sent at `unix_ms`.
-    pub fn get_first_draw_round(&self, unix_ms: u64) -> Round {
-        // The claim of an instruction holds its writer's batches, so a draw needs the time for a second commit.
-        let claim_ms = if self.forced.pending.is_empty() { 0 } else { DRAW_MARGIN_MS - CLOCK_MARGIN_MS };
-        self.policy.get_first_draw_round(unix_ms.saturating_add(claim_ms))
-    }
-
     /// The round for a new draw of a writer whose gate has `taken_round`.
     pub fn find_next_draw_round(&self, unix_ms: u64, taken_round: Round) -> Round {
-        let first_round =
-            taken_round.max(self.get_due_round(unix_ms)).get_next().max(self.get_first_draw_round(unix_ms));
+        let first_round = taken_round
+            .max(self.get_due_round(unix_ms))
+            .get_next()
+            .max(self.policy.get_first_draw_round(unix_ms));
         // Two operators and a leader can commit a round early.
         let mut rounds = (first_round.0..=u64::MAX).map(Round);
         rounds.find(|round| !self.contains_round(*round)).unwrap_or(Round(u64::MAX))

@@ -15,7 +15,7 @@ use wildgate_findings::{
 use wildgate_node::{AppRecorder, NodeConfig, get_unix_time_ms};
 use wildgate_payload::Record;
 use wildgate_server::{ChainIndex, Readiness, describe_refusal, read_queue_delay};
-use wildgate_types::{Height, History, Peer, Position, Round, TokenBucket};
+use wildgate_types::{Height, History, Peer, Position, TokenBucket};
 
 use crate::maintenance::FULL_COPY_COUNT;
 use crate::remote_nodes::RemoteNodes;
@@ -92,10 +92,6 @@ fn hash_key(idempotency_key: &str) -> u64 {
 impl DrawContext for AppObserver {
     fn get_policy(&self) -> &RoundPolicy {
         &self.policy
-    }
-
-    fn get_first_draw_round(&self, unix_ms: u64) -> Round {
-        self.chain_index.read_ledger(|ledger| ledger.get_first_draw_round(unix_ms))
     }
 
     fn is_pending(&self, draw: &SavedDraw) -> bool {

@@ -37,9 +37,6 @@ const MAX_AWAITED_DRAW_COUNT: usize = 16;
 pub trait DrawContext {
     fn get_policy(&self) -> &RoundPolicy;
 
-    /// The lowest `next_draw_round` at `unix_ms`.
-    fn get_first_draw_round(&self, unix_ms: u64) -> Round;
-
     fn is_pending(&self, draw: &SavedDraw) -> bool;
 
     /// The first height that has both `draw` and its round; `None` while it is pending.
@@ -470,8 +467,8 @@ impl NodeObserver {
         earlier_draws.extend(others.into_iter().min_by_key(has_other_data));
         let first_unix_ms = self.draws.lock().find_first_attempt_time(&[compute_fingerprint(text)], unix_ms);
         // One round more than the earliest is a margin, and no schedule.
-        let is_scheduled =
-            summary.round > context.get_first_draw_round(first_unix_ms.unwrap_or(unix_ms)).get_next();
+        let is_scheduled = summary.round
+            > context.get_policy().get_first_draw_round(first_unix_ms.unwrap_or(unix_ms)).get_next();
         let unchecked_keys = is_unchecked.then(|| Vec::from_iter(parse_key(text)));
         Some(NotableRecord::Draw { summary, id, earlier_draws, unchecked_keys, is_scheduled })
     }

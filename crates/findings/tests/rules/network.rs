@@ -111,10 +111,6 @@ impl DrawContext for Network {
         &self.policy
     }
 
-    fn get_first_draw_round(&self, unix_ms: u64) -> Round {
-        self.policy.get_first_draw_round(unix_ms)
-    }
-
     fn is_pending(&self, draw: &SavedDraw) -> bool {
         !self.ready_rounds.contains(&draw.round.0)
     }
