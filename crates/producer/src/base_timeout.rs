@@ -12,7 +12,7 @@ const PROBE_FACTOR: f64 = 3.0;
 /// A machine that was busy twice will be busy again, so the two longest probe times decay with this half-life.
 const PEAK_HALF_LIFE: Duration = Duration::from_secs(2);
 /// A longer probe shows an outage or a slow network, and counts only until the next probe or commit.
-const MAX_PEAK: Duration = Duration::from_millis(100);
+const MAX_PEAK: Duration = Duration::from_millis(80);
 
 /// A few hostile leaders in a row are normal, so the backoff starts above this count of recent failed turns.
 const FREE_FAILURE_COUNT: f64 = 3.5;
