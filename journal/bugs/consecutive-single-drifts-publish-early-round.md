@@ -8,6 +8,6 @@
 
 **Fix:** An operator ignores the partials of a round that it may not sign, and drops such a round before it repeats its requests.
 
-**Cost:** [One signer](staggered-drifts-leave-known-draw-timely.md) alone lists a round that is in flight at the end of the other's drift.
+**Cost:** A round that is in flight at the end of a drift needs [a further message](paused-drifting-operator-leaves-known-draw-timely.md).
 
 **Test:** `drifts_that_do_not_overlap_compute_no_early_round`.

@@ -11,7 +11,5 @@ the round stopped, 20 of 20 and 33 to 36 of 40 draws on it were not `late`.
 
 **Cost:** Up to six more messages a second from an operator with pending rounds.
 
-**What remains:** An operator whose drift ends between its partial and the answer does not list the round, so only the other signer does.
-
 **Tests:** `test_staggered_drifts_leave_known_draw_timely`, `both_signers_report_the_early_rounds_of_drifts_with_different_start_times` and
 `a_request_without_a_partial_gets_no_partial_of_an_early_round`.

@@ -74,7 +74,8 @@ pub struct Exchange {
     signer: Box<dyn OperatorSigner>,
     /// See `get_share_index`.
     pub has_duplicate_share: bool,
-    partials: BoundedMap<BlsSignature, MAX_PENDING_ROUND_COUNT>,
+    /// Each with the `saved_height` at its signing.
+    partials: BoundedMap<(BlsSignature, Height), MAX_PENDING_ROUND_COUNT>,
     signatures: BoundedMap<BlsSignature, MAX_CACHED_ROUND_COUNT>,
     pending: BoundedMap<PendingRound, MAX_PENDING_ROUND_COUNT>,
     /// The highest height whose commit a writer has reported to this process.
@@ -86,7 +87,7 @@ pub struct Exchange {
     invalid_partial_paces: [Pace; OPERATOR_COUNT],
 }
 
-fn list_other_operators(index: OperatorIndex) -> impl Iterator<Item = Peer> {
+pub fn list_other_operators(index: OperatorIndex) -> impl Iterator<Item = Peer> {
     (0..OPERATOR_COUNT as u8).map(OperatorIndex).filter(move |other| *other != index).map(Peer::Operator)
 }
 
@@ -126,7 +127,29 @@ impl Exchange {
     }
 
     fn load_partial(&mut self, round: Round) -> BlsSignature {
-        *self.partials.get_or_insert(round, || self.signer.sign_partial(round))
+        self.partials.get_or_insert(round, || (self.signer.sign_partial(round), self.saved_height)).0
+    }
+
+    /// The `saved_height` at which this operator signed its partial for `round`, if that is cached.
+    pub fn get_signing_height(&self, round: Round) -> Option<Height> {
+        self.partials.values.get(&round).map(|(_, height)| *height)
+    }
+
+    /// An invalid `signature` counts toward the limit on the checks that `sender` can cause.
+    pub fn verify_signature(
+        &mut self,
+        unix_ms: u64,
+        sender: OperatorIndex,
+        round: Round,
+        signature: &BlsSignature,
+    ) -> bool {
+        let pace = &mut self.invalid_partial_paces[sender.to_usize()];
+        let is_valid = pace.get_delay_ms(unix_ms) == 0
+            && self.committee.get_scheme().verify_beacon_round(round, signature);
+        if !is_valid {
+            pace.take_token(unix_ms);
+        }
+        is_valid
     }
 
     /// `None` if `requester` is over its budget.

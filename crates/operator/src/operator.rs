@@ -7,14 +7,14 @@ use wildgate_beacon::{RoundPolicy, sign_attestation};
 use wildgate_node::{BeaconFaults, RequestAction, RequestFault};
 use wildgate_types::limits::MAX_EARLY_ROUND_COUNT;
 use wildgate_types::{
-    BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message, OperatorIndex, Peer,
-    PublishedRound, ReadingList, Round,
+    BeaconAttestation, BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message,
+    OperatorIndex, Peer, PublishedRound, ReadingList, Round,
 };
 
 use crate::OperatorSigner;
 use crate::clock::{convert_to_real_ms, read_clock};
 use crate::equivocation::FalseValueId;
-use crate::exchange::{Exchange, PartialOutcome, PendingRound};
+use crate::exchange::{Exchange, PartialOutcome, PendingRound, list_other_operators};
 use crate::outbox::{Recipient, RoundOutbox};
 use crate::pacing::{Pace, QueueOrder, RoundQueue};
 use crate::selected_rounds::MAX_ROUND_COUNT;
@@ -180,10 +180,21 @@ impl Operator {
                     PartialOutcome::Combined(PendingRound { mut recipients, saved_height }) => {
                         recipients.extend(self.producer_requests.remove_round(round));
                         self.increment_counter("combined_rounds");
-                        self.record_early_round(unix_ms, round, saved_height);
+                        self.announce_early_round(unix_ms, round, saved_height);
                         self.deliver_combined_round(unix_ms, round, recipients);
                         self.release_deliveries(unix_ms);
                     }
+                }
+            }
+            (
+                Peer::Operator(sender),
+                &Message::Attestation(BeaconAttestation { round, group_signature, .. }),
+            ) => {
+                if let Some(saved_height) = self.exchange.get_signing_height(round)
+                    && self.is_unlisted_early_round(unix_ms, round)
+                    && self.exchange.verify_signature(unix_ms, sender, round, &group_signature)
+                {
+                    self.record_early_round(unix_ms, PublishedRound { round, group_signature }, saved_height);
                 }
             }
             (Peer::Producer(_), Message::RoundClosure(segment)) => self.handle_closure(unix_ms, segment),
@@ -202,13 +213,25 @@ impl Operator {
         }
     }
 
-    /// `round` has just been computed.
-    fn record_early_round(&mut self, unix_ms: u64, round: Round, saved_height: Height) {
-        let is_listed =
-            self.early_rounds.range(round..).next().is_some_and(|(_, early)| early.first_round <= round);
-        let due_round = self.get_due_round(unix_ms);
-        let is_early = round > due_round && !is_listed;
+    fn is_unlisted_early_round(&self, unix_ms: u64, round: Round) -> bool {
+        round > self.get_due_round(unix_ms)
+            && self.early_rounds.range(round..).next().is_none_or(|(_, early)| early.first_round > round)
+    }
+
+    /// `round` has just been computed. The other signer's drift may have ended, and it then ignores partials.
+    fn announce_early_round(&mut self, unix_ms: u64, round: Round, saved_height: Height) {
+        let is_early = self.is_unlisted_early_round(unix_ms, round);
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
+        self.record_early_round(unix_ms, PublishedRound { round, group_signature }, saved_height);
+        let sign_statement = |statement: &_| self.exchange.get_signer().sign_statement(statement);
+        let attestation =
+            sign_attestation(&self.committee, self.index, sign_statement, round, group_signature);
+        self.messages
+            .extend(list_other_operators(self.index).map(|peer| (peer, Message::Attestation(attestation))));
+    }
+
+    fn record_early_round(&mut self, unix_ms: u64, published: PublishedRound, saved_height: Height) {
+        let (round, due_round) = (published.round, self.get_due_round(unix_ms));
         let leak_height = self.outbox.get_selected_rounds().get_leak_height(round).unwrap_or_default();
         if self.early_rounds.len() >= EARLY_ROUND_MERGE_THRESHOLD {
             match self.early_rounds.first_entry().filter(|entry| *entry.key() <= due_round) {
@@ -218,7 +241,7 @@ impl Operator {
         }
         self.insert_early_round(EarlyRound {
             first_round: round,
-            published: PublishedRound { round, group_signature },
+            published,
             saved_height: saved_height.max(leak_height),
         });
         self.has_unsaved_early_round = true;

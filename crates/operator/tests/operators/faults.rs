@@ -295,6 +295,31 @@ fn both_signers_report_the_early_rounds_of_drifts_with_different_start_times() {
 }
 
 #[test]
+fn a_signer_that_is_healed_before_the_answer_lists_an_early_round_only_on_a_valid_signature() {
+    for is_valid in [true, false] {
+        let mut cluster = run_with_faults(&[0, 1], &build_drift(-3_600_000, 0.0), 1);
+        let (unix_ms, peers) = (cluster.unix_ms, [0, 1].map(OperatorIndex).map(Peer::Operator));
+        cluster.operators[0].handle_request(unix_ms, Recipient::Http, Round(10));
+        cluster.operators[0].set_faults(unix_ms, BeaconFaults::default());
+        for (_, message) in cluster.operators[0].take_messages() {
+            cluster.operators[1].handle_message(unix_ms, peers[0], &message);
+        }
+        for (_, mut message) in
+            cluster.operators[1].take_messages().into_iter().filter(|(peer, _)| *peer == peers[0])
+        {
+            if !is_valid && let Message::Attestation(attestation) = &mut message {
+                attestation.group_signature = cluster.operators[1].read_round(unix_ms, Round(1_201)).unwrap();
+            }
+            cluster.operators[0].handle_message(unix_ms, peers[1], &message);
+        }
+        assert_eq!(
+            cluster.operators[0].list_early_rounds(Round(9))[0].published.round == Round(10),
+            is_valid
+        );
+    }
+}
+
+#[test]
 fn a_request_without_a_partial_gets_no_partial_of_an_early_round() {
     let mut cluster = run_with_faults(&[1], &build_drift(-3_600_000, 0.0), 1);
     let (sender, request) =
