@@ -59,3 +59,15 @@ def test_audit_follows_killed_remote_export(start_cluster):
         require_setup(export.stdout.read(1), "the export has no output")
         export.kill()
     cluster.machines[1].assert_command("audit")
+
+
+def test_blocked_export_displaces_remote_audit(stack, start_cluster):
+    cluster = start_cluster(2, validator_count=4)
+    cluster.save_records([build_bet("x" * 10_000)] * 200)
+    for _ in range(3):
+        export = stack.enter_context(start_process(*cluster.machines[0].build_command("export", "-")))
+        stack.callback(export.kill)
+        require_setup(export.stdout.read(1), "the export has no output")
+    for _ in range(12):
+        result = cluster.machines[1].run_command("audit", "--json")
+        assert result.returncode == 0 and json.loads(result.stdout)["notes"] == [], result

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
-from harness.log_frames import find_end_offset
+from harness.log_frames import DATA_KIND, find_end_offset, list_frame_offsets
 
 SECTOR_BYTES = 512
 
@@ -264,6 +264,25 @@ def test_aligned_records_are_only_in_gateway(stack, network, create_network):
     shutil.rmtree(copy.directory / "gateways")
     copy.assert_command("audit")
     assert_copy_resumes(copy)
+
+
+def test_interrupted_alignment_omits_shards(stack, network, create_network):
+    """The truncation stands for a SIGKILL before the first alignment has written a shard."""
+    copy, port = create_network("copy"), stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+    copy_files(network, copy)
+    network.save_values(range(5))
+    network.stop_nodes()
+    copy_files(network, copy, "gateways/0/*")
+    end_offsets = {path: find_end_offset(path.read_bytes()) for path in copy.directory.glob("validators/*/chain.log")}
+    require_setup("in use" in copy.launch_nodes("--port", port).stderr, "the port did not end the launch")
+    for path, end_offset in end_offsets.items():
+        content = path.read_bytes()
+        new_offsets = [offset for offset in list_frame_offsets(content)[:-1] if offset >= end_offset]
+        os.truncate(path, next(offset for offset in new_offsets if content[offset] == DATA_KIND))
+    (copy.directory / "running-copy").touch()
+    require_setup("in use" in copy.launch_nodes("--port", port).stderr, "the port did not end the launch")
+    shutil.rmtree(copy.directory / "gateways")
+    copy.assert_command("audit")
 
 
 def test_running_copy_keeps_confirmations_of_earlier_launches(network, create_network):

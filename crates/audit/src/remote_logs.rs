@@ -5,7 +5,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow};
-use tokio::runtime::Runtime;
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, timeout_at};
 use wildgate_consensus::LightClient;
@@ -31,7 +30,6 @@ const MAX_QUEUED_REPORT_COUNT: usize = 64;
 
 pub struct RemoteLogs {
     lease: AuditLease,
-    _runtime: Runtime,
     fetcher: ShardFetcher,
     /// From height 1.
     blocks: Vec<Block>,
@@ -218,15 +216,15 @@ impl RemoteLogs {
         let identity = Peer::Producer(ProducerId(committee.get_genesis().writers.len() as u16 - 1));
         let (keys, addresses) =
             (KeyFile::read_from(&data_dir.get_key_path(identity))?.keys, descriptor.build_address_book());
-        let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build()?;
-        let lease = AuditLease::new(ControlClient::new(descriptor)?, runtime.handle().clone());
+        let lease = AuditLease::new(ControlClient::new(descriptor)?)?;
         let (transport, events) = lease.run_exclusively(async {
             let faults = watch::Sender::new(NodeFaults::default()).subscribe();
             Transport::start(committee.clone(), identity, &keys, addresses, None, faults)
         })?;
         let fetcher = ShardFetcher::new(committee.clone(), transport.clone(), None);
         let (sender, reports) = mpsc::channel(MAX_QUEUED_REPORT_COUNT);
-        runtime.spawn(route_events(events, transport.clone(), fetcher.clone(), sender));
+        let router = route_events(events, transport.clone(), fetcher.clone(), sender);
+        lease.run_exclusively(async { drop(tokio::spawn(router)) });
         let mut download =
             ChainDownload { committee: committee.clone(), transport, reports, certified_height: Height(0) };
         let heads = lease.run_exclusively(download.collect_heads(hostile_validators, notes));
@@ -242,7 +240,7 @@ impl RemoteLogs {
         }
         let (blocks, proof) = lease.run_exclusively(download.fetch_blocks(&heads, receipt_height))?;
         let heads = lease.run_exclusively(download.confirm_heads(heads, &blocks, notes));
-        Ok(Self { lease, _runtime: runtime, fetcher, blocks, proof, heads, receipt_height })
+        Ok(Self { lease, fetcher, blocks, proof, heads, receipt_height })
     }
 }
 

@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use reqwest::Method;
-use tokio::runtime::Handle;
+use tokio::runtime::Runtime;
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
@@ -22,18 +22,19 @@ enum LeaseState {
     Unreachable,
 }
 
-/// Must be dropped before its runtime.
 pub struct AuditLease {
     client: ControlClient,
-    runtime: Handle,
+    /// Has no worker thread, so its tasks make no connection outside `run_exclusively`.
+    runtime: Runtime,
     path: String,
     state: Mutex<LeaseState>,
 }
 
 impl AuditLease {
-    pub fn new(client: ControlClient, runtime: Handle) -> Self {
+    pub fn new(client: ControlClient) -> std::io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let path = format!("{AUDIT_LEASES_PATH}/{}", rand::random::<u64>());
-        Self { client, runtime, path, state: Mutex::new(LeaseState::Waiting) }
+        Ok(Self { client, runtime, path, state: Mutex::new(LeaseState::Waiting) })
     }
 
     /// Waits for the lease, and renews it only during `future`, so that an audit whose output blocks loses it.

@@ -114,16 +114,17 @@ impl NodeLog {
             timeout_certificate: timeout_certificate.filter(|timeouts| timeouts.view >= rank.view),
             recovery: Recovery::Intact,
         };
-        let (height, mut records) = (log.get_committed_height(), Vec::new());
+        let (height, mut records, mut commit) = (log.get_committed_height(), Vec::new(), None);
         if let Some(proof) = self.reader.get_latest_proof() {
             records.extend(self.read_blocks(height, &proof.certificate)?.into_iter().map(LogRecord::Block));
-            records.push(LogRecord::Commit(proof.certificate));
+            commit = Some(LogRecord::Commit(proof.certificate));
         }
         let height = height.max(self.reader.get_committed_height());
         records.extend(self.read_blocks(height, certificate)?.into_iter().map(LogRecord::Block));
         log.append(&records)?;
         data_records.try_for_each(|record| log.append(&[record]))?;
-        log.append(&[LogRecord::VotingState(state)])?;
+        // A repeated alignment does not look for missing shards below the commit.
+        log.append(&Vec::from_iter(commit.into_iter().chain([LogRecord::VotingState(state)])))?;
         Ok(log.fsync_file()?)
     }
 }
