@@ -31,9 +31,10 @@ def test_export_on_former_gateway_machine_lacks_receipts(start_cluster):
     assert_audit_covers(former, 10)
 
 
-def test_remote_export_trusts_wiped_validator(start_cluster):
+@pytest.mark.parametrize("seed", [2, 4], ids=["follower", "first_leader"])
+def test_remote_export_trusts_wiped_validator(start_cluster, seed):
     """The second machine has validator 1, which has seen no block, and validator 3."""
-    cluster = start_cluster(2, '[[faults]]\ntype = "partition"\nvalidators = [1]', validator_count=4)
+    cluster = start_cluster(2, f'seed = {seed}\n[[faults]]\ntype = "partition"\nvalidators = [1]', validator_count=4)
     first, second = cluster.machines
     cluster.save_values(range(10))
     first.kill_processes()
@@ -70,4 +71,5 @@ def test_blocked_export_displaces_remote_audit(stack, start_cluster):
         require_setup(export.stdout.read(1), "the export has no output")
     for _ in range(12):
         result = cluster.machines[1].run_command("audit", "--json")
-        assert result.returncode == 0 and json.loads(result.stdout)["notes"] == [], result
+        assert result.returncode == 0, result.stderr
+        assert json.loads(result.stdout)["notes"] == []
