@@ -14,7 +14,7 @@ then, and a stalled one was never closed otherwise.
 byte that the client reads, and the connection ends after 120 s without one.
 
 **Small pages.** The model tester `retries` found that a page of 210 kB was still reset: it fits the socket, so its exchange ended, and with it that
-check. An exchange now lasts until the socket has sent the response, or the client sends a request or a FIN. That costs one system call per response over 1 KiB.
+check. An exchange now lasts until the socket has sent the response, or the client sends a request. That costs one system call per response over 1 KiB.
 
 **What remains.** A client in another network namespace keeps the first fix. Until its window opens, its packets are the same whether it
 reads slowly or not at all, so no server can keep the one and close the other. That variant of the second test is expected to fail.

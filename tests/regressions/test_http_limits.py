@@ -174,17 +174,35 @@ def test_slow_reader_of_small_page_is_reset(network):
     """The page fits the sockets' buffers, and its reader takes longer than the idle timeout."""
     network.save_records([build_bet("x" * 1_000)] * 200)
 
-    def count_records(connection_option):
+    def count_records(client_options):
+        connection_option, is_half_closed = client_options
         with open_connection(network.get_url()) as connection:
             headers = network.build_headers("write_token") | {"Connection": connection_option}
             connection.request("GET", "/v1/records?limit=200", headers=headers)
+            if is_half_closed:
+                connection.sock.shutdown(socket.SHUT_WR)
             response, body = connection.getresponse(), b""
             for _ in range(130):
                 time.sleep(1)
                 body += response.read(200)
             return len(json.loads(body + response.read())["records"])
 
-    assert list(map_concurrently(count_records, ["keep-alive", "close"])) == [200, 200]
+    clients = [(option, is_half_closed) for option in ["keep-alive", "close"] for is_half_closed in [False, True]]
+    assert list(map_concurrently(count_records, clients)) == [200] * len(clients)
+
+
+def test_reset_after_half_close_releases_the_connection(network):
+    network.save_records([build_bet("x" * 1_000)] * 200)
+    descriptor_directory = f"/proc/{network.get_pid()}/fd"
+    initial_count = len(os.listdir(descriptor_directory))
+    with contextlib.ExitStack() as connections:
+        for _ in range(100):
+            connection = connections.enter_context(open_connection(network.get_url()))
+            connection.request("GET", "/v1/records?limit=200", headers=network.build_headers("write_token"))
+            connection.sock.shutdown(socket.SHUT_WR)
+            require_setup(connection.sock.recv(1), "the request got no response")
+        time.sleep(1)
+    assert wait_until(lambda: len(os.listdir(descriptor_directory)) < initial_count + 50, 15)
 
 
 def test_slow_stream_reader_reset(network):

@@ -17,7 +17,7 @@ use crate::connection::ConnectionEnd;
 /// From the request's last byte. A proxy forwards its client's timeout as a half-close, so a later FIN is a disconnect.
 const MAX_HALF_CLOSE_DELAY: Duration = Duration::from_millis(250);
 /// After a FIN, a socket stays readable, so a disconnect wakes no task.
-const HALF_CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const HALF_CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The start of every response. A closed socket answers it with a reset.
 const PROBE_BYTES: &[u8] = b"H";
 

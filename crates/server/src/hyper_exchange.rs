@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, interval, sleep_until, timeout};
 use wildgate_api::Problem;
 use wildgate_transport::read_unsent_bytes;
 
@@ -29,7 +29,7 @@ use crate::budget::StreamBudget;
 use crate::connection::{
     ConnectionAdmission, ConnectionEnd, IDLE_TIMEOUT, MAX_CONNECTION_BUFFER_BYTES, check_reset,
 };
-use crate::disconnect::{DisconnectDetector, ResponseStage};
+use crate::disconnect::{DisconnectDetector, HALF_CLOSE_CHECK_INTERVAL, ResponseStage};
 use crate::plain_request::{encode_response, is_keep_alive};
 use crate::stall::StallDetector;
 
@@ -172,17 +172,29 @@ fn has_unsent_bytes(stream: &TcpStream, written_bytes: usize) -> bool {
     written_bytes > MAX_UNBUFFERED_RESPONSE_BYTES && read_unsent_bytes(stream) > Some(0)
 }
 
-/// Keeps `stall` in force until the socket has sent the response, or the client sends a request or a FIN.
+/// Keeps `stall` in force until the socket has sent the response, the client sends a request, or the connection fails.
 async fn wait_for_transmission(
     stream: &TcpStream,
     stall: &mut StallDetector<'_>,
     written_bytes: usize,
 ) -> Result<(), ConnectionEnd> {
+    let mut half_close_timer = None;
     poll_fn(|context| {
-        if stream.poll_peek(context, &mut ReadBuf::new(&mut [0])).is_ready()
-            || !has_unsent_bytes(stream, written_bytes)
-        {
+        if !has_unsent_bytes(stream, written_bytes) {
             return Poll::Ready(Ok(()));
+        }
+        match stream.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
+            Poll::Pending => {}
+            // After a FIN, a read reports no reset or timeout, but `peer_addr` fails.
+            Poll::Ready(Ok(0)) if stream.peer_addr().is_ok() => {
+                let timer = half_close_timer.get_or_insert_with(|| {
+                    // No request can follow, and the client may read until EOF.
+                    let _ = SockRef::from(stream).shutdown(Shutdown::Write);
+                    interval(HALF_CLOSE_CHECK_INTERVAL)
+                });
+                while timer.poll_tick(context).is_ready() {}
+            }
+            Poll::Ready(_) => return Poll::Ready(Ok(())),
         }
         stall.poll_stall(context, written_bytes, None)?;
         Poll::Pending
