@@ -30,7 +30,7 @@ struct Retries {
     is_answered: bool,
     /// The latest `start_unix_ms` of an `AnswerPrepared`. The operators' copies arrive in any order.
     prepared_unix_ms: Option<u64>,
-    /// The same, of an `AnswerCancelled`.
+    /// The same, of an `AnswerCancelled`, or the time just before a restart that lost no observation.
     cancelled_unix_ms: Option<u64>,
     open_count: u32,
     first_start_unix_ms: Option<u64>,
@@ -68,6 +68,8 @@ struct LostWrite {
     last_copy_height: Option<Height>,
     /// Whether its gateway lost observations while it was undecided.
     has_gap: bool,
+    /// Whether its gateway lost observations at any time since, which may include its `RetryAnswered`.
+    may_lack_answer: bool,
     /// Whether the app could still retry it at the previous answer of its gateway.
     was_retrying: bool,
     /// Whether a fault delayed its commit during the first attempt.
@@ -283,6 +285,7 @@ impl LostWrites {
                     searched_height,
                     last_copy_height,
                     has_gap: false,
+                    may_lack_answer: false,
                     was_retrying: true,
                     is_delayed: false,
                 };
@@ -331,6 +334,11 @@ impl LostWrites {
                     if std::mem::take(&mut write.retries.open_count) > 0 || write.was_retrying {
                         write.retries.last_end_unix_ms = unix_ms;
                     }
+                    // The `RetryAnswered` of a delivered answer would have preceded this observation.
+                    if !write.may_lack_answer {
+                        let retries = &mut write.retries;
+                        retries.cancelled_unix_ms = retries.cancelled_unix_ms.max(unix_ms.checked_sub(1));
+                    }
                 }
             }
             _ => {}
@@ -350,6 +358,7 @@ impl LostWrites {
     pub fn record_gap(&mut self, gateway: Peer) {
         for write in self.by_position.values_mut().filter(|write| write.subject.gateway == gateway) {
             write.has_gap |= !write.has_stopped_retrying(0) && !write.is_replaced();
+            write.may_lack_answer = true;
             write.retries.open_count = 0;
         }
     }

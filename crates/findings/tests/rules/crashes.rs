@@ -195,3 +195,27 @@ fn bet_that_fails_over_is_late_only_if_the_draw_preceded_the_crash() {
         }
     }
 }
+
+#[test]
+fn crash_cancels_a_prepared_answer_unless_events_are_lost() {
+    for loses_events in [false, true] {
+        let mut network = Network::with_event_log(false);
+        network.lose_records("first", &[create_bet("t", 1)]);
+        network.advance_time(3_000);
+        network.observe(Observation::AnswerPrepared {
+            key_hash: hash_key("first"),
+            start_unix_ms: network.unix_ms,
+        });
+        assert_eq!(summarize_list(network.list_findings(None, false).0), []);
+        if loses_events {
+            network.unix_ms += 100;
+            network.restart_gateway();
+            network.get_observer(GATEWAY).observe_restart(network.unix_ms);
+        } else {
+            network.crash_gateway(100);
+        }
+        network.save_records("second", &[create_bet("t", 1)]);
+        let expected = Vec::from_iter((!loses_events).then(|| (DuplicateWrite, vec![0, 1])));
+        assert_eq!(network.finish_app(), expected, "loses_events={loses_events}");
+    }
+}
