@@ -4,5 +4,5 @@
 - **Symptom:** A retry timed out after 0.8 s, and the app saved its bet again. There was no finding, and nothing was unchecked.
 - **Cause:** The receipt counted as delivered before its [wait for the other machines](false-abandoned-write-after-lost-machine.md).
 - **Fix:** That wait now precedes the delivery. The other machines get a prepared answer, which a disconnect cancels. A lookup or a key conflict cannot be cancelled, so a disconnect during its wait counts as unchecked.
-- **Cost:** One more message per answered retry. A read that waits only for other requests' messages still counts as served.
+- **Cost:** One more message per answered retry. A read that waits only for other requests' messages still counts as served (no test).
 - **Tests:** `test_delayed_receipt_hides_duplicate_write` in `tests/regressions`; `prepared_answer_resolves_a_write_unless_it_is_cancelled`.

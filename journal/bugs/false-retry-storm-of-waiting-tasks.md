@@ -5,4 +5,4 @@
 - **Cause:** The rule saw only the refusals, which equal those of a loop.
 - **Fix:** What follows differs: each task gets an answer, and a loop ends with its first. A storm is withdrawn once its request has succeeded, after the `Retry-After`, as often as it was refused within one. Up to eight tasks with one key [no longer count as a loop](slow-retry-loop-is-no-retry-storm.md) at all.
 - **Cost:** A loop that also repeats a successful read without a pause can have its finding withdrawn. A gateway's crash between the refusals and the answers leaves the finding.
-- **Tests:** `test_false_retry_storm_of_tasks_with_one_key` and `test_false_retry_storm_of_pooled_readers` in `tests/regressions`; `crates/findings/tests/rules/storms.rs`.
+- **Tests:** `test_false_retry_storm_of_tasks_with_one_key` and `test_false_retry_storm_of_pooled_readers` in `tests/regressions`; `crates/findings/tests/rules/storms.rs`. `loop_that_repeats_a_successful_read_keeps_its_storm` is expected to fail.

@@ -478,6 +478,41 @@ def test_false_bet_after_draw_on_paused_gateway(start_run):
     assert_no_finding(run)
 
 
+@pytest.mark.open_bug("a timely bet has a finding")
+def test_pipelined_request_hides_arrival_of_bet(start_run):
+    run = start_run("gateways = 3")
+    run.inject_fault("beacon_stall")
+    for key in map(str, range(4)):
+        with open_connection(run.get_url(index=2)) as connection:
+            os.kill(run.get_pid(index=2), signal.SIGSTOP)
+            try:
+                body = json.dumps({"records": [BET | {"key": key}]})
+                connection.request("POST", "/v1/records", body, run.build_headers("write_token"))
+                time.sleep(0.3)
+                run.save_draw("spin", key=key)
+                time.sleep(0.3)
+                connection.sock.sendall(b"GET /v1/status HTTP/1.1\r\n")
+            finally:
+                os.kill(run.get_pid(index=2), signal.SIGCONT)
+            require_setup(connection.getresponse().status == 200, "the bet got no receipt")
+    assert run.finish_run()["finding_counts"] == {}, "a timely bet has a finding"
+
+
+@pytest.mark.parametrize("gateway_index", [0, pytest.param(1, marks=pytest.mark.open_bug("the tasks have a finding"))])
+def test_false_retry_storm_after_failover(start_run, gateway_index):
+    """Gateway 0 refuses 12 tasks with one key. Each retries at `gateway_index` after its `Retry-After`."""
+    run = start_run("gateways = 2")
+    run.inject_fault("refuse_write", retry_after="5s")
+    for delay_s in [0, 0.2] + [0] * 10:
+        time.sleep(delay_s)
+        require_setup(run.write_records(key="bet").status == 429, "the write was not refused")
+    run.heal_faults()
+    time.sleep(5)
+    for _ in range(12):
+        run.save_records(key="bet", index=gateway_index)
+    assert run.finish_run()["finding_counts"] == {}, "the tasks have a finding"
+
+
 def test_one_retry_ends_two_refusals(start_run):
     run = start_run("gateways = 2")
     run.inject_fault("beacon_stall")

@@ -170,3 +170,14 @@ fn polls_withdraw_no_storm() {
         assert_eq!(counts, expected_counts, "connection_id={connection_id}, interval_ms={interval_ms}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the loop has no finding")]
+fn loop_that_repeats_a_successful_read_keeps_its_storm() {
+    let mut network = Network::new();
+    send_attempts(&network, READ, [0], |_| 1, |unix_ms| unix_ms < 60);
+    for unix_ms in (100..5_000).step_by(25) {
+        answer_request(&network, READ, 0, unix_ms);
+    }
+    assert_eq!(network.exit_app(), [(RetryStorm, vec![])], "the loop has no finding");
+}
