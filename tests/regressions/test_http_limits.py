@@ -8,6 +8,7 @@ import resource
 import socket
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
@@ -193,8 +194,8 @@ def test_slow_reader_of_small_page_is_reset(network):
 
 def test_reset_after_half_close_releases_the_connection(network):
     network.save_records([build_bet("x" * 1_000)] * 200)
-    descriptor_directory = f"/proc/{network.get_pid()}/fd"
-    initial_count = len(os.listdir(descriptor_directory))
+    descriptor_directory = Path(f"/proc/{network.get_pid()}/fd")
+    initial_count = len(list(descriptor_directory.iterdir()))
     with contextlib.ExitStack() as connections:
         for _ in range(100):
             connection = connections.enter_context(open_connection(network.get_url()))
@@ -202,7 +203,7 @@ def test_reset_after_half_close_releases_the_connection(network):
             connection.sock.shutdown(socket.SHUT_WR)
             require_setup(connection.sock.recv(1), "the request got no response")
         time.sleep(1)
-    assert wait_until(lambda: len(os.listdir(descriptor_directory)) < initial_count + 50, 15)
+    assert wait_until(lambda: len(list(descriptor_directory.iterdir())) < initial_count + 50, 15)
 
 
 def test_slow_stream_reader_reset(network):
