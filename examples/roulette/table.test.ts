@@ -1,5 +1,6 @@
 /** Short tests that share one network. None injects a fault: the scenario of `wildgate run` does. */
 
+import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, describe, test as baseTest, vi } from "vitest";
 import { Network, TestTracker } from "wildgate";
 
@@ -87,7 +88,8 @@ describe.for(BET_LISTS)("with %s", ([, bets]) => {
 });
 
 test("a bet that is still being saved takes part in the spin", async ({ table, expect }) => {
-  const [, settlement] = await Promise.all([table.placeBet(ANA), table.spinWheel()]);
+  // `app-suite` delays a key's first write for about 1 s, so that write must be the bet.
+  const [, settlement] = await Promise.all([table.placeBet(ANA), sleep(100).then(() => table.spinWheel())]);
   expect(settlement.betCount).toBe(1);
 });
 
