@@ -2,12 +2,13 @@
 
 import json
 import shutil
+import signal
 import time
 
 import pytest
 
 from harness.conditions import map_concurrently, require_setup, wait_until
-from harness.processes import start_process
+from harness.processes import send_signal, start_process
 from harness.records import build_bet
 
 
@@ -41,6 +42,34 @@ def test_remote_export_trusts_wiped_validator(start_cluster, seed):
     shutil.rmtree(second.directory / "validators/3")
     require_setup(wait_until((second.directory / "validators/3/chain.log").exists, 30), "validator 3 did not restart")
     assert_audit_covers(second, 10)
+
+
+@pytest.mark.needs("root", "nft")
+def test_recovering_leader_commit_report_passes_audit(stack, create_cluster):
+    """Validator 3 is the first leader. It is replaced, and syncs from the outdated validator 0 during the audit."""
+    cluster = create_cluster(4, True)
+    cluster.init_network("validators = 4\nseed = 4\nepoch_length = 256")
+    former, successor, other, replaced = cluster.machines
+    cluster.start_machines([former, replaced, successor, other])
+    cluster.wait_for_ready()
+    cluster.save_values(range(3))
+    time.sleep(7)
+    pids = [cluster.get_state()["validators"][0]["pid"]]
+    cluster.set_partition([former])
+    cluster.adopt_gateway(successor)
+    cluster.wait_for_gateway()
+    cluster.save_values(range(3, 10))
+    replaced.kill_processes()
+    cluster.install_fresh_copy(replaced)
+    send_signal(pids, signal.SIGSTOP)
+    cluster.set_partition([former, replaced])
+    cluster.start_machines([replaced])
+    time.sleep(6)
+    audit = stack.enter_context(start_process(*former.build_command("audit", "--json")))
+    time.sleep(3.5)
+    send_signal(pids, signal.SIGCONT)
+    output = audit.communicate(timeout=90)[0]
+    assert audit.returncode == 2, output
 
 
 def test_concurrent_remote_audits_fail(start_cluster):

@@ -151,9 +151,10 @@ impl ProgressPublisher {
         effects: &mut Effects,
     ) {
         // An audit takes a report as a bound of this validator's votes.
-        let is_report_due = !certificates.get_safety().is_recovering()
-            && std::mem::take(&mut self.is_report_due)
-            && context.is_leader();
+        if certificates.get_safety().is_recovering() {
+            return self.commits.clear();
+        }
+        let is_report_due = std::mem::take(&mut self.is_report_due) && context.is_leader();
         let mut reports: Vec<_> = self.commits.drain(..).map(Some).collect();
         if is_report_due && reports.is_empty() && !self.producers.is_empty() {
             reports.push(None);
