@@ -228,3 +228,12 @@ Three runs on three machines each saved and audited 72,000,000 `compact` records
 
 Memory gains 26 to 28% in the hour, where it gained 29% in half of one, and is level in the last 15 minutes. The goal of 10% is missed. The validators account for about 35 MiB and the
 supervisor for 7. After 47 minutes the median validator had 1.5 to 1.7 MiB of anonymous memory, and about a third had 2 to 4.6 MiB. Whether those were the repairing ones was not checked.
+
+## An hour on an overloaded host
+
+`26391c7` ran `chaos` with `compact` records at 20,000/s beside compilers and other networks, at load averages of 40 to 375 on 32 cores. It saved
+and audited all 72,000,000 records through 1,089 faults. The longest gap was 2.8 s. The mean PSS of its eight windows was 204, 219, 223, 259, 298,
+258, 255 and 281 MiB, and their p99 between 168 and 4,719 ms.
+
+On the same host, `dafb3c2` ran `hostile` with 1,000 validators at 5,000 records/s for 120 s. Every record got a receipt (p99 13.9 s), and the audit
+passed. The resume took 124 s and 705,000 sockets, of which 74,000 were left 50 s later.

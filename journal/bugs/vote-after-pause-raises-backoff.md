@@ -10,3 +10,6 @@
 
 The last test's predecessor required the older fault: a deadline above 5 s after one probe of 3 s and a minute of prompt ones.
 `minute_of_failed_turns_raises_the_deadline_to_many_seconds_if_a_quorum_is_repeatedly_slow` keeps that bound for slow probes that recur.
+
+The model tester `votes` measured the cost with `f` validators partitioned. With a needed voter that runs for 2 ms every 3 s, the first write takes
+79 to 112 s instead of 42 to 63 s (4 runs each). With two of seven at 12 s of jitter it takes 60 to 81 s instead of 49 to 66 s (3 runs each).
