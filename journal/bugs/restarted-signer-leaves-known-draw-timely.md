@@ -6,11 +6,15 @@
 queued partials. With that one paused again, 20 of 20 draws on such a round were not `late`. Release 0.3.0 flags none of them
 either.
 
-**Cause:** An early round is announced once, and is accepted only by an operator that has its partial in memory.
+**Cause:** An early round was announced once, and was accepted only by an operator that had its partial in memory.
 
-**Fix:** None was attempted. Left to try: repeat the announcements at each connection, and store the highest round that an
-operator has signed.
+**Fix:** Every operator lists each announced round whose signature is valid, and each connection repeats the announcements.
+They carry the signer's saved height, since an operator that has missed readings would otherwise flag earlier draws. Still
+open: an operator serves a round before any announcement of it has arrived. Left to try: serve it only after an
+acknowledgement.
 
-**Cost:** None.
+**Cost:** The message `EarlyRound`. For each early round, the third operator checks one pairing and writes
+`early-rounds.json`.
 
-**Test:** `test_restarted_signer_leaves_known_draw_timely`, which is expected to fail.
+**Test:** `test_restarted_signer_leaves_known_draw_timely`, and `crates/operator/tests/operators/early_rounds.rs`, whose last
+test shows the open part and is expected to fail.

@@ -20,5 +20,5 @@ it, or one could flag a draw whose outcome it dislikes.
 - those between two early rounds that an operator has [merged](merged-leaks-flag-unleaked-rounds.md). At first it evicted the lowest and flagged
   all below it, so a long drift of a year would have made every draw late for that year.
 
-**Tests:** `test_round_of_ended_drift_is_not_late`, `both_signers_of_an_early_round_report_it_after_their_drift` and
+**Tests:** `test_round_of_ended_drift_is_not_late`, `all_operators_report_an_early_round_after_the_drift` and
 `a_successor_needs_a_signature_before_an_early_round_is_due_and_two_reports_afterwards`.

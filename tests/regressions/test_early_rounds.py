@@ -3,14 +3,11 @@
 import signal
 import time
 
-import pytest
-
 from harness.conditions import require_setup
 from harness.processes import send_signal
 from harness.records import build_draw
 
 
-@pytest.mark.open_bug("a draw on a known value is not late")
 def test_restarted_signer_leaves_known_draw_timely(start_network):
     """Operator 1 computes early rounds from queued partials of operator 0, which has been killed meanwhile."""
     network = start_network('beacon_period = "1s"')

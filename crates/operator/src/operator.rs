@@ -7,8 +7,8 @@ use wildgate_beacon::{RoundPolicy, sign_attestation};
 use wildgate_node::{BeaconFaults, RequestAction, RequestFault};
 use wildgate_types::limits::MAX_EARLY_ROUND_COUNT;
 use wildgate_types::{
-    BeaconAttestation, BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message,
-    OperatorIndex, Peer, PublishedRound, ReadingList, Round,
+    BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message, OperatorIndex, Peer,
+    PublishedRound, ReadingList, Round,
 };
 
 use crate::OperatorSigner;
@@ -186,16 +186,8 @@ impl Operator {
                     }
                 }
             }
-            (
-                Peer::Operator(sender),
-                &Message::Attestation(BeaconAttestation { round, group_signature, .. }),
-            ) => {
-                if let Some(saved_height) = self.exchange.get_signing_height(round)
-                    && self.is_unlisted_early_round(unix_ms, round)
-                    && self.exchange.verify_signature(unix_ms, sender, round, &group_signature)
-                {
-                    self.record_early_round(unix_ms, PublishedRound { round, group_signature }, saved_height);
-                }
+            (Peer::Operator(sender), &Message::EarlyRound(early)) => {
+                self.handle_early_round(unix_ms, sender, early)
             }
             (Peer::Producer(_), Message::RoundClosure(segment)) => self.handle_closure(unix_ms, segment),
             _ => {}
@@ -213,37 +205,74 @@ impl Operator {
         }
     }
 
-    fn is_unlisted_early_round(&self, unix_ms: u64, round: Round) -> bool {
-        round > self.get_due_round(unix_ms)
-            && self.early_rounds.range(round..).next().is_none_or(|(_, early)| early.first_round > round)
+    /// Whether one of the rounds of `early` is neither due nor listed.
+    fn is_unlisted_early_round(&self, unix_ms: u64, early: &EarlyRound) -> bool {
+        let mut round = early.first_round.max(self.get_due_round(unix_ms).get_next());
+        for (last_round, listed) in self.early_rounds.range(round..) {
+            if listed.first_round > round || round > early.published.round {
+                break;
+            }
+            round = last_round.get_next();
+        }
+        round <= early.published.round
     }
 
-    /// `round` has just been computed. The other signer's drift may have ended, and it then ignores partials.
+    /// `round` has just been computed. The other signer may have restarted, or its drift may have ended.
     fn announce_early_round(&mut self, unix_ms: u64, round: Round, saved_height: Height) {
-        let is_early = self.is_unlisted_early_round(unix_ms, round);
+        let is_early = round > self.get_due_round(unix_ms);
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
-        self.record_early_round(unix_ms, PublishedRound { round, group_signature }, saved_height);
-        let sign_statement = |statement: &_| self.exchange.get_signer().sign_statement(statement);
-        let attestation =
-            sign_attestation(&self.committee, self.index, sign_statement, round, group_signature);
-        self.messages
-            .extend(list_other_operators(self.index).map(|peer| (peer, Message::Attestation(attestation))));
+        let early = self.apply_leak_height(EarlyRound {
+            first_round: round,
+            published: PublishedRound { round, group_signature },
+            saved_height,
+        });
+        if self.is_unlisted_early_round(unix_ms, &early) {
+            self.record_early_round(unix_ms, early);
+        }
+        self.messages.extend(list_other_operators(self.index).map(|peer| (peer, Message::EarlyRound(early))));
     }
 
-    fn record_early_round(&mut self, unix_ms: u64, published: PublishedRound, saved_height: Height) {
-        let (round, due_round) = (published.round, self.get_due_round(unix_ms));
-        let leak_height = self.outbox.get_selected_rounds().get_leak_height(round).unwrap_or_default();
-        if self.early_rounds.len() >= EARLY_ROUND_MERGE_THRESHOLD {
+    /// An operator cannot tell whether an earlier process of it signed the round, so each lists every proven one.
+    fn handle_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, mut early: EarlyRound) {
+        let PublishedRound { round, group_signature } = early.published;
+        if self.is_unlisted_early_round(unix_ms, &early)
+            && self.exchange.verify_signature(unix_ms, sender, round, &group_signature)
+        {
+            if let Some(signing_height) = self.exchange.get_signing_height(round) {
+                early.saved_height = early.saved_height.min(signing_height);
+            }
+            self.record_early_round(unix_ms, self.apply_leak_height(early));
+        }
+    }
+
+    /// The draw that selected a round for a leak was saved before that leak.
+    fn apply_leak_height(&self, early: EarlyRound) -> EarlyRound {
+        let round = early.published.round;
+        let leak_height =
+            self.outbox.get_selected_rounds().get_leak_height(round).filter(|_| early.first_round == round);
+        EarlyRound { saved_height: early.saved_height.max(leak_height.unwrap_or_default()), ..early }
+    }
+
+    fn record_early_round(&mut self, unix_ms: u64, mut early: EarlyRound) {
+        let due_round = self.get_due_round(unix_ms);
+        // A lookup reads only the next entry, so an entry within `early` would hide the rounds below it.
+        let enclosed: Vec<_> = self
+            .early_rounds
+            .range(early.first_round..=early.published.round)
+            .map(|(_, listed)| *listed)
+            .collect();
+        for listed in enclosed {
+            self.early_rounds.remove(&listed.published.round);
+            early.first_round = early.first_round.min(listed.first_round);
+            early.saved_height = early.saved_height.min(listed.saved_height);
+        }
+        self.insert_early_round(early);
+        if self.early_rounds.len() > EARLY_ROUND_MERGE_THRESHOLD {
             match self.early_rounds.first_entry().filter(|entry| *entry.key() <= due_round) {
                 Some(entry) => _ = entry.remove(),
                 None => self.merge_early_rounds(),
             }
         }
-        self.insert_early_round(EarlyRound {
-            first_round: round,
-            published,
-            saved_height: saved_height.max(leak_height),
-        });
         self.has_unsaved_early_round = true;
     }
 
@@ -259,7 +288,7 @@ impl Operator {
             pairs.min_by_key(|(lower, upper)| upper.first_round.0.saturating_sub(lower.published.round.0));
         let Some((&lower, &upper)) = closest else { return };
         if upper.first_round > lower.published.round.get_next()
-            && self.early_rounds.len() < MAX_EARLY_ROUND_COUNT
+            && self.early_rounds.len() <= MAX_EARLY_ROUND_COUNT
         {
             return;
         }
@@ -340,6 +369,10 @@ impl Operator {
 
     /// A peer that has just connected may have missed the latest messages.
     pub fn handle_connection(&mut self, unix_ms: u64, peer: Peer) {
+        if let Peer::Operator(_) = peer {
+            let early_rounds = self.list_early_rounds(self.get_due_round(unix_ms));
+            self.messages.extend(early_rounds.into_iter().map(|early| (peer, Message::EarlyRound(early))));
+        }
         if self.faults.stall.is_some() {
             return;
         }

@@ -7,8 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::encoding::decode_bounded_list;
 use crate::limits::{MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
-    Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee, Height,
-    QuorumCertificate, Rank, ReadingList, Round, Shard, TimeoutCertificate, View, VoteData,
+    Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee,
+    EarlyRound, Height, QuorumCertificate, Rank, ReadingList, Round, Shard, TimeoutCertificate, View,
+    VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -117,6 +118,8 @@ pub enum Message {
     BacklogNotice {
         backlog_bytes: u32,
     },
+    /// Between operators: rounds that are public before their due times, for the recipient's replies to writers.
+    EarlyRound(EarlyRound),
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

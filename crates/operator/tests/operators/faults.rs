@@ -25,7 +25,7 @@ fn build_delay(delay_ms: u64, jitter_ms: u64) -> BeaconFaults {
     BeaconFaults { delay: Some(delay), ..BeaconFaults::default() }
 }
 
-fn build_drift(offset_ms: i64, drift_ms_per_s: f64) -> BeaconFaults {
+pub fn build_drift(offset_ms: i64, drift_ms_per_s: f64) -> BeaconFaults {
     let drift = ClockDrift { offset_ms, drift_ms_per_s, start_unix_ms: 1_700_000_000_000 };
     BeaconFaults { drifts: vec![drift], ..BeaconFaults::default() }
 }
@@ -35,7 +35,7 @@ fn build_equivocation(colluders: &[u8]) -> BeaconFaults {
     BeaconFaults { equivocation: Some(BeaconEquivocation { colluders }), ..BeaconFaults::default() }
 }
 
-fn run_with_faults(operators: &[usize], faults: &BeaconFaults, last_round: u64) -> Cluster {
+pub fn run_with_faults(operators: &[usize], faults: &BeaconFaults, last_round: u64) -> Cluster {
     let mut cluster = Cluster::new();
     cluster.set_faults(operators, faults);
     cluster.run_through_round(last_round);
@@ -248,7 +248,7 @@ fn a_healed_operator_signs_no_round_that_it_queued_while_its_clock_was_ahead() {
 }
 
 #[test]
-fn both_signers_of_an_early_round_report_it_after_their_drift() {
+fn all_operators_report_an_early_round_after_the_drift() {
     let mut cluster = run_with_faults(&[], &BeaconFaults::default(), 1);
     cluster.set_faults(&[0, 1], &build_drift(-120_000, 0.0));
     cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
@@ -260,7 +260,7 @@ fn both_signers_of_an_early_round_report_it_after_their_drift() {
             .iter()
             .any(|early| early.published.round == Round(10))
     };
-    assert_eq!([0, 1, 2].map(has_round), [true, true, false]);
+    assert_eq!([0, 1, 2].map(has_round), [true; 3]);
 }
 
 #[test]
@@ -307,8 +307,9 @@ fn a_signer_that_is_healed_before_the_answer_lists_an_early_round_only_on_a_vali
         for (_, mut message) in
             cluster.operators[1].take_messages().into_iter().filter(|(peer, _)| *peer == peers[0])
         {
-            if !is_valid && let Message::Attestation(attestation) = &mut message {
-                attestation.group_signature = cluster.operators[1].read_round(unix_ms, Round(1_201)).unwrap();
+            if !is_valid && let Message::EarlyRound(early) = &mut message {
+                early.published.group_signature =
+                    cluster.operators[1].read_round(unix_ms, Round(1_201)).unwrap();
             }
             cluster.operators[0].handle_message(unix_ms, peers[1], &message);
         }
