@@ -461,8 +461,7 @@ def test_waiting_tasks_are_refused_for_longer(run):
     assert_no_finding(run)
 
 
-def test_false_bet_after_draw_on_paused_gateway(start_run):
-    run = start_run("gateways = 3")
+def send_bets_to_paused_gateway(run, pipelined_bytes=b""):
     run.inject_fault("beacon_stall")
     for key in map(str, range(4)):
         with open_connection(run.get_url(index=2)) as connection:
@@ -472,29 +471,24 @@ def test_false_bet_after_draw_on_paused_gateway(start_run):
                 connection.request("POST", "/v1/records", body, run.build_headers("write_token"))
                 time.sleep(0.3)
                 run.save_draw("spin", key=key)
+                if pipelined_bytes:
+                    time.sleep(0.3)
+                    connection.sock.sendall(pipelined_bytes)
             finally:
                 os.kill(run.get_pid(index=2), signal.SIGCONT)
             require_setup(connection.getresponse().status == 200, "the bet got no receipt")
+
+
+def test_false_bet_after_draw_on_paused_gateway(start_run):
+    run = start_run("gateways = 3")
+    send_bets_to_paused_gateway(run)
     assert_no_finding(run)
 
 
 @pytest.mark.open_bug("a timely bet has a finding")
 def test_pipelined_request_hides_arrival_of_bet(start_run):
     run = start_run("gateways = 3")
-    run.inject_fault("beacon_stall")
-    for key in map(str, range(4)):
-        with open_connection(run.get_url(index=2)) as connection:
-            os.kill(run.get_pid(index=2), signal.SIGSTOP)
-            try:
-                body = json.dumps({"records": [BET | {"key": key}]})
-                connection.request("POST", "/v1/records", body, run.build_headers("write_token"))
-                time.sleep(0.3)
-                run.save_draw("spin", key=key)
-                time.sleep(0.3)
-                connection.sock.sendall(b"GET /v1/status HTTP/1.1\r\n")
-            finally:
-                os.kill(run.get_pid(index=2), signal.SIGCONT)
-            require_setup(connection.getresponse().status == 200, "the bet got no receipt")
+    send_bets_to_paused_gateway(run, b"GET /v1/status HTTP/1.1\r\n")
     assert run.finish_run()["finding_counts"] == {}, "a timely bet has a finding"
 
 
