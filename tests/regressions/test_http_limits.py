@@ -192,6 +192,28 @@ def test_slow_reader_of_small_page_is_reset(network):
     assert list(map_concurrently(count_records, clients)) == [200] * len(clients)
 
 
+def test_pipelined_slow_reader_is_reset(network):
+    """A small response follows the page, from hyper or from the path of plain writes."""
+    network.save_records([build_bet("x" * 1_000)] * 200)
+    headers = network.build_headers("write_token") | {"Host": "127.0.0.1", "Content-Type": "application/json"}
+    head = " HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    body = json.dumps({"records": [build_bet("x")]})
+
+    def count_responses(request):
+        with open_connection(network.get_url()) as connection:
+            connection.connect()
+            connection.sock.sendall(f"GET /v1/records?limit=200{head}\r\n{request}".encode())
+            received, end_time = b"", time.monotonic() + 130
+            with contextlib.suppress(ConnectionResetError):
+                while received.count(b"HTTP/1.1 200") < 2 and (chunk := connection.sock.recv(200)):
+                    received += chunk
+                    time.sleep(1 if time.monotonic() < end_time else 0)
+            return received.count(b"HTTP/1.1 200")
+
+    requests = [f"GET /v1/status{head}\r\n", f"POST /v1/records{head}Content-Length: {len(body)}\r\n\r\n{body}"]
+    assert list(map_concurrently(count_responses, requests)) == [2, 2]
+
+
 def test_reset_after_half_close_releases_the_connection(network):
     network.save_records([build_bet("x" * 1_000)] * 200)
     descriptor_directory = Path(f"/proc/{network.get_pid()}/fd")

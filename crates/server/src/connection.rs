@@ -21,8 +21,9 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::disconnect::{DisconnectDetector, ResponseStage};
-use crate::hyper_exchange::serve_exchange;
+use crate::hyper_exchange::{has_unsent_bytes, serve_exchange, wait_for_transmission};
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
+use crate::stall::StallDetector;
 
 /// Bounds a request's headers, a plain request, and the read buffer of an exchange.
 pub(crate) const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
@@ -146,7 +147,14 @@ impl Connection<'_> {
             let bytes = &bytes[self.disconnect.take_probe_byte_count()..];
             // `write_all` alone would wait for the poller to report a new stream as writable.
             let sent_count = send(&self.stream, bytes, SendFlags::NOSIGNAL).unwrap_or(0);
-            return self.stream.write_all(&bytes[sent_count..]).await.map_err(|_| ConnectionEnd::Closed);
+            self.stream.write_all(&bytes[sent_count..]).await.map_err(|_| ConnectionEnd::Closed)?;
+            // Only hyper's responses are large enough to remain unsent.
+            if self.is_configured && self.input.is_empty() && has_unsent_bytes(&self.stream) {
+                let stream = &self.stream;
+                Box::pin(async { wait_for_transmission(stream, &mut StallDetector::new(stream), 0).await })
+                    .await?;
+            }
+            return Ok(());
         }
         // A connection that was made before the listener had its options has not inherited them.
         if !std::mem::replace(&mut self.is_configured, true) {

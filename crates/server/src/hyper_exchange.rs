@@ -36,9 +36,6 @@ use crate::stall::StallDetector;
 /// For the rest of a request that was answered early. A write's body has as long.
 const LINGER_TIMEOUT: Duration = Duration::from_secs(60);
 
-/// The smallest receive buffer takes a response of this size at once.
-const MAX_UNBUFFERED_RESPONSE_BYTES: usize = 1 << 10;
-
 /// Of the latest request. hyper does not tell when it is between two.
 #[derive(Default)]
 struct ExchangeProgress {
@@ -136,14 +133,14 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     let Some(result) = result else {
         let input = [connection.into_parts().read_buf, std::mem::take(&mut *input.lock())].concat();
         let written_bytes = progress.lock().written_bytes;
-        if input.is_empty() && has_unsent_bytes(stream, written_bytes) {
+        if input.is_empty() && has_unsent_bytes(stream) {
             wait_for_transmission(stream, &mut stall, written_bytes).await?;
         }
         return Ok(input);
     };
     drop(connection);
     let progress = std::mem::take(&mut *progress.lock());
-    if result.is_ok() && has_unsent_bytes(stream, progress.written_bytes) {
+    if result.is_ok() && has_unsent_bytes(stream) {
         let _ = SockRef::from(&*stream).shutdown(Shutdown::Write);
         wait_for_transmission(stream, &mut stall, progress.written_bytes).await?;
     }
@@ -168,19 +165,20 @@ fn buffer_input(
     Ok(())
 }
 
-fn has_unsent_bytes(stream: &TcpStream, written_bytes: usize) -> bool {
-    written_bytes > MAX_UNBUFFERED_RESPONSE_BYTES && read_unsent_bytes(stream) > Some(0)
+/// The bytes may be those of an earlier response, if the client pipelines its requests.
+pub(crate) fn has_unsent_bytes(stream: &TcpStream) -> bool {
+    read_unsent_bytes(stream) > Some(0)
 }
 
 /// Keeps `stall` in force until the socket has sent the response, the client sends a request, or the connection fails.
-async fn wait_for_transmission(
+pub(crate) async fn wait_for_transmission(
     stream: &TcpStream,
     stall: &mut StallDetector<'_>,
     written_bytes: usize,
 ) -> Result<(), ConnectionEnd> {
     let mut half_close_timer = None;
     poll_fn(|context| {
-        if !has_unsent_bytes(stream, written_bytes) {
+        if !has_unsent_bytes(stream) {
             return Poll::Ready(Ok(()));
         }
         match stream.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
