@@ -3,9 +3,15 @@
 import signal
 import time
 
-from harness.conditions import require_setup
+from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
 from harness.records import build_draw
+
+
+def assert_late_draw(network, receipt):
+    draw = network.get_draw(receipt["first_position"], wait_s=45)
+    require_setup(draw["status"] == "ready", f"the draw is {draw}")
+    assert draw["late"], "a draw on a known value is not late"
 
 
 def test_restarted_signer_leaves_known_draw_timely(start_network):
@@ -29,6 +35,23 @@ def test_restarted_signer_leaves_known_draw_timely(start_network):
     receipt = network.save_records([build_draw("known", round_number)])
     time.sleep(3)
     send_signal(pids, signal.SIGCONT)
-    draw = network.get_draw(receipt["first_position"], wait_s=45)
-    require_setup(draw["status"] == "ready", f"the draw is {draw}")
-    assert draw["late"], "a draw on a known value is not late"
+    assert_late_draw(network, receipt)
+
+
+def test_absent_operator_leaves_known_draw_timely(start_network):
+    """Only operator 1 answers until the round is due, and operator 2 has missed the announcement."""
+    network = start_network('beacon_period = "1s"')
+    pids = [network.get_pid("operators", index) for index in range(3)]
+    network.inject_fault("beacon_drift", operators=[0, 1], offset="-600s", duration="6s")
+    send_signal(pids[2:], signal.SIGSTOP)
+    round_number = network.get_status()["next_draw_round"] + 18
+    path = f"/public/{round_number}"
+    is_public = wait_until(lambda: network.call_node(path, role="operators", index=1).status == 200, 6)
+    require_setup(is_public, "the round is not public")
+    time.sleep(7)
+    send_signal(pids[:1], signal.SIGKILL)
+    receipt = network.save_records([build_draw("known", round_number)])
+    is_due = wait_until(lambda: network.get_status()["next_draw_round"] > round_number + 7, 60)
+    send_signal(pids[2:], signal.SIGCONT)
+    require_setup(is_due, "the round is not due")
+    assert_late_draw(network, receipt)

@@ -15,7 +15,7 @@ use wildgate_types::{
 };
 
 use crate::BeaconLedger;
-use crate::early_rounds::{BatchRounds, EarlyRoundChecker, EarlyRoundReport, MissingBatchRounds};
+use crate::early_rounds::{BatchRounds, EarlyRoundChecker, MissingBatchRounds};
 use crate::reading_subject::Subject;
 use crate::uncovered_batches::UncoveredBatches;
 
@@ -205,7 +205,7 @@ impl DrawReadings {
             let round = round.max(subject.get_min_round());
             subject.min_cutoff = WriterClock { round, verified_height: ledger.get_height() };
         }
-        subject.early_reports[operator.to_usize()] = EarlyRoundReport::new(&list.early_rounds, own_round);
+        subject.early_reports[operator.to_usize()].replace_rounds(&list.early_rounds, own_round);
         subject.record_reply(now, &self.committee, ledger, operator, list);
         subject.has_inquiry_ended |= subject.count_replies() == OPERATOR_COUNT && is_own;
     }

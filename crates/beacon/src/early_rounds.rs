@@ -21,18 +21,26 @@ pub(crate) struct MissingBatchRounds;
 /// The early rounds in one operator's reply. They are not verified.
 #[derive(Default)]
 pub(crate) struct EarlyRoundReport {
-    rounds: BTreeMap<Round, EarlyRound>,
-    /// The writer's round when the reply arrived. Any operator has the signatures up to it, so those prove nothing.
-    arrival_round: Round,
+    /// Each with the writer's round at its first arrival. Any operator has the signatures up to that, so those prove nothing.
+    rounds: BTreeMap<Round, (EarlyRound, Round)>,
 }
 
 impl EarlyRoundReport {
-    fn find_round(&self, round: Round) -> Option<&EarlyRound> {
-        self.rounds.range(round..).next().map(|(_, early)| early).filter(|early| early.first_round <= round)
+    fn find_round(&self, round: Round) -> Option<&(EarlyRound, Round)> {
+        self.rounds
+            .range(round..)
+            .next()
+            .map(|(_, entry)| entry)
+            .filter(|(early, _)| early.first_round <= round)
     }
 
-    pub fn new(rounds: &[EarlyRound], arrival_round: Round) -> Self {
-        Self { rounds: rounds.iter().map(|&early| (early.published.round, early)).collect(), arrival_round }
+    pub fn replace_rounds(&mut self, rounds: &[EarlyRound], arrival_round: Round) {
+        let build_entry = |&early: &EarlyRound| {
+            let unchanged =
+                self.rounds.get(&early.published.round).filter(|(previous, _)| *previous == early);
+            (early.published.round, unchanged.copied().unwrap_or((early, arrival_round)))
+        };
+        self.rounds = rounds.iter().map(build_entry).collect();
     }
 }
 
@@ -87,12 +95,13 @@ impl EarlyRoundChecker {
             rounds = reports.iter().flat_map(|report| report.rounds.keys()).copied().collect();
         }
         let known_round = rounds.into_iter().rev().take_while(|round| *round > cutoff).find(|round| {
-            let proofs = reports
-                .each_ref()
-                .map(|report| report.find_round(*round).filter(|early| early.saved_height < batch.height));
+            let proofs = reports.each_ref().map(|report| {
+                report.find_round(*round).filter(|(early, _)| early.saved_height < batch.height)
+            });
             let has_proof = |index: usize| {
-                *round > reports[index].arrival_round
-                    && proofs[index].is_some_and(|early| self.verify_proof(index, &early.published))
+                proofs[index].is_some_and(|(early, arrival_round)| {
+                    round > arrival_round && self.verify_proof(index, &early.published)
+                })
             };
             proofs.iter().flatten().count() >= OPERATOR_QUORUM || (0..OPERATOR_COUNT).any(has_proof)
         });

@@ -255,6 +255,17 @@ impl Operator {
 
     fn record_early_round(&mut self, unix_ms: u64, mut early: EarlyRound) {
         let due_round = self.get_due_round(unix_ms);
+        // This precedes the insertion, because a merge would lower the `saved_height` of `early`.
+        if self.early_rounds.len() >= EARLY_ROUND_MERGE_THRESHOLD {
+            match self.early_rounds.first_entry().filter(|entry| *entry.key() <= due_round) {
+                Some(entry) => _ = entry.remove(),
+                None => self.merge_early_rounds(),
+            }
+        }
+        self.has_unsaved_early_round = true;
+        if !self.is_unlisted_early_round(unix_ms, &early) {
+            return;
+        }
         // A lookup reads only the next entry, so an entry within `early` would hide the rounds below it.
         let enclosed: Vec<_> = self
             .early_rounds
@@ -267,13 +278,6 @@ impl Operator {
             early.saved_height = early.saved_height.min(listed.saved_height);
         }
         self.insert_early_round(early);
-        if self.early_rounds.len() > EARLY_ROUND_MERGE_THRESHOLD {
-            match self.early_rounds.first_entry().filter(|entry| *entry.key() <= due_round) {
-                Some(entry) => _ = entry.remove(),
-                None => self.merge_early_rounds(),
-            }
-        }
-        self.has_unsaved_early_round = true;
     }
 
     pub(crate) fn insert_early_round(&mut self, early: EarlyRound) {
@@ -288,7 +292,7 @@ impl Operator {
             pairs.min_by_key(|(lower, upper)| upper.first_round.0.saturating_sub(lower.published.round.0));
         let Some((&lower, &upper)) = closest else { return };
         if upper.first_round > lower.published.round.get_next()
-            && self.early_rounds.len() <= MAX_EARLY_ROUND_COUNT
+            && self.early_rounds.len() < MAX_EARLY_ROUND_COUNT
         {
             return;
         }

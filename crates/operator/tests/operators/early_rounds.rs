@@ -1,6 +1,6 @@
 //! Each operator lists the early rounds that the other two have computed.
 
-use wildgate_operator::Recipient;
+use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, Recipient};
 use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, Round};
 
 use crate::cluster::Cluster;
@@ -64,6 +64,20 @@ fn an_operator_that_did_not_sign_keeps_the_announced_height() {
     cluster.restart_operator(2);
     cluster.operators[2].handle_message(cluster.unix_ms, get_operator(0), &Message::EarlyRound(early));
     assert_eq!(find_early_round(&cluster, 2, 10), Some(early));
+}
+
+#[test]
+fn a_new_entry_of_a_long_list_keeps_its_height() {
+    let mut cluster = run_with_faults(&[0, 1], &build_drift(-36_000_000, 0.0), 1);
+    let rounds = (1_000..).step_by(2).take(EARLY_ROUND_MERGE_THRESHOLD);
+    let mut entries = Vec::from_iter(rounds.map(|round| compute_round(&mut cluster, round)));
+    let expected = EarlyRound { saved_height: Height(7), ..compute_round(&mut cluster, 1_001) };
+    entries.push(expected);
+    cluster.restart_operator(2);
+    for early in entries {
+        cluster.operators[2].handle_message(cluster.unix_ms, get_operator(0), &Message::EarlyRound(early));
+    }
+    assert_eq!(find_early_round(&cluster, 2, 1_001), Some(expected));
 }
 
 /// A known issue. Operator 1 receives a partial, and none of its messages arrives from then on.
