@@ -11,6 +11,9 @@ arrival.
 **Fix:** An unchanged entry keeps the time of its first arrival. A changed one does not, since its operator could otherwise
 supply the signature once that is public.
 
+**Still open:** A gateway that restarts after the due time has lost the time of arrival, so that variant of the test is expected
+to fail. Left to try: store the proof with the gateway's clocks.
+
 **Cost:** None.
 
 **Test:** `test_absent_operator_leaves_known_draw_timely`.

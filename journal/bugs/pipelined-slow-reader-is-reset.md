@@ -10,6 +10,8 @@ the page was queued.
 
 **Fix:** It looks for them after every response, except on a connection that has carried only plain writes.
 
-**Cost:** One system call for each small response.
+**Cost:** One system call for each small response. The model tester `signers` also found that the
+[late half-close](half-closed-write-gets-no-receipt.md) now affects one more sequence: after an unread page and a write, a status read
+lost its response in 5 of 6 runs, and in none before. The cause was not found.
 
 **Test:** `test_pipelined_slow_reader_is_reset`.

@@ -3,6 +3,8 @@
 import signal
 import time
 
+import pytest
+
 from harness.conditions import require_setup, wait_until
 from harness.processes import send_signal
 from harness.records import build_draw
@@ -38,7 +40,11 @@ def test_restarted_signer_leaves_known_draw_timely(start_network):
     assert_late_draw(network, receipt)
 
 
-def test_absent_operator_leaves_known_draw_timely(start_network):
+@pytest.mark.parametrize(
+    "has_gateway_restart",
+    [False, pytest.param(True, marks=pytest.mark.open_bug("a draw on a known value is not late"))],
+)
+def test_absent_operator_leaves_known_draw_timely(start_network, has_gateway_restart):
     """Only operator 1 answers until the round is due, and operator 2 has missed the announcement."""
     network = start_network('beacon_period = "1s"')
     pids = [network.get_pid("operators", index) for index in range(3)]
@@ -52,6 +58,30 @@ def test_absent_operator_leaves_known_draw_timely(start_network):
     send_signal(pids[:1], signal.SIGKILL)
     receipt = network.save_records([build_draw("known", round_number)])
     is_due = wait_until(lambda: network.get_status()["next_draw_round"] > round_number + 7, 60)
+    if has_gateway_restart:
+        network.restart_gateway()
+        network.wait_for_gateway()
     send_signal(pids[2:], signal.SIGCONT)
     require_setup(is_due, "the round is not due")
     assert_late_draw(network, receipt)
+
+
+@pytest.mark.open_bug("a timely draw is late")
+def test_single_drift_flags_unleaked_rounds(start_network):
+    """Operator 0 is paused, so the gateway needs the reply of the drifting one."""
+    network = start_network('beacon_period = "1s"')
+    network.inject_fault("leak_round", key="leak")
+    round_number = network.get_status()["next_draw_round"] + 600
+    network.save_records([build_draw("lottery", round_number, "leak")])
+    path = f"/public/{round_number}"
+    is_public = wait_until(lambda: network.call_node(path, role="operators", index=2).status == 200, 20)
+    require_setup(is_public, "the round has not leaked")
+    network.heal_faults().require_body()
+    network.inject_fault("beacon_drift", operators=[2], offset="-1h")
+    pids = [network.get_pid("operators", 0)]
+    send_signal(pids, signal.SIGSTOP)
+    time.sleep(1)
+    draw = network.get_draw(network.save_draw("timely"), wait_s=30)
+    send_signal(pids, signal.SIGCONT)
+    require_setup(draw["status"] == "ready", f"the draw is {draw}")
+    assert not draw["late"], "a timely draw is late"
