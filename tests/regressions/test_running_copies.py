@@ -253,34 +253,40 @@ def test_running_copy_keeps_future_timeout_certificate(start_network, create_net
     assert_copy_resumes(copy)
 
 
-def test_aligned_records_are_only_in_gateway(stack, network, create_network):
-    """An occupied port ends the launch after the alignment, so no validator repairs its shards."""
-    copy, port = create_network("copy"), stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+def copy_gateway_after_writes(network, copy):
     copy_files(network, copy)
     network.save_values(range(5))
     network.stop_nodes()
     copy_files(network, copy, "gateways/0/*")
-    require_setup("in use" in copy.launch_nodes("--port", port).stderr, "the port did not end the launch")
+    return copy
+
+
+def align_logs(copy):
+    """An occupied port ends the launch after the alignment, so no validator repairs its shards."""
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        result = copy.launch_nodes("--port", server.getsockname()[1])
+    require_setup("in use" in result.stderr, "the port did not end the launch")
+
+
+def test_aligned_records_are_only_in_gateway(network, create_network):
+    copy = copy_gateway_after_writes(network, create_network("copy"))
+    align_logs(copy)
     shutil.rmtree(copy.directory / "gateways")
     copy.assert_command("audit")
     assert_copy_resumes(copy)
 
 
-def test_interrupted_alignment_omits_shards(stack, network, create_network):
+def test_interrupted_alignment_omits_shards(network, create_network):
     """The truncation stands for a SIGKILL before the first alignment has written a shard."""
-    copy, port = create_network("copy"), stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
-    copy_files(network, copy)
-    network.save_values(range(5))
-    network.stop_nodes()
-    copy_files(network, copy, "gateways/0/*")
+    copy = copy_gateway_after_writes(network, create_network("copy"))
     end_offsets = {path: find_end_offset(path.read_bytes()) for path in copy.directory.glob("validators/*/chain.log")}
-    require_setup("in use" in copy.launch_nodes("--port", port).stderr, "the port did not end the launch")
+    align_logs(copy)
     for path, end_offset in end_offsets.items():
         content = path.read_bytes()
         new_offsets = [offset for offset in list_frame_offsets(content)[:-1] if offset >= end_offset]
         os.truncate(path, next(offset for offset in new_offsets if content[offset] == DATA_KIND))
     (copy.directory / "running-copy").touch()
-    require_setup("in use" in copy.launch_nodes("--port", port).stderr, "the port did not end the launch")
+    align_logs(copy)
     shutil.rmtree(copy.directory / "gateways")
     copy.assert_command("audit")
 
@@ -349,7 +355,7 @@ def kill_alignment(create_network, copy, relative_path, system_call, call_number
 
 @pytest.mark.needs("strace")
 @pytest.mark.parametrize(("file_name", "system_call"), [("chain.new", "fsync"), ("chain.log", "pwrite64")])
-def test_kill_during_log_alignment_loses_nothing(stack, start_network, create_network, file_name, system_call):
+def test_kill_during_log_alignment_loses_nothing(start_network, create_network, file_name, system_call):
     """Only the last log has the latest shards, so the supervisor truncates it, and then extends the earlier ones."""
     original = copy_under_load(start_network("data_shards = 2"), create_network("copy"))
     kill_count = 0
@@ -365,11 +371,7 @@ def test_kill_during_log_alignment_loses_nothing(stack, start_network, create_ne
 @pytest.mark.needs("strace")
 @pytest.mark.parametrize("call_number", [1, 2, 3])
 def test_kill_during_replacement_of_wiped_logs_loses_nothing(network, create_network, call_number):
-    copy = create_network("copy")
-    copy_files(network, copy)
-    network.save_values(range(5))
-    network.stop_nodes()
-    copy_files(network, copy, "gateways/0/*")
+    copy = copy_gateway_after_writes(network, create_network("copy"))
     for index in (0, 1):
         shutil.rmtree(copy.directory / f"validators/{index}")
     require_setup(kill_alignment(create_network, copy, "validators/1/chain.log", "pwrite64", call_number), "no SIGKILL")

@@ -30,6 +30,17 @@ pub fn build_drift(offset_ms: i64, drift_ms_per_s: f64) -> BeaconFaults {
     BeaconFaults { drifts: vec![drift], ..BeaconFaults::default() }
 }
 
+pub fn build_leak_fault() -> RequestFault {
+    RequestFault {
+        id: 1,
+        seed: 0,
+        is_from_scenario: false,
+        filter: Default::default(),
+        action: RequestAction::LeakRound,
+        is_exhausted: false,
+    }
+}
+
 fn build_equivocation(colluders: &[u8]) -> BeaconFaults {
     let colluders = colluders.iter().copied().map(OperatorIndex).collect();
     BeaconFaults { equivocation: Some(BeaconEquivocation { colluders }), ..BeaconFaults::default() }
@@ -343,14 +354,7 @@ fn drifts_that_do_not_overlap_compute_no_early_round() {
 #[test]
 fn no_round_between_two_leaked_ones_is_listed() {
     let mut cluster = Cluster::new();
-    let fault = RequestFault {
-        id: 1,
-        seed: 0,
-        is_from_scenario: false,
-        filter: Default::default(),
-        action: RequestAction::LeakRound,
-        is_exhausted: false,
-    };
+    let fault = build_leak_fault();
     let expected = Vec::from_iter((10..).step_by(2).take(EARLY_ROUND_MERGE_THRESHOLD + 2));
     for &round in &expected {
         for operator in &mut cluster.operators[..2] {

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use wildgate_node::{BeaconFaults, ClockDrift, Delay, RequestAction, RequestFault};
+use wildgate_node::{BeaconFaults, ClockDrift, Delay};
 use wildgate_types::*;
 
 use crate::cluster::{Cluster, PRODUCER, SEED, VALIDATOR_COUNT, get_validator};
+use crate::faults::build_leak_fault;
 
 /// The commit of a header with `round`, whose certificates `signer_count` validators have signed.
 fn build_closure(committee: &Committee, round: u64, signer_count: u16) -> Message {
@@ -68,14 +69,7 @@ fn neither_time_nor_a_request_nor_a_forged_proof_releases_a_round() {
 #[test]
 fn a_leak_releases_no_open_round() {
     let mut cluster = Cluster::with_mode(BeaconMode::OnDemand);
-    let fault = RequestFault {
-        id: 1,
-        seed: 0,
-        is_from_scenario: false,
-        filter: Default::default(),
-        action: RequestAction::LeakRound,
-        is_exhausted: false,
-    };
+    let fault = build_leak_fault();
     for operator in &mut cluster.operators {
         operator.select_round(cluster.unix_ms, &fault, Round(1), Height(1));
     }
