@@ -85,3 +85,23 @@ def test_single_drift_flags_unleaked_rounds(start_network):
     send_signal(pids, signal.SIGCONT)
     require_setup(draw["status"] == "ready", f"the draw is {draw}")
     assert not draw["late"], "a timely draw is late"
+
+
+@pytest.mark.open_bug("the selected draw is late")
+def test_operator_restart_flags_selected_draw(start_network):
+    """Directories at the paths of two operators' readings keep the draw from getting its cutoff before the resume."""
+    network = start_network('beacon_period = "1s"')
+    directories = [network.directory / f"operators/{index}" for index in range(3)]
+    for directory in directories[1:]:
+        (directory / "readings.json").mkdir(parents=True)
+    network.inject_fault("leak_round", key="leak")
+    receipt = network.save_records([build_draw("selected", network.get_status()["next_draw_round"] + 30, "leak")])
+    paths = [directories[0] / "readings.json", *(directory / "early-rounds.json" for directory in directories)]
+    require_setup(wait_until(lambda: all(path.exists() for path in paths), 20), "no round leaked")
+    network.stop_nodes()
+    for directory in directories[1:]:
+        (directory / "readings.json").rmdir()
+    network.start_nodes()
+    draw = network.get_draw(receipt["first_position"], wait_s=60)
+    require_setup(draw["status"] == "ready", f"the draw is {draw}")
+    assert not draw["late"], "the selected draw is late"
