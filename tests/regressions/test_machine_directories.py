@@ -77,6 +77,23 @@ def test_down_fails_if_another_machine_may_still_run(create_cluster):
     assert "other machines" in cluster.machines[0].stop_nodes().stderr
 
 
+def test_late_machine_accepts_second_chain(create_cluster):
+    """The only machine that is not replaced first started after the others had registered."""
+    cluster = create_cluster(3, has_namespaces=False)
+    gateway_machine, validator_machine, late_machine = cluster.machines
+    options = ["--gateway-hosts", f"{gateway_machine.name},{late_machine.name}"]
+    cluster.init_network("validators = 4\ngateways = 2", *options, validator_machines=[validator_machine])
+    cluster.start_machines([gateway_machine, validator_machine])
+    cluster.retry_write().require_body()
+    cluster.start_machines([late_machine])
+    cluster.wait_for_ready()
+    for machine in gateway_machine, validator_machine:
+        machine.kill_processes()
+        cluster.install_fresh_copy(machine)
+    cluster.start_machines([gateway_machine])
+    assert "cannot recover" in str(validator_machine.boot_machine()), "the replacement counts as a first launch"
+
+
 def test_replaced_validator_host_forks_network(create_cluster):
     """The only validator host is replaced while the gateway's machine, which knows its predecessor, is down."""
     cluster = create_cluster(2, has_namespaces=False)

@@ -8,6 +8,7 @@ import pytest
 
 from harness.cluster import Machine
 from harness.conditions import require_setup, wait_until
+from harness.connections import send_request
 from harness.namespaces import Host
 from harness.processes import is_running, run_tool, send_signal, start_process
 from harness.records import build_bet
@@ -42,7 +43,8 @@ def test_stopped_operators_block_gateway_restart(start_cluster):
 
 
 @pytest.mark.needs("root")
-def test_replaced_machine_supersedes_replacement(stack, tmp_path, create_cluster):
+@pytest.mark.parametrize("is_reported_before_heal", [True, False])
+def test_replaced_machine_supersedes_replacement(stack, tmp_path, create_cluster, is_reported_before_heal):
     cluster, hosts_path = create_cluster(4, True), tmp_path / "hosts"
     for index, machine in enumerate(cluster.machines):
         machine.name = f"machine-{index}"
@@ -59,10 +61,14 @@ def test_replaced_machine_supersedes_replacement(stack, tmp_path, create_cluster
     cluster.install_fresh_copy(replacement)
     cluster.start_machines([replacement])
     cluster.wait_for_ready()
+    if not is_reported_before_heal:
+        send_signal([cluster.get_state()["gateways"][0]["pid"]], signal.SIGSTOP)
     cluster.start_machines([replaced])
-    require_setup(wait_until(lambda: cluster.call_node("/readyz").status == 503, 40), "no gateway was superseded")
+    replaced_url = cluster.get_url().replace(replaced.name, replaced.host.address)
+    require_setup(wait_until(lambda: send_request(replaced_url, "/readyz").status == 200, 40), "no fence was committed")
     replaced.kill_processes()
-    require_setup(wait_until(lambda: "supersessions" in str(cluster.get_state()), 20), "the gateway sent no report")
+    if is_reported_before_heal:
+        require_setup(wait_until(lambda: "supersessions" in str(cluster.get_state()), 20), "the gateway sent no report")
     cluster.assert_command("heal")
     assert cluster.retry_write(timeout_s=30).status == 200
 

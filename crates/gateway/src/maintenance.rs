@@ -120,6 +120,7 @@ pub(crate) async fn stop_reads_when_superseded(gateway: Arc<Gateway>) -> anyhow:
             let cause = WriteError::Superseded { generation }.to_string();
             tracing::error!("{cause}");
             gateway.chain_index.set_readiness(Readiness::Superseded(cause));
+            gateway.publish_report();
             break;
         }
         status.changed().await.context("the client has stopped")?;

@@ -30,13 +30,15 @@ pub(crate) struct GatewayPermit {
     supersession_count: u64,
     /// The adoption after which a superseded process has been restarted.
     restarted_adoption: Option<Adoption>,
-    /// The plan's `heal_count` when the running process was superseded.
-    superseded_heal_count: Option<u64>,
+    is_superseded: bool,
+    /// The plan's `heal_count` before the running process started.
+    start_heal_count: u64,
 }
 
 impl GatewayPermit {
     /// Returns whether the process may run. After each `adoption` a superseded process is restarted once: a machine
-    /// that was paused during its fence cannot notice the loss of its majority in time. A later heal restarts it too.
+    /// that was paused during its fence cannot notice the loss of its majority in time. So it is after each heal
+    /// since its start, because a process can learn of its supersession only after the heal that should end it.
     pub fn update_permit(
         &mut self,
         should_run: bool,
@@ -45,16 +47,17 @@ impl GatewayPermit {
         heal_count: u64,
     ) -> bool {
         let count = status.report.counters.get(SUPERSESSION_COUNTER).copied().unwrap_or(0);
-        let needs_restart = if std::mem::replace(&mut self.supersession_count, count) < count {
-            self.superseded_heal_count = Some(heal_count);
-            std::mem::replace(&mut self.restarted_adoption, adoption) != adoption
-        } else {
-            self.superseded_heal_count.is_some_and(|previous_count| previous_count != heal_count)
-        };
+        let is_new_supersession = std::mem::replace(&mut self.supersession_count, count) < count;
+        self.is_superseded |= is_new_supersession;
+        let is_new_adoption =
+            is_new_supersession && std::mem::replace(&mut self.restarted_adoption, adoption) != adoption;
+        let needs_restart = is_new_adoption || (self.is_superseded && self.start_heal_count != heal_count);
         let can_run = should_run && status.process != ProcessState::Failed;
         self.is_needed = can_run && !status.was_ready && status.confirmed.is_none();
         self.is_granted &= can_run && !needs_restart;
-        self.superseded_heal_count.take_if(|_| !self.is_granted);
+        if !self.is_granted {
+            (self.is_superseded, self.start_heal_count) = (false, heal_count);
+        }
         self.is_granted
     }
 

@@ -30,7 +30,8 @@ const GROUP_COMMIT_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RegistrationResponse {
-    /// The caller's. A replacement, or a machine that joins a ready network, gets all that the responder knows.
+    /// The caller's and the responder's. A replacement, or a machine that joins a ready network, gets all that the
+    /// responder knows.
     first_incarnations: BTreeMap<usize, Incarnation>,
     was_ready: bool,
 }
@@ -126,8 +127,10 @@ impl Supervisor {
         }
         let (known, was_ready) = (&state.history.first_incarnations, state.history.was_ready);
         let is_first_launch = !was_ready && known.get(&message.machine) == Some(&message.body);
-        let first_incarnations =
+        let mut first_incarnations =
             if is_first_launch { BTreeMap::from([(message.machine, message.body)]) } else { known.clone() };
+        // This machine may have completed its own registration before the caller started.
+        first_incarnations.entry(self.get_settings().machine).or_insert(state.history.incarnation);
         Ok(RegistrationResponse { first_incarnations, was_ready })
     }
 }
