@@ -8,9 +8,10 @@ on `next_draw_round` were `late`, as were draws that selected their own leak.
 **Cause:** `get_published_round` reports the highest computed round up to the drifted clock, even if only a leak has
 published it. The gateway makes that its minimum cutoff.
 
-**Fix:** None was attempted. Left to try: report only rounds that are due by the machine's clock, since the replies list the
-early ones separately. `select_round` must also keep leaks until they are due by that clock.
+**Fix:** It reports only rounds that are due by the machine's clock, and `select_round` keeps leaks until then. That alone would
+miss the rounds that two drifting operators sign on request. So the acknowledgement of an early round states whether the sender's
+clock has reached it. If both clocks have, the replies list all rounds up to it as `drift_rounds`.
 
-**Cost:** None.
+**Cost:** After one of two drifts ends, the other operator reports that range for up to three periods.
 
-**Test:** `test_single_drift_flags_unleaked_rounds`, which is expected to fail.
+**Tests:** `test_single_drift_flags_unleaked_rounds` and `a_drift_is_reported_only_while_two_operators_drift`.
