@@ -11,7 +11,5 @@
 after that outage looks like its continuation, so it would cost those 100 s. Steps of a second would also have left the stall quadratic in a delay.
 The tests of delays between validators require a linear one.
 
-**Still open:** If proposals arrive and only votes are lost, the steps continue, and
-`recovery_time_with_faulty_leaders_does_not_depend_on_how_long_only_votes_were_lost` is expected to fail. Without them, a delay that no reply shows
-would stop commits for good: that of a voter's refusal, or of a view's second vote alone. Nor can any rule bound what a feigned delay costs: a needed voter
+[Lost votes](lost-votes-raise-backoff.md) had the same effect. No rule can bound what a feigned delay costs: a needed voter
 with a delay `d` requires a turn of `d` within a few `d`, and a hostile validator can behave exactly like it until that turn starts.

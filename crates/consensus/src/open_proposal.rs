@@ -10,12 +10,16 @@ use wildgate_types::{
 
 use crate::collector::ShareCollector;
 use crate::context::Context;
+use crate::draft::MAX_UNCERTIFIED_COPY_COUNT;
 use crate::effects::{Effects, Volatile};
 use crate::timers::Timer;
 use crate::timing::{BURST_BLOCK_COUNT, RETRANSMISSION_INTERVAL};
 
 /// In grace periods: how long votes may still arrive after a refusal.
 const REFUSAL_FACTOR: u32 = 2;
+/// Until the second copy of the empty block that follows failed views. While no vote is late, a producer ends such a turn
+/// before `RETRANSMISSION_INTERVAL`. A vote that only this copy brings is late, so later turns have time for more copies.
+const EARLY_RESEND_INTERVAL: Duration = Duration::from_millis(300);
 
 /// These receive each proposal first, as they lead next.
 const PRIORITY_FOLLOWER_COUNT: usize = 3;
@@ -122,9 +126,12 @@ impl OpenProposal {
     /// Sends the proposal to each validator whose vote is missing, the next leaders first.
     pub fn broadcast_proposal(&self, context: &Context, effects: &mut Effects) {
         let transfer_time = compute_transfer_time(self.block.sum_weighted_sizes(&context.committee));
-        effects
-            .timers
-            .set_timer(Timer::ProposalResend, context.now + RETRANSMISSION_INTERVAL + transfer_time);
+        let is_resent_early = context.now == self.start_time
+            && context.view.attempt >= MAX_UNCERTIFIED_COPY_COUNT
+            && self.get_parent_certificate().vote.rank.view < context.view
+            && self.block.batches.is_empty();
+        let interval = if is_resent_early { EARLY_RESEND_INTERVAL } else { RETRANSMISSION_INTERVAL };
+        effects.timers.set_timer(Timer::ProposalResend, context.now + interval + transfer_time);
         for follower in self.list_followers(context) {
             self.send_proposal(follower, effects);
         }

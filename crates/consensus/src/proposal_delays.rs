@@ -15,6 +15,8 @@ const MAX_VIEW_COUNT: usize = 1_024;
 const JITTER_FACTOR: u32 = 2;
 /// The delays of this many proposers are not expected of the others. Each sample takes a view, so it does not grow with `f`.
 const MAX_OUTLIER_COUNT: usize = 3;
+/// Refusals and sync responses name no view, so their delay is unknown. Each view in which one arrives too late adds this.
+const LATE_RESPONSE_STEP: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
 struct ViewStart {
@@ -50,6 +52,8 @@ pub(crate) struct ProposalDelays {
     max_proposal_delay: Duration,
     proposals: SenderDelays,
     votes: SenderDelays,
+    response_delay: Duration,
+    late_response_view: Option<View>,
 }
 
 impl ProposalDelays {
@@ -78,6 +82,13 @@ impl ProposalDelays {
         }
     }
 
+    /// A refusal or a sync response has arrived in `view`, which has no use for it.
+    pub fn record_late_response(&mut self, view: View) {
+        if self.late_response_view.replace(view) != Some(view) {
+            self.response_delay += LATE_RESPONSE_STEP;
+        }
+    }
+
     /// The delay of the current leader's latest proposal, or a longer one that several proposers have reached.
     fn find_expected_delay(&self, context: &Context) -> Duration {
         let mut delays: Vec<_> = self.proposals.list_delays().collect();
@@ -93,8 +104,10 @@ impl ProposalDelays {
         self.find_view_start(context.view).is_some_and(|start| context.now < start.time + max_delay)
     }
 
-    /// The expected delay of the current leader's proposal, or the longest of a vote for this validator's own.
+    /// The expected delay of the current leader's proposal, or the longest of a response to this validator's messages.
     pub fn find_longest_delay(&self, context: &Context) -> Duration {
-        self.votes.list_delays().fold(self.find_expected_delay(context), Duration::max)
+        self.votes
+            .list_delays()
+            .fold(self.find_expected_delay(context).max(self.response_delay), Duration::max)
     }
 }

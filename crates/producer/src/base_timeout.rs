@@ -25,8 +25,10 @@ pub(crate) const MAX_UNEXPLAINED_BACKOFF: Duration = Duration::from_millis(500);
 const REPLY_BACKOFF_FACTOR: u32 = 8;
 /// A hostile validator chooses the delay of its reply, so a reply counts up to this much unless a quorum was as slow.
 const MAX_SINGLE_REPLY: Duration = Duration::from_millis(150);
-/// The step from there on, unless the replies show a partition. It keeps the growth unbounded, for delays that no reply shows.
+/// The step from there on, while a longer turn may help.
 const SLOW_BACKOFF_STEP: Duration = Duration::from_millis(10);
+/// If one vote has a delay, another may need this multiple of it, such as for a further retransmission.
+const DELAY_BACKOFF_FACTOR: u32 = 4;
 /// The growth of the vote backoff per failed turn, and its limit as a multiple of the slowest reply, proposal or vote.
 const VOTE_BACKOFF_FACTOR: f64 = 1.5;
 /// Of that count with each commit, and of the backoff with each early one.
@@ -42,6 +44,7 @@ pub(crate) struct BaseTimeout {
     /// Of any validator to a probe, since the last commit.
     slowest_reply: Duration,
     failure_count: f64,
+    has_commit: bool,
     backoff: Duration,
     /// The part of `backoff` that failed turns have added. The rest is from the probe at a failure.
     step_sum: Duration,
@@ -114,18 +117,18 @@ impl BaseTimeout {
         self.slowest_reply = self.slowest_reply.min(duration);
     }
 
-    /// A leader has missed its deadline.
-    pub fn record_failure(&mut self, is_partitioned: bool) {
+    /// A leader has missed its deadline. `SLOW_BACKOFF_STEP` applies only below `max_backoff`.
+    pub fn record_failure(&mut self, max_backoff: Duration) {
         self.failure_count += 1.0;
         if self.failure_count > FREE_FAILURE_COUNT {
             let value = self.get_value();
             let is_explained = value < MAX_UNEXPLAINED_BACKOFF.max(self.slowest_reply * REPLY_BACKOFF_FACTOR);
             let step = if is_explained {
                 MAX_BACKOFF_STEP.min(value / 4)
-            } else if is_partitioned {
-                Duration::ZERO
-            } else {
+            } else if value < max_backoff {
                 SLOW_BACKOFF_STEP
+            } else {
+                Duration::ZERO
             };
             (self.backoff, self.step_sum) = (value + step, self.step_sum + step);
         }
@@ -145,13 +148,29 @@ impl BaseTimeout {
         }
     }
 
+    /// A new process has not counted the `failed_view_count` views before its start. If it began with short turns, each restart
+    /// would repeat the growth of the vote backoff. More than `f` validators must state `proven_delay`.
+    pub fn restore_vote_backoff(&mut self, failed_view_count: u32, proven_delay: Duration) {
+        if !self.has_commit
+            && (self.failure_count..f64::from(failed_view_count)).contains(&FREE_FAILURE_COUNT)
+        {
+            self.record_proposal_delay(proven_delay);
+            self.vote_backoff = self.vote_backoff.max(proven_delay.mul_f64(VOTE_BACKOFF_FACTOR));
+        }
+    }
+
     pub fn limit_vote_backoff(&mut self, slowest_reply: Duration) {
-        let max_delay = self
-            .earlier_proposal_delays
-            .iter()
-            .copied()
-            .fold(slowest_reply.max(self.proposal_delay), Duration::max);
+        let max_delay = self.find_longest_delay().max(slowest_reply);
         self.vote_backoff = self.vote_backoff.min(max_delay.mul_f64(VOTE_BACKOFF_FACTOR));
+    }
+
+    fn find_longest_delay(&self) -> Duration {
+        self.earlier_proposal_delays.iter().copied().fold(self.proposal_delay, Duration::max)
+    }
+
+    /// The longest backoff that a turn's first certificate may need. A late vote raises it on arrival, and a lost one does not.
+    pub fn compute_certificate_backoff(&self) -> Duration {
+        self.find_longest_delay() * DELAY_BACKOFF_FACTOR
     }
 
     pub fn record_proposal_delay(&mut self, proposal_delay: Duration) {
@@ -177,6 +196,7 @@ impl BaseTimeout {
     pub fn record_commit(&mut self, is_early: bool, open_probe_age: Duration) {
         (self.latest_probe, self.slowest_reply) = (self.latest_probe.min(open_probe_age), Duration::ZERO);
         self.failure_count *= DECAY_PER_COMMIT;
+        self.has_commit = true;
         if is_early {
             [self.backoff, self.step_sum, self.vote_backoff] =
                 [self.backoff, self.step_sum, self.vote_backoff].map(|it| it.mul_f64(DECAY_PER_COMMIT));

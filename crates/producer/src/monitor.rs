@@ -348,6 +348,12 @@ impl LeaderMonitor {
         let delay_ms = statuses.map(|status| status.proposal_delay_ms).max().unwrap_or_default();
         let delay = Duration::from_millis(delay_ms.into());
         self.base_timeout.record_proposal_delay(delay.saturating_sub(self.max_reception_time));
+        let proven_delay =
+            Duration::from_millis(self.find_proven_value(|status| status.proposal_delay_ms).into());
+        self.base_timeout.restore_vote_backoff(
+            self.turn.as_ref().map_or(0, |turn| turn.view.attempt),
+            proven_delay.saturating_sub(self.max_reception_time),
+        );
         if !std::mem::take(&mut self.is_starting) {
             self.base_timeout.record_probe(now, duration, is_repeated);
             self.base_timeout.limit_vote_backoff(self.prober.find_slowest_reply());
@@ -439,8 +445,15 @@ impl LeaderMonitor {
         if self.transfer.announcer.is_interrupted() {
             self.base_timeout.limit_slowest_reply(turn.min_probe_duration);
         }
-        self.base_timeout
-            .record_failure(!has_quorum || self.reach_history.indicates_partition(&self.committee));
+        let max_backoff = if !has_quorum || self.reach_history.indicates_partition(&self.committee) {
+            Duration::ZERO
+        } else if turn.deadline.has_certificate() || turn.deadline.has_commit() {
+            // Replies state only the delays of a view's first proposal and votes.
+            Duration::MAX
+        } else {
+            self.base_timeout.compute_certificate_backoff()
+        };
+        self.base_timeout.record_failure(max_backoff);
         if has_quorum && reach == ProposalReach::PossibleQuorum {
             self.base_timeout.record_vote_failure(self.prober.find_slowest_reply());
         }

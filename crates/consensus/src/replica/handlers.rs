@@ -100,6 +100,8 @@ impl Replica {
                         &mut self.certificates,
                         &mut self.effects,
                     );
+                } else {
+                    self.record_unused_certificate(&certificate);
                 }
             }
             Message::StatusRequest { nonce } => self.answer_status_request(sender, nonce),
@@ -243,6 +245,13 @@ impl Replica {
         Ok(())
     }
 
+    /// `certificate` is from a refusal or a sync response that this view has no use for.
+    fn record_unused_certificate(&mut self, certificate: &QuorumCertificate) {
+        if certificate.vote.rank > self.certificates.get_highest().vote.rank {
+            self.proposal_delays.record_late_response(self.context.view);
+        }
+    }
+
     fn handle_sync_response(
         &mut self,
         sender: ValidatorIndex,
@@ -253,6 +262,7 @@ impl Replica {
             || self.held.is_waiting_for_parent(&self.context)
             || self.sync.is_missing_blocks(&self.certificates);
         if !is_expected {
+            self.record_unused_certificate(&sync_info.highest_certificate);
             return Ok(());
         }
         let previous_height = self.get_chain().get_height();

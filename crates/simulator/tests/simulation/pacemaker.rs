@@ -57,9 +57,16 @@ fn backoff_grows_with_the_root_of_the_time_that_views_fail() {
         let (outage, root) = (outage_s * SECOND, outage_s.isqrt() * SECOND);
         let duration = measure_view_after_outage(outage, false, |it| matches!(it, Message::Proposal(_)));
         assert!((root..root * 8 / 5).contains(&duration), "{duration:?} after {outage:?} without a producer");
-        // The replies show neither a delay nor a partition, so the producer takes its small steps.
-        let duration = measure_view_after_outage(outage, true, |it| matches!(it, Message::Vote(_)));
-        assert!((root / 7..root / 5).contains(&duration), "{duration:?} after {outage:?} with a producer");
+        // No reply states the delay of a view's second votes, so the producer takes its small steps.
+        let duration = measure_view_after_outage(
+            outage,
+            true,
+            |it| matches!(it, Message::Vote(vote) if vote.data.rank.step > 1),
+        );
+        assert!(
+            (root * 2 / 15..root * 2 / 11).contains(&duration),
+            "{duration:?} after {outage:?} with a producer"
+        );
     }
 }
 

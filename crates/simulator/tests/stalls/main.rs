@@ -7,6 +7,7 @@ mod coalition;
 mod hidden_certificates;
 mod lagging_validators;
 mod load;
+mod lost_votes;
 #[path = "../coalitions/measurement.rs"]
 #[expect(dead_code, reason = "shared with other tests")]
 mod measurement;
@@ -16,6 +17,7 @@ mod partitions;
 mod pauses;
 mod producers;
 mod raised_deadlines;
+mod restarted_producers;
 mod restarted_validators;
 mod round_trips;
 mod slow_networks;

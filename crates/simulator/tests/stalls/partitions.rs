@@ -103,12 +103,23 @@ fn recovery_time_with_faulty_leaders_does_not_depend_on_the_length_of_a_partitio
     }
 }
 
-/// The replies to probes do not tell lost votes from votes that are later than any message so far.
+#[test]
+fn recovery_time_with_faulty_leaders_does_not_depend_on_how_long_only_votes_were_lost() {
+    for outage_s in [30, 1_000, 3_000] {
+        check_seeds(3, |seed| {
+            let mut cluster = start_partition(seed, 7, 0);
+            cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
+            assert_recovery_with_faulty_leaders(cluster, outage_s);
+        });
+    }
+}
+
+/// A known issue: no reply tells a view's lost second votes from late ones.
 #[test]
 #[should_panic(expected = "no receipt within 2 s")]
-fn recovery_time_with_faulty_leaders_does_not_depend_on_how_long_only_votes_were_lost() {
+fn recovery_time_with_faulty_leaders_does_not_depend_on_how_long_second_votes_were_lost() {
     let mut cluster = start_partition(1, 7, 0);
-    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(vote) if vote.data.rank.step > 1));
     assert_recovery_with_faulty_leaders(cluster, 1_000);
 }
 

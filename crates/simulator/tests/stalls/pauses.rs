@@ -79,6 +79,18 @@ fn recovery_time_after_a_partition_does_not_depend_on_the_length_of_earlier_paus
 }
 
 #[test]
+fn recovery_time_after_a_producer_restart_does_not_depend_on_the_length_of_earlier_pauses() {
+    for pause_count in [1, 3] {
+        check_pauses(pause_count, |cluster| {
+            partition_last_validator(cluster);
+            cluster.run_for(SECOND);
+            cluster.crash_producer(0);
+            cluster.start_producer(0);
+        });
+    }
+}
+
+#[test]
 fn delay_that_a_crashed_validator_reported_does_not_lengthen_the_turns_of_a_later_outage() {
     check_seeds(3, |seed| {
         let mut cluster = start_partition(seed, 4, 1);

@@ -195,8 +195,9 @@ fn slow_probe_during_the_launch_restarts_the_first_deadline_and_does_not_scale_i
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL + FIRST_DEADLINE);
 }
 
+/// The simulator's tests require further growth for late messages, and for turns with a certificate.
 #[test]
-fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
+fn deadline_grows_to_a_bound_after_failed_turns_without_a_late_message() {
     let mut fixture = Fixture::start_active();
     fixture.measure_deadline(PROMPT_REPLY);
     let durations = [(); 30].map(|()| fixture.wait_for_next_view(4, PROMPT_REPLY));
@@ -206,7 +207,7 @@ fn deadline_grows_without_a_bound_after_a_few_failed_turns() {
         "{durations:?}"
     );
     assert!(
-        durations[12..].is_sorted_by(|earlier, later| *later > *earlier + INTERVAL / 10),
+        durations[11] < Duration::from_millis(750) && durations[12..] == [durations[11]; 18],
         "{durations:?}"
     );
 }

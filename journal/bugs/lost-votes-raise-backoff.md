@@ -1,0 +1,13 @@
+# Lost votes raised the producer's backoff without a bound
+
+- **Found by:** a model, reading the timers.
+- **How it showed:** Proposals and probes arrived for an hour, and no quorum of votes did. A faulty leader then cost about 10 s in the simulator.
+- **Cause:** Each such turn added 10 ms, in case the votes were only late. But a late vote arrives in the end, and its leader states the delay.
+- **Fix:** A turn without a certificate adds its step only up to four times the longest stated delay. Turns stay at 0.65 s or less, with each hostile behavior. The steps had also covered two other cases, which now yield a delay. For a vote that only a retransmission brings, the leader repeats the empty block that follows failed views after 0.3 s. A late refusal names no view, so each view with one adds 5 ms to the stated delay.
+- **Failed attempt:** Counting every unused sync response gave turns of 3.6 s after 500 s of `flood_certificates`, whose validators request blocks that they have. The first guess, its deferred certificates, changed nothing. Only a response with a higher certificate counts.
+- **Cost:** One more copy of an empty block per failing view, to each validator whose vote is missing.
+- **Limits:** A validator can [feign a delay](backoff-grows-throughout-partition.md). A turn that has a certificate and commits no batch still adds its step, since no reply states the delay of later votes.
+- **Tests:** `recovery_time_with_faulty_leaders_does_not_depend_on_how_long_only_votes_were_lost`, `crates/simulator/tests/stalls/lost_votes.rs`.
+
+`backoff_grows_with_the_root_of_the_time_that_views_fail` required this bug. It now loses each view's second votes. Such a turn lasts `T` in place of `1.2 T`,
+so its range moved by the root of 1.2. `turns_grow_while_refusals_arrive_after_their_views` has the former range.
