@@ -11,8 +11,9 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import wildgate
-from harness.connections import build_response, forward_request, parse_address, run_proxy
+from harness.connections import build_response, build_write_head, forward_request, parse_address, run_proxy
 from harness.processes import BINARY, run_process, run_typescript
+from harness.records import BET, build_bet, build_draw
 
 # Above the length of each client's request, and of the gateway's response.
 MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES = 320, 200
@@ -122,6 +123,62 @@ def test_refusal_after_unsaved_attempts_is_definite(network, submit_values):
     with run_write_proxy(network, lambda *_: build_response(503, "Connection: close\r\n"), refuse_attempt) as url:
         assert submit_values(url, 1) == ["refused"]
     assert read_values(network) == []
+
+
+def test_clients_classify_each_refusal_of_the_gateway(start_network, submit_values):
+    """After an attempt with an unknown outcome, only a refusal of the body or the key is definite."""
+    network = start_network('beacon_mode = "on_demand"', environment={"WILDGATE_WRITE_TOKEN": "test-token"})
+    network.save_records([build_draw("hand-1", 5)])
+    network.get_json("/v1/draws/0?wait=30s")
+
+    def send_write(body=(BET,), headers=None, target="/v1/records"):
+        body = body if isinstance(body, bytes) else json.dumps({"records": body}).encode()
+        headers = network.build_headers("write_token") | (headers or {})
+        head = build_write_head(body, "".join(f"{name}: {value}\r\n" for name, value in headers.items()))
+        return forward_request(network.get_url(), head.replace(b"/v1/records", target.encode()) + body)
+
+    receipt = send_write(headers={"Idempotency-Key": "used"})
+    definite_refusals = {
+        "not_utf8": send_write(b"\xff"),
+        "not_json": send_write(b"bet"),
+        "no_records": send_write([]),
+        "invalid_record": send_write([BET, {"kind": ""}]),
+        "large_record": send_write([build_bet("x" * (1 << 20))]),
+        "large_body": send_write(b" " * (17 << 20)),
+        "long_key": send_write(headers={"Idempotency-Key": "k" * 256}),
+        "reused_key": send_write([BET, BET], {"Idempotency-Key": "used"}),
+        "due_round": send_write([build_draw("hand-2", 1)]),
+        "distant_round": send_write([build_draw("hand-2", 1 << 39)]),
+    }
+    other_refusals = {
+        "token": send_write(headers={"Authorization": "Bearer other"}),
+        "origin": send_write(headers={"Origin": "http://other.invalid"}),
+        "instance": send_write(headers={"Wildgate-Instance": "other"}),
+        "encoding": send_write(headers={"Content-Encoding": "gzip"}),
+        "incomplete_body": send_write(headers={"Transfer-Encoding": "chunked"}),
+        "repeated_key": send_write(headers={"Idempotency-Key": "a", "idempotency-key": "a"}),
+        "malformed_header": send_write(headers={"Bad Name": "1"}),
+        "large_header": send_write(headers={"Cookie": "a" * 100_000}),
+        "unknown_parameter": send_write(target="/v1/records?allowlate=true"),
+        "invalid_parameter": send_write(target="/v1/records?allow_late=2"),
+        "path": send_write(target="/v1/record"),
+        "method": send_write(target="/v1/status"),
+    }
+    refusals = definite_refusals | other_refusals
+    responses = list(refusals.values())
+    assert [name for name, response in refusals.items() if not response.startswith(b"HTTP/1.1 4")] == []
+
+    def replay_response(response):
+        return response.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
+
+    with run_write_proxy(
+        network,
+        lambda *_: replay_response(build_response(504)),
+        lambda _, index: replay_response(responses[index]),
+        lambda *_: replay_response(receipt),
+    ) as url:
+        outcomes = dict(zip(refusals, submit_values(url, len(refusals)), strict=True))
+    assert outcomes == dict.fromkeys(definite_refusals, "refused") | dict.fromkeys(other_refusals, "unknown")
 
 
 def test_submit_resumes_a_long_input_at_its_unresolved_request(network):

@@ -6,7 +6,7 @@ use std::ops::DerefMut;
 use wildgate_beacon::{DrawGate, RoundRefusal};
 use wildgate_consensus::ChainState;
 use wildgate_payload::{Record, Request};
-use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_REQUEST_BYTES};
+use wildgate_types::limits::{MAX_BATCH_RECORD_COUNT, MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
 use wildgate_types::{ForcedOutcome, Parameters, Round};
 
 use crate::{MAX_PENDING_OUTCOME_BYTES, WriteError};
@@ -14,7 +14,6 @@ use crate::{MAX_PENDING_OUTCOME_BYTES, WriteError};
 const MIB: usize = 1 << 20;
 /// Holds 30 s of 20,000 single-record requests per second, at 400 bytes a record.
 pub const MAX_QUEUED_BYTES: usize = 384 * MIB;
-pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// The memory of a request besides its content: its queue slot, its allocations and its receipt channel.
 const REQUEST_OVERHEAD_BYTES: usize = 128;
 /// The compressed size of a full batch. Several of them fill a block with little waste.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use reqwest::{Method, StatusCode, header};
 use wildgate_api::{IDEMPOTENCY_KEY_HEADER, Problem, ProblemCode, Receipt, Status};
 use wildgate_beacon::{DrawKind, DrawRequest};
-use wildgate_types::limits::MAX_REQUEST_BYTES;
+use wildgate_types::limits::{MAX_IDEMPOTENCY_KEY_BYTES, MAX_REQUEST_BYTES};
 use wildgate_types::{Position, Round, hash_parts};
 
 use crate::client::RecordPage;
@@ -20,7 +20,6 @@ use crate::retry::{Deadline, FIRST_RETRY_DELAY, retry_request};
 use crate::{Client, Error, Record, build_request_body};
 
 const MAX_BATCH_BYTES: usize = 4 << 20;
-const MAX_KEY_BYTES: usize = 255;
 
 /// The keys that have an attempt with an unknown result and no receipt yet, each with its draw's round.
 pub(crate) type UnresolvedRounds = Arc<Mutex<HashMap<String, Option<Round>>>>;
@@ -56,8 +55,8 @@ pub fn generate_idempotency_key() -> String {
 /// hashed, and an invalid one stays invalid.
 pub fn derive_request_key(key: &str, index: u64) -> String {
     match format!("{key}#{index}") {
-        _ if !(1..=MAX_KEY_BYTES).contains(&key.len()) => key.to_owned(),
-        request_key if request_key.len() <= MAX_KEY_BYTES => request_key,
+        _ if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) => key.to_owned(),
+        request_key if request_key.len() <= MAX_IDEMPOTENCY_KEY_BYTES => request_key,
         _ => format!("{}#{index}", hash_parts(&[key.as_bytes()])),
     }
 }
@@ -119,10 +118,11 @@ impl<'a> Write<'a> {
         let write = Self::from_body(key, key_history, build_request_body(records).into())?;
         Ok(Self { record_count: Some(records.len()), ..write })
     }
-}
 
-fn encode_records(records: &[Record]) -> serde_json::Result<Vec<Vec<u8>>> {
-    records.iter().map(serde_json::to_vec).collect()
+    fn encode_records(key: &'a str, key_history: KeyHistory, records: &[Record]) -> Result<Self, Error> {
+        let body = serde_json::to_vec(&HashMap::from([("records", records)]))?;
+        Ok(Self { record_count: Some(records.len()), ..Self::from_body(key, key_history, body.into())? })
+    }
 }
 
 fn check_receipt(receipt: Receipt, record_count: Option<usize>) -> Result<Receipt, Error> {
@@ -135,23 +135,28 @@ fn check_receipt(receipt: Receipt, record_count: Option<usize>) -> Result<Receip
 impl Client {
     /// Saves `records` exactly once, at consecutive positions.
     pub async fn submit_records(&self, records: &[Record]) -> Result<Receipt, Error> {
-        self.submit_encoded_records(
-            &generate_idempotency_key(),
-            KeyHistory::Unused,
-            &encode_records(records)?,
-        )
-        .await
+        self.submit_typed_records(&generate_idempotency_key(), KeyHistory::Unused, records).await
     }
 
     /// The same `key` and `records` give the same receipt, also in a later run of the app.
     pub async fn submit_records_with_key(&self, key: &str, records: &[Record]) -> Result<Receipt, Error> {
-        self.submit_encoded_records(key, KeyHistory::Unknown, &encode_records(records)?).await
+        self.submit_typed_records(key, KeyHistory::Unknown, records).await
     }
 
     /// For `records` that another client has already sent with `key`, and got no result for. A draw among
     /// them whose round is due is saved as `late`.
     pub async fn resend_records(&self, key: &str, records: &[Record]) -> Result<Receipt, Error> {
-        self.submit_encoded_records(key, KeyHistory::Unresolved, &encode_records(records)?).await
+        self.submit_typed_records(key, KeyHistory::Unresolved, records).await
+    }
+
+    async fn submit_typed_records(
+        &self,
+        key: &str,
+        key_history: KeyHistory,
+        records: &[Record],
+    ) -> Result<Receipt, Error> {
+        self.submit_write(&Write::encode_records(key, key_history, records)?, self.endpoint.create_deadline())
+            .await
     }
 
     /// Saves any number of records in order, in requests of up to 4 MiB. Returns their receipts.
@@ -284,7 +289,7 @@ impl Client {
             }
             let key_history =
                 if earlier_round.is_some() { KeyHistory::Unresolved } else { KeyHistory::Unknown };
-            let write = Write::from_records(key, key_history, &encode_records(&records)?)?;
+            let write = Write::encode_records(key, key_history, &records)?;
             let write = Write { draw_round: Some(round), ..write };
             let problem = match self.submit_write(&write, deadline).await {
                 // After `round_due` no attempt is saved, so a later round does not repeat a draw.

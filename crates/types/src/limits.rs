@@ -9,6 +9,7 @@ pub const OPERATOR_COUNT: usize = 3;
 
 pub const MAX_RECORD_BYTES: usize = MIB;
 pub const MAX_REQUEST_BYTES: usize = 16 * MIB;
+pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 255;
 /// One incompressible request of `MAX_REQUEST_BYTES`, with its framing.
 pub const MAX_BATCH_PAYLOAD_BYTES: usize = 17 * MIB;
 pub const MAX_BATCH_RECORD_COUNT: u32 = 1 << 20;

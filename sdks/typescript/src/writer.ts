@@ -18,7 +18,7 @@ const MAX_KEY_BYTES = 255;
 const RECORD_INDEX_PATTERN = /(?<=^records\[)\d+/;
 /** The starts of the `detail` with which the gateway refuses a request's body or key at every attempt. */
 const CONTENT_REFUSAL_PATTERN =
-  /^(records\[|request body: |the request (body )?has |the header Idempotency-Key starts )/;
+  /^(records\[|request body: |the request (body )?has |the JSON text |the header Idempotency-Key starts )/;
 
 export interface WriteOptions {
   /** Pass it if the call itself may be repeated, such as after a crash of the caller. */

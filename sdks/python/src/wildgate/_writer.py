@@ -22,7 +22,7 @@ MAX_KEY_BYTES = 255
 RECORD_INDEX_PATTERN = re.compile(r"\Arecords\[(\d+)\]")
 # The starts of the `detail` with which the gateway refuses a request's body or key at every attempt.
 CONTENT_REFUSAL_PATTERN = re.compile(
-    r"records\[|request body: |the request (body )?has |the header Idempotency-Key starts "
+    r"records\[|request body: |the request (body )?has |the JSON text |the header Idempotency-Key starts "
 )
 
 
