@@ -10,8 +10,6 @@ the page was queued.
 
 **Fix:** It looks for them after every response, except on a connection that has carried only plain writes.
 
-**Cost:** One system call for each small response. The model tester `signers` also found that the
-[late half-close](half-closed-write-gets-no-receipt.md) now affects one more sequence: after an unread page and a write, a status read
-lost its response in 5 of 6 runs, and in none before. The cause was not found.
+**Cost:** One system call for each small response. The fix exposed [another bug](moved-connection-delays-pipelined-response.md).
 
 **Test:** `test_pipelined_slow_reader_is_reset`.

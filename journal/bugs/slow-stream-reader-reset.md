@@ -16,8 +16,11 @@ byte that the client reads, and the connection ends after 120 s without one.
 **Small pages.** The model tester `retries` found that a page of 210 kB was still reset: it fits the socket, so its exchange ended, and with it that
 check. An exchange now lasts until the socket has sent the response, or the client sends a request. That costs one system call per response over 1 KiB.
 
-**What remains.** A client in another network namespace keeps the first fix. Until its window opens, its packets are the same whether it
+**Remote pages.** A page for a client in another network namespace always had the timeout. It now has it, like a stream, only while pages shrink.
+Until then, a remote client that has stopped reading a page keeps its connection.
+
+**What remains.** While pages shrink, a slow client in another network namespace is closed. Until its window opens, its packets are the same whether it
 reads slowly or not at all, so no server can keep the one and close the other. That variant of the second test is expected to fail.
 
-**Tests.** `test_slow_reader_of_small_page_is_reset`, `test_slow_stream_reader_reset`, `test_slow_stream_reader_reset_beside_unread_responses`,
+**Tests.** `test_remote_slow_reader_of_page_is_reset`, `test_slow_reader_of_small_page_is_reset`, `test_slow_stream_reader_reset`, `test_slow_stream_reader_reset_beside_unread_responses`,
 `test_stalled_stream_is_closed_after_the_idle_timeout`, `test_stalled_streams_release_the_response_budget`.

@@ -192,6 +192,29 @@ def test_slow_reader_of_small_page_is_reset(network):
     assert list(map_concurrently(count_records, clients)) == [200] * len(clients)
 
 
+@pytest.mark.needs("root", "ip")
+def test_remote_slow_reader_of_page_is_reset(start_cluster):
+    """One page fits the sockets' buffers and one does not. A small response may follow."""
+    cluster = start_cluster(1, validator_count=4, has_namespaces=True)
+    cluster.save_records([build_bet("x" * 1_000)] * 1_500)
+    headers = cluster.build_headers("write_token") | {"Host": "localhost"}
+    head = " HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+
+    def count_records(targets):
+        requests = "\r\n".join(f"GET {target}{head}" for target in targets) + "Connection: close\r\n\r\n"
+        with socket.create_connection(parse_address(cluster.get_url()), 35) as connection:
+            connection.sendall(requests.encode())
+            received, end_time = bytearray(), time.monotonic() + 150
+            with contextlib.suppress(OSError):
+                while chunk := connection.recv(20):
+                    received += chunk
+                    time.sleep(1 if time.monotonic() < end_time else 0)
+            return received.count(b"x" * 1_000)
+
+    clients = [[f"/v1/records?limit={limit}", *rest] for limit in [200, 1_500] for rest in [[], ["/v1/status"]]]
+    assert list(map_concurrently(count_records, clients)) == [200, 200, 1_500, 1_500]
+
+
 def test_pipelined_slow_reader_is_reset(network):
     """A small response follows the page, from hyper or from the path of plain writes."""
     network.save_records([build_bet("x" * 1_000)] * 200)

@@ -21,7 +21,7 @@ const FORWARDING_BUFFER_COUNT: usize = 3;
 /// Above the limit of hyper's read buffer.
 const MAX_FORWARDED_CHUNK_BYTES: usize = 512 << 10;
 
-/// Clones share the budget.
+/// Clones share the budget. It is an extension of each page's response.
 #[derive(Clone)]
 pub struct ResponseBudget {
     max_bytes: usize,
@@ -98,6 +98,8 @@ impl ResponseBudget {
         let reservation = length.map(|length| self.reserve_bytes(length.min(max_bytes))).transpose()?;
         if length.is_none() {
             response.extensions_mut().insert(StreamBudget(self.clone()));
+        } else {
+            response.extensions_mut().insert(self.clone());
         }
         let budget = self.clone();
         let charge_chunk = move |chunk: Result<Bytes, axum::Error>| {

@@ -20,6 +20,7 @@ use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::budget::ResponseBudget;
 use crate::disconnect::{DisconnectDetector, ResponseStage};
 use crate::hyper_exchange::{has_unsent_bytes, serve_exchange, wait_for_transmission};
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
@@ -86,11 +87,15 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
         timer,
         is_configured: false,
         disconnect: DisconnectDetector::default(),
+        budget: None,
     };
     let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
     loop {
         match connection.serve_request(admission, plain_path, &answer).await {
-            Ok(()) if connection.input.is_empty() && should_move() => {
+            // The next thread would not know of unsent bytes, nor see the socket as writable until they are sent.
+            Ok(())
+                if connection.input.is_empty() && should_move() && !has_unsent_bytes(&connection.stream) =>
+            {
                 return connection.stream.into_std().ok();
             }
             Ok(()) => {}
@@ -118,6 +123,8 @@ struct Connection<'a> {
     timer: Pin<&'a mut Sleep>,
     is_configured: bool,
     disconnect: DisconnectDetector,
+    /// Of the latest page or stream, whose bytes may still be unsent during a later exchange.
+    budget: Option<ResponseBudget>,
 }
 
 impl Connection<'_> {
@@ -150,9 +157,11 @@ impl Connection<'_> {
             self.stream.write_all(&bytes[sent_count..]).await.map_err(|_| ConnectionEnd::Closed)?;
             // Only hyper's responses are large enough to remain unsent.
             if self.is_configured && self.input.is_empty() && has_unsent_bytes(&self.stream) {
-                let stream = &self.stream;
-                Box::pin(async { wait_for_transmission(stream, &mut StallDetector::new(stream), 0).await })
-                    .await?;
+                let (stream, budget) = (&self.stream, self.budget.as_ref());
+                Box::pin(async {
+                    wait_for_transmission(stream, &mut StallDetector::new(stream), 0, budget).await
+                })
+                .await?;
             }
             return Ok(());
         }
@@ -165,6 +174,7 @@ impl Connection<'_> {
         self.input = Box::pin(serve_exchange(
             &mut self.stream,
             &mut self.disconnect,
+            &mut self.budget,
             input,
             header_deadline,
             admission,
@@ -197,19 +207,19 @@ impl Connection<'_> {
         poll_fn(|context| {
             // A write goes on after its client has left, but its receipt must not count as delivered.
             if std::mem::replace(&mut is_started, true) {
-                self.poll_disconnect(context)?;
+                ready!(self.poll_disconnect(context))?;
                 return response.as_mut().poll(context).map(Ok);
             }
             let result = response.as_mut().poll(context);
             if result.is_pending() {
-                self.poll_disconnect(context)?;
+                ready!(self.poll_disconnect(context))?;
             }
             result.map(Ok)
         })
         .await
     }
 
-    fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Result<(), ConnectionEnd> {
+    fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionEnd>> {
         // The bytes of a pipelined request would hide a FIN.
         while self.input.len() < MAX_CONNECTION_BUFFER_BYTES
             && matches!(self.poll_input(context), Poll::Ready(Ok(())))

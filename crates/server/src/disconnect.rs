@@ -1,4 +1,7 @@
 //! Distinguishes a client that has disconnected from one that has closed only its sending side. Both send a FIN.
+//!
+//! A closed socket answers data with a reset, so the first bytes of the response serve as probes. A TCP proxy forwards
+//! its client's disconnect as a half-close, and closes its own socket once it has failed to forward a probe.
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -14,12 +17,14 @@ use wildgate_transport::read_close_delay;
 use crate::client_socket::find_client_socket;
 use crate::connection::ConnectionEnd;
 
-/// From the request's last byte. A proxy forwards its client's timeout as a half-close, so a later FIN is a disconnect.
-const MAX_HALF_CLOSE_DELAY: Duration = Duration::from_millis(250);
+/// From the request's last byte. A later FIN may be a client's timeout, so the response waits for the probes.
+const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// After a FIN, a socket stays readable, so a disconnect wakes no task.
 pub(crate) const HALF_CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
-/// The start of every response. A closed socket answers it with a reset.
-const PROBE_BYTES: &[u8] = b"H";
+/// Doubles with each probe, up to `HALF_CLOSE_CHECK_INTERVAL`.
+const FIRST_PROBE_INTERVAL: Duration = Duration::from_millis(10);
+/// The start of every response. Each byte is one probe, and each proxy in the path consumes two.
+const PROBE_BYTES: &[u8] = b"HTTP/1.";
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ResponseStage {
@@ -31,29 +36,28 @@ pub(crate) enum ResponseStage {
 
 #[derive(Default)]
 pub(crate) struct DisconnectDetector {
-    /// Set once the client has half-closed the connection.
+    /// Whether the FIN came after `MIN_CLIENT_TIMEOUT`. `None` before the FIN.
+    is_close_late: Option<bool>,
     check_timer: Option<Pin<Box<Sleep>>>,
-    /// The bytes at the start of the next response that were sent as a probe.
+    /// The probe intervals that have started. It exceeds the length of `PROBE_BYTES` once the last has ended.
+    interval_count: usize,
+    /// The bytes at the start of the next response that were sent as probes.
     probe_byte_count: usize,
 }
 
 impl DisconnectDetector {
-    /// Fails if the client cannot receive the response. Unread input hides a disconnect.
+    /// Fails if the client cannot receive the response. While it is pending, that is unknown, and the caller must not
+    /// poll the handler, which would count its response as delivered. Unread input hides a disconnect.
     pub fn poll_disconnect(
         &mut self,
         context: &mut Context<'_>,
         stream: &TcpStream,
         stage: ResponseStage,
-    ) -> Result<(), ConnectionEnd> {
+    ) -> Poll<Result<(), ConnectionEnd>> {
         match stream.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
-            Poll::Pending | Poll::Ready(Ok(1..)) => Ok(()),
-            Poll::Ready(Ok(0)) if self.check_half_close(stream, stage) => {
-                while self.check_timer.as_mut().is_none_or(|timer| timer.poll_unpin(context).is_ready()) {
-                    self.check_timer = Some(Box::pin(sleep(HALF_CLOSE_CHECK_INTERVAL)));
-                }
-                Ok(())
-            }
-            Poll::Ready(_) => Err(ConnectionEnd::Closed),
+            Poll::Pending | Poll::Ready(Ok(1..)) => Poll::Ready(Ok(())),
+            Poll::Ready(Ok(0)) => self.poll_half_close(context, stream, stage),
+            Poll::Ready(Err(_)) => Poll::Ready(Err(ConnectionEnd::Closed)),
         }
     }
 
@@ -62,19 +66,74 @@ impl DisconnectDetector {
         std::mem::take(&mut self.probe_byte_count)
     }
 
-    /// Returns whether the sender of the FIN is still receiving.
-    fn check_half_close(&mut self, stream: &TcpStream, stage: ResponseStage) -> bool {
-        if self.check_timer.is_none() && read_close_delay(stream) > Some(MAX_HALF_CLOSE_DELAY) {
-            return false;
+    fn poll_half_close(
+        &mut self,
+        context: &mut Context<'_>,
+        stream: &TcpStream,
+        stage: ResponseStage,
+    ) -> Poll<Result<(), ConnectionEnd>> {
+        let is_late =
+            *self.is_close_late.get_or_insert_with(|| read_close_delay(stream) > Some(MIN_CLIENT_TIMEOUT));
+        let needs_probes = match find_client_socket(stream) {
+            Some(client) if !client.is_open => return Poll::Ready(Err(ConnectionEnd::Closed)),
+            client => is_late || client.is_none(),
+        };
+        let is_probing = needs_probes && stage == ResponseStage::Unsent;
+        while self.check_timer.as_mut().is_none_or(|timer| timer.poll_unpin(context).is_ready()) {
+            let interval = if is_probing { self.send_probe(stream) } else { HALF_CLOSE_CHECK_INTERVAL };
+            self.check_timer = Some(Box::pin(sleep(interval)));
         }
-        if let Some(client) = find_client_socket(stream) {
-            return client.is_open;
+        // `peer_addr` fails after a reset. A stream's next event would count as delivered before one could arrive.
+        if stream.peer_addr().is_err() || (needs_probes && stage == ResponseStage::Streaming) {
+            Poll::Ready(Err(ConnectionEnd::Closed))
+        } else if is_late && is_probing && self.interval_count <= PROBE_BYTES.len() {
+            Poll::Pending
+        } else {
+            Poll::Ready(Ok(()))
         }
-        if stage == ResponseStage::Unsent && self.probe_byte_count == 0 {
-            let Ok(byte_count) = send(stream, PROBE_BYTES, SendFlags::NOSIGNAL) else { return false };
-            self.probe_byte_count = byte_count;
+    }
+
+    /// Sends the next probe, if any is left, and returns the time until the next check.
+    fn send_probe(&mut self, stream: &TcpStream) -> Duration {
+        let probe_index = self.interval_count;
+        self.interval_count += 1;
+        if probe_index >= PROBE_BYTES.len() {
+            return HALF_CLOSE_CHECK_INTERVAL;
         }
-        // A stream's next event would count as delivered before a reset could arrive.
-        stage != ResponseStage::Streaming && matches!(stream.take_error(), Ok(None))
+        // If the send buffer is full, the bytes of an earlier response have the same effect.
+        let probe = [PROBE_BYTES[self.probe_byte_count]];
+        self.probe_byte_count += send(stream, &probe, SendFlags::NOSIGNAL).unwrap_or(0);
+        HALF_CLOSE_CHECK_INTERVAL.min(FIRST_PROBE_INTERVAL * (1 << probe_index))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::future::poll_fn;
+
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn response_waits_until_a_proxy_can_have_failed_to_forward_the_probes() {
+        for is_proxy in [false, true] {
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let (stream, _) = listener.accept().await.unwrap();
+            sleep(2 * MIN_CLIENT_TIMEOUT).await;
+            client.shutdown().await.unwrap();
+            stream.readable().await.unwrap();
+            let mut detector = DisconnectDetector::default();
+            let read_probes = async {
+                client.read_exact(&mut [0; 2]).await.unwrap();
+                (!is_proxy).then_some(client)
+            };
+            let check = poll_fn(|context| detector.poll_disconnect(context, &stream, ResponseStage::Unsent));
+            let (result, client) =
+                tokio::join!(check, tokio::time::timeout(Duration::from_secs(60), read_probes));
+            assert_eq!((result.is_err(), client.is_ok()), (is_proxy, true));
+        }
     }
 }

@@ -25,7 +25,7 @@ use tokio::time::{Instant, interval, sleep_until, timeout};
 use wildgate_api::Problem;
 use wildgate_transport::read_unsent_bytes;
 
-use crate::budget::StreamBudget;
+use crate::budget::{ResponseBudget, StreamBudget};
 use crate::connection::{
     ConnectionAdmission, ConnectionEnd, IDLE_TIMEOUT, MAX_CONNECTION_BUFFER_BYTES, check_reset,
 };
@@ -48,7 +48,7 @@ struct ExchangeProgress {
     is_flushed: bool,
     /// hyper could not parse the next request, and its response, which has no body, was not sent.
     is_error_response_dropped: bool,
-    stream_budget: Option<StreamBudget>,
+    is_stream: bool,
     written_bytes: usize,
 }
 
@@ -60,12 +60,14 @@ type SharedProgress = Arc<Mutex<ExchangeProgress>>;
 pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     stream: &mut TcpStream,
     disconnect: &mut DisconnectDetector,
+    budget: &mut Option<ResponseBudget>,
     input: Bytes,
     header_deadline: Instant,
     admission: ConnectionAdmission,
     answer: &impl Fn(Request<Body>) -> Answer,
 ) -> Result<Vec<u8>, ConnectionEnd> {
     let (progress, is_accepted) = (SharedProgress::default(), admission == ConnectionAdmission::Accepted);
+    let budget = Mutex::new(budget);
     let service = service_fn(|request: Request<Incoming>| {
         *progress.lock() = ExchangeProgress {
             has_request: true,
@@ -78,7 +80,11 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         let request = request.map(|body| Body::new(RequestBody { body, progress: progress.clone() }));
         answer(request).map(|response| {
             progress.lock().is_persistent &= is_persistent(response.headers());
-            progress.lock().stream_budget = response.extensions().get().cloned();
+            let stream_budget = response.extensions().get().map(|StreamBudget(budget)| budget);
+            progress.lock().is_stream = stream_budget.is_some();
+            if let Some(response_budget) = stream_budget.or(response.extensions().get()) {
+                budget.lock().replace(response_budget.clone());
+            }
             Ok::<_, ConnectionEnd>(
                 check_reset(response)?.map(|body| ResponseBody { body, progress: progress.clone() }),
             )
@@ -106,35 +112,36 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     let mut poll_client = |context: &mut Context<'_>| {
         let progress = progress.lock();
         if !progress.is_response_due() {
-            return Ok(());
+            return Poll::Ready(Ok(()));
         }
         if progress.is_request_read {
             buffer_input(context, stream, &mut input.lock())?;
         }
-        disconnect.lock().poll_disconnect(context, stream, progress.get_response_stage())?;
-        stall.poll_stall(context, progress.written_bytes, progress.stream_budget.as_ref())
+        stall.poll_stall(context, progress.written_bytes, budget.lock().as_ref())?;
+        disconnect.lock().poll_disconnect(context, stream, progress.get_response_stage())
     };
     let result = poll_fn(|context| {
         // The handler must not count a response as delivered after its client has disconnected.
-        poll_client(context)?;
+        ready!(poll_client(context))?;
         match connection.poll_unpin(context) {
             Poll::Pending if progress.lock().is_complete() => Poll::Ready(Ok(None)),
             Poll::Pending if !progress.lock().has_request => {
                 header_timer.poll_unpin(context).map(|()| Err(ConnectionEnd::Closed))
             }
             Poll::Pending => {
-                poll_client(context)?;
+                ready!(poll_client(context))?;
                 Poll::Pending
             }
             Poll::Ready(result) => Poll::Ready(Ok(Some(result))),
         }
     })
     .await?;
+    let budget = budget.lock().clone();
     let Some(result) = result else {
         let input = [connection.into_parts().read_buf, std::mem::take(&mut *input.lock())].concat();
         let written_bytes = progress.lock().written_bytes;
         if input.is_empty() && has_unsent_bytes(stream) {
-            wait_for_transmission(stream, &mut stall, written_bytes).await?;
+            wait_for_transmission(stream, &mut stall, written_bytes, budget.as_ref()).await?;
         }
         return Ok(input);
     };
@@ -142,7 +149,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     let progress = std::mem::take(&mut *progress.lock());
     if result.is_ok() && has_unsent_bytes(stream) {
         let _ = SockRef::from(&*stream).shutdown(Shutdown::Write);
-        wait_for_transmission(stream, &mut stall, progress.written_bytes).await?;
+        wait_for_transmission(stream, &mut stall, progress.written_bytes, budget.as_ref()).await?;
     }
     drop(stall);
     Err(close_connection(stream, result, progress).await)
@@ -175,6 +182,7 @@ pub(crate) async fn wait_for_transmission(
     stream: &TcpStream,
     stall: &mut StallDetector<'_>,
     written_bytes: usize,
+    budget: Option<&ResponseBudget>,
 ) -> Result<(), ConnectionEnd> {
     let mut half_close_timer = None;
     poll_fn(|context| {
@@ -194,7 +202,7 @@ pub(crate) async fn wait_for_transmission(
             }
             Poll::Ready(_) => return Poll::Ready(Ok(())),
         }
-        stall.poll_stall(context, written_bytes, None)?;
+        stall.poll_stall(context, written_bytes, budget)?;
         Poll::Pending
     })
     .await
@@ -245,10 +253,10 @@ impl ExchangeProgress {
     }
 
     fn get_response_stage(&self) -> ResponseStage {
-        match (self.written_bytes, &self.stream_budget) {
+        match (self.written_bytes, self.is_stream) {
             (0, _) => ResponseStage::Unsent,
-            (_, None) => ResponseStage::Sending,
-            (_, Some(_)) => ResponseStage::Streaming,
+            (_, false) => ResponseStage::Sending,
+            (_, true) => ResponseStage::Streaming,
         }
     }
 

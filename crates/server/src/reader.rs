@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use axum::Extension;
 use axum::body::Bytes;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -123,7 +124,12 @@ impl ReadState {
     /// A response that counts against the budget.
     pub fn encode_response(&self, value: &impl Serialize) -> Result<Response, Problem> {
         let body = serde_json::to_vec(value).expect("every response type has string keys");
-        self.budget.charge_body(body).map(build_json_response)
+        self.budget.charge_body(body).map(|body| self.build_json_response(body))
+    }
+
+    pub fn build_json_response(&self, body: Bytes) -> Response {
+        let budget = Extension(self.budget.as_ref().clone());
+        ([(header::CONTENT_TYPE, "application/json")], budget, body).into_response()
     }
 
     pub fn get_end_position(&self) -> Position {
@@ -194,10 +200,6 @@ impl ReadState {
         }
         Ok(None)
     }
-}
-
-pub(crate) fn build_json_response(body: Bytes) -> Response {
-    ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 pub(crate) fn create_unreadable(height: Height) -> Problem {

@@ -9,7 +9,7 @@ use wildgate_api::Problem;
 use wildgate_findings::{ReadCursor, ReadFilter};
 
 use crate::loaded_batch::EntryKind;
-use crate::reader::{ReadState, build_json_response};
+use crate::reader::ReadState;
 use crate::scan::{Chunk, Scan};
 use crate::shared_scan::Subscription;
 
@@ -43,7 +43,7 @@ impl ScanCursor {
         self.reader.check_readable()?;
         let (start, log_end) = (self.scan.position, self.reader.get_end_position());
         let Chunk { bytes, next_position, entry_end } = self.read_chunk().await?;
-        let mut response = build_json_response(bytes);
+        let mut response = self.reader.build_json_response(bytes);
         response.extensions_mut().insert(ReadCursor::Page {
             filter: self.get_filter(),
             positions: start.0..next_position.0,

@@ -13,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 use wildgate_transport::read_unsent_bytes;
 
-use crate::budget::StreamBudget;
+use crate::budget::ResponseBudget;
 use crate::client_socket::find_client_socket;
 use crate::connection::{ConnectionEnd, IDLE_TIMEOUT};
 
@@ -32,12 +32,12 @@ impl<'a> StallDetector<'a> {
         Self { stream, check_timer: None, last_progress: None, has_user_timeout: true }
     }
 
-    /// The socket has taken `written_bytes` of the response, which is a stream if it has a `budget`.
+    /// The socket has taken `written_bytes` of the response. `budget` is that of the connection's pages and streams.
     pub fn poll_stall(
         &mut self,
         context: &mut Context<'_>,
         written_bytes: usize,
-        budget: Option<&StreamBudget>,
+        budget: Option<&ResponseBudget>,
     ) -> Result<(), ConnectionEnd> {
         let create_timer = || Box::pin(sleep(STALL_CHECK_INTERVAL));
         while self.check_timer.get_or_insert_with(create_timer).poll_unpin(context).is_ready() {
@@ -50,12 +50,12 @@ impl<'a> StallDetector<'a> {
     fn check_progress(
         &mut self,
         written_bytes: usize,
-        budget: Option<&StreamBudget>,
+        budget: Option<&ResponseBudget>,
     ) -> Result<(), ConnectionEnd> {
         let unsent_bytes = read_unsent_bytes(self.stream).unwrap_or(0);
         let Some(client) = (unsent_bytes > 0).then(|| find_client_socket(self.stream)).flatten() else {
-            // The reader of a stream may be slow, so it is timed out only while other readers need its memory.
-            self.set_user_timeout(budget.is_none_or(|StreamBudget(budget)| budget.is_under_pressure()));
+            // The reader may be slow, so it is timed out only while other readers need its memory.
+            self.set_user_timeout(budget.is_none_or(ResponseBudget::is_under_pressure));
             return Ok(());
         };
         self.set_user_timeout(false);

@@ -16,6 +16,8 @@ use wildgate_node::HttpAccess;
 use wildgate_server::{WriteRoute, create_connection_reset, serve_with_writes};
 
 const LARGE_RESPONSE_BYTES: usize = 1 << 20;
+/// It fits the buffers of both sockets, but not that of the client alone.
+const PAGE_RESPONSE_BYTES: usize = 160_000;
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 struct TestServer {
@@ -56,6 +58,7 @@ fn start_server() -> TestServer {
     let router = Router::new()
         .route("/small", get(async || "read"))
         .route("/large", get(async || "r".repeat(LARGE_RESPONSE_BYTES)))
+        .route("/page", get(async || "r".repeat(PAGE_RESPONSE_BYTES)))
         .route("/ignore", post(async || "ignored"));
     let handles = runtimes.each_ref().map(|runtime| runtime.handle().clone());
     runtimes[0].spawn(async move {
@@ -246,6 +249,27 @@ fn connection_with_a_light_load_moves_to_the_first_thread() {
     assert!(has_moved);
     stream.write_all(format_get("/small").as_bytes()).unwrap();
     assert_eq!(read_response(&mut stream).1, "read");
+}
+
+#[test]
+fn connection_with_unsent_bytes_stays_on_its_thread() {
+    let server = start_server();
+    let [_first_stream, mut stream, _third_stream, mut other_stream] = [(); 4].map(|()| open_stream(&server));
+    let request = format_post("/write", "", "thread");
+    let has_other_moved = (0..600).any(|_| {
+        std::thread::sleep(TIMEOUT / 600);
+        other_stream.write_all(request.as_bytes()).unwrap();
+        read_response(&mut other_stream).1 == "first"
+    });
+    assert!(has_other_moved);
+    stream.write_all(format_get("/page").as_bytes()).unwrap();
+    stream.peek(&mut [0]).unwrap();
+    // An exchange that is still in progress would read the next requests, which also prevents a move.
+    std::thread::sleep(Duration::from_millis(100));
+    stream.write_all((request + &format_post("/write", "", "wait")).as_bytes()).unwrap();
+    server.waiting_writes.recv_timeout(TIMEOUT).unwrap();
+    assert_eq!(read_response(&mut stream).1.len(), PAGE_RESPONSE_BYTES);
+    assert_eq!(read_response(&mut stream).1, "second");
 }
 
 #[test]
