@@ -12,7 +12,7 @@ import pytest
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.disks import mount_fuse
 from harness.network import Network
-from harness.processes import BINARY, is_running, kill_at_exit, run_process, run_tool, start_process
+from harness.processes import BINARY, REPOSITORY, is_running, kill_at_exit, run_process, run_tool, start_process
 from harness.records import build_bet
 
 
@@ -287,3 +287,15 @@ def test_bench_writes_nothing_to_another_network_on_its_port(stack, network, cre
     other.start_nodes("--validators", 4, "--port", network.get_url().rpartition(":")[2])
     bench.send_signal(signal.SIGCONT)
     assert not wait_until(lambda: other.get_status()["record_count"], 5)
+
+
+def test_restore_over_upgrade_keeps_stale_files(create_network):
+    network, backup = create_network(), REPOSITORY / "crates/cli/tests/fixtures/release-0.3.0/data"
+    shutil.copytree(backup, network.directory)
+    network.start_nodes()
+    for value in range(100):
+        network.save_values([value])
+    network.stop_nodes()
+    shutil.copytree(backup, network.directory, dirs_exist_ok=True)
+    network.assert_launch()
+    network.assert_command("audit")

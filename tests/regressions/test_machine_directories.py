@@ -77,6 +77,39 @@ def test_down_fails_if_another_machine_may_still_run(create_cluster):
     assert "other machines" in cluster.machines[0].stop_nodes().stderr
 
 
+def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_path):
+    cluster = create_cluster(2, has_namespaces=False)
+    validator_machine, gateway_machine = cluster.machines
+    options = ["--gateway-hosts", gateway_machine.name]
+    cluster.init_network("validators = 4", *options, validator_machines=[validator_machine])
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values(range(3))
+    for machine in cluster.machines:
+        machine.kill_processes()
+    for machine in cluster.machines:
+        shutil.copytree(machine.directory, tmp_path / "backups" / machine.name)
+
+    def restore_backups(machines):
+        for machine in machines:
+            machine.kill_processes()
+            shutil.rmtree(machine.directory)
+            shutil.copytree(tmp_path / "backups" / machine.name, machine.directory)
+        cluster.start_machines(machines)
+
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values(range(20))
+    cluster.require_command("fault", "gateway_crash")
+    restore_backups([validator_machine])
+    assert validator_machine.run_command("export", tmp_path / "log.jsonl").returncode != 0, "the export lacks records"
+
+    restore_backups(cluster.machines)
+    cluster.wait_for_ready()
+    assert cluster.save_records()["first_position"] == 3
+    cluster.assert_command("audit")
+
+
 def test_late_machine_accepts_second_chain(create_cluster):
     """The only machine that is not replaced first started after the others had registered."""
     cluster = create_cluster(3, has_namespaces=False)

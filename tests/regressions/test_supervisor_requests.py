@@ -9,6 +9,7 @@ import pytest
 from harness.cluster import Machine
 from harness.conditions import require_setup, wait_until
 from harness.connections import send_request
+from harness.disks import Ext4Image
 from harness.namespaces import Host
 from harness.processes import is_running, run_tool, send_signal, start_process
 from harness.records import build_bet
@@ -129,3 +130,24 @@ def test_status_wait_awaits_unreachable_height(start_cluster):
     send_signal(pids, signal.SIGCONT)
     cluster.inject_fault("crash", validators=[0, 1, 2])
     assert "catching up to height" not in cluster.run_command("status", "--wait", "3s").stderr
+
+
+@pytest.mark.needs("root", "mkfs.ext4", "losetup")
+def test_coordinator_disk_failure_blocks_heal(stack, tmp_path, create_cluster):
+    """The coordinator cannot store that a wiped validator has recovered."""
+    image, cluster = Ext4Image(stack, tmp_path / "disk.img", "64M"), create_cluster(7, False)
+    cluster.machines[1].directory = image.mount_point / "data"
+    cluster.init_network("validators = 7")
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values(range(3))
+    cluster.inject_fault("beacon_stall")
+    wipe_id = cluster.inject_fault("crash", validators=[2], disk="wipe")
+    require_setup(wait_until(lambda: cluster.get_state()["lost_validators"], 30), "the validator was not wiped")
+    image.discard_unsynced_writes()
+    cluster.run_command("heal", wipe_id)
+    require_setup(wait_until(lambda: not cluster.get_state()["lost_validators"], 60), "the validator did not recover")
+
+    result = cluster.run_command("heal")
+    assert not cluster.get_state()["faults"], result.stderr
+    assert cluster.get_draw(cluster.save_draw("draw"), wait_s=30)["status"] == "ready"

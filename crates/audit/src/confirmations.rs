@@ -1,17 +1,29 @@
 //! Compares the chain with the blocks that gateways have confirmed, whose own logs may be gone.
 
+use std::time::Duration;
+
 use wildgate_control::history::MachineHistory;
-use wildgate_control::{ConfirmedBlock, DataDir};
+use wildgate_control::{ConfirmedBlock, ControlClient, DataDir, NetworkDescriptor};
 
 use crate::Promise;
 use crate::chain::VerifiedChain;
 use crate::network_logs::NetworkLogs;
 use crate::report::AuditError;
 
-/// Those of gateway processes that have ended. Call it before the logs are opened, so that it lists no block
-/// that is newer than they are.
-pub(crate) fn read_confirmations(data_dir: &DataDir) -> anyhow::Result<Vec<ConfirmedBlock>> {
-    Ok(read_history(data_dir)?.confirmed_blocks.into_iter().collect())
+const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// Those of gateway processes that have ended, on this machine and on the others that respond. Call it before the logs
+/// are opened, so that it lists no block that is newer than they are.
+pub(crate) fn read_confirmations(
+    data_dir: &DataDir,
+    descriptor: &NetworkDescriptor,
+) -> anyhow::Result<Vec<ConfirmedBlock>> {
+    let mut blocks = read_history(data_dir)?.confirmed_blocks;
+    if descriptor.machines.len() > 1 {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        blocks.extend(runtime.block_on(ControlClient::new(descriptor)?.list_confirmations(MACHINE_TIMEOUT)));
+    }
+    Ok(blocks.into_iter().collect())
 }
 
 pub(crate) fn read_history(data_dir: &DataDir) -> anyhow::Result<MachineHistory> {

@@ -77,7 +77,7 @@ fn audit_network(
         "genesis.json has network id {network_id}, but network.json has {}",
         descriptor.network_id
     );
-    let mut confirmations = read_confirmations(&data_dir)?;
+    let mut confirmations = read_confirmations(&data_dir, &descriptor)?;
     confirmations.extend(confirmed);
     AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;

@@ -5,7 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use wildgate_node::ConfirmedBlock;
-use wildgate_node::data_dir::{DataDir, read_json_up_to_version, write_json_durably};
+use wildgate_node::data_dir::{
+    DataDir, OWNER_FILE_NAME, read_json_up_to_version, remove_file, write_json_durably,
+};
+use wildgate_node::receipt_file::RECEIPT_FILE_NAME;
 use wildgate_types::{Height, Peer};
 
 use crate::plan::LastingState;
@@ -14,6 +17,9 @@ use crate::plan::LastingState;
 /// the directory before they can truncate a log at a frame that they cannot decode. Raise it with every change of
 /// what nodes store.
 const HISTORY_FORMAT_VERSION: u32 = 2;
+
+/// Returns the `confirmed_blocks` of the machine that is asked.
+pub const CONFIRMATIONS_PATH: &str = "/v1/machine/confirmations";
 
 /// A random number that distinguishes a machine from a replacement with a fresh copy of its directory.
 pub type Incarnation = u64;
@@ -86,6 +92,20 @@ impl MachineHistory {
     pub fn read_from(data_dir: &DataDir) -> Result<Self> {
         let history = read_json_up_to_version(&data_dir.get_history_path(), HISTORY_FORMAT_VERSION)?;
         Ok(Self { format_version: HISTORY_FORMAT_VERSION, ..history })
+    }
+
+    /// Releases up to 0.3.0 wrote no file that describes a log. So if one of them wrote the history in `source`, such
+    /// files in `target` remain from before a backup was restored over the directory, and describe other logs.
+    pub fn remove_stale_files(source: &DataDir, target: &DataDir) -> Result<()> {
+        let history: Self = read_json_up_to_version(&source.get_history_path(), HISTORY_FORMAT_VERSION)?;
+        if history.format_version == 1 {
+            for node in history.started_nodes {
+                for name in [OWNER_FILE_NAME, RECEIPT_FILE_NAME] {
+                    remove_file(&target.get_node_dir(node).join(name))?;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub fn write_to(&self, data_dir: &DataDir) -> Result<()> {

@@ -146,6 +146,7 @@ pub fn copy_network(source: &DataDir, target: &DataDir, scenario: &Scenario, is_
         if is_lasting {
             fsync_paths(&created).with_context(describe_failure)?;
         }
+        MachineHistory::remove_stale_files(source, target)?;
         history.write_to(target)?;
         fs::rename(target.get_pending_settings_path(), target.get_settings_path())?;
         fsync_paths(&[target.get_path().to_owned()]).with_context(describe_failure)

@@ -15,6 +15,7 @@ use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
+use wildgate_control::history::CONFIRMATIONS_PATH;
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::{NetworkState, ProcessState, Timeline, translate_type_names};
 use wildgate_node::working_directory::expand_working_directory;
@@ -67,10 +68,14 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
     let adopt_gateway = async move |State(supervisor): SupervisorExtractor, Json(key_file)| {
         supervisor.adopt_gateway(key_file).await.map(|url| Json(json!({"url": url}))).map_err(convert_error)
     };
+    let list_confirmations = async move |State(supervisor): SupervisorExtractor| {
+        Json(supervisor.state.lock().collect_history().confirmed_blocks)
+    };
     Router::new()
         .route("/v1/descriptor", get(get_descriptor))
         .route("/v1/machine", delete(stop_machine))
         .route("/v1/machine/gateways", post(adopt_gateway))
+        .route(CONFIRMATIONS_PATH, get(list_confirmations))
         .route(PLAN_PATH, post(update_plan))
         .route(REGISTRATION_PATH, post(register_machine))
         .layer(DefaultBodyLimit::max(MAX_MACHINE_MESSAGE_BYTES))
@@ -217,7 +222,7 @@ impl Supervisor {
         Err(Problem::create_unavailable("another machine keeps changing the faults; repeat the request"))
     }
 
-    /// As `change_plan`, for a change that ends faults. The plan stays as it is if the history cannot be stored.
+    /// As `change_plan`, for a change that ends faults. The plan stays as it is if the local nodes cannot follow it.
     fn end_faults<T>(&self, change: impl FnOnce(&mut FaultPlan) -> T) -> Result<T> {
         let fault_log = self.state.lock().fault_log.clone();
         let plan = self.state.lock().plan.clone();

@@ -145,8 +145,12 @@ fn load_settings(data_dir: &DataDir, request: &LaunchRequest) -> Result<(Setting
         data_dir.get_path().display()
     );
     let is_fresh_copy = settings.is_spread() && !is_present(&data_dir.get_history_path())?;
-    let mut history =
-        if is_fresh_copy { MachineHistory::new() } else { MachineHistory::read_from(data_dir)? };
+    let mut history = if is_fresh_copy {
+        MachineHistory::new()
+    } else {
+        MachineHistory::remove_stale_files(data_dir, data_dir)?;
+        MachineHistory::read_from(data_dir)?
+    };
     if settings.placement.hosts.len() == 1 {
         history.is_replacement = Some(false);
     }

@@ -112,7 +112,7 @@ impl Supervisor {
             let backoff = {
                 let state = &mut *self.state.lock();
                 // The limits must see the latest losses.
-                self.update_directives(state)?;
+                self.update_directives(state)??;
                 let now = Moment { is_in_minority, ..self.get_moment(state, leader) };
                 let step = start.advance_start(&mut state.plan, now, &change);
                 if let StartStep::Finish(mut plan, result) = step {
@@ -126,7 +126,7 @@ impl Supervisor {
                     state.plan.version.record_change(now.machine, state.links.majority_clock_ms);
                     self.environment.status_changed.notify_one();
                     // At once, because a short fault may have expired during the fsync.
-                    return self.update_directives(state).map(|()| result);
+                    return self.update_directives(state)?.map(|()| result);
                 }
                 self.store_history(state, state.build_history(&state.plan))?;
                 matches!(step, StartStep::Backoff).then(|| MAX_CONFLICT_BACKOFF.mul_f64(rand::random()))

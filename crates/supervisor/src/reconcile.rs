@@ -77,7 +77,7 @@ impl State {
     }
 
     /// The history, with the last blocks of the gateway processes that have ended.
-    fn collect_history(&self) -> MachineHistory {
+    pub(crate) fn collect_history(&self) -> MachineHistory {
         let mut history = self.build_history(&self.plan);
         for (identity, node) in &self.nodes {
             let status = node.handle.status.borrow();
@@ -267,11 +267,12 @@ impl Supervisor {
         if self.fault_start_lock.try_lock().is_ok() {
             state.plan.lasting.release_reservation(self.get_settings().machine);
         }
-        self.update_directives(state)
+        self.update_directives(state)?
     }
 
-    /// Gives each local node the directive that follows from the plan. After an error, none has changed.
-    pub(crate) fn update_directives(&self, state: &mut State) -> Result<()> {
+    /// Gives each local node the directive that follows from the plan. After an outer error, none has changed.
+    /// The inner one is from storing a history on which no directive depends.
+    pub(crate) fn update_directives(&self, state: &mut State) -> Result<Result<()>> {
         let settings = self.get_settings();
         state.update_fault_log();
         state.update_request_counts();
@@ -328,7 +329,13 @@ impl Supervisor {
             updates.push((effects, losses, next));
         }
         // A node's first start, and a validator's hostility or loss, are durable before they take effect.
-        self.store_history(state, history)?;
+        let is_unchanged = |node: &Peer| history.lasting.has_same_entries(&state.history.lasting, *node);
+        let is_store_optional =
+            history.started_nodes == state.history.started_nodes && state.nodes.keys().all(is_unchanged);
+        let store_result = match self.store_history(state, history) {
+            Err(error) if !is_store_optional => return Err(error),
+            result => result,
+        };
         for (node, (effects, losses, next)) in state.nodes.values_mut().zip(updates) {
             node.update_directive(effects, losses, next);
         }
@@ -336,7 +343,7 @@ impl Supervisor {
         if let Err(error) = self.store_statuses(state) {
             tracing::error!("{error:#}");
         }
-        Ok(())
+        Ok(store_result)
     }
 
     fn store_statuses(&self, state: &mut State) -> Result<()> {

@@ -94,6 +94,20 @@ impl LastingState {
         self.list_lost().into_iter().filter(is_rolled_back).collect()
     }
 
+    /// Whether `other` has the same hostility, losses and adoption for `node`.
+    pub fn has_same_entries(&self, other: &Self, node: Peer) -> bool {
+        match node {
+            Peer::Validator(index) => {
+                self.list_behaviors(node) == other.list_behaviors(node)
+                    && self.get_loss_number(index.0) == other.get_loss_number(index.0)
+            }
+            Peer::Producer(index) => {
+                self.gateway_adoptions.get(&index.0) == other.gateway_adoptions.get(&index.0)
+            }
+            Peer::Operator(_) => true,
+        }
+    }
+
     /// The number of the validator's latest loss.
     pub(super) fn get_loss_number(&self, index: u16) -> u64 {
         self.state_losses.get(&index).map_or(0, |losses| losses.loss_count)
