@@ -8,10 +8,14 @@ on `next_draw_round` were `late`, as were draws that selected their own leak.
 **Cause:** `get_published_round` reports the highest computed round up to the drifted clock, even if only a leak has
 published it. The gateway makes that its minimum cutoff.
 
-**Fix:** It reports only rounds that are due by the machine's clock, and `select_round` keeps leaks until then. That alone would
-miss the rounds that two drifting operators sign on request. So the acknowledgement of an early round states whether the sender's
-clock has reached it. If both clocks have, the replies list all rounds up to it as `drift_rounds`.
+**Fix:** None was attempted. Left to try: report only rounds that are due by the machine's clock, since the replies list the
+early ones separately. `select_round` must also keep leaks until they are due by that clock.
 
-**Cost:** After one of two drifts ends, the other operator reports that range for up to three periods.
+**Cost:** None.
 
-**Tests:** `test_single_drift_flags_unleaked_rounds` and `a_drift_is_reported_only_while_two_operators_drift`.
+**Test:** `test_single_drift_flags_unleaked_rounds`, which is expected to fail.
+
+**Undone attempt:** In `a71c60a`, an operator released an early round only once two had fsynced it. That passed this bug's test and those of the
+absent and the restarted operator. But `a_draw_is_late_while_two_drifting_operators_have_published_its_round` then failed, and the
+model tester `acks` found two new ways to make a timely draw `late`: a drift's range kept its first saved height, and a round that fell due
+while it waited for its acknowledgement counted as a drift.

@@ -8,9 +8,7 @@
 //!
 //! [`Operator`] has all of the logic for rounds and no IO; [`run_operator`] connects it to sockets and a clock.
 
-mod chain_anchors;
 mod clock;
-mod early_release;
 mod early_round_file;
 mod equivocation;
 mod exchange;

@@ -5,17 +5,14 @@ use std::sync::Arc;
 
 use wildgate_beacon::{RoundPolicy, sign_attestation};
 use wildgate_node::{BeaconFaults, RequestAction, RequestFault};
-use wildgate_types::limits::{MAX_EARLY_ROUND_COUNT, OPERATOR_COUNT};
+use wildgate_types::limits::MAX_EARLY_ROUND_COUNT;
 use wildgate_types::{
     BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message, OperatorIndex, Peer,
     PublishedRound, ReadingList, Round,
 };
 
 use crate::OperatorSigner;
-use crate::chain_anchors::ChainAnchors;
 use crate::clock::{convert_to_real_ms, read_clock};
-use crate::early_release::EarlyRelease;
-use crate::early_round_file::EarlyRoundSnapshot;
 use crate::equivocation::FalseValueId;
 use crate::exchange::{Exchange, PartialOutcome, PendingRound, list_other_operators};
 use crate::outbox::{Recipient, RoundOutbox};
@@ -34,8 +31,6 @@ const REQUEST_PACE: Pace = Pace::new(20, 4);
 const BACKLOG_PACE: Pace = Pace::new(500, 1);
 /// A backlog also waits this long after it has formed and after a producer's request for an old round, so draws go first.
 const BACKLOG_DELAY_MS: u64 = 5_000;
-/// Two drifting operators compute a new round in every period, so after this many without one a drift has ended.
-const DRIFT_TIMEOUT_ROUND_COUNT: u64 = 2;
 
 pub struct Operator {
     committee: Arc<Committee>,
@@ -53,14 +48,7 @@ pub struct Operator {
     /// The highest computed round that has been due by Unix time, which may have stepped back since.
     pub(crate) highest_due_round: Option<PublishedRound>,
     early_rounds: BTreeMap<Round, EarlyRound>,
-    early_release: EarlyRelease,
-    /// The revision of the last result of `take_unsaved_early_rounds`.
-    snapshot_revision: u64,
-    anchors: ChainAnchors,
-    /// The highest height whose commit a writer has reported to this process.
-    saved_height: Height,
-    /// The result of `get_drift_rounds`, and the last due round at which it holds.
-    drift_rounds: Option<(EarlyRound, Round)>,
+    has_unsaved_early_round: bool,
     last_retry_unix_ms: u64,
     messages: Vec<(Peer, Message)>,
     counters: BTreeMap<&'static str, u64>,
@@ -81,11 +69,7 @@ impl Operator {
             outbox,
             highest_due_round: None,
             early_rounds: BTreeMap::new(),
-            early_release: EarlyRelease::default(),
-            snapshot_revision: 0,
-            anchors: ChainAnchors::default(),
-            saved_height: Height(0),
-            drift_rounds: None,
+            has_unsaved_early_round: false,
             last_retry_unix_ms: unix_ms,
             committee,
             index,
@@ -124,7 +108,7 @@ impl Operator {
         {
             return;
         }
-        let (clock_ms, due_round) = (read_clock(&self.faults.drifts, unix_ms), self.get_due_round(unix_ms));
+        let (clock_ms, due_round) = (read_clock(&self.faults.drifts, unix_ms), self.get_clock_round(unix_ms));
         self.outbox.change_selected_rounds(|selected| {
             selected.select_round(fault, round, saved_height, clock_ms, due_round)
         });
@@ -140,8 +124,6 @@ impl Operator {
 
     pub fn handle_timer(&mut self, unix_ms: u64) {
         self.highest_due_round = self.find_highest_round(self.get_due_round(unix_ms));
-        self.acknowledge_early_rounds(unix_ms);
-        self.release_due_rounds(unix_ms);
         if self.faults.stall.is_some() {
             return self.skip_backlog(unix_ms);
         }
@@ -175,33 +157,12 @@ impl Operator {
             }
         }
         self.exchange.repeat_requests(&mut self.messages);
-        self.early_release.rounds.retain(|round, _| self.exchange.get_signature(*round).is_some());
-        let unreleased = self.early_release.rounds.values().take(MAX_BACKLOG_ROUND_COUNT as usize);
-        for early in Vec::from_iter(unreleased.map(|unreleased| unreleased.early)) {
-            self.request_acks(early);
-        }
     }
 
-    /// `list` must be from a writer. A round that this operator computes from now on flags none of the draws that it covers.
+    /// `list` must be from a writer. A round that this operator signs from now on flags none of the draws that it covers.
     pub fn record_readings(&mut self, list: &ReadingList) {
         let heights = list.readings.iter().map(|reading| reading.clock.verified_height);
-        self.saved_height = heights.fold(self.saved_height, Height::max);
-        if let Some(common_height) = self.anchors.raise_common_height(&list.readings) {
-            for restored in &self.anchors.restored_rounds {
-                if let Some(listed) = self.early_rounds.get_mut(&restored.published.round)
-                    && listed.first_round == restored.first_round
-                {
-                    listed.saved_height = restored.saved_height.min(common_height);
-                }
-            }
-        }
-        // The next process needs the anchor while a draw that precedes an early round has no cutoff.
-        if let Some(anchor) = list.readings.last().and_then(|reading| reading.anchor)
-            && self.anchors.insert_anchor(anchor)
-            && self.early_rounds.values().any(|early| early.saved_height > list.covered_height)
-        {
-            self.early_release.revision += 1;
-        }
+        self.exchange.saved_height = heights.fold(self.exchange.saved_height, Height::max);
     }
 
     pub fn handle_message(&mut self, unix_ms: u64, peer: Peer, message: &Message) {
@@ -216,10 +177,10 @@ impl Operator {
                 match self.exchange.add_partial(unix_ms, sender, round, signature) {
                     PartialOutcome::Unneeded => {}
                     PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
-                    PartialOutcome::Combined(PendingRound { mut recipients }) => {
+                    PartialOutcome::Combined(PendingRound { mut recipients, saved_height }) => {
                         recipients.extend(self.producer_requests.remove_round(round));
                         self.increment_counter("combined_rounds");
-                        self.announce_early_round(unix_ms, round);
+                        self.announce_early_round(unix_ms, round, saved_height);
                         self.deliver_combined_round(unix_ms, round, recipients);
                         self.release_deliveries(unix_ms);
                     }
@@ -228,21 +189,15 @@ impl Operator {
             (Peer::Operator(sender), &Message::EarlyRound(early)) => {
                 self.handle_early_round(unix_ms, sender, early)
             }
-            (Peer::Operator(sender), &Message::EarlyRoundAck { round, is_clock_ahead }) => {
-                if is_clock_ahead && !self.exchange.has_same_share(sender) {
-                    self.extend_drift_rounds(unix_ms, round);
-                }
-                self.record_ack(unix_ms, sender, round);
-            }
             (Peer::Producer(_), Message::RoundClosure(segment)) => self.handle_closure(unix_ms, segment),
             _ => {}
         }
-        self.acknowledge_early_rounds(unix_ms);
     }
 
-    /// A request for an early round is answered only once it is computed. `may_sign_round` must hold for `round`.
+    /// Both signers of an early round compute it, so that any two replies to a writer include its proof.
     fn join_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, round: Round) {
         if round > self.get_due_round(unix_ms)
+            && self.may_sign_round(unix_ms, round)
             && !self.exchange.contains_round(round)
             && self.exchange.answer_request(unix_ms, sender, round).is_some()
         {
@@ -263,86 +218,31 @@ impl Operator {
     }
 
     /// `round` has just been computed. The other signer may have restarted, or its drift may have ended.
-    fn announce_early_round(&mut self, unix_ms: u64, round: Round) {
+    fn announce_early_round(&mut self, unix_ms: u64, round: Round, saved_height: Height) {
         let is_early = round > self.get_due_round(unix_ms);
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
         let early = self.apply_leak_height(EarlyRound {
             first_round: round,
             published: PublishedRound { round, group_signature },
-            saved_height: self.saved_height,
+            saved_height,
         });
         if self.is_unlisted_early_round(unix_ms, &early) {
             self.record_early_round(unix_ms, early);
         }
-        self.early_release.withhold_round(early);
-        self.request_acks(early);
-    }
-
-    fn request_acks(&mut self, early: EarlyRound) {
-        self.early_release.request_ack(self.index, early.published.round);
         self.messages.extend(list_other_operators(self.index).map(|peer| (peer, Message::EarlyRound(early))));
     }
 
-    fn acknowledge_early_rounds(&mut self, unix_ms: u64) {
-        for requester in (0..OPERATOR_COUNT as u8).map(OperatorIndex) {
-            for round in self.early_release.take_stored_rounds(requester) {
-                if requester == self.index {
-                    self.record_ack(unix_ms, requester, round);
-                } else {
-                    let is_clock_ahead =
-                        self.faults.stall.is_none() && round <= self.get_clock_round(unix_ms);
-                    self.messages
-                        .push((Peer::Operator(requester), Message::EarlyRoundAck { round, is_clock_ahead }));
-                }
-            }
-        }
-    }
-
-    fn record_ack(&mut self, unix_ms: u64, operator: OperatorIndex, round: Round) {
-        let Some(recipients) = self.early_release.record_ack(operator, round) else { return };
-        self.outbox.add_deliveries(round, recipients);
-        if self.faults.stall.is_none() {
-            self.release_deliveries(unix_ms);
-        }
-    }
-
-    /// A round that is due needs no acknowledgement.
-    fn release_due_rounds(&mut self, unix_ms: u64) {
-        let due_round = self.get_due_round(unix_ms);
-        for (round, unreleased) in self.early_release.rounds.extract_if(..=due_round, |_, _| true) {
-            self.outbox.add_deliveries(round, unreleased.recipients);
-        }
-    }
-
-    /// Another operator's clock has reached `round`. A computed round alone does not show that, since it may have leaked.
-    fn extend_drift_rounds(&mut self, unix_ms: u64, round: Round) {
-        let Some(&listed) = self.early_rounds.get(&round) else { return };
-        let previous = self.get_drift_rounds(unix_ms).unwrap_or(listed);
-        if (previous.published.round..=self.get_clock_round(unix_ms)).contains(&round) {
-            let rounds = EarlyRound { first_round: Round(1), saved_height: previous.saved_height, ..listed };
-            self.drift_rounds =
-                Some((rounds, Round(self.get_due_round(unix_ms).0 + DRIFT_TIMEOUT_ROUND_COUNT)));
-        }
-    }
-
-    /// The rounds that anyone can request, because this operator and another one both drift ahead.
-    pub fn get_drift_rounds(&self, unix_ms: u64) -> Option<EarlyRound> {
-        let (rounds, last_due_round) = self.drift_rounds?;
-        (self.get_due_round(unix_ms) <= last_due_round
-            && rounds.published.round <= self.get_clock_round(unix_ms))
-        .then_some(rounds)
-    }
-
     /// An operator cannot tell whether an earlier process of it signed the round, so each lists every proven one.
-    fn handle_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, early: EarlyRound) {
+    fn handle_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, mut early: EarlyRound) {
         let PublishedRound { round, group_signature } = early.published;
-        if self.is_unlisted_early_round(unix_ms, &early) {
-            if !self.exchange.verify_signature(unix_ms, sender, round, &group_signature) {
-                return;
+        if self.is_unlisted_early_round(unix_ms, &early)
+            && self.exchange.verify_signature(unix_ms, sender, round, &group_signature)
+        {
+            if let Some(signing_height) = self.exchange.get_signing_height(round) {
+                early.saved_height = early.saved_height.min(signing_height);
             }
             self.record_early_round(unix_ms, self.apply_leak_height(early));
         }
-        self.early_release.request_ack(sender, round);
     }
 
     /// The draw that selected a round for a leak was saved before that leak.
@@ -362,7 +262,7 @@ impl Operator {
                 None => self.merge_early_rounds(),
             }
         }
-        self.early_release.revision += 1;
+        self.has_unsaved_early_round = true;
         if !self.is_unlisted_early_round(unix_ms, &early) {
             return;
         }
@@ -380,7 +280,7 @@ impl Operator {
         self.insert_early_round(early);
     }
 
-    fn insert_early_round(&mut self, early: EarlyRound) {
+    pub(crate) fn insert_early_round(&mut self, early: EarlyRound) {
         self.early_rounds.entry(early.published.round).or_insert(early);
     }
 
@@ -408,26 +308,8 @@ impl Operator {
     }
 
     /// All early rounds, if they have changed since the last call.
-    pub(crate) fn take_unsaved_early_rounds(&mut self) -> Option<EarlyRoundSnapshot> {
-        let revision = self.early_release.revision;
-        (std::mem::replace(&mut self.snapshot_revision, revision) != revision).then(|| EarlyRoundSnapshot {
-            revision,
-            rounds: self.list_early_rounds(Round(0)),
-            anchors: self.anchors.current.iter().copied().collect(),
-        })
-    }
-
-    /// From now on, each new early round is acknowledged only after `set_stored_revision`.
-    pub(crate) fn restore_early_rounds(&mut self, snapshot: EarlyRoundSnapshot) {
-        for &early in &snapshot.rounds {
-            self.insert_early_round(EarlyRound { saved_height: Height(0), ..early });
-        }
-        (self.anchors.restored, self.anchors.restored_rounds) = (snapshot.anchors, snapshot.rounds);
-        self.set_stored_revision(snapshot.revision);
-    }
-
-    pub(crate) fn set_stored_revision(&mut self, revision: u64) {
-        self.early_release.stored_revision = Some(revision);
+    pub(crate) fn take_unsaved_early_rounds(&mut self) -> Option<Vec<EarlyRound>> {
+        std::mem::take(&mut self.has_unsaved_early_round).then(|| self.list_early_rounds(Round(0)))
     }
 
     /// The commit proof shows that the draws on the closed rounds can no longer be withdrawn.
@@ -521,11 +403,8 @@ impl Operator {
         let next_time_ms = due_time_ms.min(self.outbox.get_next_release_time_ms().unwrap_or(u64::MAX));
         let clock_delay_ms = next_time_ms.saturating_sub(read_clock(&self.faults.drifts, unix_ms));
         let retry_delay_ms = (self.last_retry_unix_ms + RETRY_INTERVAL_MS).saturating_sub(unix_ms);
-        let release_delay_ms = (self.early_release.rounds.keys().next())
-            .map(|round| self.outbox.timetable.get_due_time_ms(*round).saturating_sub(unix_ms));
         let queues = [&self.producer_requests, &self.http_requests, &self.backlog];
         (queues.into_iter().filter_map(|queue| queue.get_delay_ms(unix_ms)))
-            .chain(release_delay_ms)
             .fold(convert_to_real_ms(&self.faults.drifts, clock_delay_ms), u64::min)
             .min(retry_delay_ms)
             .clamp(1, RETRY_INTERVAL_MS)
@@ -534,7 +413,7 @@ impl Operator {
     /// The group signature that the HTTP routes show for `round`, if it is cached and released.
     pub fn read_round(&self, unix_ms: u64, round: Round) -> Option<BlsSignature> {
         let forgery = self.select_forgery(round, Recipient::Http);
-        self.is_readable(unix_ms, round).then(|| self.build_signature(round, forgery))?
+        self.is_released_over_http(unix_ms, round).then(|| self.build_signature(round, forgery))?
     }
 
     /// Whether no fault of this operator keeps `round` from its HTTP clients.
@@ -548,12 +427,13 @@ impl Operator {
     pub fn get_latest_round(&self, unix_ms: u64) -> Option<Round> {
         let leaked_round = self.outbox.get_selected_rounds().get_highest_leaked_round();
         let mut rounds = self.exchange.list_rounds(self.get_clock_round(unix_ms).max(leaked_round));
-        rounds.find(|round| self.is_readable(unix_ms, *round))
+        rounds.find(|round| self.is_released_over_http(unix_ms, *round))
     }
 
-    /// Shows a writer that its clock is behind. Early rounds do not count, since those below one may be secret.
+    /// Shows a writer that its clock is behind. A round that only a drift made due counts until that drift ends,
+    /// and from then on only as one of `list_early_rounds`.
     pub fn get_published_round(&self, unix_ms: u64) -> Option<PublishedRound> {
-        self.find_highest_round(self.get_due_round(unix_ms))
+        self.find_highest_round(self.get_clock_round(unix_ms))
     }
 
     /// The highest computed round up to `last_round`, or `highest_due_round` if that is higher.
@@ -580,10 +460,6 @@ impl Operator {
 
     fn may_sign_round(&self, unix_ms: u64, round: Round) -> bool {
         round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round)
-    }
-
-    fn is_readable(&self, unix_ms: u64, round: Round) -> bool {
-        !self.early_release.rounds.contains_key(&round) && self.is_released_over_http(unix_ms, round)
     }
 
     fn is_released_over_http(&self, unix_ms: u64, round: Round) -> bool {
@@ -672,10 +548,6 @@ impl Operator {
         let mut attestations = BTreeMap::new();
         while let Some((round, recipient)) = self.outbox.pop_released(clock_ms) {
             let Recipient::Peer(peer) = recipient else { continue };
-            if let Some(unreleased) = self.early_release.rounds.get_mut(&round) {
-                unreleased.recipients.insert(recipient);
-                continue;
-            }
             let forgery = self.select_forgery(round, recipient);
             let attestation = attestations.entry((round, forgery)).or_insert_with(|| {
                 let signature = self.build_signature(round, forgery)?;

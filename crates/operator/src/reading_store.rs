@@ -75,7 +75,6 @@ impl ReadingStore {
         mut lists: mpsc::Receiver<(Peer, ReadingList)>,
         transport: Transport,
         get_published_round: impl Fn() -> Option<PublishedRound>,
-        get_drift_rounds: impl Fn() -> Option<EarlyRound>,
         list_early_rounds: impl Fn(Round) -> Vec<EarlyRound>,
     ) {
         let mut requests = Vec::new();
@@ -91,7 +90,7 @@ impl ReadingStore {
                 tracing::warn!("cannot store the writers' readings: {error:#}");
                 recipients.clear();
             }
-            let (published_round, drift_rounds) = (get_published_round(), get_drift_rounds());
+            let published_round = get_published_round();
             for ((recipient, producer), request_id) in recipients {
                 let mut readings = self.sets[&producer].list_readings();
                 readings.truncate(MAX_READING_COUNT);
@@ -103,7 +102,6 @@ impl ReadingStore {
                     readings,
                     published_round,
                     early_rounds,
-                    drift_rounds,
                     request_id,
                 };
                 transport.send(recipient, &Message::Readings(list));

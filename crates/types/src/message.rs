@@ -120,12 +120,6 @@ pub enum Message {
     },
     /// Between operators: rounds that are public before their due times, for the recipient's replies to writers.
     EarlyRound(EarlyRound),
-    /// The reply to `EarlyRound`, once the sender has stored it durably.
-    EarlyRoundAck {
-        round: Round,
-        /// Whether the sender's clock is so far ahead that it signs every round up to `round`.
-        is_clock_ahead: bool,
-    },
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

@@ -76,8 +76,8 @@ pub struct EarlyRound {
     /// It stands for all rounds from this one to `published`. They differ only after a merge.
     pub first_round: Round,
     pub published: PublishedRound,
-    /// The draws up to this height were saved before the round was computed. It is stored separately, because a
-    /// restored backup may have other blocks at that height.
+    /// The draws up to this height were saved before the round was computed. It is not stored, because a restored
+    /// backup may have other blocks at that height.
     #[serde(skip)]
     pub saved_height: Height,
 }
@@ -127,13 +127,11 @@ pub struct ReadingList {
     pub covered_height: Height,
     #[borsh(deserialize_with = "decode_readings")]
     pub readings: Vec<SignedReading>,
-    /// From an operator: the highest round that it has published by its machine's clock.
+    /// From an operator: the highest round that it has published.
     pub published_round: Option<PublishedRound>,
     /// From an operator: its early rounds above the lowest round of `readings`.
     #[borsh(deserialize_with = "decode_early_rounds")]
     pub early_rounds: Vec<EarlyRound>,
-    /// From an operator: the rounds that it and another one currently sign on request, because both drift ahead.
-    pub drift_rounds: Option<EarlyRound>,
     /// A reply repeats the writer's, which shows that it was built after that request.
     pub request_id: Option<u64>,
 }

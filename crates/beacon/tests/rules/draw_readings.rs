@@ -412,40 +412,6 @@ fn a_successor_needs_a_signature_before_an_early_round_is_due_and_two_reports_af
     }
 }
 
-/// Round 8 is due. Operator 0 lists it, operator 1 does not, and operator 2 replies late or never.
-#[test]
-fn one_report_of_a_due_early_round_counts_unless_both_other_operators_refute_it() {
-    for (signed_round, operators, expected) in
-        [(8, &[0, 1][..], true), (8, ALL_OPERATORS, false), (7, &[0, 1], false)]
-    {
-        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
-        network.early_rounds[0] = build_early_round(8, signed_round, 0);
-        network.append_draw(&mut writer, 8);
-        network.exchange_readings(&mut writer, get_time_ms(4), &[]);
-        (0..2).for_each(|_| network.exchange_readings(&mut writer, get_time_ms(9), &[0, 1]));
-        network.append_header(network.build_cutoff_header(&mut writer, 9));
-        network.cover_draws(&mut writer, 9, operators);
-        assert_eq!(
-            network.is_late(8, 1),
-            expected,
-            "signed_round is {signed_round}, operators are {operators:?}"
-        );
-    }
-}
-
-/// A known issue: see `journal/late-flag.md`.
-#[test]
-#[should_panic(expected = "a false report flags a timely draw")]
-fn an_operator_cannot_flag_a_due_round_while_another_is_unreachable() {
-    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
-    network.append_draw(&mut writer, 8);
-    network.exchange_readings(&mut writer, get_time_ms(4), &[1]);
-    network.early_rounds[0] = build_early_round(8, 8, 0);
-    (0..2).for_each(|_| network.exchange_readings(&mut writer, get_time_ms(9), &[0, 1]));
-    network.cover_draws(&mut writer, 9, &[0, 1]);
-    assert!(!network.is_late(8, 1), "a false report flags a timely draw");
-}
-
 /// A known issue: see `journal/late-flag.md`.
 #[test]
 #[should_panic(expected = "the operator chooses the flag")]

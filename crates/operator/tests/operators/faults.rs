@@ -369,9 +369,9 @@ fn no_round_between_two_leaked_ones_is_listed() {
     );
 }
 
-/// The reading at height 9 arrives while operator 0 waits for a second partial, and that at height 11 after the release.
+/// The reading at height 9 arrives while operator 0 waits for the partial of operator 1, which may have computed the round.
 #[test]
-fn an_early_round_exempts_only_the_draws_whose_readings_preceded_its_computation() {
+fn an_early_round_exempts_only_the_draws_whose_readings_preceded_the_partial() {
     let build_list = |height| {
         let clock = WriterClock { round: Round(1), verified_height: Height(height) };
         let reading =
@@ -382,14 +382,9 @@ fn an_early_round_exempts_only_the_draws_whose_readings_preceded_its_computation
     cluster.operators[0].record_readings(&build_list(7));
     cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
     cluster.operators[0].record_readings(&build_list(9));
-    assert!(
-        cluster.operators.iter().all(|operator| operator.read_round(cluster.unix_ms, Round(10)).is_none())
-    );
-    cluster.operators[1].handle_request(cluster.unix_ms, Recipient::Http, Round(10));
     cluster.run_for(1);
-    cluster.operators[0].record_readings(&build_list(11));
     let early = cluster.operators[0].list_early_rounds(Round(9))[0];
-    assert_eq!((early.published.round, early.saved_height), (Round(10), Height(9)));
+    assert_eq!((early.published.round, early.saved_height), (Round(10), Height(7)));
 }
 
 #[test]
