@@ -12,4 +12,4 @@ fixes after 0.3.0.
 
 **Cost:** None.
 
-**Test:** `test_restore_over_upgrade_keeps_stale_files`.
+**Tests:** `test_restore_over_upgrade_keeps_stale_files`, `test_restore_over_upgrade_keeps_stale_owner_file`.

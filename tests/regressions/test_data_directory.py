@@ -299,3 +299,20 @@ def test_restore_over_upgrade_keeps_stale_files(create_network):
     shutil.copytree(backup, network.directory, dirs_exist_ok=True)
     network.assert_launch()
     network.assert_command("audit")
+
+
+def test_restore_over_upgrade_keeps_stale_owner_file(start_network, tmp_path):
+    """The backup is given the files of 0.3.0. After the wipe, `owner.json` names only the new log."""
+    network, backup = start_network("data_shards = 1"), tmp_path / "backup"
+    network.save_values(range(3))
+    network.stop_nodes()
+    shutil.copytree(network.directory, backup, ignore=shutil.ignore_patterns("owner.json", "receipt.bin"))
+    history_path = backup / "history.json"
+    history_path.write_text(json.dumps(json.loads(history_path.read_text()) | {"format_version": 1}))
+    network.start_nodes()
+    network.end_fault(network.inject_fault("crash", validators=[0], disk="wipe"))
+    require_setup(network.wait_for_recovery(60), "validator 0 did not recover")
+    network.stop_nodes()
+    shutil.copytree(backup, network.directory, dirs_exist_ok=True)
+    network.assert_launch()
+    assert network.read_values() == [0, 1, 2]

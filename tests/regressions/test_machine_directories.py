@@ -9,6 +9,17 @@ import urllib.parse
 from harness.processes import is_running, start_process
 
 
+def start_single_validator_host(create_cluster):
+    """Returns a cluster with all validators on its first machine, and the gateway on its second."""
+    cluster = create_cluster(2, has_namespaces=False)
+    validator_machine, gateway_machine = cluster.machines
+    options = ["--gateway-hosts", gateway_machine.name]
+    cluster.init_network("validators = 4", *options, validator_machines=[validator_machine])
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    return cluster
+
+
 def test_repeated_setup_forks_intact_network(start_cluster):
     cluster = start_cluster(2, validator_count=4)
     cluster.save_records()
@@ -78,12 +89,8 @@ def test_down_fails_if_another_machine_may_still_run(create_cluster):
 
 
 def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_path):
-    cluster = create_cluster(2, has_namespaces=False)
-    validator_machine, gateway_machine = cluster.machines
-    options = ["--gateway-hosts", gateway_machine.name]
-    cluster.init_network("validators = 4", *options, validator_machines=[validator_machine])
-    cluster.start_machines(cluster.machines)
-    cluster.wait_for_ready()
+    cluster = start_single_validator_host(create_cluster)
+    validator_machine = cluster.machines[0]
     cluster.save_values(range(3))
     for machine in cluster.machines:
         machine.kill_processes()
@@ -129,12 +136,8 @@ def test_late_machine_accepts_second_chain(create_cluster):
 
 def test_replaced_validator_host_forks_network(create_cluster):
     """The only validator host is replaced while the gateway's machine, which knows its predecessor, is down."""
-    cluster = create_cluster(2, has_namespaces=False)
+    cluster = start_single_validator_host(create_cluster)
     validator_machine, gateway_machine = cluster.machines
-    options = ["--gateway-hosts", gateway_machine.name]
-    cluster.init_network("validators = 4", *options, validator_machines=[validator_machine])
-    cluster.start_machines(cluster.machines)
-    cluster.wait_for_ready()
     cluster.save_values(range(5))
     for machine in cluster.machines:
         machine.kill_processes()
