@@ -1,6 +1,5 @@
 /** Short tests that share one network. None injects a fault: the scenario of `wildgate run` does. */
 
-import { setTimeout as sleep } from "node:timers/promises";
 import { afterAll, describe, test as baseTest, vi } from "vitest";
 import { Network, TestTracker } from "wildgate";
 
@@ -88,8 +87,12 @@ describe.for(BET_LISTS)("with %s", ([, bets]) => {
 });
 
 test("a bet that is still being saved takes part in the spin", async ({ table, expect }) => {
-  // `app-suite` delays a key's first write for about 1 s, so that write must be the bet.
-  const [, settlement] = await Promise.all([table.placeBet(ANA), sleep(100).then(() => table.spinWheel())]);
+  // `app-suite` delays a key's first write for about 1 s, so the spin starts after the bet's first response.
+  const gateway = table["gateway"] as unknown as { sendRequest(): Promise<unknown> };
+  const responses = vi.spyOn(gateway, "sendRequest").mock;
+  const receipt = table.placeBet(ANA);
+  await responses.results[0]!.value;
+  const [, settlement] = await Promise.all([receipt, table.spinWheel()]);
   expect(settlement.betCount).toBe(1);
 });
 
