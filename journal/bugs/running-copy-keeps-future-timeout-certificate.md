@@ -5,4 +5,5 @@
 - **Cause:** The partitioned validator's log was read last, and had the gateway's timeout certificate of an epoch whose blocks no other log had.
 - **Fix:** In a copy of a running network, `up` removes such certificates from the voting states. Elsewhere a valid one proves a rollback, and `up` refuses at once.
 - **Cost:** None.
-- **Tests:** `test_running_copy_keeps_future_timeout_certificate`.
+- **Tests:** `test_running_copy_keeps_future_timeout_certificate`. It waits for a stored certificate of a later epoch, and fails without
+  the fix in 20 of 20 runs. Waiting for any new frame gave 10 of 20.

@@ -95,7 +95,7 @@ def test_export_beside_rolled_back_log_lacks_receipts(create_network):
 
 @pytest.mark.parametrize(
     "has_receipt_file",
-    [True, pytest.param(False, marks=pytest.mark.open_bug("lacks the last receipt", is_intermittent=True))],
+    [True, pytest.param(False, marks=pytest.mark.open_bug("lacks the last receipt"))],
 )
 def test_audit_after_short_rollback_lacks_last_receipt(network, has_receipt_file):
     """Each log ends at its vote for the last record's commit, so the proof is lost, and no vote."""

@@ -11,7 +11,7 @@ import time
 import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
-from harness.log_frames import DATA_KIND, find_end_offset, list_frame_offsets
+from harness.log_frames import DATA_KIND, find_end_offset, find_timeout_epoch, list_frame_offsets
 
 SECTOR_BYTES = 512
 
@@ -245,9 +245,8 @@ def test_running_copy_keeps_future_timeout_certificate(start_network, create_net
     copy_files(network, copy)
     path, min_height = network.directory / "validators/3/chain.log", network.get_status()["committed_height"] + 24
     with repeat_in_background(network.write_records):
-        require_setup(wait_until(lambda: network.get_status()["committed_height"] > min_height, 60), "no commits")
-        end_offset = find_end_offset(path.read_bytes())
-        require_setup(wait_until(lambda: find_end_offset(path.read_bytes()) > end_offset, 90), "no new certificate")
+        has_certificate = wait_until(lambda: 8 * find_timeout_epoch(path.read_bytes()) > min_height, 150)
+        require_setup(has_certificate, f"validator 3 has no timeout certificate above height {min_height}")
     network.stop_nodes()
     copy_files(network, copy, "validators/3/*")
     assert_copy_resumes(copy)

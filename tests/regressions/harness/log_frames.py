@@ -4,8 +4,9 @@ import itertools
 import struct
 
 FILE_HEADER_BYTES, FRAME_HEADER_BYTES = 52, 14
-BLOCK_KIND, DATA_KIND, VOTING_STATE_KIND = 1, 2, 3
+BLOCK_KIND, DATA_KIND, VOTING_STATE_KIND, COMMIT_KIND = 1, 2, 3, 4
 FIRST_POSITION_OFFSET = FRAME_HEADER_BYTES + 26
+RANK_BYTES, VOTE_DATA_BYTES, SIGNATURE_BYTES = 16, 100, 48
 
 
 def list_frame_offsets(content):
@@ -24,10 +25,13 @@ def find_end_offset(content):
 def find_commit_vote_end(content, record_count):
     """The end of the vote that commits `record_count` records, or that of `content` if it has none.
 
-    That vote is for the first later block with the view of its parent.
+    That vote is for the first later block with the view of its parent. A validator that lagged has that block
+    without a vote, and the result is then the start of the first frame that can hold its certificate.
     """
     has_block, view = False, None
     for start, end in itertools.pairwise(list_frame_offsets(content)):
+        if has_block and content[start] in (BLOCK_KIND, COMMIT_KIND):
+            return start
         if content[start] == BLOCK_KIND:
             parent_view, view = view, struct.unpack_from("<QI", content, start + FRAME_HEADER_BYTES)
             (first_position,) = struct.unpack_from("<Q", content, start + FIRST_POSITION_OFFSET)
@@ -35,3 +39,17 @@ def find_commit_vote_end(content, record_count):
         elif has_block and content[start] == VOTING_STATE_KIND:
             return end
     return len(content)
+
+
+def find_timeout_epoch(content):
+    """The highest epoch of a timeout certificate in a voting state, or 0."""
+    epochs = [0]
+    for start, end in itertools.pairwise(list_frame_offsets(content)):
+        if content[start] == VOTING_STATE_KIND and end <= len(content):
+            offset = start + FRAME_HEADER_BYTES + RANK_BYTES + 1
+            if content[offset - 1]:
+                (bitmap_bytes,) = struct.unpack_from("<I", content, offset + VOTE_DATA_BYTES)
+                offset += VOTE_DATA_BYTES + 4 + bitmap_bytes + SIGNATURE_BYTES
+            if content[offset]:
+                epochs += struct.unpack_from("<Q", content, offset + 1)
+    return max(epochs)
