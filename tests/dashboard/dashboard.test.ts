@@ -16,8 +16,10 @@ import {
   launchBrowser,
   openPage,
 } from "./browser.js";
+import { printLogsOnFailure } from "../../sdks/typescript/test/failure-logs.js";
 
 const network = await Network.start({ validators: 10, hostile: 1, scenario: "beacon-outage" });
+printLogsOnFailure(() => network.dataDir);
 const { client } = network;
 const descriptor = network.readDescriptor();
 const browser = await launchBrowser();

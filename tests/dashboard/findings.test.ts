@@ -6,8 +6,10 @@ import { after, test } from "node:test";
 import { Network } from "wildgate";
 
 import { assertLayoutFits, findFigure, launchBrowser, openPage } from "./browser.js";
+import { printLogsOnFailure } from "../../sdks/typescript/test/failure-logs.js";
 
 const network = await Network.start({ validators: 4 });
+printLogsOnFailure(() => network.dataDir);
 const browser = await launchBrowser();
 after(() => Promise.all([browser.close(), network.close()]));
 

@@ -7,10 +7,12 @@ import { fileURLToPath } from "node:url";
 import { Network } from "wildgate";
 
 import { assertLayoutFits, clickButton, launchBrowser, openPage } from "./browser.js";
+import { printLogsOnFailure } from "../../sdks/typescript/test/failure-logs.js";
 
 const network = await Network.start({
   scenario: fileURLToPath(new URL("forced-draws.toml", import.meta.url)),
 });
+printLogsOnFailure(() => network.dataDir);
 const { client } = network;
 const descriptor = network.readDescriptor();
 const browser = await launchBrowser();

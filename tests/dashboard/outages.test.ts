@@ -9,9 +9,11 @@ import { after, test } from "node:test";
 import { Network } from "wildgate";
 
 import { assertLayoutFits, findFigure, findLaneTitles, launchBrowser, openPage } from "./browser.js";
+import { printLogsOnFailure } from "../../sdks/typescript/test/failure-logs.js";
 
 const dataDir = await mkdtemp(join(tmpdir(), "wildgate-dashboard-"));
 let network = await Network.start({ validators: 7, dataDir });
+printLogsOnFailure(() => network.dataDir);
 const browser = await launchBrowser();
 after(async () => {
   await Promise.all([browser.close(), network.close()]);

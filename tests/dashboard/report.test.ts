@@ -12,6 +12,7 @@ import { pathToFileURL } from "node:url";
 import type { Page } from "playwright-core";
 
 import { assertLayoutFits, findFigure, findLaneTitles, launchBrowser, openPage } from "./browser.js";
+import { printLogsIfFailed } from "../../sdks/typescript/test/failure-logs.js";
 
 const BINARY = process.env.WILDGATE_BINARY ?? "wildgate";
 /** Defines `write [COUNT]`, which saves one record at a time. `$0` is the binary. */
@@ -97,12 +98,18 @@ test("each turn of a hostile leader is drawn with its behavior", async () => {
   await assertLayoutFits(page);
 });
 
-test("a lost quorum shows its failed writes, and its stall at the time when the write was sent", async () => {
+test("a lost quorum shows its failed writes, and its stall at the time when the write was sent", async (context) => {
+  // On tmpfs, because a third attempt times out if slow fsyncs extend the outage to 10 s.
+  const dataDir = await mkdtemp("/dev/shm/wildgate-report-");
+  context.after(() => {
+    printLogsIfFailed(context, dataDir);
+    return rm(dataDir, { recursive: true });
+  });
   const script = `abandon() { echo '{"kind": "bet", "data": 2}' | timeout 4 "$0" submit; }
     write 3; sleep 1; "$0" fault crash --validators 0,1
     write &
     (abandon & abandon; wait); "$0" heal; wait`;
-  const { page } = await runScript("", script);
+  const { page } = await runScript("", script, "true", `--scenario scenario.toml --data-dir ${dataDir}`);
   assert.equal(await findFigure(page, "Failed writes").innerText(), "2");
   assert.match(
     await findSection(page, "Reason").innerText(),

@@ -2,9 +2,11 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
 import { Client, Network, TimeoutError, UnknownOutcomeError } from "wildgate";
+import { printLogsOnFailure } from "./failure-logs.js";
 
 const BET = { kind: "bet", key: "table/1", data: { amount: 5 } };
 const network = await Network.start({ validators: 4 });
+printLogsOnFailure(() => network.dataDir);
 const { client } = network;
 after(() => network.auditLog().finally(network.close));
 

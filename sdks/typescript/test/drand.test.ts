@@ -5,8 +5,10 @@ import { after, test } from "node:test";
 
 import { fetchBeacon, HttpCachingChain, HttpChainClient, roundAt, roundTime } from "drand-client";
 import { Network } from "wildgate";
+import { printLogsOnFailure } from "./failure-logs.js";
 
 const network = await Network.start({ validators: 4 });
+printLogsOnFailure(() => network.dataDir);
 after(network.close);
 const { gateway_url: gatewayUrl, operators } = network.readDescriptor();
 const genesis = (await (await fetch(`${gatewayUrl}/v1/genesis`)).json()) as { beacon_public_key: string };

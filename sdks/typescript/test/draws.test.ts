@@ -3,10 +3,12 @@ import { after, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { Client, Network, runWithFreshNetwork, UnknownOutcomeError, verifyProof } from "wildgate";
+import { printLogsOnFailure } from "./failure-logs.js";
 
 const DEAL = { kind: "card_draw", key: "table/1", data: {} };
 const SHUFFLE = { type: "shuffle", size: 52, count: 5 } as const;
 const network = await Network.start({ validators: 4 });
+printLogsOnFailure(() => network.dataDir);
 const { client } = network;
 after(() => network.auditLog().finally(network.close));
 

@@ -4,8 +4,10 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
 import { type Client, Network, runWithDiagnostics, TestTracker } from "wildgate";
+import { printLogsOnFailure } from "./failure-logs.js";
 
 const network = await Network.start({ scenario: "app-suite", validators: 4 });
+printLogsOnFailure(() => network.dataDir);
 after(network.close);
 
 async function collectItems<T>(items: AsyncIterable<T>, maxCount = Infinity): Promise<T[]> {
