@@ -100,14 +100,10 @@ fn audit_network(
         check_confirmations(&confirmations, &chain, logs.as_ref())?;
 
         let mut inspector = LogInspector::new(read_finding_settings(&data_dir), start_height);
-        let mut totals = verify_records(
-            logs.as_ref(),
-            &chain,
-            start_height,
-            &mut report.run_draws,
-            &mut inspector,
-            &mut output,
-        )?;
+        let mut run_draws = crate::DrawTotals::default();
+        let mut totals =
+            verify_records(logs.as_ref(), &chain, start_height, &mut run_draws, &mut inspector, &mut output)?;
+        report.run_draws = Some(run_draws);
         report.findings = inspector.list_findings();
         totals.add_to_report(report);
         let detail = format!("{} batches were restored from the validators' shards", report.batch_count);

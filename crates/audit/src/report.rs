@@ -79,9 +79,9 @@ pub struct AuditReport {
     pub missing_height_count: u64,
     pub leaders: LeaderTotals,
     pub draws: DrawTotals,
-    /// The draws after the `start_height` of `audit_run`.
+    /// The draws after the `start_height` of `audit_run`, or `None` if the audit ended before the last batch.
     #[serde(skip)]
-    pub run_draws: DrawTotals,
+    pub run_draws: Option<DrawTotals>,
     pub promises: Vec<PromiseResult>,
     /// Observations that break no promise, such as a validator with a damaged log.
     pub notes: Vec<String>,

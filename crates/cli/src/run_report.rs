@@ -145,7 +145,7 @@ fn check_process(run: &FinishedRun, node: &NodeState) -> Option<Check> {
 }
 
 pub fn create_report(run: &FinishedRun) -> Result<RunReport> {
-    let draws = run.audit.as_ref().ok().map(|audit| &audit.run_draws);
+    let draws = run.audit.as_ref().ok().and_then(|audit| audit.run_draws.as_ref());
     let mut checks = list_promise_checks(run.audit);
     checks.extend(run.state.list_nodes().filter_map(|node| check_process(run, node)));
     checks.extend(

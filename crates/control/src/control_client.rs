@@ -60,6 +60,10 @@ fn is_connection_refused(error: &reqwest::Error) -> bool {
         .any(|cause| cause.kind() == io::ErrorKind::ConnectionRefused)
 }
 
+fn format_fault_path(id: Option<FaultId>) -> String {
+    id.map_or("/v1/faults".into(), |id| format!("/v1/faults/{id}"))
+}
+
 #[derive(Clone)]
 pub struct ControlClient {
     http: reqwest::Client,
@@ -120,17 +124,27 @@ impl ControlClient {
     }
 
     /// Returns once the fault is in force.
-    pub async fn start_fault(&self, fault: &Fault) -> Result<FaultChange> {
-        self.request_json(Method::POST, "/v1/faults", Some(json!(fault))).await
+    pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
+        self.request_fault_start(fault).await?.get_id()
     }
 
-    pub async fn end_fault(&self, id: FaultId) -> Result<FaultChange> {
-        self.request_json(Method::DELETE, &format!("/v1/faults/{id}"), None).await
+    pub async fn end_fault(&self, id: FaultId) -> Result<()> {
+        self.request_fault_end(Some(id)).await.map(drop)
     }
 
     /// Ends all faults, cancels scheduled ones, and returns once every process runs again.
-    pub async fn heal_network(&self) -> Result<FaultChange> {
-        self.request_json(Method::DELETE, "/v1/faults", None).await
+    pub async fn heal_network(&self) -> Result<()> {
+        self.request_fault_end(None).await.map(drop)
+    }
+
+    /// As `start_fault`, and names the machines that have not confirmed it.
+    pub async fn request_fault_start(&self, fault: &Fault) -> Result<FaultChange> {
+        self.request_json(Method::POST, &format_fault_path(None), Some(json!(fault))).await
+    }
+
+    /// As `end_fault`, or without an `id` as `heal_network`, and names the machines that have not confirmed it.
+    pub async fn request_fault_end(&self, id: Option<FaultId>) -> Result<FaultChange> {
+        self.request_json(Method::DELETE, &format_fault_path(id), None).await
     }
 
     /// Closes the next on-demand round, which the operators then release.

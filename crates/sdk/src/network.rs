@@ -145,17 +145,17 @@ impl Network {
 
     /// Returns the fault's id once it is in force.
     pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId, Error> {
-        Ok(self.control.start_fault(fault).await?.get_id()?)
+        Ok(self.control.start_fault(fault).await?)
     }
 
     /// Does nothing if the fault has already ended.
     pub async fn end_fault(&self, id: FaultId) -> Result<(), Error> {
-        Ok(self.control.end_fault(id).await.map(drop)?)
+        Ok(self.control.end_fault(id).await?)
     }
 
     /// Ends all faults and cancels the scheduled ones.
     pub async fn heal_faults(&self) -> Result<(), Error> {
-        Ok(self.control.heal_network().await.map(drop)?)
+        Ok(self.control.heal_network().await?)
     }
 
     /// The faults in force, and those that ended at or after `since_unix_ms`.
@@ -250,7 +250,7 @@ impl FaultGuard {
     /// Unlike dropping the guard, this reports a failure and does not block the thread.
     pub async fn end_fault(mut self) -> Result<(), Error> {
         let Some(id) = self.id.take() else { return Ok(()) };
-        Ok(self.control.end_fault(id).await.map(drop)?)
+        Ok(self.control.end_fault(id).await?)
     }
 }
 

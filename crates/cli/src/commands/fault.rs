@@ -20,7 +20,7 @@ pub struct Arguments {
 
 pub async fn run_fault(Arguments { fields, target, output }: Arguments) -> Result<ExitCode> {
     let fault = Fault::try_from(fields)?;
-    let change = target.connect_control().await?.start_fault(&fault).await?;
+    let change = target.connect_control().await?.request_fault_start(&fault).await?;
     let id = change.get_id()?;
     let state = match fault.duration {
         _ if change.is_disk_change_deferred => format!(

@@ -20,11 +20,8 @@ pub struct Arguments {
 }
 
 pub async fn run_heal(Arguments { id, target, output }: Arguments) -> Result<ExitCode> {
-    let control = target.connect_control().await?;
-    let (change, statement) = match id {
-        Some(id) => (control.end_fault(id).await?, format!("Fault {id} has ended")),
-        None => (control.heal_network().await?, "All faults have ended".into()),
-    };
+    let change = target.connect_control().await?.request_fault_end(id).await?;
+    let statement = id.map_or("All faults have ended".into(), |id| format!("Fault {id} has ended"));
     let mut result = json!({"healed": true});
     if !change.unreachable_machines.is_empty() {
         result["unreachable_machines"] = json!(change.unreachable_machines);

@@ -47,8 +47,8 @@ struct Shared {
     control_token: String,
     start_time: Instant,
     start_unix_ms: u64,
-    /// Held during a poll, so that nothing is read twice.
-    poll_lock: tokio::sync::Mutex<()>,
+    /// Held during a poll, so that nothing is read twice. Has the start time of the last poll of `spawn_poll`.
+    poll_lock: tokio::sync::Mutex<Option<Instant>>,
     observations: Mutex<Observations>,
 }
 
@@ -132,14 +132,21 @@ impl Sampler {
     }
 
     /// Brings the timeline up to the present. The poll continues if the handle is dropped.
+    /// Waiting calls share one poll, since each can take `REQUEST_TIMEOUT`.
     pub fn spawn_poll(&self) -> tokio::task::JoinHandle<()> {
-        let sampler = self.clone();
-        tokio::spawn(async move { sampler.poll_gateways(1).await })
+        let (sampler, request_time) = (self.clone(), Instant::now());
+        tokio::spawn(async move {
+            let mut last_start_time = sampler.0.poll_lock.lock().await;
+            if last_start_time.is_none_or(|start_time| start_time <= request_time) {
+                *last_start_time = Some(Instant::now());
+                sampler.poll_gateways(1).await;
+            }
+        })
     }
 
     /// Ends the samples at the last multiple of `step_ms`. What follows it counts in the last sample.
+    /// The caller holds `poll_lock`.
     async fn poll_gateways(&self, step_ms: u64) {
-        let _guard = self.0.poll_lock.lock().await;
         let (previous_end_ms, gateways) = {
             let mut observations = self.0.observations.lock();
             let previous_end_ms = observations.series.get_end_ms();
@@ -194,6 +201,8 @@ async fn poll_periodically(shared: Weak<Shared>) {
     loop {
         interval.tick().await;
         let Some(shared) = shared.upgrade() else { return };
-        Sampler(shared).poll_gateways(SAMPLE_INTERVAL_MS).await;
+        let sampler = Sampler(shared);
+        let _guard = sampler.0.poll_lock.lock().await;
+        sampler.poll_gateways(SAMPLE_INTERVAL_MS).await;
     }
 }

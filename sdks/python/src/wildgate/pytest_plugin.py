@@ -113,7 +113,8 @@ def list_fixture_networks(item: pytest.Item) -> list[Network]:
     # Unlike `funcargs`, the request also names the fixtures from `getfixturevalue`.
     fixture_names = getattr(getattr(item, "_request", None), "fixturenames", ())
     fixture_values.extend(map(networks_by_fixture.get, fixture_names))
-    return list({value for value in fixture_values if isinstance(value, Network)})
+    # Unlike `isinstance`, this rejects `Mock(spec=Network)`.
+    return list({value for value in fixture_values if issubclass(type(value), Network)})
 
 
 @pytest.hookimpl(hookwrapper=True)
@@ -128,5 +129,6 @@ def pytest_runtest_makereport(item: pytest.Item) -> Generator[None, Any, None]:
     networks: list[Network | None] = [*list_fixture_networks(item)]
     for network in networks or ([None] if is_inside_run() else []):
         diagnostics = report_to_network(network, item, report.failed)
-        if report.failed:
+        # A patched method of `Network` can return any type.
+        if report.failed and isinstance(diagnostics, str):
             report.sections.append(("wildgate network", diagnostics))

@@ -1,0 +1,110 @@
+"""A user's test suite, with the SDK and the pytest plugin, on a network with failed parts."""
+
+import contextlib
+import json
+import signal
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.conditions import require_setup, wait_until
+from harness.processes import BINARY, run_process, send_signal
+from wildgate import Network, WildgateError
+
+MOCK_NETWORK_TESTS = """
+import pytest
+from unittest import mock
+from wildgate import Network
+
+@pytest.fixture
+def network():
+    return mock.Mock(spec=Network)
+
+def test_fail_assertion(network):
+    assert False
+"""
+LOST_BATCH_APP = """
+import secrets
+from wildgate import Network
+network = Network.attach()
+client = network.client
+client.submit_records([{"kind": "bet", "data": secrets.token_urlsafe(300_000)}])
+network.force_draw("table", [6])
+with network.inject_fault("expire_round", mode="late"):
+    die = {"type": "integers", "min": 1, "max": 6, "count": 1}
+    draw = client.wait_for_draw(client.submit_draw({"kind": "roll", "key": "table", "data": 1}, "roll", die))
+assert draw["late"] and draw["forced"]
+network.start_fault("crash", validators="all")
+for path in network.data_dir.glob("validators/*/chain.log"):
+    with path.open("r+b") as file:
+        file.seek(150_000)  # Inside the shard of the bet.
+        file.write(b"????")
+"""
+
+
+def test_mock_network_aborts_pytest(tmp_path):
+    (tmp_path / "test_unit.py").write_text(MOCK_NETWORK_TESTS)
+    result = run_process(sys.executable, "-m", "pytest", "-q", "test_unit.py", cwd=tmp_path)
+    assert "1 failed" in result.stdout, result.stderr
+
+
+def test_failed_audit_reports_no_late_draws(tmp_path):
+    options = ["--validators=4", "--beacon-mode=on_demand", "--allow-forced-draws", "--report-dir=report"]
+    result = run_process(BINARY, "run", *options, "--", sys.executable, "-c", LOST_BATCH_APP, cwd=tmp_path)
+    report = json.loads((tmp_path / "report/report.json").read_text())
+    require_setup(report["command_exit_code"] == 0, result.stderr)
+    assert (report["late_draw_count"], report["forced_draw_count"]) == (None, None)
+
+
+def test_paused_gateway_fails_run(start_network, stack):
+    """Each `GET /v1/faults` requests a poll, as does each test's report. `run` ends with `GET /v1/timeline`."""
+    network = start_network("gateways = 2")
+    network.inject_fault("lose_response", gateways=[0])
+    pid = network.get_pid(index=1)
+    send_signal([pid], signal.SIGSTOP)
+    stack.callback(send_signal, [pid], signal.SIGCONT)
+    executor = ThreadPoolExecutor(30)
+    stack.callback(executor.shutdown, wait=False)
+    for response in executor.map(network.call_control, ["/v1/faults"] * 30):
+        response.require_body()
+    timeline = executor.submit(network.call_control, "/v1/timeline")
+    assert wait_until(timeline.done, 30), "the timeline waits for every earlier poll"
+    assert timeline.result().status == 200
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("tail omits a confirmed record")
+def test_attach_selects_cut_off_gateway(start_cluster):
+    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
+    cluster.set_partition([cluster.machines[0]])
+    time.sleep(8)
+    cluster.adopt_gateway(cluster.machines[3])
+    cluster.retry_write().require_body()
+    result = cluster.run_command("tail", "--from", "0", "--no-follow")
+    assert result.returncode != 0 or result.stdout, "tail omits a confirmed record"
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the fault is active after its block")
+def test_sdk_hides_unconfirmed_fault_end(start_cluster):
+    cluster = start_cluster(4, "gateways = 2", validator_count=4, has_namespaces=True)
+    network = Network.attach(cluster.directory)
+    with contextlib.suppress(WildgateError):
+        with network.inject_fault("refuse_write", gateways=[1]):
+            require_setup(cluster.write_records(index=1).status == 429, "the fault is not active")
+            cluster.set_partition([cluster.machines[0]])
+            time.sleep(8)
+        assert cluster.write_records(index=1).status != 429, "the fault is active after its block"
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the fault ended before its block")
+def test_timed_fault_ends_before_start_returns(start_cluster):
+    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
+    network = Network.attach(cluster.directory)
+    cluster.machines[2].signal_processes(signal.SIGSTOP)
+    time.sleep(15)
+    with network.inject_fault("refuse_write", duration="5s"):
+        assert cluster.write_records().status == 429, "the fault ended before its block"
