@@ -6,6 +6,8 @@ import signal
 import socket
 import urllib.parse
 
+import pytest
+
 from harness.processes import is_running, start_process
 
 
@@ -88,9 +90,10 @@ def test_down_fails_if_another_machine_may_still_run(create_cluster):
     assert "other machines" in cluster.machines[0].stop_nodes().stderr
 
 
-def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_path):
+@pytest.mark.parametrize("is_gateway_machine_rebooted", [False, True])
+def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_path, is_gateway_machine_rebooted):
     cluster = start_single_validator_host(create_cluster)
-    validator_machine = cluster.machines[0]
+    validator_machine, gateway_machine = cluster.machines
     cluster.save_values(range(3))
     for machine in cluster.machines:
         machine.kill_processes()
@@ -107,14 +110,32 @@ def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_pat
     cluster.start_machines(cluster.machines)
     cluster.wait_for_ready()
     cluster.save_values(range(20))
-    cluster.require_command("fault", "gateway_crash")
-    restore_backups([validator_machine])
+    if is_gateway_machine_rebooted:
+        gateway_machine.kill_processes()
+        restore_backups([validator_machine])
+        cluster.start_machines([gateway_machine])
+    else:
+        cluster.require_command("fault", "gateway_crash")
+        restore_backups([validator_machine])
     assert validator_machine.run_command("export", tmp_path / "log.jsonl").returncode != 0, "the export lacks records"
 
     restore_backups(cluster.machines)
     cluster.wait_for_ready()
     assert cluster.save_records()["first_position"] == 3
     cluster.assert_command("audit")
+
+
+def test_audit_of_backup_reports_loss(create_cluster, create_network):
+    cluster, backup = start_single_validator_host(create_cluster), create_network()
+    cluster.save_values(range(3))
+    for machine in cluster.machines:
+        machine.kill_processes()
+    shutil.copytree(cluster.machines[0].directory, backup.directory)
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_values(range(20))
+    cluster.require_command("fault", "gateway_crash")
+    assert backup.run_command("audit").returncode == 2
 
 
 def test_late_machine_accepts_second_chain(create_cluster):

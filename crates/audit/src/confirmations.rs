@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_control::history::MachineHistory;
+use wildgate_control::history::{Confirmations, MachineHistory};
 use wildgate_control::{ConfirmedBlock, ControlClient, DataDir, NetworkDescriptor};
 
 use crate::Promise;
@@ -12,18 +12,14 @@ use crate::report::AuditError;
 
 const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Those of gateway processes that have ended, on this machine and on the others that respond. Call it before the logs
-/// are opened, so that it lists no block that is newer than they are.
-pub(crate) fn read_confirmations(
-    data_dir: &DataDir,
-    descriptor: &NetworkDescriptor,
-) -> anyhow::Result<Vec<ConfirmedBlock>> {
-    let mut blocks = read_history(data_dir)?.confirmed_blocks;
-    if descriptor.machines.len() > 1 {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        blocks.extend(runtime.block_on(ControlClient::new(descriptor)?.list_confirmations(MACHINE_TIMEOUT)));
+/// Those of the machines that respond, if there are several. Call it before the logs are opened, so that it lists no
+/// block that is newer than they are.
+pub(crate) fn fetch_confirmations(descriptor: &NetworkDescriptor) -> anyhow::Result<Vec<Confirmations>> {
+    if descriptor.machines.len() <= 1 {
+        return Ok(Vec::new());
     }
-    Ok(blocks.into_iter().collect())
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    Ok(runtime.block_on(ControlClient::new(descriptor)?.list_confirmations(MACHINE_TIMEOUT)))
 }
 
 pub(crate) fn read_history(data_dir: &DataDir) -> anyhow::Result<MachineHistory> {

@@ -14,7 +14,7 @@ use wildgate_types::{Blob, Committee, Height};
 
 use crate::app_findings::{inspect_batch, read_finding_settings};
 use crate::chain::{VerifiedChain, verify_genesis};
-use crate::confirmations::{check_confirmations, read_confirmations};
+use crate::confirmations::{check_confirmations, fetch_confirmations, read_history};
 use crate::export::ChainLine;
 use crate::export_writer::ExportWriter;
 use crate::hostile_validators::list_hostile_validators;
@@ -77,8 +77,10 @@ fn audit_network(
         "genesis.json has network id {network_id}, but network.json has {}",
         descriptor.network_id
     );
-    let mut confirmations = read_confirmations(&data_dir, &descriptor)?;
+    let mut confirmations = Vec::from_iter(read_history(&data_dir)?.confirmed_blocks);
     confirmations.extend(confirmed);
+    let machines = fetch_confirmations(&descriptor)?;
+    let remote_blocks = machines.iter().flat_map(|machine| machine.blocks.iter().copied());
     AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
@@ -97,6 +99,8 @@ fn audit_network(
         let chain = verify_chain(&committee, logs.as_ref(), &mut output)?;
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
+        // A later block shows no loss: the directory may be an intact backup of a network that has continued.
+        confirmations.extend(remote_blocks.clone().filter(|block| chain.get_hash(block.height).is_some()));
         check_confirmations(&confirmations, &chain, logs.as_ref())?;
 
         let mut inspector = LogInspector::new(read_finding_settings(&data_dir), start_height);
@@ -124,8 +128,11 @@ fn audit_network(
         })?;
         let detail = format!("{key_count} keys were each saved once");
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
-        let uncovered = confirmations.iter().filter(|block| block.record_count > report.record_count);
-        let receipt_height = uncovered.map(|block| block.height).fold(logs.get_receipt_height(), Height::max);
+        let blocks = confirmations.into_iter().chain(remote_blocks);
+        let uncovered = blocks.filter(|block| block.record_count > report.record_count);
+        let receipt_height = (uncovered.map(|block| block.height))
+            .chain(machines.iter().map(|machine| machine.receipt_height))
+            .fold(logs.get_receipt_height(), Height::max);
         if receipt_height > report.committed_height {
             let detail = format!(
                 "records up to height {receipt_height} may have receipts, but the logs prove only height {}; audit again \

@@ -15,9 +15,10 @@ use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
-use wildgate_control::history::CONFIRMATIONS_PATH;
+use wildgate_control::history::{CONFIRMATIONS_PATH, Confirmations};
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::{NetworkState, ProcessState, Timeline, translate_type_names};
+use wildgate_node::receipt_file::read_receipt_height;
 use wildgate_node::working_directory::expand_working_directory;
 
 use crate::attribution::{list_faults, report_test};
@@ -69,7 +70,10 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
         supervisor.adopt_gateway(key_file).await.map(|url| Json(json!({"url": url}))).map_err(convert_error)
     };
     let list_confirmations = async move |State(supervisor): SupervisorExtractor| {
-        Json(supervisor.state.lock().collect_history().confirmed_blocks)
+        let history = supervisor.state.lock().collect_history();
+        read_receipt_height(&supervisor.environment.data_dir, history.started_nodes)
+            .map(|receipt_height| Json(Confirmations { blocks: history.confirmed_blocks, receipt_height }))
+            .map_err(convert_error)
     };
     Router::new()
         .route("/v1/descriptor", get(get_descriptor))
