@@ -43,10 +43,12 @@ def wait_until(is_done: Callable[[], object], timeout_s: float) -> bool:
 
 
 def is_process_running(pid: int) -> bool:
+    """The main thread can be a zombie while other threads still hold the sockets and locks."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] != "Z"
+        status = Path(f"/proc/{pid}/status").read_text()
     except OSError:
         return False
+    return "State:\tZ" not in status or "Threads:\t1\n" not in status
 
 
 class Network:

@@ -12,6 +12,8 @@ from harness.conditions import require_setup
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("WILDGATE_BINARY", REPOSITORY / "target/release/wildgate")).resolve()
+# In the result of `read_stat_fields`.
+THREAD_COUNT_INDEX = 17
 
 
 def run_process(*command, timeout_s=150, input_text="", **options):
@@ -64,8 +66,9 @@ def read_stat_fields(pid):
 
 
 def is_running(pid):
+    """The main thread can be a zombie while other threads still hold the sockets and locks."""
     fields = read_stat_fields(pid)
-    return bool(fields) and fields[0] != "Z"
+    return bool(fields) and (fields[0] != "Z" or int(fields[THREAD_COUNT_INDEX]) > 1)
 
 
 def list_process_tree(root_pid):

@@ -225,9 +225,12 @@ impl Drop for TestNetwork {
     }
 }
 
-/// The state letter in `/proc/PID/stat`, such as `T` for a stopped process; `None` once it has exited.
+/// The state letter in `/proc/PID/stat`, such as `T` for a stopped process; `None` once all its threads have exited.
+/// The letter is that of the main thread, which can be a zombie while others still hold the sockets and locks.
 pub fn read_process_state(pid: u32) -> Option<char> {
-    read_stat_fields(pid)?[0].chars().next().filter(|state| *state != 'Z')
+    const THREAD_COUNT_INDEX: usize = 17;
+    let fields = read_stat_fields(pid)?;
+    fields[0].chars().next().filter(|state| *state != 'Z' || fields[THREAD_COUNT_INDEX] != "1")
 }
 
 /// The fields of `/proc/PID/stat` from the state on.
