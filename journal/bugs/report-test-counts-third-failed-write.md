@@ -22,4 +22,4 @@ if it fails. A first change gave every report test a `--data-dir`, so that none 
 
 **Cost:** None.
 
-**Test:** None shows the stall reliably. Without an outage, a write with fsyncs of 1 s took under 12 s in 4 of 4 runs.
+**Test:** The stall itself is [a known issue](slow-fsyncs-depose-honest-leaders.md), with its own test.
