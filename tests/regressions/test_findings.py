@@ -492,8 +492,9 @@ def test_pipelined_request_hides_arrival_of_bet(start_run):
     assert run.finish_run()["finding_counts"] == {}, "a timely bet has a finding"
 
 
-@pytest.mark.parametrize("gateway_index", [0, pytest.param(1, marks=pytest.mark.open_bug("the tasks have a finding"))])
-def test_false_retry_storm_after_failover(start_run, gateway_index):
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("gateway_index", [0, 1])
+def test_false_retry_storm_after_failover(start_run, gateway_index, is_restarted):
     """Gateway 0 refuses 12 tasks with one key. Each retries at `gateway_index` after its `Retry-After`."""
     run = start_run("gateways = 2")
     run.inject_fault("refuse_write", retry_after="5s")
@@ -501,10 +502,13 @@ def test_false_retry_storm_after_failover(start_run, gateway_index):
         time.sleep(delay_s)
         require_setup(run.write_records(key="bet").status == 429, "the write was not refused")
     run.heal_faults()
+    if is_restarted:
+        run.restart_gateway()
+        run.wait_for_gateway()
     time.sleep(5)
     for _ in range(12):
         run.save_records(key="bet", index=gateway_index)
-    assert run.finish_run()["finding_counts"] == {}, "the tasks have a finding"
+    assert_no_finding(run)
 
 
 def test_one_retry_ends_two_refusals(start_run):

@@ -37,6 +37,10 @@ impl ClockOffset {
         bounds.map_or(0, |(min, max)| min.midpoint(max))
     }
 
+    pub(crate) fn convert_to_remote(self, local_unix_ms: u64) -> u64 {
+        local_unix_ms.saturating_add_signed(self.estimate_offset_ms())
+    }
+
     pub fn convert_to_local(self, remote_unix_ms: u64) -> u64 {
         remote_unix_ms.saturating_add_signed(-self.estimate_offset_ms())
     }

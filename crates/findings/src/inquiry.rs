@@ -25,6 +25,9 @@ pub struct Inquiry {
     pub retained_unix_ms: Option<u64>,
     /// The late bets of other gateways. Only a gateway gets any.
     pub bets: Vec<BetProbe>,
+    /// The `content_hash` and `deadline_unix_ms` of each storm that answers can still withdraw. Only a gateway gets any.
+    #[serde(default)]
+    pub storms: Vec<(u64, u64)>,
     /// The records to describe. Only a gateway gets any.
     pub receipts: Vec<Receipt>,
     /// Only a gateway gets one.

@@ -17,6 +17,7 @@ mod observation;
 mod observer;
 mod recent_map;
 mod settings;
+mod storm;
 
 pub use crate::clocks::{ClockOffset, NodeClocks};
 pub use crate::finding::{Finding, FindingList, FindingName, MAX_FINDING_COUNT};
@@ -28,12 +29,13 @@ pub use crate::inspector::{FaultEffect, FaultSpan, InquiryProgress, Inspector, L
 pub use crate::log_inspector::{LogInspector, LoggedDraw};
 pub use crate::observation::{Attempt, FaultId, LossCause, Observation, SavedDraw};
 pub use crate::observer::{
-    AnsweredRequest, DrawContext, EventLog, INTERNAL_USER_AGENT, MAX_LOOP_DURATION, Moment, NodeObserver,
-    NotableRecords, ReadCursor, ReadFilter, Refusal, RefusedRequest, SDK_USER_AGENT, SlotFile, WriteIdentity,
-    is_app_request, is_sdk_request,
+    DrawContext, EventLog, INTERNAL_USER_AGENT, MAX_LOOP_DURATION, Moment, NodeObserver, NotableRecords,
+    ReadCursor, ReadFilter, Refusal, RefusedRequest, SDK_USER_AGENT, SlotFile, WriteIdentity, is_app_request,
+    is_sdk_request,
 };
 pub use crate::recent_map::RecentMap;
 pub use crate::settings::FindingSettings;
+pub use crate::storm::{AnsweredRequest, ExpectedAnswers};
 
 /// A hash of a record's canonical text, of a label or of an idempotency key.
 pub fn compute_fingerprint(bytes: &[u8]) -> u64 {

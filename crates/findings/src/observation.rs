@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position, Round};
 
-use crate::{BetProbe, Finding};
+use crate::{AnsweredRequest, BetProbe, ExpectedAnswers, Finding};
 
 pub type FaultId = u64;
 
@@ -87,21 +87,28 @@ pub enum Observation {
     RecordsUnchecked {
         keys: Vec<String>,
     },
-    /// The finding needs no further inquiry.
+    /// The finding holds unless the request gets the `expected` answers.
     RetryStorm {
         id: u64,
         finding: Box<Finding>,
         fault_id: Option<FaultId>,
         /// The keys of the request's records, or the one in its filter.
         keys: Vec<String>,
+        expected: Box<ExpectedAnswers>,
     },
-    /// The storm's request got an answer for each of its attempts, so these came from separate tasks.
+    /// The storm's request was refused again.
+    RetryStormExtended {
+        id: u64,
+        expected: Box<ExpectedAnswers>,
+    },
+    /// This process alone has given the storm's expected answers, so a further refusal belongs to another storm.
     RetryStormWithdrawn {
         id: u64,
     },
-    /// It got that many answers on other connections, which may be those of its tasks or of other clients.
-    RetryStormUndecidable {
-        id: u64,
+    /// A request that has a storm on any gateway has succeeded.
+    RequestAnswered {
+        content_hash: u64,
+        answer: AnsweredRequest,
     },
     /// A validator or operator answered a `GET` of this path and query.
     DirectRead {

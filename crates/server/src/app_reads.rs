@@ -1,7 +1,7 @@
 //! Passes the app's reads to the node's observer.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
+use std::hash::{BuildHasher, RandomState};
+use std::sync::{Arc, LazyLock};
 
 use axum::Router;
 use axum::body::{Body, to_bytes};
@@ -75,7 +75,8 @@ pub fn observe_app_reads(
 }
 
 fn get_connection_id() -> Option<u64> {
-    Some(BuildHasherDefault::<DefaultHasher>::default().hash_one(get_connection_index()?))
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+    Some(HASHER.hash_one(get_connection_index()?))
 }
 
 /// Call it in the request's handler.

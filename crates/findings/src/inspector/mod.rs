@@ -3,6 +3,7 @@
 mod direct_reads;
 mod draws;
 mod faults;
+mod storms;
 mod writes;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -15,6 +16,7 @@ use self::direct_reads::DirectReads;
 pub(crate) use self::direct_reads::ReadTarget;
 use self::draws::SuspectDraws;
 pub use self::faults::{FaultEffect, FaultSpan};
+use self::storms::SuspectStorms;
 use self::writes::LostWrites;
 use crate::finding::MAX_RECORD_COUNT;
 use crate::inquiry::format_record;
@@ -32,7 +34,6 @@ const MAX_RECEIPT_COUNT: usize = 2_000;
 const MAX_PROBE_DELAY_MS: u64 = 5_000;
 /// Further unchecked requests are unattributed.
 const MAX_UNCHECKED_KEY_LIST_COUNT: usize = 20_000;
-const MAX_STORM_COUNT: usize = 10_000;
 /// Older subjects are probed only as often as the nodes' retention of readers requires.
 const RECENT_AGE_MS: u64 = READER_RETENTION_MS * 3 / 4;
 
@@ -213,9 +214,7 @@ pub struct Inspector {
     writes: LostWrites,
     draws: SuspectDraws,
     direct_reads: DirectReads,
-    /// Each with its id, and the keys of its request.
-    storms: Vec<(u64, Finding, Option<FaultId>, Vec<String>)>,
-    undecidable_storm_ids: BTreeSet<u64>,
+    storms: SuspectStorms,
     /// Of each `Observation::RecordsUnchecked`.
     unchecked_keys: Vec<Vec<String>>,
     selection_counts: BTreeMap<Peer, BTreeMap<FaultId, u64>>,
@@ -253,7 +252,6 @@ impl Inspector {
             draws,
             direct_reads,
             storms,
-            undecidable_storm_ids: BTreeSet::new(),
             unchecked_keys: Vec::new(),
             selection_counts,
             dropped_count,
@@ -271,6 +269,11 @@ impl Inspector {
 
     fn get_time(&self, node: Peer) -> u64 {
         self.nodes.get(&node).map_or(0, |progress| progress.unix_ms)
+    }
+
+    /// `get_time` on the coordinator's clock.
+    fn get_local_time(&self, node: Peer) -> u64 {
+        self.clocks.get_offset(node).convert_to_local(self.get_time(node))
     }
 
     /// The requests that the fault has selected, by the gateways' last answers.
@@ -319,6 +322,7 @@ impl Inspector {
         let mut inquiry = Inquiry { acknowledged, probes, retained_unix_ms, ..Inquiry::default() };
         if matches!(node, Peer::Producer(_)) {
             inquiry.bets = self.draws.list_bet_probes(node, &self.clocks);
+            inquiry.storms = self.storms.list_deadlines(self.clocks.get_offset(node));
         }
         if reads_log {
             inquiry.receipts.extend(self.list_undescribed_receipts().take(MAX_RECEIPT_COUNT));
@@ -355,6 +359,7 @@ impl Inspector {
             unix_ms,
             committed_height,
         };
+        let reported_unix_ms = self.get_local_time(node);
         let previous = self.nodes.insert(node, progress);
         let is_restarted = previous.is_some_and(|previous| previous.process_id != process_id);
         let previous = previous.filter(|_| !is_restarted).unwrap_or_default();
@@ -368,6 +373,9 @@ impl Inspector {
             // The answer to a retry, or a read, may be among what is lost.
             self.writes.record_gap(node);
             self.draws.record_gap(node);
+            if matches!(node, Peer::Producer(_)) {
+                self.storms.record_gap(reported_unix_ms);
+            }
         }
         let inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
@@ -382,6 +390,11 @@ impl Inspector {
         }
         self.writes.advance_time(node, &progress);
         self.draws.remove_acquitted(&self.writes);
+        if matches!(node, Peer::Producer(_)) {
+            let gateways = self.nodes.keys().filter(|node| matches!(node, Peer::Producer(_)));
+            self.storms
+                .advance_time(gateways.map(|gateway| self.get_local_time(*gateway)).min().unwrap_or(0));
+        }
         inquiry_progress
     }
 
@@ -426,22 +439,11 @@ impl Inspector {
             | Observation::DrawIdRepeated { .. }
             | Observation::DrawRepeated { .. }
             | Observation::BetAfterDraw { .. } => self.draws.add_observation(node, observation, unix_ms),
-            Observation::RetryStorm { id, mut finding, fault_id, keys } => {
-                finding.time_unix_ms =
-                    finding.time_unix_ms.map(|unix_ms| clock_offset.convert_to_local(unix_ms));
-                let has_space = self.storms.len() < MAX_STORM_COUNT;
-                self.storms.extend(has_space.then_some((id, *finding, fault_id, keys)));
-                has_space
-            }
-            Observation::RetryStormWithdrawn { id } => {
-                self.storms.retain(|(storm_id, ..)| *storm_id != id);
-                self.undecidable_storm_ids.remove(&id);
-                true
-            }
-            Observation::RetryStormUndecidable { id } => {
-                let is_stored = self.storms.iter().any(|(storm_id, ..)| *storm_id == id);
-                self.undecidable_storm_ids.extend(is_stored.then_some(id));
-                true
+            Observation::RetryStorm { .. }
+            | Observation::RetryStormExtended { .. }
+            | Observation::RetryStormWithdrawn { .. }
+            | Observation::RequestAnswered { .. } => {
+                self.storms.add_observation(node, observation, clock_offset)
             }
             Observation::Replicated { gateway, observation } => {
                 return self.add_observation(gateway, *observation, unix_ms);
@@ -475,13 +477,7 @@ impl Inspector {
     /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key
     /// or, for a final list, whether further inquiries may.
     pub fn list_findings(&self, options: &ListOptions, unix_ms: u64) -> (FindingList, bool) {
-        let storms = self.storms.iter().map(|(storm_id, finding, fault_id, keys)| {
-            if self.undecidable_storm_ids.contains(storm_id) {
-                return (&keys[..], Judgement::Undecidable);
-            }
-            let fault = fault_id.and_then(|id| faults::describe_fault(options.faults, id));
-            (&keys[..], Judgement::Defect(Box::new(Finding { fault, ..finding.clone() })))
-        });
+        let storms = self.storms.judge_storms(options);
         let ignored = &self.settings.ignore;
         let is_reported = |name| !ignored.contains(&name);
         let reads = self.direct_reads.judge_reads(options, unix_ms);

@@ -1,5 +1,6 @@
 //! A node's part. It keeps state only for open writes, pending draws, recent refusals and recent readers, each with a limit.
 
+mod answers;
 mod bet_probes;
 mod draw_gaps;
 mod draw_slots;
@@ -14,7 +15,7 @@ mod retry_periods;
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
 use std::sync::OnceLock;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use http::{HeaderMap, header};
 use parking_lot::Mutex;
@@ -35,7 +36,6 @@ pub use self::readers::{ReadCursor, ReadFilter};
 use self::refusals::RefusalTable;
 pub use self::refusals::{MAX_LOOP_DURATION, Refusal, RefusedRequest};
 use self::replication::Replication;
-pub use self::retry_periods::AnsweredRequest;
 use crate::{FaultId, FindingSettings, Inquiry, InquiryAnswer, Observation, RecentMap, compute_fingerprint};
 
 /// The `User-Agent` of Wildgate's own clients.
@@ -105,6 +105,7 @@ pub struct NodeObserver {
     /// It is locked before `event_log`.
     refusals: Mutex<RefusalTable>,
     has_retry_loop: AtomicBool,
+    is_restarted: AtomicBool,
     readers: Mutex<ReaderTable>,
     open_writes: Mutex<OpenWriteTable>,
     /// Only one of several gateways has it. It is locked before `event_log`.
@@ -136,6 +137,7 @@ impl NodeObserver {
             draws: Mutex::default(),
             refusals: Mutex::default(),
             has_retry_loop: AtomicBool::default(),
+            is_restarted: AtomicBool::default(),
             readers: Mutex::default(),
             open_writes: Mutex::default(),
             foreign_batches: OnceLock::new(),
@@ -161,6 +163,7 @@ impl NodeObserver {
 
     /// This gateway starts while the app may be running.
     pub fn observe_restart(&self, unix_ms: u64) {
+        self.is_restarted.store(true, Ordering::Relaxed);
         self.record_event(Event::Restarted { unix_ms });
         if self.draws.lock().has_unstored_draw {
             self.observe_skipped_draws();
@@ -207,6 +210,7 @@ impl NodeObserver {
             acknowledged_count: acknowledged.map_or(0, |(_, count)| count),
             now,
         });
+        self.report_storm_changes(&inquiry.storms, now.unix_ms);
         let mut answer = InquiryAnswer::default();
         inquiry.bets.iter().for_each(|bet| self.answer_bet_probe(bet, &mut answer));
         let interrupted_count = self.open_writes.lock().interrupted.len() as u64;

@@ -7,12 +7,13 @@ use std::time::Duration;
 use wildgate_payload::{RecordFields, parse_request_body};
 
 use super::NodeObserver;
+use super::answers::AnswerTable;
 use super::events::Event;
-use super::retry_periods::{AnsweredRequest, RetryPeriod, Storm};
+use super::retry_periods::{RetryPeriod, Storm};
 use crate::finding::{MAX_RECORD_COUNT, cut_record};
 use crate::inspector::ReadTarget;
 use crate::recent_map::RecentMap;
-use crate::{FaultId, Finding, FindingName, Observation, compute_fingerprint};
+use crate::{AnsweredRequest, FaultId, Finding, FindingName, Observation, compute_fingerprint};
 
 /// It exceeds the time for which `is_in_retry_loop` holds for the slowest loop.
 pub const MAX_LOOP_DURATION: Duration = Duration::from_secs(8);
@@ -56,10 +57,15 @@ pub(super) struct RefusalTable {
     periods: RecentMap<u64, RetryPeriod, { 1 << 14 }>,
     /// By `RefusedRequest::hash_content`, the keys of the `periods` that have had a storm.
     storm_hashes: RecentMap<u64, BTreeSet<u64>, { 1 << 10 }>,
+    /// The keys of the `periods` whose storms have had a further refusal since the last inquiry.
+    extended_hashes: BTreeSet<u64>,
+    answers: AnswerTable,
 }
 
 impl RefusalTable {
-    fn add_storm_hash(&mut self, content_hash: u64, request_hash: u64) {
+    fn add_storm_hash(&mut self, storm: &Storm, request_hash: u64) {
+        let content_hash = storm.expected.content_hash;
+        self.answers.add_storm(content_hash, storm.expected.deadline_unix_ms);
         let hashes = self.storm_hashes.get_or_default(content_hash);
         hashes.extend((hashes.len() < MAX_REQUEST_STORM_COUNT).then_some(request_hash));
     }
@@ -74,29 +80,39 @@ impl NodeObserver {
 
     /// `request` is not refused. Returns the argument of `observe_answer`; `None` if no answer to it can withdraw a `retry_storm`.
     pub fn observe_admission(&self, request: RefusedRequest, unix_ms: u64) -> Option<u64> {
-        let content_hash = self.has_retry_loop.load(Ordering::Relaxed).then(|| request.hash_content())?;
+        let may_have_storm = self.has_retry_loop.load(Ordering::Relaxed)
+            || self.is_restarted.load(Ordering::Relaxed)
+            || self.has_other_gateways();
+        let content_hash = may_have_storm.then(|| request.hash_content())?;
         let mut table = self.refusals.lock();
         let period = table.periods.get_value_mut(&content_hash);
-        let Some(storm) = period.and_then(|period| period.end_sequence(content_hash, unix_ms)) else {
-            return table.storm_hashes.get_value(&content_hash).map(|_| content_hash);
-        };
-        table.add_storm_hash(content_hash, content_hash);
-        // With the lock held, so that it precedes a withdrawal by concurrent answers.
-        self.report_storm(storm, request, unix_ms);
+        if let Some(storm) = period.and_then(|period| period.end_sequence(content_hash, unix_ms)) {
+            table.add_storm_hash(&storm, content_hash);
+            self.report_storm(storm, request, unix_ms);
+        }
         Some(content_hash)
     }
 
     /// The request with `content_hash` has succeeded.
     pub fn observe_answer(&self, content_hash: u64, answer: AnsweredRequest) {
         let mut table = self.refusals.lock();
-        let RefusalTable { periods, storm_hashes } = &mut *table;
+        let RefusalTable { periods, storm_hashes, answers, .. } = &mut *table;
         let hashes = storm_hashes.get_value(&content_hash).into_iter().flatten();
-        let observations =
-            Vec::from_iter(hashes.filter_map(|hash| periods.get_value_mut(hash)?.count_answer(answer)));
+        let withdrawals = hashes.filter_map(|hash| periods.get_value_mut(hash)?.count_answer(answer));
+        let observations = Vec::from_iter(withdrawals.chain(answers.add_answer(content_hash, answer)));
         drop(table);
         for observation in observations {
             self.record_observation(observation, answer.unix_ms);
         }
+    }
+
+    /// Reports the further refusals of this process's storms, and the answers to `storms`, which is `Inquiry::storms`.
+    pub(super) fn report_storm_changes(&self, storms: &[(u64, u64)], unix_ms: u64) {
+        let mut table = self.refusals.lock();
+        let answers = table.answers.update_storms(storms, unix_ms);
+        let hashes = std::mem::take(&mut table.extended_hashes);
+        let extensions = hashes.iter().filter_map(|hash| table.periods.get_value(hash)?.describe_extension());
+        extensions.chain(answers).for_each(|observation| self.record_observation(observation, unix_ms));
     }
 
     /// Returns the `Retry-After` to send. It exceeds that of `refusal` only for a fault's refusal of a retry loop.
@@ -109,22 +125,25 @@ impl NodeObserver {
         let is_keyed = matches!(request, RefusedRequest::Write { idempotency_key: Some(_), .. });
         let request_hash = if is_keyed { content_hash } else { content_hash ^ refusal.connection_id };
         let mut table = self.refusals.lock();
-        let period = table.periods.get_or_insert(request_hash, || RetryPeriod::new(refusal, is_keyed));
+        let period =
+            table.periods.get_or_insert(request_hash, || RetryPeriod::new(refusal, content_hash, is_keyed));
         let retry_after_s = period.count_attempt(refusal);
         let storm = period.detect_storm(request_hash, refusal);
         if storm.is_some() || period.has_repeated_attempt() {
             self.has_retry_loop.store(true, Ordering::Relaxed);
         }
         if let Some(storm) = storm {
-            table.add_storm_hash(content_hash, request_hash);
-            drop(table);
+            table.add_storm_hash(&storm, request_hash);
             self.report_storm(storm, request, refusal.unix_ms);
+        } else if period.has_storm() {
+            table.extended_hashes.insert(request_hash);
         }
         retry_after_s
     }
 
+    /// The caller holds the lock of the `RefusalTable`, so that the storm precedes its answers and extensions.
     fn report_storm(&self, storm: Storm, request: RefusedRequest, unix_ms: u64) {
-        let Storm { id, first, repeat_count, last_unix_ms } = storm;
+        let Storm { id, first, repeat_count, last_unix_ms, expected } = storm;
         let create_finding = |subject: &str| {
             let event = format!(
                 "The app repeated {subject} {repeat_count} times in {} ms, although it was refused with a Retry-After of {} s",
@@ -150,7 +169,13 @@ impl NodeObserver {
         };
         if let Some((keys, finding)) = finding {
             self.record_observation(
-                Observation::RetryStorm { id, finding: Box::new(finding), fault_id: first.fault_id, keys },
+                Observation::RetryStorm {
+                    id,
+                    finding: Box::new(finding),
+                    fault_id: first.fault_id,
+                    keys,
+                    expected: Box::new(expected),
+                },
                 unix_ms,
             );
         }

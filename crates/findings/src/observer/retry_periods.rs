@@ -1,9 +1,8 @@
 //! Tells a loop that repeats one refused request from separate tasks that send it and wait.
 
-use std::ops::Range;
-
 use super::refusals::Refusal;
-use crate::Observation;
+use crate::storm::AnswerCounter;
+use crate::{AnsweredRequest, ExpectedAnswers, Observation};
 
 /// Of one idempotency key. A backoff that doubles from 10 ms and ignores `Retry-After` stays below it in one second.
 const KEY_REPEAT_COUNT: u32 = 8;
@@ -18,17 +17,10 @@ const MIN_RETRY_MARGIN_MS: u64 = 2_000;
 /// A request on another connection within this time of the refusal is a concurrent duplicate, and no repeat.
 const CONCURRENCY_PERIOD_MS: u64 = 100;
 
-/// A request that has succeeded.
-#[derive(Clone, Copy)]
-pub struct AnsweredRequest {
-    pub connection_id: Option<u64>,
-    pub arrival_unix_ms: u64,
-    pub unix_ms: u64,
-}
-
 /// A refusal, and the attempts within its `Retry-After`. Each task that waits makes at most one of them.
 pub(super) struct RetryPeriod {
     first: Refusal,
+    content_hash: u64,
     is_keyed: bool,
     repeat_count: u32,
     sequence: Option<AttemptSequence>,
@@ -52,17 +44,13 @@ pub(super) struct Storm {
     pub first: Refusal,
     pub repeat_count: u32,
     pub last_unix_ms: u64,
+    pub expected: ExpectedAnswers,
 }
 
 struct ReportedStorm {
     id: u64,
-    /// The number of answers that shows the attempts to be those of waiting tasks.
-    task_count: u32,
-    answer_count: u32,
-    /// The part of `answer_count` with the storm's idempotency key, or on its connection.
-    own_answer_count: u32,
-    /// The retries of such tasks arrive in this range.
-    retry_unix_ms: Range<u64>,
+    expected: ExpectedAnswers,
+    counter: AnswerCounter,
 }
 
 impl AttemptSequence {
@@ -77,18 +65,11 @@ impl AttemptSequence {
     }
 }
 
-impl ReportedStorm {
-    fn new(id: u64, task_count: u32, start_unix_ms: u64) -> Self {
-        let retry_unix_ms = start_unix_ms.saturating_sub(CONCURRENCY_PERIOD_MS)..u64::MAX;
-        Self { id, task_count, answer_count: 0, own_answer_count: 0, retry_unix_ms }
-    }
-}
-
 impl RetryPeriod {
     /// It has ended before `refusal`.
-    pub fn new(refusal: Refusal, is_keyed: bool) -> Self {
+    pub fn new(refusal: Refusal, content_hash: u64, is_keyed: bool) -> Self {
         let first = Refusal { retry_after_s: 0, ..refusal };
-        Self { first, is_keyed, repeat_count: 0, sequence: None, storm: None }
+        Self { first, content_hash, is_keyed, repeat_count: 0, sequence: None, storm: None }
     }
 
     fn get_end_unix_ms(&self) -> u64 {
@@ -110,6 +91,7 @@ impl RetryPeriod {
     /// Returns the attempt's `Retry-After`. That of a fault doubles with each period of a sequence: a period then has
     /// more attempts of a loop, however slow, but no more of the tasks that wait.
     pub fn count_attempt(&mut self, refusal: Refusal) -> u32 {
+        self.storm.take_if(|storm| refusal.unix_ms >= storm.expected.deadline_unix_ms);
         let may_extend = self.is_keyed && refusal.fault_id.is_some() && refusal.retry_after_s > 0;
         let has_ended = refusal.unix_ms >= self.get_end_unix_ms();
         let has_same_fault = may_extend && refusal.fault_id == self.first.fault_id;
@@ -153,22 +135,52 @@ impl RetryPeriod {
         };
     }
 
+    /// The tasks' first `Retry-After` ends at `retry_unix_ms`.
+    fn create_storm(&self, id: u64, task_count: u32, retry_unix_ms: u64) -> ReportedStorm {
+        let deadline_unix_ms = self.get_end_unix_ms() + ANSWER_PERIOD_MS;
+        let retry_range = retry_unix_ms.saturating_sub(CONCURRENCY_PERIOD_MS)..deadline_unix_ms;
+        let expected = ExpectedAnswers {
+            content_hash: self.content_hash,
+            connection_id: (!self.is_keyed).then_some(self.first.connection_id),
+            task_count,
+            retry_ranges_unix_ms: vec![retry_range],
+            deadline_unix_ms,
+        };
+        ReportedStorm { id, expected, counter: AnswerCounter::default() }
+    }
+
     /// Call after `count_attempt`. Returns a storm when the repeats of one period first reach their limit.
     pub fn detect_storm(&mut self, request_hash: u64, refusal: Refusal) -> Option<Storm> {
-        let (id, repeat_count) = (request_hash ^ self.first.unix_ms, self.repeat_count);
+        let (first, repeat_count, end_unix_ms) = (self.first, self.repeat_count, self.get_end_unix_ms());
+        let id = request_hash ^ first.unix_ms;
         let storm_count = if self.is_keyed { KEY_REPEAT_COUNT } else { CONNECTION_REPEAT_COUNT };
         let is_new = self.storm.is_none() && repeat_count == storm_count;
         if is_new {
-            self.storm = Some(ReportedStorm::new(id, 0, self.get_end_unix_ms()));
+            self.storm = Some(self.create_storm(id, 0, end_unix_ms));
         }
-        let storm = self.storm.as_mut()?;
-        storm.task_count = storm.task_count.max(repeat_count + 1);
-        if !self.is_keyed {
+        let expected = &mut self.storm.as_mut()?.expected;
+        expected.task_count = expected.task_count.max(repeat_count + 1);
+        expected.deadline_unix_ms = end_unix_ms + ANSWER_PERIOD_MS;
+        let (last_unix_ms, wait_ms) = (refusal.unix_ms, u64::from(refusal.retry_after_s) * 1_000);
+        let retry_end_unix_ms = match self.is_keyed {
+            true => expected.deadline_unix_ms,
             // Later equal requests may be polls, or further writes.
-            let wait_ms = u64::from(refusal.retry_after_s) * 1_000;
-            storm.retry_unix_ms.end = refusal.unix_ms + wait_ms + wait_ms.max(MIN_RETRY_MARGIN_MS);
+            false => last_unix_ms + wait_ms + wait_ms.max(MIN_RETRY_MARGIN_MS),
+        };
+        match expected.retry_ranges_unix_ms.last_mut().filter(|range| last_unix_ms <= range.end) {
+            Some(range) => range.end = retry_end_unix_ms,
+            None => expected.retry_ranges_unix_ms.push(last_unix_ms..retry_end_unix_ms),
         }
-        is_new.then_some(Storm { id, first: self.first, repeat_count, last_unix_ms: refusal.unix_ms })
+        is_new.then(|| Storm { id, first, repeat_count, last_unix_ms, expected: expected.clone() })
+    }
+
+    pub fn has_storm(&self) -> bool {
+        self.storm.is_some()
+    }
+
+    pub fn describe_extension(&self) -> Option<Observation> {
+        let ReportedStorm { id, expected, .. } = self.storm.as_ref()?;
+        Some(Observation::RetryStormExtended { id: *id, expected: Box::new(expected.clone()) })
     }
 
     /// An attempt is admitted. Returns a storm if it follows a complete sequence without a pause.
@@ -178,28 +190,14 @@ impl RetryPeriod {
             self.sequence.take().filter(|_| is_storm)?;
         let id = request_hash ^ first.unix_ms;
         // Each loop has made at least two attempts in one period, and gets one answer.
-        self.storm = Some(ReportedStorm::new(id, max_attempt_count / 2 + 1, last_unix_ms));
-        Some(Storm { id, first, repeat_count, last_unix_ms })
+        let storm = self.create_storm(id, max_attempt_count / 2 + 1, last_unix_ms);
+        let expected = self.storm.insert(storm).expected.clone();
+        Some(Storm { id, first, repeat_count, last_unix_ms, expected })
     }
 
-    /// Withdraws the storm once each of its tasks has got an answer. A loop ends with its first one.
+    /// Withdraws the storm once this process has answered each of its tasks.
     pub fn count_answer(&mut self, answer: AnsweredRequest) -> Option<Observation> {
-        let end_unix_ms = self.get_end_unix_ms() + ANSWER_PERIOD_MS;
-        let unix_ms = answer.arrival_unix_ms;
-        let storm = (self.storm.as_mut())
-            .filter(|storm| storm.retry_unix_ms.contains(&unix_ms) && unix_ms < end_unix_ms)?;
-        storm.answer_count += 1;
-        if self.is_keyed || answer.connection_id == Some(self.first.connection_id) {
-            storm.own_answer_count += 1;
-            // The other tasks may have waited for the connection meanwhile.
-            let duration_ms = answer.unix_ms.saturating_sub(answer.arrival_unix_ms);
-            storm.retry_unix_ms.end = storm.retry_unix_ms.end.saturating_add(duration_ms);
-        }
-        let id = storm.id;
-        if storm.answer_count >= storm.task_count && storm.own_answer_count > 1 {
-            self.storm = None;
-            return Some(Observation::RetryStormWithdrawn { id });
-        }
-        (storm.answer_count == storm.task_count).then_some(Observation::RetryStormUndecidable { id })
+        let storm = self.storm.take_if(|storm| storm.counter.count_answer(&storm.expected, &answer))?;
+        Some(Observation::RetryStormWithdrawn { id: storm.id })
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use wildgate_findings::FindingName::RetryStorm;
-use wildgate_findings::{AnsweredRequest, MAX_LOOP_DURATION, Refusal, RefusedRequest};
+use wildgate_findings::{AnsweredRequest, MAX_LOOP_DURATION, NodeObserver, Refusal, RefusedRequest};
+use wildgate_types::Peer;
 
 use crate::network::*;
 
@@ -62,7 +63,10 @@ fn refuse_request(network: &Network, request: RefusedRequest, unix_ms: u64) -> u
 }
 
 fn answer_request(network: &Network, request: RefusedRequest, connection_id: u64, unix_ms: u64) {
-    let observer = network.get_observer(GATEWAY);
+    answer_at_gateway(network.get_observer(GATEWAY), request, connection_id, unix_ms);
+}
+
+fn answer_at_gateway(observer: &NodeObserver, request: RefusedRequest, connection_id: u64, unix_ms: u64) {
     if let Some(storm_hash) = observer.observe_admission(request, unix_ms) {
         let answer =
             AnsweredRequest { connection_id: Some(connection_id), arrival_unix_ms: unix_ms, unix_ms };
@@ -171,13 +175,78 @@ fn polls_withdraw_no_storm() {
     }
 }
 
+/// 197 tasks share a token bucket with a burst of 60 and a rate of 40 Hz. A loop on that bucket sends the same requests.
 #[test]
-#[should_panic(expected = "the loop has no finding")]
-fn loop_that_repeats_a_successful_read_keeps_its_storm() {
+fn rate_limited_tasks_with_the_requests_of_a_loop_are_no_storm() {
     let mut network = Network::new();
-    send_attempts(&network, READ, [0], |_| 1, |unix_ms| unix_ms < 60);
-    for unix_ms in (100..5_000).step_by(25) {
-        answer_request(&network, READ, 0, unix_ms);
+    let mut due_times_ms = vec![0; 197];
+    for unix_ms in (0..=60).chain((100..5_000).step_by(25)) {
+        let task_index = due_times_ms.iter().position(|due_ms| *due_ms <= unix_ms).expect("a task is due");
+        if unix_ms < 60 {
+            due_times_ms[task_index] = unix_ms + refuse_request(&network, READ, unix_ms);
+        } else {
+            answer_request(&network, READ, 0, unix_ms);
+            due_times_ms.remove(task_index);
+        }
     }
-    assert_eq!(network.exit_app(), [(RetryStorm, vec![])], "the loop has no finding");
+    assert!(due_times_ms.is_empty());
+    assert_eq!(network.exit_app(), []);
+}
+
+/// `GATEWAY` has refused `request` 60 times, and the last `Retry-After` has ended.
+fn create_refusing_network(request: RefusedRequest, has_inquiry: bool) -> Network {
+    let mut network = Network::with_event_log(false);
+    network.clock_offsets_ms.insert(OTHER_GATEWAY, 50_000);
+    network.get_observer(OTHER_GATEWAY).track_foreign_batches(true);
+    (0..60).for_each(|unix_ms| _ = refuse_request(&network, request, unix_ms));
+    network.advance_time(if has_inquiry { 1_100 } else { 0 });
+    network.unix_ms = 1_100;
+    network
+}
+
+fn answer_tasks(network: &Network, gateway: Peer, request: RefusedRequest, task_count: usize) {
+    for _ in 0..task_count {
+        answer_at_gateway(network.get_observer(gateway), request, 1, network.get_node_time(gateway));
+    }
+}
+
+#[test]
+fn answers_of_another_gateway_withdraw_a_storm() {
+    for (request, has_inquiry) in [(WRITE, false), (WRITE, true), (READ, false), (READ, true)] {
+        for (answer_count, expected_count) in [(1, 1), (59, 1), (60, 0)] {
+            let mut network = create_refusing_network(request, has_inquiry);
+            answer_tasks(&network, OTHER_GATEWAY, request, answer_count);
+            for duration_ms in [0, 100_000] {
+                network.advance_time(duration_ms);
+                assert_eq!(network.exit_app().len(), expected_count, "answer_count={answer_count}");
+            }
+        }
+    }
+}
+
+#[test]
+fn answers_before_and_after_a_crash_withdraw_a_storm_together() {
+    for (answer_count, expected_count) in [(19, 1), (20, 0)] {
+        let mut network = create_refusing_network(WRITE, true);
+        answer_tasks(&network, GATEWAY, WRITE, 20);
+        network.crash_gateway(100);
+        answer_tasks(&network, GATEWAY, WRITE, 20);
+        answer_tasks(&network, OTHER_GATEWAY, WRITE, answer_count);
+        assert_eq!(network.exit_app().len(), expected_count, "answer_count={answer_count}");
+    }
+}
+
+#[test]
+fn storm_is_unchecked_if_its_answers_may_be_lost() {
+    for (delay_ms, expected_counts) in [(0, (0, 1)), (40_000, (1, 0))] {
+        let mut network = create_refusing_network(WRITE, true);
+        network.advance_time(delay_ms);
+        network.restart_gateway();
+        let (list, _) = network.list_findings(None, true);
+        assert_eq!(
+            (list.findings.len(), list.unchecked_request_count),
+            expected_counts,
+            "delay_ms={delay_ms}"
+        );
+    }
 }
