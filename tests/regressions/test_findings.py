@@ -485,10 +485,78 @@ def test_false_bet_after_draw_on_paused_gateway(start_run):
     assert_no_finding(run)
 
 
-@pytest.mark.open_bug("a timely bet has a finding")
 def test_pipelined_request_hides_arrival_of_bet(start_run):
     run = start_run("gateways = 3")
     send_bets_to_paused_gateway(run, b"GET /v1/status HTTP/1.1\r\n")
+    assert_no_finding(run)
+
+
+def encode_bet_request(run, is_chunked):
+    body = json.dumps({"records": [BET]})
+    framing = {"Transfer-Encoding": "chunked"} if is_chunked else {"Content-Length": len(body)}
+    headers = run.build_headers("write_token") | {"Host": "localhost"} | framing
+    head = "POST /v1/records HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    return (head + "\r\n" + (f"{len(body):x}\r\n{body}\r\n0\r\n\r\n" if is_chunked else body)).encode()
+
+
+def read_receipts(connection, receipt_count):
+    content = b""
+    while content.count(b"first_position") < receipt_count:
+        content += require_setup(connection.sock.recv(4096), f"the connection was closed after {content}")
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_pipelined_bets_follow_the_start_of_a_pause(start_run, is_chunked, is_late):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    with open_connection(run.get_url(index=1)) as connection:
+        connection.connect()
+        if is_late:
+            run.save_draw("spin")
+            time.sleep(3)
+        os.kill(run.get_pid(index=1), signal.SIGSTOP)
+        try:
+            time.sleep(0.1)
+            connection.sock.sendall(2 * encode_bet_request(run, is_chunked))
+            if not is_late:
+                run.save_draw("spin")
+            time.sleep(0.3)
+            connection.sock.sendall(b"GET /v1/status HTTP/1.1\r\n")
+        finally:
+            os.kill(run.get_pid(index=1), signal.SIGCONT)
+        read_receipts(connection, 2)
+    assert run.finish_run()["finding_counts"] == ({"bet_after_draw": 1} if is_late else {})
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+def test_bet_behind_pipelined_request_is_late(run, is_chunked):
+    run.inject_fault("beacon_stall")
+    hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
+    with open_connection(run.get_url()) as connection:
+        connection.send(3 * encode_bet_request(run, is_chunked))
+        time.sleep(0.5)
+        run.save_draw("spin")
+        run.end_fault(hold_id)
+        read_receipts(connection, 3)
+    assert_no_finding(run)
+
+
+@pytest.mark.parametrize(
+    "later_bytes", [b"", pytest.param(b"GET /", marks=pytest.mark.open_bug("a timely bet has a finding"))]
+)
+def test_pipelined_request_hides_bet_behind_chunked_write(run, later_bytes):
+    run.inject_fault("beacon_stall")
+    hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
+    with open_connection(run.get_url()) as connection:
+        for is_chunked in (True, False):
+            connection.send(encode_bet_request(run, is_chunked))
+            time.sleep(1)
+        run.save_draw("spin")
+        time.sleep(0.1)
+        connection.send(later_bytes)
+        run.end_fault(hold_id)
+        read_receipts(connection, 2)
     assert run.finish_run()["finding_counts"] == {}, "a timely bet has a finding"
 
 

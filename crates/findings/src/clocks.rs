@@ -76,6 +76,16 @@ impl NodeClocks {
         unix_ms.saturating_add_signed(target_ms - source_ms)
     }
 
+    /// The most by which `compute_latest_time` exceeds the true time.
+    pub(crate) fn compute_error_ms(&self, source: Peer, target: Peer) -> u64 {
+        if self.machine_indexes.get(&source) == self.machine_indexes.get(&target) {
+            return 0;
+        }
+        let get_width_ms =
+            |node| self.get_offset(node).bounds_ms.map_or(u64::MAX, |(min, max)| max.abs_diff(min));
+        get_width_ms(source).saturating_add(get_width_ms(target))
+    }
+
     /// The upper bound of `convert_time`.
     pub(crate) fn compute_latest_time(&self, unix_ms: u64, source: Peer, target: Peer) -> u64 {
         if self.machine_indexes.get(&source) == self.machine_indexes.get(&target) {

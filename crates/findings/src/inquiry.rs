@@ -87,6 +87,8 @@ pub struct BetProbe {
     /// From `DrawContext::find_ready_height`.
     pub ready_height: Option<Height>,
     pub arrival_unix_ms: u64,
+    /// On the probed gateway's clock, the bet may have arrived this much earlier.
+    pub clock_error_ms: u64,
     /// Whether the bet's own gateway gets the probe too.
     pub is_provisional: bool,
     /// Whether no gateway is known to have committed the draw before the bet's arrival.
@@ -114,6 +116,7 @@ impl BetProbe {
             draw_height: draw.height,
             ready_height: context.find_ready_height(draw),
             arrival_unix_ms,
+            clock_error_ms: 0,
             is_provisional: false,
             is_draw_unseen: false,
             may_claim: false,

@@ -14,7 +14,7 @@ use wildgate_findings::{
 };
 use wildgate_node::{AppRecorder, NodeConfig, get_unix_time_ms};
 use wildgate_payload::Record;
-use wildgate_server::{ChainIndex, Readiness, describe_refusal, read_queue_delay};
+use wildgate_server::{ChainIndex, Readiness, describe_refusal, measure_request_age};
 use wildgate_types::{Height, History, Peer, Position, TokenBucket};
 
 use crate::maintenance::FULL_COPY_COUNT;
@@ -111,8 +111,7 @@ impl DrawContext for AppObserver {
 /// Tells `observer` of the network's other gateways and machines.
 pub(crate) fn connect_observer(observer: &NodeObserver, config: &NodeConfig, remote_nodes: Arc<RemoteNodes>) {
     if config.gateway_count > 1 {
-        let has_shared_clock = !config.remote_nodes.iter().any(|(node, _)| matches!(node, Peer::Producer(_)));
-        observer.track_foreign_batches(has_shared_clock);
+        observer.track_foreign_batches();
     }
     if !config.remote_nodes.is_empty() {
         let gateway = config.identity;
@@ -155,7 +154,8 @@ impl AppObserver {
         let mut notable =
             self.recorder.observer.inspect_records(records, attempt_hash, key.is_some(), self, unix_ms);
         self.recorder.observer.record_queue_delay(&mut notable, || {
-            (read_queue_delay().as_millis() as u64).saturating_sub(get_unix_time_ms().saturating_sub(unix_ms))
+            let age = measure_request_age(self.recorder.observer.has_other_gateways());
+            (age.as_millis() as u64).saturating_sub(get_unix_time_ms().saturating_sub(unix_ms))
         });
         let start = Moment { unix_ms, height: self.chain_index.get_committed_height() };
         ArrivedWrite { key_hash, identity, start, notable }
@@ -240,7 +240,7 @@ impl WriteWatch<'_> {
         }
     }
 
-    fn get_retried_key(&self) -> Option<u64> {
+    pub fn get_retried_key(&self) -> Option<u64> {
         let (AttemptProgress::Saved(saved) | AttemptProgress::Prepared(saved)) = &self.progress else {
             return None;
         };

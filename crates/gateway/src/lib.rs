@@ -70,7 +70,7 @@ use crate::label_index::LabelIndex;
 use crate::local_log::LocalLog;
 use crate::payloads::{PayloadStore, add_empty_payloads};
 use crate::read_runtime::start_read_runtime;
-use crate::remote_nodes::RemoteNodes;
+use crate::remote_nodes::{RemoteNodes, has_sent_observation};
 use crate::request_faults::{RequestFaults, add_read_faults};
 use crate::skipped_rounds::SkippedRounds;
 use crate::state::Gateway;
@@ -96,6 +96,9 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
         config.addresses.validators.iter().map(|address| address.http.clone()).collect();
     start_blocking_thread(&Handle::current());
     let http_runtimes = start_http_threads(core_count)?;
+    if config.gateway_count > 1 {
+        http_runtimes.iter().for_each(|runtime| drop(runtime.spawn(wildgate_server::detect_suspensions())));
+    }
     let read_limits = start_read_runtime(core_count)?;
     let remote_nodes = RemoteNodes::start_delivery(&config, &read_limits.runtime)?;
     app_observer::connect_observer(&recorder.observer, &config, remote_nodes.clone());
@@ -322,17 +325,33 @@ fn build_router(gateway: Arc<Gateway>, read_limits: ReadLimits, access: &HttpAcc
         read_router = read_router.route_layer(from_fn_with_state(validator, intercept_read));
     }
     read_router = add_read_faults(read_router, gateway.request_faults.clone());
-    let node = ObservedNode::Gateway { index, source: gateway.clone(), runtime };
-    read_router = observe_app_reads(read_router, node, gateway.app_observer.recorder.clone(), access);
     let remote_nodes = gateway.request_faults.remote_nodes.clone();
     if !remote_nodes.is_empty() {
-        let observer = gateway.app_observer.recorder.observer.clone();
+        let remote_nodes = remote_nodes.clone();
+        // This wait precedes the observation, so that a client that disconnects during it has read nothing.
+        read_router = read_router.route_layer(from_fn(move |request, next: Next| {
+            let (remote_nodes, message_count) = (remote_nodes.clone(), remote_nodes.count_messages());
+            next.run(request).then(async move |response| {
+                remote_nodes.flush_messages(message_count).await;
+                response
+            })
+        }));
+    }
+    let node = ObservedNode::Gateway { index, source: gateway.clone(), runtime };
+    read_router = observe_app_reads(read_router, node, gateway.app_observer.recorder.clone(), access);
+    let observer = gateway.app_observer.recorder.observer.clone();
+    if !remote_nodes.is_empty() {
+        let observer = observer.clone();
         read_router = read_router.layer(from_fn(move |request, next: Next| {
-            remote_nodes.clone().delay_response(next.run(request), |_| true, observer.clone())
+            remote_nodes.clone().delay_response(
+                next.run(request),
+                |_| has_sent_observation(),
+                observer.clone(),
+            )
         }));
     }
     if let Some(control_token) = &access.control_token {
-        read_router = read_router.merge(gateway.request_faults.build_router(control_token));
+        read_router = read_router.merge(gateway.request_faults.build_router(control_token, observer));
         read_router = read_router.merge(gateway.activity.clone().build_router(control_token));
     }
     // Writes bypass the router; the route puts POST in the `Allow` header of a 405.

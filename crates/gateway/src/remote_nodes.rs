@@ -8,16 +8,18 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use reqwest::RequestBuilder;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use wildgate_api::CONTROL_TOKEN_HEADER;
 use wildgate_findings::{NodeObserver, Observation, REPLICATION_PATH};
 use wildgate_node::{INSTANCE_HEADER, NodeConfig, build_http_client, get_unix_time_ms};
-use wildgate_types::Peer;
+use wildgate_types::{Height, Peer};
 
-/// A gateway takes a list of the other machines' selections on this path, with the control token.
+use crate::request_faults::RemoteSelection;
+
+/// A gateway takes a list of `GatewayMessage` on this path, with the control token.
 pub(crate) const SELECTIONS_PATH: &str = "/internal/selections";
 /// A node that does not answer delays responses by this once, and not again until it has answered.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -29,6 +31,19 @@ const MAX_BATCH_COUNT: usize = 256;
 tokio::task_local! {
     /// Whether the request in `delay_response` has sent a message to an operator.
     static HAS_SENT_OBSERVATION: Cell<bool>;
+}
+
+/// Call it in the `should_wait` of `delay_response`.
+pub(crate) fn has_sent_observation() -> bool {
+    HAS_SENT_OBSERVATION.with(Cell::get)
+}
+
+/// From a gateway on another machine.
+#[derive(Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum GatewayMessage {
+    Selection(RemoteSelection),
+    DrawCommit { height: Height },
 }
 
 /// Counts an unchecked request if it is dropped with its observer.
@@ -44,6 +59,7 @@ impl Drop for DisconnectGuard {
 
 #[derive(Default)]
 struct Outbox {
+    /// A null causes a request, which omits it.
     messages: VecDeque<Arc<Value>>,
     delivered_count: usize,
     has_failed: bool,
@@ -61,7 +77,8 @@ async fn deliver_messages(request: RequestBuilder, outbox: watch::Sender<Outbox>
     while changes.wait_for(|outbox| !outbox.messages.is_empty()).await.is_ok() {
         let messages = Vec::from_iter(outbox.borrow().messages.iter().take(MAX_BATCH_COUNT).cloned());
         let attempt = request.try_clone().expect("the request has no body yet");
-        let attempt = attempt.json(&Vec::from_iter(messages.iter().map(Arc::as_ref)));
+        let attempt =
+            attempt.json(&Vec::from_iter(messages.iter().map(Arc::as_ref).filter(|value| !value.is_null())));
         let result = attempt.send().await.and_then(reqwest::Response::error_for_status);
         outbox.send_modify(|outbox| {
             outbox.has_failed = result.is_err();
@@ -122,8 +139,34 @@ impl RemoteNodes {
     pub async fn flush_messages(&self, message_count: u64) {
         if self.count_messages() != message_count {
             // Boxed, because every connection reserves space for this future.
-            let _ = Box::pin(tokio::time::timeout(DELIVERY_TIMEOUT, self.wait_for_delivery())).await;
+            Box::pin(self.wait_for_delivery(|_| true)).await;
         }
+    }
+
+    /// Completes once the other machines' gateways know that a draw at `height` is committed, or have failed to answer.
+    pub async fn report_draw_commit(&self, height: Height) {
+        let message = serde_json::json!(GatewayMessage::DrawCommit { height });
+        self.exchange_message(|node| matches!(node, Peer::Producer(_)), message).await;
+    }
+
+    /// Completes once each node has answered or failed to, so that the next `flush_messages` waits for no silent one.
+    pub async fn probe_nodes(&self) {
+        self.exchange_message(|_| true, Value::Null).await;
+    }
+
+    /// Only the caller waits for `message`, and a node that has failed does not get it.
+    async fn exchange_message(&self, is_recipient: fn(&Peer) -> bool, message: Value) {
+        let message = Arc::new(message);
+        for (_, outbox) in self.outboxes.iter().filter(|(node, _)| is_recipient(node)) {
+            outbox.send_if_modified(|outbox| {
+                let is_sent = !outbox.has_failed
+                    && outbox.messages.len() < MAX_QUEUED_COUNT
+                    && !outbox.messages.contains(&message);
+                outbox.messages.extend(is_sent.then(|| message.clone()));
+                is_sent
+            });
+        }
+        self.wait_for_delivery(is_recipient).await;
     }
 
     /// Flushes the messages that were sent during `answer`, if `should_wait` holds for its response. If that response
@@ -137,7 +180,7 @@ impl RemoteNodes {
         let message_count = self.count_messages();
         let delayed_answer = answer.then(async move |response| {
             if should_wait(&response) {
-                let mut guard = DisconnectGuard(HAS_SENT_OBSERVATION.with(Cell::get).then_some(observer));
+                let mut guard = DisconnectGuard(has_sent_observation().then_some(observer));
                 self.flush_messages(message_count).await;
                 guard.0.take();
             }
@@ -146,7 +189,7 @@ impl RemoteNodes {
         HAS_SENT_OBSERVATION.scope(Cell::new(false), delayed_answer)
     }
 
-    async fn wait_for_delivery(&self) {
+    async fn wait_for_delivery(&self, is_recipient: fn(&Peer) -> bool) {
         let wait_for_outbox = async |outbox: &watch::Sender<Outbox>| {
             let mut queued_count = None;
             let is_delivered = |outbox: &Outbox| {
@@ -156,7 +199,8 @@ impl RemoteNodes {
             };
             let _ = outbox.subscribe().wait_for(is_delivered).await;
         };
-        let waits = Vec::from_iter(self.outboxes.iter().map(|(_, outbox)| wait_for_outbox(outbox)));
-        futures::future::join_all(waits).await;
+        let outboxes = self.outboxes.iter().filter(|(node, _)| is_recipient(node));
+        let waits = Vec::from_iter(outboxes.map(|(_, outbox)| wait_for_outbox(outbox)));
+        let _ = tokio::time::timeout(DELIVERY_TIMEOUT, futures::future::join_all(waits)).await;
     }
 }

@@ -57,6 +57,9 @@ pub(crate) async fn post_records(
     if allow_late && let Ok(write) = &write {
         Box::pin(gateway.writes.commit_missing_rounds(write, body.len())).await;
     }
+    let has_draw =
+        |write: &ParsedWrite| write.request.records.iter().any(|record| record.get_draw_round().is_some());
+    let reports_commit = !remote_nodes.is_empty() && write.as_ref().is_ok_and(has_draw);
     let admit_write = |write: ParsedWrite| {
         let arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
         let (admission, faults) = gateway.request_faults.admit_write(&gateway.writes, write, &body)?;
@@ -76,11 +79,18 @@ pub(crate) async fn post_records(
     let result = wait_for_commit(admission).await;
     watch.observe_result(&result);
     let saved = result?;
+    if reports_commit {
+        Box::pin(remote_nodes.report_draw_commit(saved.receipt.height)).await;
+    }
     if let Some(loss) = faults.and_then(|faults| gateway.request_faults.find_loss(faults, start_time)) {
         watch.withhold_receipt(loss.fault_id);
         remote_nodes.flush_messages(message_count).await;
         // Boxed, because every connection reserves space for this function's future.
         return Ok(Box::pin(gateway.request_faults.withhold_receipt(loss, start_time)).await);
+    }
+    if !remote_nodes.is_empty() && watch.get_retried_key().is_some() {
+        // A prepared receipt counts as delivered if this machine is lost, so the wait for a silent node precedes it.
+        Box::pin(remote_nodes.probe_nodes()).await;
     }
     watch.prepare_receipt();
     remote_nodes.flush_messages(message_count).await;

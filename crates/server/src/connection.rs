@@ -14,12 +14,14 @@ use axum::Extension;
 use axum::body::{Body, Bytes};
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
+use parking_lot::Mutex;
 use rustix::net::{SendFlags, send};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
+use crate::arrival::{InputTimes, estimate_read_time, set_read_time};
 use crate::budget::ResponseBudget;
 use crate::disconnect::{DisconnectDetector, ResponseStage};
 use crate::hyper_exchange::{has_unsent_bytes, serve_exchange, wait_for_transmission};
@@ -84,11 +86,15 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
     let mut connection = Connection {
         stream,
         input: input.unwrap_or_default(),
+        input_times: InputTimes::default(),
         timer,
         is_configured: false,
         disconnect: DisconnectDetector::default(),
         budget: None,
     };
+    if !connection.input.is_empty() {
+        connection.input_times.record_read(connection.input.len());
+    }
     let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
     loop {
         match connection.serve_request(admission, plain_path, &answer).await {
@@ -119,6 +125,7 @@ struct Connection<'a> {
     stream: TcpStream,
     /// The received bytes that no request has consumed.
     input: Vec<u8>,
+    input_times: InputTimes,
     /// Reused, because moving a deadline forward costs less than registering one.
     timer: Pin<&'a mut Sleep>,
     is_configured: bool,
@@ -140,7 +147,10 @@ impl Connection<'_> {
         }
         while let Some(path) = plain_path {
             let response = match parse_plain_request(&mut self.input, path) {
-                PlainRequest::Complete(request) => answer(*request),
+                PlainRequest::Complete(request) => {
+                    set_read_time(self.input_times.take_read_time(self.input.len()));
+                    answer(*request)
+                }
                 PlainRequest::Partial { byte_count } => {
                     match self.read_until(byte_count, PLAIN_BODY_TIMEOUT).await? {
                         true => continue,
@@ -169,6 +179,13 @@ impl Connection<'_> {
         if !std::mem::replace(&mut self.is_configured, true) {
             configure_socket(SockRef::from(&self.stream));
         }
+        let read_times = Mutex::new(self.input_times.take_read_times(&self.input));
+        let start_time = std::time::Instant::now();
+        // hyper may serve further requests in this exchange.
+        let answer = &|request| {
+            set_read_time(read_times.lock().pop_front().unwrap_or_else(|| Some(estimate_read_time())));
+            answer(request)
+        };
         let input = Bytes::from(std::mem::take(&mut self.input));
         // Boxed, because every connection reserves space for this function's future.
         self.input = Box::pin(serve_exchange(
@@ -181,6 +198,7 @@ impl Connection<'_> {
             answer,
         ))
         .await?;
+        self.input_times.record_exchange(start_time, self.input.len());
         Ok(())
     }
 
@@ -235,6 +253,7 @@ impl Connection<'_> {
                 return Poll::Ready(Err(ConnectionEnd::Closed));
             }
             self.input.extend_from_slice(buffer.filled());
+            self.input_times.record_read(buffer.filled().len());
             Poll::Ready(Ok(()))
         })
     }

@@ -2,6 +2,7 @@
 //! `docs/http-api.md` is the reference for users.
 
 mod app_reads;
+mod arrival;
 mod backlog;
 mod batch_cache;
 mod budget;
@@ -38,13 +39,13 @@ mod thread_pool;
 mod view_history;
 
 pub use app_reads::{ObservedNode, describe_answer, describe_refusal, observe_app_reads};
+pub use arrival::{detect_suspensions, measure_request_age};
 pub use backlog::LISTEN_BACKLOG;
 pub use budget::ResponseBudget;
 pub use connection::create_connection_reset;
 pub use drand::{RoundSource, build_drand_router};
 pub use guard::{check_bearer_token, require_control_token};
 pub use index::ChainIndex;
-pub use listener::read_queue_delay;
 pub use metrics::LatencyHistogram;
 pub use openapi::build_openapi_document;
 pub use query::{DEFAULT_PAGE_LIMIT, QueryParameters};

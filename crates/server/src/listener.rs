@@ -15,6 +15,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wildgate_transport::{read_receive_idle_time, read_send_idle_time};
 
+use crate::arrival::REQUEST_READ_TIME;
 use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG};
 use crate::connection::{ConnectionAdmission, configure_socket};
 use crate::thread_pool::ThreadPool;
@@ -54,7 +55,7 @@ tokio::task_local! {
 }
 
 /// The time since the last byte arrived on the calling handler's connection. It is zero if too short to measure.
-pub fn read_queue_delay() -> Duration {
+pub(crate) fn read_queue_delay() -> Duration {
     /// At the lowest frequency of the kernel's timer.
     const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
     let idle_time = SOCKET_DESCRIPTOR.try_with(read_receive_idle_time).ok().flatten();
@@ -140,6 +141,7 @@ fn spawn_connection<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
         let descriptor = stream.as_raw_fd();
         let task = SOCKET_DESCRIPTOR
             .scope(descriptor, serve(stream, ConnectionAdmission::Accepted, placement.clone()));
+        let task = REQUEST_READ_TIME.scope(None.into(), task);
         let Some(stream) = CONNECTION_INDEX.scope(placement.connection_index, task).await else {
             return drop(permit);
         };

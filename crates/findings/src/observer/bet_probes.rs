@@ -18,7 +18,7 @@ use crate::{
 const MAX_COMMIT_TIME_COUNT: usize = 1 << 13;
 const MAX_UNCOMPARED_BET_COUNT: usize = 1 << 18;
 
-/// When this gateway made its latest blocks readable, in order of height.
+/// When this gateway made its latest blocks readable, or learned that another one had, in order of height.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct CommitTimes(VecDeque<(Height, u64)>);
 
@@ -51,8 +51,6 @@ pub(super) struct ArrivedBet {
 /// How far this gateway has read the batches of the others.
 pub(super) struct ForeignBatches {
     observed_height: Height,
-    /// Whether all gateways are on one machine. Only then do their times show that a draw preceded a bet.
-    has_shared_clock: bool,
     last_draws: RecentMap<Scope, PendingDraw, { 1 << 13 }>,
     /// The saved bets above `observed_height`.
     uncompared_bets: Vec<(Receipt, ArrivedBet)>,
@@ -60,14 +58,19 @@ pub(super) struct ForeignBatches {
 
 impl NodeObserver {
     /// Call at the start of a gateway that is not the only one. `observe_foreign_height` must follow that start and each commit.
-    pub fn track_foreign_batches(&self, has_shared_clock: bool) {
+    pub fn track_foreign_batches(&self) {
         let (observed_height, last_draws, uncompared_bets) = Default::default();
-        let batches = ForeignBatches { observed_height, has_shared_clock, last_draws, uncompared_bets };
+        let batches = ForeignBatches { observed_height, last_draws, uncompared_bets };
         self.foreign_batches.get_or_init(|| batches.into());
     }
 
     pub fn has_other_gateways(&self) -> bool {
         self.foreign_batches.get().is_some()
+    }
+
+    /// A gateway on another machine has committed a draw at `height`, and is about to send its receipt.
+    pub fn observe_remote_commit(&self, height: Height, unix_ms: u64) {
+        self.record_event(Event::CommitReported { height, unix_ms });
     }
 
     /// Whether `observe_foreign_requests` needs the other gateways' batches.
@@ -162,8 +165,7 @@ impl NodeObserver {
         unix_ms: u64,
     ) {
         let may_close_bets = |draw: &&PendingDraw| {
-            batches.has_shared_clock
-                && draw.index >= bet.draw_count
+            draw.index >= bet.draw_count
                 && draw.saved.height < receipt.height
                 && draw.closes_bets(bet.arrival_unix_ms)
         };
@@ -189,7 +191,7 @@ impl NodeObserver {
         let arrival_unix_ms = bet.arrival_unix_ms.saturating_sub(queue_delay_ms);
         let bet = if queue_delay_ms == 0 || draw.saved_unix_ms <= arrival_unix_ms {
             bet
-        } else if self.foreign_batches.get().is_some_and(|batches| batches.lock().has_shared_clock) {
+        } else if self.has_other_gateways() {
             BetProbe { arrival_unix_ms, is_provisional: true, is_draw_unseen: true, ..bet }
         } else {
             return;
@@ -198,11 +200,10 @@ impl NodeObserver {
     }
 
     /// Call after `inspect_records`. `read_delay_ms` returns the time since the socket received the request's last byte.
-    /// Another gateway can save a draw while this one is paused or busy.
+    /// Another gateway can save a draw while this one is paused or busy, and any while a pipelined request waits.
     pub fn record_queue_delay(&self, notable: &mut NotableRecords, read_delay_ms: impl FnOnce() -> u64) {
         let is_bet = |(_, record): &(u64, NotableRecord)| matches!(record, NotableRecord::LateBet { .. });
-        if self.has_other_gateways() && (!notable.other_bets.is_empty() || notable.records.iter().any(is_bet))
-        {
+        if !notable.other_bets.is_empty() || notable.records.iter().any(is_bet) {
             notable.queue_delay_ms = read_delay_ms();
             for bet in &mut notable.other_bets {
                 bet.arrival_unix_ms = bet.arrival_unix_ms.saturating_sub(notable.queue_delay_ms);
@@ -218,7 +219,7 @@ impl NodeObserver {
         if table
             .commit_times
             .find_commit_time(bet.draw_height)
-            .is_some_and(|unix_ms| unix_ms <= arrival_unix_ms)
+            .is_some_and(|unix_ms| unix_ms.saturating_add(bet.clock_error_ms) <= arrival_unix_ms)
         {
             answer.preceded_bets.insert(bet.position);
         }

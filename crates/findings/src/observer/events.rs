@@ -90,6 +90,10 @@ pub(super) enum Event {
         /// `None` for the only gateway, which gets no `BetProbe`.
         unix_ms: Option<u64>,
     },
+    CommitReported {
+        height: Height,
+        unix_ms: u64,
+    },
     AttemptLost {
         request_hash: u64,
         attempt: Attempt,
@@ -233,6 +237,9 @@ impl NodeObserver {
                 if let Some(unix_ms) = unix_ms {
                     self.draws.lock().commit_times.add_commit(height, unix_ms);
                 }
+            }
+            Event::CommitReported { height, unix_ms } => {
+                self.draws.lock().commit_times.add_commit(height, unix_ms)
             }
             Event::BetExplained { position, first_unix_ms } => {
                 *self.draws.lock().explained_bets.get_or_default(position) = first_unix_ms

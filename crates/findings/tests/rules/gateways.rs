@@ -9,10 +9,10 @@ use crate::network::*;
 
 const BET_RECEIPT: Receipt = Receipt { first_position: Position(2), record_count: 1, height: Height(3) };
 
-fn create_network(has_shared_clock: bool) -> Network {
+fn create_network() -> Network {
     let network = Network::new();
     for gateway in [GATEWAY, OTHER_GATEWAY] {
-        network.get_observer(gateway).track_foreign_batches(has_shared_clock);
+        network.get_observer(gateway).track_foreign_batches();
     }
     network
 }
@@ -44,7 +44,7 @@ fn build_summary(is_late: bool, draw_position: u64) -> Summary {
 #[test]
 fn bet_is_not_late_if_another_gateway_had_the_draw_ready() {
     for (ready_unix_ms, is_late) in [(100, false), (101, true)] {
-        let mut network = create_network(true);
+        let mut network = create_network();
         let receipt = network.save_record(create_draw("a", 2));
         observe_draw(&network, &receipt);
         network.unix_ms = 100;
@@ -58,12 +58,25 @@ fn bet_is_not_late_if_another_gateway_had_the_draw_ready() {
 
 #[test]
 fn bet_is_late_if_only_another_gateway_had_committed_the_draw() {
-    for (saved_unix_ms, has_shared_clock, is_late) in
-        [(100, true, true), (101, true, false), (100, false, false)]
-    {
-        let mut network = create_network(has_shared_clock);
+    for (saved_unix_ms, offset_ms, reported_unix_ms, is_late) in [
+        (100, None, None, true),
+        (101, None, None, false),
+        (90, Some(5_000), None, true),
+        (100, Some(5_000), None, false),
+        (101, Some(-50), None, false),
+        (100, Some(5_000), Some(100), true),
+        (101, Some(-50), Some(101), false),
+    ] {
+        let mut network = create_network();
+        network
+            .clock_offsets_ms
+            .extend(offset_ms.into_iter().flat_map(|ms| [(GATEWAY, ms), (OTHER_GATEWAY, 0)]));
         let receipt = network.save_record(create_draw("a", 2));
-        network.get_observer(GATEWAY).observe_commit(receipt.height, saved_unix_ms);
+        network.unix_ms = saved_unix_ms;
+        network.get_observer(GATEWAY).observe_commit(receipt.height, network.get_node_time(GATEWAY));
+        if let Some(unix_ms) = reported_unix_ms {
+            network.get_observer(OTHER_GATEWAY).observe_remote_commit(receipt.height, unix_ms);
+        }
         network.unix_ms = 100;
         let notable = inspect_record(&network, &create_bet("t", 1), "bet");
         commit_bet(&mut network, notable);
@@ -73,14 +86,18 @@ fn bet_is_late_if_only_another_gateway_had_committed_the_draw() {
             &network,
             network.unix_ms,
         );
-        assert_eq!(network.exit_app(), build_summary(is_late, 0), "saved_unix_ms={saved_unix_ms}");
+        assert_eq!(
+            network.exit_app(),
+            build_summary(is_late, 0),
+            "saved_unix_ms={saved_unix_ms}, offset_ms={offset_ms:?}"
+        );
     }
 }
 
 #[test]
 fn refusal_explains_no_bet_after_another_gateway_has_saved_its_retry() {
     for (saved_key, is_late) in [("refused", true), ("second stake", false)] {
-        let (mut network, bet) = (create_network(true), create_bet("t", 1));
+        let (mut network, bet) = (create_network(), create_bet("t", 1));
         network.get_observer(OTHER_GATEWAY).observe_deferral(Some("refused"), &[parse_record(&bet)], 0);
         network.save_records(saved_key, std::slice::from_ref(&bet));
         let receipt = network.save_record(create_draw("a", 2));
@@ -101,7 +118,7 @@ fn bet_arrives_when_its_socket_receives_it() {
     for (queue_delay_ms, is_late, is_draw_read) in
         [(300, true, false), (301, false, false), (300, true, true), (301, false, true)]
     {
-        let mut network = create_network(true);
+        let mut network = create_network();
         let receipt = network.save_record(create_draw("a", 2));
         network.get_observer(GATEWAY).observe_commit(receipt.height, 100);
         network.unix_ms = 400;
@@ -130,7 +147,7 @@ fn bet_arrives_when_its_socket_receives_it() {
 
 #[test]
 fn equal_refused_bets_of_two_gateways_explain_one_bet_each() {
-    let (mut network, bet) = (create_network(true), create_bet("t", 1));
+    let (mut network, bet) = (create_network(), create_bet("t", 1));
     for (gateway, key) in [(GATEWAY, "first"), (OTHER_GATEWAY, "second")] {
         network.get_observer(gateway).observe_deferral(Some(key), &[parse_record(&bet)], 0);
         network.get_observer(gateway).observe_foreign_height(Height(u64::MAX), &network, 0);

@@ -197,7 +197,7 @@ fn rate_limited_tasks_with_the_requests_of_a_loop_are_no_storm() {
 fn create_refusing_network(request: RefusedRequest, has_inquiry: bool) -> Network {
     let mut network = Network::with_event_log(false);
     network.clock_offsets_ms.insert(OTHER_GATEWAY, 50_000);
-    network.get_observer(OTHER_GATEWAY).track_foreign_batches(true);
+    network.get_observer(OTHER_GATEWAY).track_foreign_batches();
     (0..60).for_each(|unix_ms| _ = refuse_request(&network, request, unix_ms));
     network.advance_time(if has_inquiry { 1_100 } else { 0 });
     network.unix_ms = 1_100;

@@ -19,19 +19,21 @@ use axum::routing::post;
 use axum::{Json, Router};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, broadcast, watch};
+use wildgate_findings::NodeObserver;
 use wildgate_node::node_process::counter_file::CounterFile;
-use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction};
+use wildgate_node::{AppRecorder, FaultId, NodeConfig, NodeFaults, RequestAction, get_unix_time_ms};
 use wildgate_server::require_control_token;
 
 use self::expiry::DrawEvent;
 use self::operators::OperatorClient;
 pub(crate) use self::reads::add_read_faults;
 use self::refusals::RefusalWindow;
-use self::selection::{RemoteSelection, RequestSelector};
+pub(crate) use self::selection::RemoteSelection;
+use self::selection::RequestSelector;
 use self::writes::{Hold, LossWindow};
 use crate::activity::ActivityLog;
 use crate::identity::ShortHash;
-use crate::remote_nodes::{RemoteNodes, SELECTIONS_PATH};
+use crate::remote_nodes::{GatewayMessage, RemoteNodes, SELECTIONS_PATH};
 
 /// The bodies of the writes that wait for a fault's release. Further ones get 429.
 const MAX_HELD_BYTES: usize = 128 << 20;
@@ -88,12 +90,21 @@ impl RequestFaults {
         }))
     }
 
-    pub fn build_router(&self, control_token: &str) -> Router {
+    pub fn build_router(&self, control_token: &str, observer: Arc<NodeObserver>) -> Router {
         let selector = self.selector.clone();
-        let add_selections = async move |Json(selections): Json<Vec<RemoteSelection>>| {
+        let apply_messages = async move |Json(messages): Json<Vec<GatewayMessage>>| {
+            let mut selections = Vec::new();
+            for message in messages {
+                match message {
+                    GatewayMessage::Selection(selection) => selections.push(selection),
+                    GatewayMessage::DrawCommit { height } => {
+                        observer.observe_remote_commit(height, get_unix_time_ms())
+                    }
+                }
+            }
             selector.add_remote_selections(&selections)
         };
-        require_control_token(Router::new().route(SELECTIONS_PATH, post(add_selections)), control_token)
+        require_control_token(Router::new().route(SELECTIONS_PATH, post(apply_messages)), control_token)
     }
 
     fn has_action(&self, is_relevant: fn(RequestAction) -> bool) -> bool {
