@@ -491,8 +491,8 @@ def test_pipelined_request_hides_arrival_of_bet(start_run):
     assert_no_finding(run)
 
 
-def encode_bet_request(run, is_chunked):
-    body = json.dumps({"records": [BET]})
+def encode_bet_request(run, is_chunked, key="table"):
+    body = json.dumps({"records": [BET | {"key": key}]})
     framing = {"Transfer-Encoding": "chunked"} if is_chunked else {"Content-Length": len(body)}
     headers = run.build_headers("write_token") | {"Host": "localhost"} | framing
     head = "POST /v1/records HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
@@ -543,21 +543,30 @@ def test_bet_behind_pipelined_request_is_late(run, is_chunked):
 
 
 @pytest.mark.parametrize(
-    "later_bytes", [b"", pytest.param(b"GET /", marks=pytest.mark.open_bug("a timely bet has a finding"))]
+    ("is_late", "later_bytes"),
+    [
+        (False, b""),
+        (True, b"GET /"),
+        (True, b""),
+        pytest.param(False, b"GET /", marks=pytest.mark.open_bug("the bet has the wrong verdict")),
+    ],
 )
-def test_pipelined_request_hides_bet_behind_chunked_write(run, later_bytes):
+def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_bytes):
     run.inject_fault("beacon_stall")
     hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
     with open_connection(run.get_url()) as connection:
         for is_chunked in (True, False):
-            connection.send(encode_bet_request(run, is_chunked))
+            # A held bet would explain an equal one.
+            connection.send(encode_bet_request(run, is_chunked, "other" if is_chunked else "table"))
             time.sleep(1)
-        run.save_draw("spin")
-        time.sleep(0.1)
+            if is_chunked == is_late:
+                run.save_draw("spin")
+                time.sleep(0.1)
         connection.send(later_bytes)
         run.end_fault(hold_id)
         read_receipts(connection, 2)
-    assert run.finish_run()["finding_counts"] == {}, "a timely bet has a finding"
+    expected_counts = {"bet_after_draw": 1} if is_late else {}
+    assert run.finish_run()["finding_counts"] == expected_counts, "the bet has the wrong verdict"
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
