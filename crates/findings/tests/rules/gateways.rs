@@ -56,41 +56,61 @@ fn bet_is_not_late_if_another_gateway_had_the_draw_ready() {
     }
 }
 
+/// `GATEWAY` commits a draw at `saved_unix_ms`. `OTHER_GATEWAY` gets a bet at 100 ms, and sees the draw only later.
+fn judge_bet_on_unseen_draw(
+    mut network: Network,
+    saved_unix_ms: u64,
+    reported_unix_ms: Option<u64>,
+) -> Summary {
+    let receipt = network.save_record(create_draw("a", 2));
+    network.unix_ms = saved_unix_ms;
+    network.get_observer(GATEWAY).observe_commit(receipt.height, network.get_node_time(GATEWAY));
+    if let Some(unix_ms) = reported_unix_ms {
+        network.get_observer(OTHER_GATEWAY).observe_remote_commit(receipt.height, unix_ms);
+    }
+    network.unix_ms = 100;
+    let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+    commit_bet(&mut network, notable);
+    observe_draw(&network, &receipt);
+    network.get_observer(OTHER_GATEWAY).observe_foreign_height(BET_RECEIPT.height, &network, network.unix_ms);
+    network.exit_app()
+}
+
+/// Its gateways are on two machines. The clock of `GATEWAY` is ahead by `offset_ms`.
+fn create_skewed_network(offset_ms: i64, sample_delays_ms: [u64; 2]) -> Network {
+    let mut network = create_network();
+    network.clock_offsets_ms.extend([(GATEWAY, offset_ms), (OTHER_GATEWAY, 0)]);
+    network.sample_delays_ms = sample_delays_ms;
+    network
+}
+
 #[test]
 fn bet_is_late_if_only_another_gateway_had_committed_the_draw() {
-    for (saved_unix_ms, offset_ms, reported_unix_ms, is_late) in [
-        (100, None, None, true),
-        (101, None, None, false),
-        (90, Some(5_000), None, true),
-        (100, Some(5_000), None, false),
-        (101, Some(-50), None, false),
-        (100, Some(5_000), Some(100), true),
-        (101, Some(-50), Some(101), false),
-    ] {
-        let mut network = create_network();
-        network
-            .clock_offsets_ms
-            .extend(offset_ms.into_iter().flat_map(|ms| [(GATEWAY, ms), (OTHER_GATEWAY, 0)]));
-        let receipt = network.save_record(create_draw("a", 2));
-        network.unix_ms = saved_unix_ms;
-        network.get_observer(GATEWAY).observe_commit(receipt.height, network.get_node_time(GATEWAY));
-        if let Some(unix_ms) = reported_unix_ms {
-            network.get_observer(OTHER_GATEWAY).observe_remote_commit(receipt.height, unix_ms);
+    for (saved_unix_ms, is_late) in [(100, true), (101, false)] {
+        let findings = judge_bet_on_unseen_draw(create_network(), saved_unix_ms, None);
+        assert_eq!(findings, build_summary(is_late, 0), "saved_unix_ms={saved_unix_ms}");
+    }
+}
+
+#[test]
+fn no_skew_or_error_of_its_measurement_changes_the_verdict_of_a_bet() {
+    for offset_ms in [-50, -15, -1, 0, 1, 50, 5_000] {
+        for delays_ms in [[0, 0], [0, 10], [10, 0], [5, 5]] {
+            for (saved_unix_ms, reported_unix_ms, is_late) in [
+                (101, None, false),
+                (101, Some(101), false),
+                // The error of each of the two offsets is one round trip, and 2 ms.
+                (96 - 2 * (delays_ms[0] + delays_ms[1]), None, true),
+                (100, Some(100), true),
+            ] {
+                let network = create_skewed_network(offset_ms, delays_ms);
+                assert_eq!(
+                    judge_bet_on_unseen_draw(network, saved_unix_ms, reported_unix_ms),
+                    build_summary(is_late, 0),
+                    "offset_ms={offset_ms}, delays_ms={delays_ms:?}, saved_unix_ms={saved_unix_ms}"
+                );
+            }
         }
-        network.unix_ms = 100;
-        let notable = inspect_record(&network, &create_bet("t", 1), "bet");
-        commit_bet(&mut network, notable);
-        observe_draw(&network, &receipt);
-        network.get_observer(OTHER_GATEWAY).observe_foreign_height(
-            BET_RECEIPT.height,
-            &network,
-            network.unix_ms,
-        );
-        assert_eq!(
-            network.exit_app(),
-            build_summary(is_late, 0),
-            "saved_unix_ms={saved_unix_ms}, offset_ms={offset_ms:?}"
-        );
     }
 }
 

@@ -89,6 +89,8 @@ pub struct Network {
     pub unix_ms: u64,
     /// Each of these nodes has a machine of its own, whose clock is ahead of `unix_ms` by this much.
     pub clock_offsets_ms: BTreeMap<Peer, i64>,
+    /// The delays of the request and of the response that measure the offset of `GATEWAY`. Other nodes have the reverse.
+    pub sample_delays_ms: [u64; 2],
     pub policy: RoundPolicy,
     pub ready_rounds: BTreeSet<u64>,
     pub faults: Vec<FaultSpan>,
@@ -135,6 +137,7 @@ impl Network {
         let mut network = Self {
             unix_ms: 0,
             clock_offsets_ms: BTreeMap::new(),
+            sample_delays_ms: [0, 0],
             policy: RoundPolicy::new(&COMMITTEE),
             ready_rounds: BTreeSet::new(),
             faults: vec![fault],
@@ -372,7 +375,11 @@ impl Network {
     fn inspect_nodes(&mut self) {
         for (machine_index, &node) in self.clock_offsets_ms.keys().enumerate() {
             let unix_ms = self.get_node_time(node);
-            self.inspector.clocks.add_sample(node, machine_index, unix_ms, self.unix_ms..=self.unix_ms);
+            let [first_ms, second_ms] = self.sample_delays_ms;
+            let (request_ms, response_ms) =
+                if node == GATEWAY { (first_ms, second_ms) } else { (second_ms, first_ms) };
+            let round_trip = self.unix_ms - request_ms..=self.unix_ms + response_ms;
+            self.inspector.clocks.add_sample(node, machine_index, unix_ms, round_trip);
         }
         for _ in 0..3 {
             let probes = self.inspector.list_probes(true);

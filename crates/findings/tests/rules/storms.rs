@@ -180,6 +180,7 @@ fn polls_withdraw_no_storm() {
 fn rate_limited_tasks_with_the_requests_of_a_loop_are_no_storm() {
     let mut network = Network::new();
     let mut due_times_ms = vec![0; 197];
+    // These are the times of a loop with 60 refusals at intervals of 1 ms, which then repeats its read at 40 Hz.
     for unix_ms in (0..=60).chain((100..5_000).step_by(25)) {
         let task_index = due_times_ms.iter().position(|due_ms| *due_ms <= unix_ms).expect("a task is due");
         if unix_ms < 60 {
@@ -191,6 +192,23 @@ fn rate_limited_tasks_with_the_requests_of_a_loop_are_no_storm() {
     }
     assert!(due_times_ms.is_empty());
     assert_eq!(network.exit_app(), []);
+}
+
+/// Only 60 answers from 900 ms to 3,058 ms can be the retries of 60 tasks.
+#[test]
+fn loop_that_repeats_a_successful_read_keeps_its_storm_unless_tasks_explain_each_refusal() {
+    for (answer_times_ms, expected_count) in [
+        ((100..900).step_by(1), 1),
+        ((3_059..9_000).step_by(1), 1),
+        ((100..900 + 59 * 25).step_by(25), 1),
+        ((100..900 + 60 * 25).step_by(25), 0),
+        ((100..30_000).step_by(37), 1),
+    ] {
+        let mut network = Network::new();
+        send_attempts(&network, READ, [0], |_| 1, |unix_ms| unix_ms < 60);
+        answer_times_ms.clone().for_each(|unix_ms| answer_request(&network, READ, 0, unix_ms));
+        assert_eq!(network.exit_app(), vec![(RetryStorm, vec![]); expected_count], "{answer_times_ms:?}");
+    }
 }
 
 /// `GATEWAY` has refused `request` 60 times, and the last `Retry-After` has ended.
