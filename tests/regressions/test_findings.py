@@ -491,8 +491,8 @@ def test_pipelined_request_hides_arrival_of_bet(start_run):
     assert_no_finding(run)
 
 
-def encode_bet_request(run, is_chunked, key="table"):
-    body = json.dumps({"records": [BET | {"key": key}]})
+def encode_bet_request(run, is_chunked, key="table", padding_bytes=0):
+    body = json.dumps({"records": [BET | {"key": key}]}) + " " * padding_bytes
     framing = {"Transfer-Encoding": "chunked"} if is_chunked else {"Content-Length": len(body)}
     headers = run.build_headers("write_token") | {"Host": "localhost"} | framing
     head = "POST /v1/records HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
@@ -530,7 +530,7 @@ def test_pipelined_bets_follow_the_start_of_a_pause(start_run, is_chunked, is_la
 
 
 @pytest.mark.parametrize("is_chunked", [False, True])
-def test_bet_behind_pipelined_request_is_late(run, is_chunked):
+def test_false_bet_after_draw_behind_held_write(run, is_chunked):
     run.inject_fault("beacon_stall")
     hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
     with open_connection(run.get_url()) as connection:
@@ -542,31 +542,81 @@ def test_bet_behind_pipelined_request_is_late(run, is_chunked):
     assert_no_finding(run)
 
 
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("later_bytes", [b"", b"GET /"])
 @pytest.mark.parametrize(
-    ("is_late", "later_bytes"),
-    [
-        (False, b""),
-        (True, b"GET /"),
-        (True, b""),
-        pytest.param(False, b"GET /", marks=pytest.mark.open_bug("the bet has the wrong verdict")),
-    ],
+    ("is_chunked", "padding_bytes"), [(False, 0), (True, 0), (False, 50_000)], ids=["plain", "chunked", "large"]
 )
-def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_bytes):
+def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_bytes, is_chunked, padding_bytes):
     run.inject_fault("beacon_stall")
     hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
     with open_connection(run.get_url()) as connection:
-        for is_chunked in (True, False):
-            # A held bet would explain an equal one.
-            connection.send(encode_bet_request(run, is_chunked, "other" if is_chunked else "table"))
-            time.sleep(1)
-            if is_chunked == is_late:
-                run.save_draw("spin")
-                time.sleep(0.1)
+        # A held bet would explain an equal one.
+        connection.send(encode_bet_request(run, True, "other"))
+        time.sleep(1)
+        if is_late:
+            run.save_draw("spin")
+            time.sleep(0.1)
+        connection.send(encode_bet_request(run, is_chunked, padding_bytes=padding_bytes))
+        time.sleep(1)
+        if not is_late:
+            run.save_draw("spin")
+            time.sleep(0.1)
         connection.send(later_bytes)
         run.end_fault(hold_id)
         read_receipts(connection, 2)
-    expected_counts = {"bet_after_draw": 1} if is_late else {}
-    assert run.finish_run()["finding_counts"] == expected_counts, "the bet has the wrong verdict"
+    assert run.finish_run()["finding_counts"] == ({"bet_after_draw": 1} if is_late else {})
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_pipelined_request_hides_bet_behind_waiting_read(run, is_late):
+    run.inject_fault("beacon_stall")
+    position = run.save_draw("other", key="other")
+    headers = "".join(f"{name}: {value}\r\n" for name, value in run.build_headers("write_token").items())
+    with open_connection(run.get_url()) as connection:
+        connection.send(f"GET /v1/draws/{position}?wait=5s HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n".encode())
+        time.sleep(0.5)
+        if is_late:
+            run.save_draw("spin")
+        connection.send(encode_bet_request(run, False))
+        time.sleep(0.5)
+        if not is_late:
+            run.save_draw("spin")
+        time.sleep(0.1)
+        connection.send(b"GET /")
+        read_receipts(connection, 1)
+    assert run.finish_run()["finding_counts"] == ({"bet_after_draw": 1} if is_late else {})
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+@pytest.mark.parametrize("is_late", [False, True])
+def test_pause_hides_arrival_of_single_bet(start_run, is_chunked, is_late):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    with open_connection(run.get_url(index=1)) as connection:
+        connection.connect()
+        os.kill(run.get_pid(index=1), signal.SIGSTOP)
+        try:
+            time.sleep(0.1)
+            if is_late:
+                run.save_draw("spin")
+                time.sleep(0.1)
+            connection.send(encode_bet_request(run, is_chunked))
+            time.sleep(0.1)
+            if not is_late:
+                run.save_draw("spin")
+        finally:
+            os.kill(run.get_pid(index=1), signal.SIGCONT)
+        read_receipts(connection, 1)
+    assert run.finish_run()["finding_counts"] == ({"bet_after_draw": 1} if is_late else {})
+
+
+def refuse_tasks_with_one_key(run):
+    run.inject_fault("refuse_write", retry_after="5s")
+    for delay_s in [0, 0.2] + [0] * 10:
+        time.sleep(delay_s)
+        require_setup(run.write_records(key="bet").status == 429, "the write was not refused")
+    run.heal_faults()
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -574,17 +624,35 @@ def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_by
 def test_false_retry_storm_after_failover(start_run, gateway_index, is_restarted):
     """Gateway 0 refuses 12 tasks with one key. Each retries at `gateway_index` after its `Retry-After`."""
     run = start_run("gateways = 2")
-    run.inject_fault("refuse_write", retry_after="5s")
-    for delay_s in [0, 0.2] + [0] * 10:
-        time.sleep(delay_s)
-        require_setup(run.write_records(key="bet").status == 429, "the write was not refused")
-    run.heal_faults()
+    refuse_tasks_with_one_key(run)
     if is_restarted:
         run.restart_gateway()
         run.wait_for_gateway()
     time.sleep(5)
     for _ in range(12):
         run.save_records(key="bet", index=gateway_index)
+    assert_no_finding(run)
+
+
+def test_false_retry_storm_after_failover_to_silent_gateway(start_run):
+    run = start_run("gateways = 2")
+    refuse_tasks_with_one_key(run)
+    time.sleep(5)
+    supervisor_pid = run.descriptor["supervisor_pid"]
+    # No inquiry collects the answers before the gateway is paused.
+    os.kill(supervisor_pid, signal.SIGSTOP)
+    try:
+        for _ in range(12):
+            run.save_records(key="bet", index=1)
+        os.kill(run.get_pid(index=1), signal.SIGSTOP)
+    finally:
+        os.kill(supervisor_pid, signal.SIGCONT)
+    try:
+        findings = run.call_control("/v1/findings").require_body()
+    finally:
+        os.kill(run.get_pid(index=1), signal.SIGCONT)
+    assert findings["finding_counts"] == {}
+    assert findings["unchecked_request_count"] > 0
     assert_no_finding(run)
 
 

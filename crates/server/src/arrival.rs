@@ -7,8 +7,8 @@ use std::time::{Duration, Instant};
 
 use crate::listener::read_queue_delay;
 
-/// hyper's limit.
-const MAX_HEADER_COUNT: usize = 100;
+/// Of one connection. Further reads extend the last chunk.
+const MAX_CHUNK_COUNT: usize = 64;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
 /// After a suspension, a thread reads what has arrived meanwhile within the suspension's duration, and within this.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_millis(500);
@@ -26,7 +26,7 @@ thread_local! {
 }
 
 tokio::task_local! {
-    /// Of the request that the task handles; `None` if the connection has not located its end.
+    /// Of the last byte of the request that the task handles.
     pub(crate) static REQUEST_READ_TIME: Cell<Option<Instant>>;
 }
 
@@ -60,99 +60,95 @@ fn find_earliest_arrival(time: Instant) -> Instant {
     heartbeat.map_or(time, |heartbeat| heartbeat.suspension_start.min(time))
 }
 
+/// The bytes of one read.
 struct InputChunk {
-    start_offset: u64,
-    read_time: Instant,
+    end_offset: u64,
     earliest_arrival: Instant,
+    /// Only the last byte's arrival can be known to be later than `earliest_arrival`.
+    last_byte_arrival: Instant,
 }
 
-/// When a connection read its unconsumed input.
+/// When a connection's unconsumed input arrived.
 #[derive(Default)]
 pub(crate) struct InputTimes {
     chunks: VecDeque<InputChunk>,
     end_offset: u64,
+    /// Since when the connection has left input in its socket, or TCP's flow control may have held it in the client's.
+    backlog_start: Option<Instant>,
 }
 
 impl InputTimes {
-    pub fn record_read(&mut self, byte_count: usize) {
+    /// Call it in the connection's task, after a read of `byte_count` bytes into a buffer of `capacity` bytes.
+    pub fn record_read(&mut self, byte_count: usize, capacity: usize) {
         let read_time = Instant::now();
-        let earliest_arrival = find_earliest_arrival(read_time);
-        self.chunks.push_back(InputChunk { start_offset: self.end_offset, read_time, earliest_arrival });
+        let earliest_arrival = self.backlog_start.unwrap_or_else(|| find_earliest_arrival(read_time));
+        if byte_count == capacity && earliest_arrival < read_time {
+            self.backlog_start = Some(earliest_arrival);
+        }
+        let last_byte_arrival = match self.backlog_start.is_some() || earliest_arrival == read_time {
+            true => earliest_arrival,
+            false => read_time - read_queue_delay(),
+        };
         self.end_offset += byte_count as u64;
-    }
-
-    /// An exchange that began at `start_time` has read the socket itself, and left `byte_count` bytes.
-    pub fn record_exchange(&mut self, start_time: Instant, byte_count: usize) {
-        let earliest_arrival = self.chunks.front().map_or(start_time, |chunk| chunk.earliest_arrival);
-        let create_chunk = || InputChunk {
-            start_offset: 0,
-            read_time: Instant::now() - read_queue_delay(),
+        let merged = (self.chunks.len() == MAX_CHUNK_COUNT).then(|| self.chunks.pop_back()).flatten();
+        let earliest_arrival = merged.map_or(earliest_arrival, |chunk| chunk.earliest_arrival);
+        self.chunks.push_back(InputChunk {
+            end_offset: self.end_offset,
             earliest_arrival,
-        };
-        self.chunks = VecDeque::from_iter((byte_count > 0).then(create_chunk));
-        self.end_offset = byte_count as u64;
+            last_byte_arrival,
+        });
     }
 
-    /// `take_read_time` for each complete request in `input`, which is all unconsumed input.
-    pub fn take_read_times(&mut self, mut input: &[u8]) -> VecDeque<Option<Instant>> {
-        let mut times = VecDeque::new();
-        while let Some(byte_count) = count_later_bytes(input) {
-            times.push_back(self.take_read_time(byte_count));
-            input = &input[input.len() - byte_count..];
-        }
-        times.extend(times.is_empty().then_some(None));
-        times
+    /// The connection reads no more until it has served a request.
+    pub fn record_full_buffer(&mut self) {
+        self.backlog_start.get_or_insert_with(|| find_earliest_arrival(Instant::now()));
     }
 
-    /// The value of `REQUEST_READ_TIME` for the request that precedes the last `later_byte_count` bytes.
-    pub fn take_read_time(&mut self, later_byte_count: usize) -> Option<Instant> {
-        let request_end = self.end_offset.saturating_sub(later_byte_count as u64);
-        let index = self.chunks.iter().rposition(|chunk| chunk.start_offset < request_end)?;
-        let InputChunk { read_time, earliest_arrival, .. } = self.chunks[index];
-        if later_byte_count == 0 {
-            self.chunks = VecDeque::new();
-            return Some(read_time);
-        }
-        self.chunks.drain(..index);
-        Some(earliest_arrival)
+    /// How many of the last `unconsumed_count` bytes have the arrival time of their first. hyper reads only if it has no
+    /// complete request, so if it gets no more than these at once, each request ends in the bytes that it got last.
+    pub fn count_simultaneous_bytes(&self, unconsumed_count: usize) -> usize {
+        let offset = self.end_offset - unconsumed_count as u64;
+        self.chunks.iter().find(|chunk| chunk.end_offset > offset).map_or(unconsumed_count, |chunk| {
+            let byte_count = (chunk.end_offset - offset) as usize;
+            byte_count - usize::from(byte_count > 1 && chunk.last_byte_arrival != chunk.earliest_arrival)
+        })
     }
-}
 
-/// The bytes in `input` after its first request; `None` unless that is complete.
-fn count_later_bytes(input: &[u8]) -> Option<usize> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-    let mut head = httparse::Request::new(&mut headers);
-    let httparse::Status::Complete(head_bytes) = head.parse(input).ok()? else { return None };
-    let mut rest = &input[head_bytes..];
-    let find_header = |name| head.headers.iter().find(|header| header.name.eq_ignore_ascii_case(name));
-    if find_header("transfer-encoding").is_none() {
-        let Some(length) = find_header("content-length") else { return Some(rest.len()) };
-        return rest.len().checked_sub(str::from_utf8(length.value).ok()?.parse().ok()?);
-    }
-    loop {
-        let httparse::Status::Complete((start, size)) = httparse::parse_chunk_size(rest).ok()? else {
-            return None;
-        };
-        rest = rest[start..].get(usize::try_from(size).ok()?..)?.strip_prefix(b"\r\n")?;
-        if size == 0 {
-            return Some(rest.len());
-        }
+    /// Sets `REQUEST_READ_TIME` for a request that precedes the last `unconsumed_count` bytes.
+    pub fn consume_input(&mut self, unconsumed_count: usize) {
+        let offset = self.end_offset - unconsumed_count as u64;
+        self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.end_offset < offset));
+        let time = self.chunks.front().map(|chunk| match chunk.end_offset == offset {
+            true => chunk.last_byte_arrival,
+            false => chunk.earliest_arrival,
+        });
+        let _ = REQUEST_READ_TIME.try_with(|cell| cell.set(time));
     }
 }
 
-/// For a pipelined request that an exchange has read from the socket itself.
-pub(crate) fn estimate_read_time() -> Instant {
-    find_earliest_arrival(Instant::now() - read_queue_delay())
-}
-
-pub(crate) fn set_read_time(time: Option<Instant>) {
-    let _ = REQUEST_READ_TIME.try_with(|cell| cell.set(time));
-}
-
-/// The time since the calling handler's request was read. With `includes_socket_wait`, it is the longest possible time
-/// since its arrival.
+/// The time since the calling handler's request arrived. Call it after reading the body. `includes_socket_wait` adds a
+/// wait in the socket that was too short for `detect_suspensions`.
 pub fn measure_request_age(includes_socket_wait: bool) -> Duration {
-    let (read_time, now) = (REQUEST_READ_TIME.try_with(Cell::get).ok().flatten(), Instant::now());
-    let last_byte_time = if includes_socket_wait { now - read_queue_delay() } else { now };
-    now - read_time.unwrap_or_else(|| find_earliest_arrival(last_byte_time)).min(last_byte_time)
+    let read_time = REQUEST_READ_TIME.try_with(Cell::get).ok().flatten();
+    let socket_wait = if includes_socket_wait { read_queue_delay() } else { Duration::ZERO };
+    read_time.map_or(Duration::ZERO, |time| time.elapsed()).max(socket_wait)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn segmented_input_has_a_bounded_number_of_chunks() {
+        let mut times = InputTimes::default();
+        (0..10_000).for_each(|_| times.record_read(1, 2));
+        assert_eq!(times.chunks.len(), MAX_CHUNK_COUNT);
+        let mut unconsumed_count = 10_000;
+        while unconsumed_count > 0 {
+            let byte_count = times.count_simultaneous_bytes(unconsumed_count);
+            assert!((1..=unconsumed_count).contains(&byte_count), "byte_count={byte_count}");
+            unconsumed_count -= byte_count;
+            times.consume_input(unconsumed_count);
+        }
+    }
 }

@@ -11,20 +11,19 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::Extension;
-use axum::body::{Body, Bytes};
+use axum::body::Body;
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
-use parking_lot::Mutex;
 use rustix::net::{SendFlags, send};
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
 
-use crate::arrival::{InputTimes, estimate_read_time, set_read_time};
+use crate::arrival::InputTimes;
 use crate::budget::ResponseBudget;
 use crate::disconnect::{DisconnectDetector, ResponseStage};
-use crate::hyper_exchange::{has_unsent_bytes, serve_exchange, wait_for_transmission};
+use crate::hyper_exchange::{ExchangeInput, has_unsent_bytes, serve_exchange, wait_for_transmission};
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
 use crate::stall::StallDetector;
 
@@ -93,7 +92,7 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
         budget: None,
     };
     if !connection.input.is_empty() {
-        connection.input_times.record_read(connection.input.len());
+        connection.input_times.record_read(connection.input.len(), MAX_CONNECTION_BUFFER_BYTES);
     }
     let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
     loop {
@@ -148,7 +147,7 @@ impl Connection<'_> {
         while let Some(path) = plain_path {
             let response = match parse_plain_request(&mut self.input, path) {
                 PlainRequest::Complete(request) => {
-                    set_read_time(self.input_times.take_read_time(self.input.len()));
+                    self.input_times.consume_input(self.input.len());
                     answer(*request)
                 }
                 PlainRequest::Partial { byte_count } => {
@@ -179,14 +178,8 @@ impl Connection<'_> {
         if !std::mem::replace(&mut self.is_configured, true) {
             configure_socket(SockRef::from(&self.stream));
         }
-        let read_times = Mutex::new(self.input_times.take_read_times(&self.input));
-        let start_time = std::time::Instant::now();
-        // hyper may serve further requests in this exchange.
-        let answer = &|request| {
-            set_read_time(read_times.lock().pop_front().unwrap_or_else(|| Some(estimate_read_time())));
-            answer(request)
-        };
-        let input = Bytes::from(std::mem::take(&mut self.input));
+        let input =
+            ExchangeInput { bytes: std::mem::take(&mut self.input).into(), times: &mut self.input_times };
         // Boxed, because every connection reserves space for this function's future.
         self.input = Box::pin(serve_exchange(
             &mut self.stream,
@@ -198,7 +191,6 @@ impl Connection<'_> {
             answer,
         ))
         .await?;
-        self.input_times.record_exchange(start_time, self.input.len());
         Ok(())
     }
 
@@ -242,18 +234,26 @@ impl Connection<'_> {
         while self.input.len() < MAX_CONNECTION_BUFFER_BYTES
             && matches!(self.poll_input(context), Poll::Ready(Ok(())))
         {}
+        if self.input.len() >= MAX_CONNECTION_BUFFER_BYTES {
+            self.input_times.record_full_buffer();
+        }
         self.disconnect.poll_disconnect(context, &self.stream, ResponseStage::Unsent)
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionEnd>> {
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
-            let result = ready!(Pin::new(&mut self.stream).poll_read(context, &mut buffer));
+            let Poll::Ready(result) = Pin::new(&mut self.stream).poll_read(context, &mut buffer) else {
+                if self.input.is_empty() {
+                    self.input_times = InputTimes::default();
+                }
+                return Poll::Pending;
+            };
             if result.is_err() || buffer.filled().is_empty() {
                 return Poll::Ready(Err(ConnectionEnd::Closed));
             }
             self.input.extend_from_slice(buffer.filled());
-            self.input_times.record_read(buffer.filled().len());
+            self.input_times.record_read(buffer.filled().len(), buffer.capacity());
             Poll::Ready(Ok(()))
         })
     }

@@ -25,6 +25,7 @@ use tokio::time::{Instant, interval, sleep_until, timeout};
 use wildgate_api::Problem;
 use wildgate_transport::read_unsent_bytes;
 
+use crate::arrival::InputTimes;
 use crate::budget::{ResponseBudget, StreamBudget};
 use crate::connection::{
     ConnectionAdmission, ConnectionEnd, IDLE_TIMEOUT, MAX_CONNECTION_BUFFER_BYTES, check_reset,
@@ -54,14 +55,20 @@ struct ExchangeProgress {
 
 type SharedProgress = Arc<Mutex<ExchangeProgress>>;
 
-/// `input` has the bytes that were already read from `stream`. Returns those that hyper has not consumed.
+/// The bytes that were read from the socket, and that hyper has not got.
+pub(crate) struct ExchangeInput<'a> {
+    pub bytes: Bytes,
+    pub times: &'a mut InputTimes,
+}
+
+/// Returns the input that hyper has not consumed.
 ///
 /// If a handler leaves a request's body unread, hyper keeps the connection for the next request too, or closes it.
 pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     stream: &mut TcpStream,
     disconnect: &mut DisconnectDetector,
     budget: &mut Option<ResponseBudget>,
-    input: Bytes,
+    input: ExchangeInput<'_>,
     header_deadline: Instant,
     admission: ConnectionAdmission,
     answer: &impl Fn(Request<Body>) -> Answer,
@@ -138,7 +145,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     .await?;
     let budget = budget.lock().clone();
     let Some(result) = result else {
-        let input = [connection.into_parts().read_buf, std::mem::take(&mut *input.lock())].concat();
+        let input = [connection.into_parts().read_buf, std::mem::take(&mut input.lock().bytes)].concat();
         let written_bytes = progress.lock().written_bytes;
         if input.is_empty() && has_unsent_bytes(stream) {
             wait_for_transmission(stream, &mut stall, written_bytes, budget.as_ref()).await?;
@@ -159,15 +166,21 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
 fn buffer_input(
     context: &mut Context<'_>,
     stream: &TcpStream,
-    input: &mut Bytes,
+    ExchangeInput { bytes, times }: &mut ExchangeInput<'_>,
 ) -> Result<(), ConnectionEnd> {
-    while input.len() < MAX_CONNECTION_BUFFER_BYTES && stream.poll_read_ready(context).is_ready() {
+    while bytes.len() < MAX_CONNECTION_BUFFER_BYTES && stream.poll_read_ready(context).is_ready() {
         let mut buffer = [0; 1 << 12];
         match stream.try_read(&mut buffer) {
-            Ok(byte_count @ 1..) => *input = [input, &buffer[..byte_count]].concat().into(),
+            Ok(byte_count @ 1..) => {
+                times.record_read(byte_count, buffer.len());
+                *bytes = [bytes, &buffer[..byte_count]].concat().into();
+            }
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(ConnectionEnd::Closed),
             _ => break,
         }
+    }
+    if bytes.len() >= MAX_CONNECTION_BUFFER_BYTES {
+        times.record_full_buffer();
     }
     Ok(())
 }
@@ -325,8 +338,8 @@ impl Drop for ResponseBody {
 }
 
 /// Reads `input` before `stream`.
-struct LentStream<'a, 'b> {
-    input: &'a Mutex<Bytes>,
+struct LentStream<'a, 'b, 'c> {
+    input: &'a Mutex<ExchangeInput<'c>>,
     stream: &'a TcpStream,
     progress: SharedProgress,
     disconnect: &'a Mutex<&'b mut DisconnectDetector>,
@@ -346,25 +359,35 @@ fn poll_operation(
     }
 }
 
-impl AsyncRead for LentStream<'_, '_> {
+impl AsyncRead for LentStream<'_, '_, '_> {
     fn poll_read(
         self: Pin<&mut Self>,
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let mut input = self.input.lock();
-        if input.is_empty() {
-            let stream = self.stream;
-            return poll_operation(|| stream.poll_read_ready(context), || stream.try_read_buf(buffer))
-                .map_ok(drop);
+        let ExchangeInput { bytes, times } = &mut *self.input.lock();
+        if bytes.is_empty() {
+            let (stream, capacity) = (self.stream, buffer.remaining());
+            let read_count =
+                ready!(poll_operation(|| stream.poll_read_ready(context), || stream.try_read_buf(buffer)))?;
+            if read_count == 0 {
+                return Poll::Ready(Ok(()));
+            }
+            times.record_read(read_count, capacity);
+            let filled_count =
+                buffer.filled().len() - read_count + times.count_simultaneous_bytes(read_count);
+            *bytes = Bytes::copy_from_slice(&buffer.filled()[filled_count..]);
+            buffer.set_filled(filled_count);
+        } else {
+            let byte_count = times.count_simultaneous_bytes(bytes.len()).min(buffer.remaining());
+            buffer.put_slice(&bytes.split_to(byte_count));
         }
-        let byte_count = input.len().min(buffer.remaining());
-        buffer.put_slice(&input.split_to(byte_count));
+        times.consume_input(bytes.len());
         Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for LentStream<'_, '_> {
+impl AsyncWrite for LentStream<'_, '_, '_> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }

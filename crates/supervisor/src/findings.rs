@@ -177,7 +177,7 @@ impl Supervisor {
         }
         self.findings.silent_gateway_count.store(gateway_count - count_gateways(&nodes), Ordering::Relaxed);
         let faults = self.list_fault_spans();
-        self.findings.inspector.lock().mark_delayed_writes(&faults);
+        self.findings.inspector.lock().end_inspection(&faults);
         if settings.is_spread() {
             self.replicate_collected_count().await;
         }

@@ -215,6 +215,10 @@ pub struct Inspector {
     draws: SuspectDraws,
     direct_reads: DirectReads,
     storms: SuspectStorms,
+    /// The gateways that have answered since the last `end_inspection`.
+    answered_gateways: BTreeSet<Peer>,
+    /// The gateways that did not answer the last inspection, and have not since.
+    silent_gateways: BTreeSet<Peer>,
     /// Of each `Observation::RecordsUnchecked`.
     unchecked_keys: Vec<Vec<String>>,
     selection_counts: BTreeMap<Peer, BTreeMap<FaultId, u64>>,
@@ -252,6 +256,8 @@ impl Inspector {
             draws,
             direct_reads,
             storms,
+            answered_gateways: BTreeSet::new(),
+            silent_gateways: BTreeSet::new(),
             unchecked_keys: Vec::new(),
             selection_counts,
             dropped_count,
@@ -391,11 +397,17 @@ impl Inspector {
         self.writes.advance_time(node, &progress);
         self.draws.remove_acquitted(&self.writes);
         if matches!(node, Peer::Producer(_)) {
-            let gateways = self.nodes.keys().filter(|node| matches!(node, Peer::Producer(_)));
-            self.storms
-                .advance_time(gateways.map(|gateway| self.get_local_time(*gateway)).min().unwrap_or(0));
+            self.answered_gateways.insert(node);
+            self.silent_gateways.remove(&node);
+            let report_times = self.list_gateways().map(|gateway| self.get_local_time(gateway));
+            self.storms.advance_time(report_times.min().unwrap_or(0));
         }
         inquiry_progress
+    }
+
+    /// Those that have ever answered.
+    fn list_gateways(&self) -> impl Iterator<Item = Peer> {
+        self.nodes.keys().copied().filter(|node| matches!(node, Peer::Producer(_)))
     }
 
     fn update_subjects(&mut self, node: Peer, inquiry: &Inquiry, answer: &InquiryAnswer) {
@@ -463,8 +475,10 @@ impl Inspector {
     }
 
     /// Call after each inspection, because a cancelled write is forgotten.
-    pub fn mark_delayed_writes(&mut self, faults: &[FaultSpan]) {
+    pub fn end_inspection(&mut self, faults: &[FaultSpan]) {
         self.writes.mark_delayed_writes(faults);
+        let answered = std::mem::take(&mut self.answered_gateways);
+        self.silent_gateways = self.list_gateways().filter(|gateway| !answered.contains(gateway)).collect();
     }
 
     /// The findings and the undecided or unchecked requests that would be lost with this inspector.
@@ -477,7 +491,8 @@ impl Inspector {
     /// Also returns whether the app's requests in the next seconds may decide a further finding with a matching key
     /// or, for a final list, whether further inquiries may.
     pub fn list_findings(&self, options: &ListOptions, unix_ms: u64) -> (FindingList, bool) {
-        let storms = self.storms.judge_storms(options);
+        let silent_unix_ms = self.silent_gateways.iter().map(|gateway| self.get_local_time(*gateway)).min();
+        let storms = self.storms.judge_storms(options, silent_unix_ms);
         let ignored = &self.settings.ignore;
         let is_reported = |name| !ignored.contains(&name);
         let reads = self.direct_reads.judge_reads(options, unix_ms);

@@ -37,6 +37,10 @@ struct SuspectStorm {
 type Answers = HashMap<u64, Vec<AnsweredRequest>>;
 
 impl SuspectStorm {
+    fn expects_answers_after(&self, unix_ms: u64) -> bool {
+        self.expected.retry_ranges_unix_ms.iter().any(|range| unix_ms < range.end)
+    }
+
     fn find_cause(&self, answers: &Answers) -> StormCause {
         if let Some(cause) = self.final_cause {
             return cause;
@@ -127,7 +131,7 @@ impl SuspectStorms {
     /// A gateway has lost observations that it made after `unix_ms`.
     pub fn record_gap(&mut self, unix_ms: u64) {
         for storm in &mut self.storms {
-            storm.has_gap |= storm.expected.retry_ranges_unix_ms.iter().any(|range| unix_ms < range.end);
+            storm.has_gap |= storm.expects_answers_after(unix_ms);
         }
     }
 
@@ -145,12 +149,18 @@ impl SuspectStorms {
         self.answer_count = self.answers.values().map(Vec::len).sum();
     }
 
-    /// Each with the keys of its request.
-    pub fn judge_storms(&self, options: &ListOptions) -> impl Iterator<Item = (&[String], Judgement)> {
-        self.storms.iter().map(|storm| {
+    /// Each with the keys of its request. A gateway has been silent since `silent_unix_ms`.
+    pub fn judge_storms(
+        &self,
+        options: &ListOptions,
+        silent_unix_ms: Option<u64>,
+    ) -> impl Iterator<Item = (&[String], Judgement)> {
+        self.storms.iter().map(move |storm| {
+            let may_lack_answers = silent_unix_ms.is_some_and(|unix_ms| storm.expects_answers_after(unix_ms));
             let judgement = match storm.find_cause(&self.answers) {
                 StormCause::WaitingTasks => Judgement::Correct,
                 StormCause::Unknown => Judgement::Undecidable,
+                StormCause::RetryLoop if may_lack_answers => Judgement::Undecidable,
                 StormCause::RetryLoop => {
                     let fault = storm.fault_id.and_then(|id| describe_fault(options.faults, id));
                     Judgement::Defect(Box::new(Finding { fault, ..storm.finding.clone() }))

@@ -94,6 +94,8 @@ pub struct Network {
     pub policy: RoundPolicy,
     pub ready_rounds: BTreeSet<u64>,
     pub faults: Vec<FaultSpan>,
+    /// It answers no inquiry.
+    pub silent_node: Option<Peer>,
     settings: FindingSettings,
     observers: BTreeMap<Peer, NodeObserver>,
     pub inspector: Inspector,
@@ -141,6 +143,7 @@ impl Network {
             policy: RoundPolicy::new(&COMMITTEE),
             ready_rounds: BTreeSet::new(),
             faults: vec![fault],
+            silent_node: None,
             observers: nodes.map(|node| (node, NodeObserver::new(settings.clone()))).collect(),
             inspector: Inspector::new(settings.clone(), 1, 2),
             settings,
@@ -388,12 +391,13 @@ impl Network {
                     self.inspector.create_inquiry(node, probes.clone(), node == self.get_running_gateway());
                 (node, self.answer_inquiry(node, &inquiry), inquiry)
             };
+            let nodes = self.observers.keys().filter(|node| self.silent_node != Some(**node));
             // The supervisor asks all nodes concurrently.
-            for (node, answer, inquiry) in Vec::from_iter(self.observers.keys().map(ask_node)) {
+            for (node, answer, inquiry) in Vec::from_iter(nodes.map(ask_node)) {
                 self.inspector.apply_answer(node, &inquiry, answer);
             }
         }
-        self.inspector.mark_delayed_writes(&self.faults);
+        self.inspector.end_inspection(&self.faults);
     }
 
     pub fn list_findings(&mut self, key: Option<&str>, is_final: bool) -> (FindingList, bool) {

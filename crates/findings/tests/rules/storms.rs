@@ -268,3 +268,20 @@ fn storm_is_unchecked_if_its_answers_may_be_lost() {
         );
     }
 }
+
+#[test]
+fn storm_is_unchecked_while_a_silent_gateway_may_have_its_answers() {
+    for (delay_ms, answer_count, silent_counts, final_count) in
+        [(0, 60, (0, 1), 0), (0, 0, (0, 1), 1), (40_000, 0, (1, 0), 1)]
+    {
+        let mut network = create_refusing_network(WRITE, true);
+        network.advance_time(delay_ms);
+        answer_tasks(&network, OTHER_GATEWAY, WRITE, answer_count);
+        network.silent_node = Some(OTHER_GATEWAY);
+        network.advance_time(100_000);
+        let (list, _) = network.list_findings(None, true);
+        assert_eq!((list.findings.len(), list.unchecked_request_count), silent_counts, "delay_ms={delay_ms}");
+        network.silent_node = None;
+        assert_eq!(network.exit_app().len(), final_count, "answer_count={answer_count}");
+    }
+}
