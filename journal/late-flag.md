@@ -81,6 +81,12 @@ An operator sees every signed reading, and a new process has no record of which 
 By reading alone, these did not work: a false claim to have stored a reading, which counts for one operator only; a reading that only the liar has, which the
 writer sends on to the others; and a delayed commit of a reservation, since any writer closes a saved draw's round after 3 s.
 
+## Early rounds
+
+One invariant replaces the separate rules for signers that are healed, paused, restarted or cut off: **no operator releases a value before its due time until two operators have
+stored that round durably.** So any two replies that follow a draw's commit include every round that was public before it. A height that an operator knew when it listed a
+round also precedes that operator's release, which exempts the draws up to it.
+
 ## What no design removes
 
 Suppose that the gateway may lose its state at any time, that any one other node may be hostile or silent, and that a draw must resolve without those two. Order
@@ -100,3 +106,7 @@ So in some run both flags are still possible when the value is public. The desig
 | The gateway is cut off from two operators for 20 rounds, and returns while another's takeover is uncommitted | The order of the two headers decides. |
 
 Either flag is true in the last two rows, and the outcome is the same: a draw is timely only on a signed reading from before its round.
+
+A third window opens if a draw has no cutoff when its round is due, one operator lists that round as early, another does not, and the third is unreachable for 2 s.
+A gateway without state cannot tell a hostile claim from a true one that the unreachable operator shares. Waiting for that operator would stop all later draws of the gateway,
+and ignoring the claim lets a draw on a known value pass. So the draw is late, and a hostile operator could choose that. No fault makes an operator send such a claim.

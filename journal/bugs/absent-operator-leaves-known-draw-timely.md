@@ -11,9 +11,12 @@ arrival.
 **Fix:** An unchanged entry keeps the time of its first arrival. A changed one does not, since its operator could otherwise
 supply the signature once that is public.
 
-**Still open:** A gateway that restarts after the due time has lost the time of arrival, so that variant of the test is expected
-to fail. Left to try: store the proof with the gateway's clocks.
+A gateway that restarted after the due time had lost the time of arrival. Since [two operators store](../late-flag.md#early-rounds)
+each early round, one report now counts unless both other operators refute it, within 2 s of the disagreement.
 
-**Cost:** None.
+**Rejected:** Storing the proof with the gateway's clocks. It would not cover a wipe, a takeover or a paused gateway.
 
-**Test:** `test_absent_operator_leaves_known_draw_timely`.
+**Cost:** While one operator is unreachable, a hostile one [can flag a timely draw](late-flag-decided-after-value-is-public.md)
+after its value is public.
+
+**Tests:** `test_absent_operator_leaves_known_draw_timely` and `one_report_of_a_due_early_round_counts_unless_both_other_operators_refute_it`.

@@ -15,7 +15,8 @@ ones, do not wait.
 **Why the rest is open:** A draw that is admitted in time can be committed after its round's due time. Its header is signed by then,
 and any block with that header is valid. Take the same blocks once before the due time and once after it, from a leader that states
 the same `proposer_time_ms`. The chains are equal, so no function of the chain flags only the second. A voting rule would have to
-read a clock, and a further field in the headers is format 2.
+read a clock, and a further field in the headers is format 2. A gateway cannot withdraw the header either, since it may already be in a paused leader's socket.
+It could state a cutoff in a later record, but that takes a position, and verifiers that follow format 1 would compute another flag from the same export.
 
 **Tests:** `test_format_1_draw_on_public_round_is_not_late`, `test_format_1_draw_on_public_round_is_refused_during_outage`, and
 `test_format_1_delayed_draw_is_not_late`, which is expected to fail.

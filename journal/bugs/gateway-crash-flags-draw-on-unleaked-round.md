@@ -9,15 +9,13 @@ flagged the draw, so a leader that held the first header chose the flag.
 draws that were saved before the drift.
 
 **Fix:** If an early round could raise such a batch's cutoff, the writer states none until its gateway has read the batch's rounds from
-the payload. An operator exempts the heights whose readings it had before it sent its partial for the round. The time of the
-combination would be too late, since the other signer may have published the round by then.
+the payload. An operator exempts the heights whose readings it had before it computed the round, which
+[precedes the release](../late-flag.md#early-rounds).
 
 **Rejected:** The raised cutoff as part of the stored reading. It follows the operators' replies, so it would need a second exchange.
 
 **Cost:** Such draws wait up to 1 s more per 256 blocks. An embedded client keeps no payloads, so it waits for a gateway's takeover,
 after 20 rounds. Batches never wait.
 
-**What remains:** An operator forgets the exempt heights when it restarts. A draw without a cutoff on the early round itself is then late.
-
 **Tests:** `test_gateway_crash_flags_draw_on_unleaked_round`, `another_process_flags_only_the_batches_that_name_an_early_round` and
-`an_early_round_exempts_only_the_draws_whose_readings_preceded_the_partial`.
+`an_early_round_exempts_only_the_draws_whose_readings_preceded_its_computation`.

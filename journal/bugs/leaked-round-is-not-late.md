@@ -13,8 +13,7 @@ selected draw, which was saved before the leak and stays timely. On demand, only
 **Rejected:** Refusing the round and skipping it in `next_draw_round`. Each leak would move the later draws one period further
 away, and `app-hostile` leaks faster than that under load.
 
-**Cost:** Under `app-hostile`, a correct app's draw is late if it follows the selected one on the same round. After an operator's
-restart, so is a selected draw that had no cutoff yet.
+**Cost:** Under `app-hostile`, a correct app's draw is late if it follows the selected one on the same round.
 
 **What remains:** Two operators that keep a leak secret send exactly the messages of honest ones, so no design flags that. No fault
 does it.

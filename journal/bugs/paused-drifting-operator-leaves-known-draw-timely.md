@@ -14,6 +14,4 @@ The third does not, since it cannot know which draws preceded the round.
 
 **Cost:** Two messages per early round and signer.
 
-**What remains:** A signer that restarts or loses the connection before the attestation arrives does not list the round, so only the other one does.
-
 **Test:** `a_signer_that_is_healed_before_the_answer_lists_an_early_round_only_on_a_valid_signature`.

@@ -9,12 +9,12 @@ either.
 **Cause:** An early round was announced once, and was accepted only by an operator that had its partial in memory.
 
 **Fix:** Every operator lists each announced round whose signature is valid, and each connection repeats the announcements.
-They carry the signer's saved height, since an operator that has missed readings would otherwise flag earlier draws. Still
-open: an operator serves a round before any announcement of it has arrived. Left to try: serve it only after an
-acknowledgement.
+They carry the signer's saved height, since an operator that has missed readings would otherwise flag earlier draws. That left an
+isolated operator, which served a round before any announcement had arrived. So a round is now released only once
+[two operators have stored it](../late-flag.md#early-rounds), and the announcement is repeated every second until then.
 
-**Cost:** The message `EarlyRound`. For each early round, the third operator checks one pairing and writes
-`early-rounds.json`.
+**Cost:** The messages `EarlyRound` and `EarlyRoundAck`. For each early round, the third operator checks one pairing and writes
+`early-rounds.json`. The release waits for a round trip and an fsync, or for the due time if two operators cannot write.
 
-**Test:** `test_restarted_signer_leaves_known_draw_timely`, and `crates/operator/tests/operators/early_rounds.rs`, whose last
-test shows the open part and is expected to fail.
+**Tests:** `test_restarted_signer_leaves_known_draw_timely`, `test_unstored_early_round_is_public` and
+`crates/operator/tests/operators/early_rounds.rs`.

@@ -8,14 +8,13 @@ on `next_draw_round` were `late`, as were draws that selected their own leak.
 **Cause:** `get_published_round` reports the highest computed round up to the drifted clock, even if only a leak has
 published it. The gateway makes that its minimum cutoff.
 
-**Fix:** None was attempted. Left to try: report only rounds that are due by the machine's clock, since the replies list the
-early ones separately. `select_round` must also keep leaks until they are due by that clock.
+**Fix:** It reports only rounds that are due by the machine's clock, and `select_round` keeps leaks until then. That alone would
+miss the rounds that two drifting operators sign on request. So the acknowledgement of an early round states whether the sender's
+clock has reached it. If both clocks have, the replies list all rounds up to it as `drift_rounds`.
 
-**Cost:** None.
+**Cost:** A field in the replies and in the acknowledgements.
 
-**Test:** `test_single_drift_flags_unleaked_rounds`, which is expected to fail.
+**Undone attempt:** `a71c60a` had this design, and was reverted for [three](ended-drift-flags-next-draw.md) [wrong](running-drift-flags-timely-draw.md)
+[flags](delayed-acknowledgement-reports-drift.md).
 
-**Undone attempt:** In `a71c60a`, an operator released an early round only once two had fsynced it. That passed this bug's test and those of the
-absent and the restarted operator. But `a_draw_is_late_while_two_drifting_operators_have_published_its_round` then failed, and the
-model tester `acks` found two new ways to make a timely draw `late`: a drift's range kept its first saved height, and a round that fell due
-while it waited for its acknowledgement counted as a drift.
+**Tests:** `test_single_drift_flags_unleaked_rounds` and `a_drift_is_reported_only_while_two_operators_drift`.

@@ -1,19 +1,24 @@
 """Draws on rounds that drifting operators have published before their due times."""
 
+import shutil
 import signal
 import time
 
 import pytest
 
 from harness.conditions import require_setup, wait_until
+from harness.draws import assert_late_draw, assert_timely_draw, block_writes
 from harness.processes import send_signal
 from harness.records import build_draw
 
 
-def assert_late_draw(network, receipt):
-    draw = network.get_draw(receipt["first_position"], wait_s=45)
-    require_setup(draw["status"] == "ready", f"the draw is {draw}")
-    assert draw["late"], "a draw on a known value is not late"
+def wait_for_file(network, path):
+    require_setup(wait_until((network.directory / path).exists, 30), f"{path} is missing")
+
+
+def wait_for_public_round(network, round_number):
+    is_public = wait_until(lambda: network.call_node(f"/public/{round_number}", role="operators").status == 200, 90)
+    require_setup(is_public, f"round {round_number} is not public")
 
 
 def test_restarted_signer_leaves_known_draw_timely(start_network):
@@ -40,10 +45,7 @@ def test_restarted_signer_leaves_known_draw_timely(start_network):
     assert_late_draw(network, receipt)
 
 
-@pytest.mark.parametrize(
-    "has_gateway_restart",
-    [False, pytest.param(True, marks=pytest.mark.open_bug("a draw on a known value is not late"))],
-)
+@pytest.mark.parametrize("has_gateway_restart", [False, True])
 def test_absent_operator_leaves_known_draw_timely(start_network, has_gateway_restart):
     """Only operator 1 answers until the round is due, and operator 2 has missed the announcement."""
     network = start_network('beacon_period = "1s"')
@@ -66,7 +68,6 @@ def test_absent_operator_leaves_known_draw_timely(start_network, has_gateway_res
     assert_late_draw(network, receipt)
 
 
-@pytest.mark.open_bug("a timely draw is late")
 def test_single_drift_flags_unleaked_rounds(start_network):
     """Operator 0 is paused, so the gateway needs the reply of the drifting one."""
     network = start_network('beacon_period = "1s"')
@@ -87,21 +88,75 @@ def test_single_drift_flags_unleaked_rounds(start_network):
     assert not draw["late"], "a timely draw is late"
 
 
-@pytest.mark.open_bug("the selected draw is late")
 def test_operator_restart_flags_selected_draw(start_network):
-    """Directories at the paths of two operators' readings keep the draw from getting its cutoff before the resume."""
+    """Two operators store no reading, so the draw gets its cutoff only after the resume."""
     network = start_network('beacon_period = "1s"')
-    directories = [network.directory / f"operators/{index}" for index in range(3)]
-    for directory in directories[1:]:
-        (directory / "readings.json").mkdir(parents=True)
-    network.inject_fault("leak_round", key="leak")
-    receipt = network.save_records([build_draw("selected", network.get_status()["next_draw_round"] + 30, "leak")])
-    paths = [directories[0] / "readings.json", *(directory / "early-rounds.json" for directory in directories)]
-    require_setup(wait_until(lambda: all(path.exists() for path in paths), 20), "no round leaked")
-    network.stop_nodes()
-    for directory in directories[1:]:
-        (directory / "readings.json").rmdir()
+    with block_writes(network, "readings.json", [1, 2]):
+        network.inject_fault("leak_round", key="leak")
+        receipt = network.save_records([build_draw("selected", network.get_status()["next_draw_round"] + 30, "leak")])
+        paths = [network.directory / f"operators/{index}/early-rounds.json" for index in range(3)]
+        has_anchors = wait_until(lambda: all(path.exists() and "block_hash" in path.read_text() for path in paths), 20)
+        require_setup(has_anchors, "no round leaked")
+        network.stop_nodes()
     network.start_nodes()
-    draw = network.get_draw(receipt["first_position"], wait_s=60)
-    require_setup(draw["status"] == "ready", f"the draw is {draw}")
-    assert not draw["late"], "the selected draw is late"
+    assert_timely_draw(network, receipt)
+
+
+def test_restored_backup_ignores_stored_leak_height(tmp_path, start_network):
+    """The operators keep their files, but the restored chain has other blocks up to the selected draw's height."""
+    network = start_network('beacon_period = "1h"')
+    network.stop_nodes()
+    shutil.copytree(network.directory, tmp_path / "backup")
+    network.start_nodes()
+    network.save_values(range(100))
+    network.inject_fault("leak_round", key="leak")
+    leak_height = network.save_records([build_draw("selected", 9, "leak")])["height"]
+    wait_for_public_round(network, 9)
+    network.stop_nodes()
+    shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    network.start_nodes()
+    receipt = network.save_records([build_draw("known", 9)])
+    require_setup(receipt["height"] <= leak_height, f"the height is {receipt['height']}, above {leak_height}")
+    assert wait_until(lambda: network.get_draw(receipt["first_position"])["late"], 30)
+
+
+def test_unstored_early_round_is_public(start_network):
+    network = start_network('beacon_period = "1h"')
+
+    def is_public():
+        return network.get_json("/public/latest", role="operators")["round"] == 9
+
+    with block_writes(network, "early-rounds.json", [2]):
+        with block_writes(network, "early-rounds.json", [1]):
+            network.inject_fault("leak_round", key="leak")
+            network.save_records([build_draw("selected", 9, "leak")])
+            wait_for_file(network, "operators/0/early-rounds.json")
+            assert not wait_until(is_public, 2), "only one operator has stored a public round"
+        assert wait_until(is_public, 20)
+
+
+def test_later_drift_flags_saved_draw(start_network):
+    """Two operators reply only after the drift has started."""
+    network = start_network('beacon_period = "1s"')
+    with block_writes(network, "readings.json", [0, 1]):
+        round_number = network.get_status()["next_draw_round"] + 12
+        receipt = network.save_records([build_draw("timely", round_number)])
+        wait_for_file(network, "operators/2/readings.json")
+        time.sleep(1)
+        network.inject_fault("beacon_drift", operators=[0, 1], offset="-1h")
+        wait_for_public_round(network, round_number + 1)
+        later_receipt = network.save_records([build_draw("known", round_number + 1)])
+    assert_late_draw(network, later_receipt)
+    assert_timely_draw(network, receipt)
+
+
+def test_running_drift_flags_timely_draw(start_network):
+    """Two operators reply only after their clocks have reached the draw's round."""
+    network = start_network('beacon_period = "1s"')
+    network.inject_fault("beacon_drift", operators=[0, 1], offset="-10s")
+    wait_for_file(network, "operators/0/early-rounds.json")
+    with block_writes(network, "readings.json", [0, 1]):
+        round_number = network.get_status()["next_draw_round"] + 25
+        receipt = network.save_records([build_draw("timely", round_number)])
+        wait_for_public_round(network, round_number + 1)
+    assert_timely_draw(network, receipt)

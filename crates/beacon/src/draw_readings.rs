@@ -15,8 +15,8 @@ use wildgate_types::{
 };
 
 use crate::BeaconLedger;
-use crate::early_rounds::{BatchRounds, EarlyRoundChecker, MissingBatchRounds};
-use crate::reading_subject::Subject;
+use crate::early_rounds::{BatchRounds, CutoffBlocker, EarlyRoundChecker};
+use crate::reading_subject::{INQUIRY_TIMEOUT, Subject};
 use crate::uncovered_batches::UncoveredBatches;
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(500);
@@ -36,6 +36,7 @@ pub struct DrawReadings {
     last_round: Round,
     /// The ledger's height at the last update.
     last_height: Height,
+    last_update_time: Duration,
     checker: EarlyRoundChecker,
     has_unsaved_clock: bool,
 }
@@ -57,6 +58,7 @@ impl DrawReadings {
             waiting_clocks: covering_clocks,
             last_round: Round(0),
             last_height: Height(0),
+            last_update_time: Duration::ZERO,
             has_unsaved_clock: false,
         }
     }
@@ -99,6 +101,7 @@ impl DrawReadings {
         sign_hash: &dyn Fn(&Digest) -> Ed25519Signature,
     ) -> Vec<ReadingList> {
         let Some(round) = self.read_round(unix_ms, ledger) else { return Vec::new() };
+        self.last_update_time = now;
         let uncovered = ledger.get_cutoffs().get_uncovered_batches();
         if (self.last_round, self.last_height) != (round, ledger.get_height()) {
             (self.last_round, self.last_height) = (round, ledger.get_height());
@@ -114,6 +117,9 @@ impl DrawReadings {
                 subject.stated_height = ledger.get_height();
             }
             subject.has_inquiry_ended |= subject.inquiry_end_time.is_some_and(|time| time <= now);
+            if let Some((_, height)) = subject.reply_deadline.take_if(|(time, _)| *time <= now) {
+                subject.timed_out_height = height;
+            }
             if subject.next_send_time <= now && subject.stated_height < subject.last_draw_height {
                 subject.next_send_time = now + RESEND_INTERVAL;
                 let (covered_height, readings) = (subject.covered_height, subject.readings.build_list());
@@ -205,7 +211,7 @@ impl DrawReadings {
             let round = round.max(subject.get_min_round());
             subject.min_cutoff = WriterClock { round, verified_height: ledger.get_height() };
         }
-        subject.early_reports[operator.to_usize()].replace_rounds(&list.early_rounds, own_round);
+        subject.early_reports[operator.to_usize()].replace_rounds(&list, own_round);
         subject.record_reply(now, &self.committee, ledger, operator, list);
         subject.has_inquiry_ended |= subject.count_replies() == OPERATOR_COUNT && is_own;
     }
@@ -239,12 +245,21 @@ impl DrawReadings {
             let batches = batches.into_iter().flat_map(|batches| batches.list_from(first_height));
             let mut rounds = BTreeMap::from([(clock.verified_height, clock.round)]);
             subject.blocked_height = None;
+            let reply_heights = subject.list_stored_heights(clock.round);
             for batch in batches.take_while(|batch| batch.height <= clock.verified_height) {
                 let round = rounds.entry(batch.height).or_insert(clock.round);
-                match self.checker.find_known_round(&subject.early_reports, batch, *round) {
+                let (reports, has_timed_out) =
+                    (&subject.early_reports, batch.height <= subject.timed_out_height);
+                match self.checker.find_known_round(reports, batch, *round, reply_heights, has_timed_out) {
                     Ok(known_round) => *round = known_round.unwrap_or(*round),
-                    Err(MissingBatchRounds) => {
-                        subject.blocked_height = Some(batch.height);
+                    Err(blocker) => {
+                        match blocker {
+                            CutoffBlocker::MissingBatchRounds => subject.blocked_height = Some(batch.height),
+                            CutoffBlocker::MissingReply => {
+                                let end_time = self.last_update_time + INQUIRY_TIMEOUT;
+                                subject.reply_deadline = Some((end_time, subject.last_draw_height));
+                            }
+                        }
                         rounds.retain(|height, _| *height < batch.height);
                         break;
                     }

@@ -48,6 +48,10 @@ pub(crate) struct Subject {
     pub next_send_time: Duration,
     /// The height at which the last header's cutoffs stopped, because a batch's rounds were missing.
     pub blocked_height: Option<Height>,
+    /// While two replies disagree on an early round: the end of the wait for the third, and `last_draw_height` at its start.
+    pub reply_deadline: Option<(Duration, Height)>,
+    /// The draws up to this height have had that wait.
+    pub timed_out_height: Height,
 }
 
 impl Subject {
@@ -56,13 +60,18 @@ impl Subject {
         self.blocked_height.filter(|height| *height > self.stated_height)
     }
 
-    /// The highest height up to which a quorum of operators has stored a reading of `round` or earlier.
-    fn find_stored_height(&self, round: Round) -> Height {
-        let mut heights = self.replies.each_ref().map(|reply| {
+    /// By operator: the highest height up to which it has stored a reading of `round` or earlier.
+    pub fn list_stored_heights(&self, round: Round) -> [Height; OPERATOR_COUNT] {
+        self.replies.each_ref().map(|reply| {
             let clocks =
                 reply.iter().flat_map(|reply| &reply.stored_clocks).filter(|clock| clock.round <= round);
             clocks.map(|clock| clock.verified_height).max().unwrap_or_default()
-        });
+        })
+    }
+
+    /// The highest height up to which a quorum of operators has stored a reading of `round` or earlier.
+    fn find_stored_height(&self, round: Round) -> Height {
+        let mut heights = self.list_stored_heights(round);
         heights.sort_unstable();
         heights[OPERATOR_COUNT - OPERATOR_QUORUM]
     }
@@ -78,7 +87,7 @@ impl Subject {
         let readings = self.readings.get_readings();
         let index = readings.partition_point(|reading| reading.clock.verified_height <= self.stated_height);
         let WriterClock { round, verified_height } =
-            readings.get(index).filter(|_| self.has_inquiry_ended)?.clock;
+            readings.get(index).filter(|_| self.has_inquiry_ended && self.reply_deadline.is_none())?.clock;
         let mut unmatched_rounds = self.replies.iter().flatten().filter_map(|reply| reply.unmatched_round);
         let stored_height = verified_height.min(self.find_stored_height(round));
         (stored_height > self.stated_height && unmatched_rounds.all(|other| other >= round))

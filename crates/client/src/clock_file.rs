@@ -1,21 +1,44 @@
 //! Keeps a writer's covering clocks across a crash of its process. `docs/formats.md` has the format.
 //!
-//! The file is not fsynced, since the operators store a reading before a header states it. It keeps the readings
-//! that have not reached them: without it, those draws can become late.
+//! It keeps the readings that have not reached the operators: without it, those draws can become late. A thread
+//! fsyncs it, and nothing waits for that, since the operators store a reading before a header states it.
 
 use std::fs::File;
 use std::io::{self, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::mpsc;
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use wildgate_node::data_dir::sync_parent_directories;
 use wildgate_types::{CoveringClock, Digest, WriterClock, encode_value, hash_parts};
 
 const FORMAT_VERSION: u32 = 2;
+/// Bounds the fsyncs under a stream of draws.
+const SYNC_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Starts a thread that fsyncs `file` after each request, and ends with the returned sender.
+fn start_sync_thread(file: File, path: &Path) -> io::Result<mpsc::SyncSender<()>> {
+    let (sender, requests) = mpsc::sync_channel(1);
+    let mut new_path = Some(path.to_owned());
+    std::thread::Builder::new().name("clock-file".into()).spawn(move || {
+        for () in requests {
+            match file.sync_data().and_then(|()| new_path.as_deref().map_or(Ok(()), sync_parent_directories))
+            {
+                Ok(()) => new_path = None,
+                Err(error) => tracing::warn!(%error, "cannot sync the clock readings that cover draws"),
+            }
+            std::thread::sleep(SYNC_INTERVAL);
+        }
+    })?;
+    Ok(sender)
+}
 
 pub struct ClockFile {
     file: File,
     network_id: Digest,
+    sync_requests: mpsc::SyncSender<()>,
     /// What the file held when it was opened.
     pub(crate) clocks: Vec<CoveringClock>,
 }
@@ -24,7 +47,9 @@ impl ClockFile {
     /// Creates the file if it is absent.
     pub fn open(path: &Path, network_id: Digest) -> io::Result<Self> {
         let file = File::options().read(true).write(true).create(true).truncate(false).open(path)?;
-        let (mut clock_file, mut bytes) = (Self { file, network_id, clocks: Vec::new() }, Vec::new());
+        let sync_requests = start_sync_thread(file.try_clone()?, path)?;
+        let (mut clock_file, mut bytes) =
+            (Self { file, network_id, sync_requests, clocks: Vec::new() }, Vec::new());
         clock_file.file.read_to_end(&mut bytes)?;
         let convert_clock = |clock| CoveringClock { clock, ..CoveringClock::default() };
         clock_file.clocks = match clock_file.decode_clocks::<WriterClock>(1, &bytes) {
@@ -51,7 +76,10 @@ impl ClockFile {
 
     /// One system call, which a crash cannot divide. The rest of a longer list may follow.
     pub(crate) fn write_clocks(&self, clocks: &[CoveringClock]) -> io::Result<()> {
-        self.file.write_all_at(&self.encode_clocks(FORMAT_VERSION, clocks), 0)
+        self.file.write_all_at(&self.encode_clocks(FORMAT_VERSION, clocks), 0)?;
+        // If the channel is full, the queued request covers this write.
+        _ = self.sync_requests.try_send(());
+        Ok(())
     }
 }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use wildgate_types::limits::OPERATOR_COUNT;
-use wildgate_types::{BlsSignature, Committee, Height, Message, OperatorIndex, Peer, Round, get_share_index};
+use wildgate_types::{BlsSignature, Committee, Message, OperatorIndex, Peer, Round, get_share_index};
 
 use crate::pacing::Pace;
 use crate::{MAX_BACKLOG_ROUND_COUNT, OperatorSigner, Recipient};
@@ -57,8 +57,6 @@ impl<Value, const CAPACITY: usize> BoundedMap<Value, CAPACITY> {
 /// A round for which this operator has only its own partial.
 pub struct PendingRound {
     pub recipients: BTreeSet<Recipient>,
-    /// The draws up to this height were saved before this operator sent its partial.
-    pub saved_height: Height,
 }
 
 pub enum PartialOutcome {
@@ -74,12 +72,9 @@ pub struct Exchange {
     signer: Box<dyn OperatorSigner>,
     /// See `get_share_index`.
     pub has_duplicate_share: bool,
-    /// Each with the `saved_height` at its signing.
-    partials: BoundedMap<(BlsSignature, Height), MAX_PENDING_ROUND_COUNT>,
+    partials: BoundedMap<BlsSignature, MAX_PENDING_ROUND_COUNT>,
     signatures: BoundedMap<BlsSignature, MAX_CACHED_ROUND_COUNT>,
     pending: BoundedMap<PendingRound, MAX_PENDING_ROUND_COUNT>,
-    /// The highest height whose commit a writer has reported to this process.
-    pub saved_height: Height,
     /// The next retry continues below this round.
     retried_round: Round,
     /// By operator.
@@ -101,7 +96,6 @@ impl Exchange {
             partials: BoundedMap::new(),
             signatures: BoundedMap::new(),
             pending: BoundedMap::new(),
-            saved_height: Height(0),
             retried_round: Round(0),
             partial_paces: [PARTIAL_PACE; _],
             invalid_partial_paces: [INVALID_PARTIAL_PACE; _],
@@ -127,12 +121,13 @@ impl Exchange {
     }
 
     fn load_partial(&mut self, round: Round) -> BlsSignature {
-        self.partials.get_or_insert(round, || (self.signer.sign_partial(round), self.saved_height)).0
+        *self.partials.get_or_insert(round, || self.signer.sign_partial(round))
     }
 
-    /// The `saved_height` at which this operator signed its partial for `round`, if that is cached.
-    pub fn get_signing_height(&self, round: Round) -> Option<Height> {
-        self.partials.values.get(&round).map(|(_, height)| *height)
+    /// Whether the partials of `other` equal this operator's, so that the two compute no round.
+    pub fn has_same_share(&self, other: OperatorIndex) -> bool {
+        get_share_index(self.index, self.has_duplicate_share)
+            == get_share_index(other, self.has_duplicate_share)
     }
 
     /// An invalid `signature` counts toward the limit on the checks that `sender` can cause.
@@ -172,7 +167,7 @@ impl Exchange {
         messages: &mut Vec<(Peer, Message)>,
     ) {
         self.send_request(round, messages);
-        let create_round = || PendingRound { recipients: BTreeSet::new(), saved_height: self.saved_height };
+        let create_round = || PendingRound { recipients: BTreeSet::new() };
         self.pending.get_or_insert(round, create_round).recipients.extend(recipients);
     }
 

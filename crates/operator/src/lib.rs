@@ -8,7 +8,10 @@
 //!
 //! [`Operator`] has all of the logic for rounds and no IO; [`run_operator`] connects it to sockets and a clock.
 
+mod chain_anchors;
 mod clock;
+mod drift_steps;
+mod early_release;
 mod early_round_file;
 mod equivocation;
 mod exchange;
@@ -24,6 +27,7 @@ mod selection_route;
 mod state_file;
 mod threshold;
 
+pub use early_round_file::EarlyRoundSnapshot;
 pub use keys::{OperatorKeys, OperatorSigner};
 pub use operator::{EARLY_ROUND_MERGE_THRESHOLD, MAX_BACKLOG_ROUND_COUNT, Operator};
 pub use outbox::Recipient;

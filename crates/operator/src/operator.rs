@@ -5,14 +5,18 @@ use std::sync::Arc;
 
 use wildgate_beacon::{RoundPolicy, sign_attestation};
 use wildgate_node::{BeaconFaults, RequestAction, RequestFault};
-use wildgate_types::limits::MAX_EARLY_ROUND_COUNT;
+use wildgate_types::limits::{MAX_EARLY_ROUND_COUNT, OPERATOR_COUNT};
 use wildgate_types::{
     BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message, OperatorIndex, Peer,
     PublishedRound, ReadingList, Round,
 };
 
 use crate::OperatorSigner;
+use crate::chain_anchors::ChainAnchors;
 use crate::clock::{convert_to_real_ms, read_clock};
+use crate::drift_steps::DriftSteps;
+use crate::early_release::EarlyRelease;
+use crate::early_round_file::EarlyRoundSnapshot;
 use crate::equivocation::FalseValueId;
 use crate::exchange::{Exchange, PartialOutcome, PendingRound, list_other_operators};
 use crate::outbox::{Recipient, RoundOutbox};
@@ -21,7 +25,7 @@ use crate::selected_rounds::MAX_ROUND_COUNT;
 
 /// The newest rounds that are published after a stall or a clock jump, newest first. Older ones are served on request.
 pub const MAX_BACKLOG_ROUND_COUNT: u64 = 128;
-/// From this many early rounds on, consecutive ones share an entry, which keeps the replies during a long drift small.
+/// From this many due or future early rounds on, entries are merged, which keeps the file and the replies small.
 pub const EARLY_ROUND_MERGE_THRESHOLD: usize = 1_024;
 /// The time between requests for a missing partial, and the longest time between timer inputs.
 const RETRY_INTERVAL_MS: u64 = 1_000;
@@ -48,7 +52,14 @@ pub struct Operator {
     /// The highest computed round that has been due by Unix time, which may have stepped back since.
     pub(crate) highest_due_round: Option<PublishedRound>,
     early_rounds: BTreeMap<Round, EarlyRound>,
-    has_unsaved_early_round: bool,
+    early_release: EarlyRelease,
+    /// The revision of the last result of `take_unsaved_early_rounds`.
+    snapshot_revision: u64,
+    anchors: ChainAnchors,
+    /// The highest height whose commit a writer has reported to this process.
+    saved_height: Height,
+    /// By the other operator of a drift.
+    drift_steps: [DriftSteps; OPERATOR_COUNT],
     last_retry_unix_ms: u64,
     messages: Vec<(Peer, Message)>,
     counters: BTreeMap<&'static str, u64>,
@@ -69,7 +80,11 @@ impl Operator {
             outbox,
             highest_due_round: None,
             early_rounds: BTreeMap::new(),
-            has_unsaved_early_round: false,
+            early_release: EarlyRelease::default(),
+            snapshot_revision: 0,
+            anchors: ChainAnchors::default(),
+            saved_height: Height(0),
+            drift_steps: Default::default(),
             last_retry_unix_ms: unix_ms,
             committee,
             index,
@@ -93,7 +108,12 @@ impl Operator {
         // The ending stall covers the rounds that fell due since the last timer input.
         self.skip_backlog(unix_ms);
         self.outbox.set_delay(faults.delay);
+        let previous_round = self.get_drift_round(unix_ms);
         self.faults = faults;
+        if self.get_drift_round(unix_ms) < previous_round {
+            self.drift_steps = Default::default();
+            self.messages.extend(list_other_operators(self.index).map(|peer| (peer, Message::DriftEnd)));
+        }
         self.handle_timer(unix_ms);
     }
 
@@ -108,7 +128,7 @@ impl Operator {
         {
             return;
         }
-        let (clock_ms, due_round) = (read_clock(&self.faults.drifts, unix_ms), self.get_clock_round(unix_ms));
+        let (clock_ms, due_round) = (read_clock(&self.faults.drifts, unix_ms), self.get_due_round(unix_ms));
         self.outbox.change_selected_rounds(|selected| {
             selected.select_round(fault, round, saved_height, clock_ms, due_round)
         });
@@ -124,6 +144,8 @@ impl Operator {
 
     pub fn handle_timer(&mut self, unix_ms: u64) {
         self.highest_due_round = self.find_highest_round(self.get_due_round(unix_ms));
+        self.acknowledge_early_rounds(unix_ms);
+        self.release_due_rounds(unix_ms);
         if self.faults.stall.is_some() {
             return self.skip_backlog(unix_ms);
         }
@@ -157,12 +179,38 @@ impl Operator {
             }
         }
         self.exchange.repeat_requests(&mut self.messages);
+        self.early_release.rounds.retain(|round, _| self.exchange.get_signature(*round).is_some());
+        let unreleased = self.early_release.rounds.values().take(MAX_BACKLOG_ROUND_COUNT as usize);
+        for early in Vec::from_iter(unreleased.map(|unreleased| unreleased.early)) {
+            self.request_acks(early);
+        }
     }
 
-    /// `list` must be from a writer. A round that this operator signs from now on flags none of the draws that it covers.
+    /// `list` must be from a writer. A round that this operator computes from now on flags none of the draws that it covers.
     pub fn record_readings(&mut self, list: &ReadingList) {
         let heights = list.readings.iter().map(|reading| reading.clock.verified_height);
-        self.exchange.saved_height = heights.fold(self.exchange.saved_height, Height::max);
+        self.saved_height = heights.fold(self.saved_height, Height::max);
+        if let Some(common_height) = self.anchors.raise_common_height(&list.readings) {
+            for restored in &self.anchors.restored_rounds {
+                if let Some(listed) = self.early_rounds.get_mut(&restored.published.round)
+                    && listed.first_round == restored.first_round
+                {
+                    listed.saved_height = restored.saved_height.min(common_height);
+                }
+            }
+        }
+        for round in self.anchors.take_announceable_rounds(list.covered_height) {
+            if let Some(&early) = self.early_rounds.get(&round) {
+                self.send_early_round(early);
+            }
+        }
+        // The next process needs the anchor while a draw that precedes an early round has no cutoff.
+        if let Some(anchor) = list.readings.last().and_then(|reading| reading.anchor)
+            && self.anchors.insert_anchor(anchor)
+            && self.early_rounds.values().any(|early| early.saved_height > list.covered_height)
+        {
+            self.early_release.revision += 1;
+        }
     }
 
     pub fn handle_message(&mut self, unix_ms: u64, peer: Peer, message: &Message) {
@@ -177,10 +225,10 @@ impl Operator {
                 match self.exchange.add_partial(unix_ms, sender, round, signature) {
                     PartialOutcome::Unneeded => {}
                     PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
-                    PartialOutcome::Combined(PendingRound { mut recipients, saved_height }) => {
+                    PartialOutcome::Combined(PendingRound { mut recipients }) => {
                         recipients.extend(self.producer_requests.remove_round(round));
                         self.increment_counter("combined_rounds");
-                        self.announce_early_round(unix_ms, round, saved_height);
+                        self.announce_early_round(unix_ms, round);
                         self.deliver_combined_round(unix_ms, round, recipients);
                         self.release_deliveries(unix_ms);
                     }
@@ -189,15 +237,24 @@ impl Operator {
             (Peer::Operator(sender), &Message::EarlyRound(early)) => {
                 self.handle_early_round(unix_ms, sender, early)
             }
+            (Peer::Operator(sender), &Message::EarlyRoundAck { round, is_clock_ahead }) => {
+                if is_clock_ahead && !self.exchange.has_same_share(sender) {
+                    self.record_drift_step(unix_ms, sender, round);
+                }
+                self.record_ack(unix_ms, sender, round);
+            }
+            (Peer::Operator(sender), Message::DriftEnd) => {
+                self.drift_steps[sender.to_usize()] = DriftSteps::default()
+            }
             (Peer::Producer(_), Message::RoundClosure(segment)) => self.handle_closure(unix_ms, segment),
             _ => {}
         }
+        self.acknowledge_early_rounds(unix_ms);
     }
 
-    /// Both signers of an early round compute it, so that any two replies to a writer include its proof.
+    /// A request for an early round is answered only once it is computed. `may_sign_round` must hold for `round`.
     fn join_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, round: Round) {
         if round > self.get_due_round(unix_ms)
-            && self.may_sign_round(unix_ms, round)
             && !self.exchange.contains_round(round)
             && self.exchange.answer_request(unix_ms, sender, round).is_some()
         {
@@ -218,31 +275,99 @@ impl Operator {
     }
 
     /// `round` has just been computed. The other signer may have restarted, or its drift may have ended.
-    fn announce_early_round(&mut self, unix_ms: u64, round: Round, saved_height: Height) {
+    fn announce_early_round(&mut self, unix_ms: u64, round: Round) {
         let is_early = round > self.get_due_round(unix_ms);
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
         let early = self.apply_leak_height(EarlyRound {
             first_round: round,
             published: PublishedRound { round, group_signature },
-            saved_height,
+            saved_height: self.saved_height,
         });
         if self.is_unlisted_early_round(unix_ms, &early) {
             self.record_early_round(unix_ms, early);
         }
+        self.early_release.withhold_round(early);
+        self.request_acks(early);
+    }
+
+    fn request_acks(&mut self, early: EarlyRound) {
+        self.early_release.request_ack(self.index, early.published.round);
+        self.send_early_round(early);
+    }
+
+    fn send_early_round(&mut self, early: EarlyRound) {
         self.messages.extend(list_other_operators(self.index).map(|peer| (peer, Message::EarlyRound(early))));
     }
 
-    /// An operator cannot tell whether an earlier process of it signed the round, so each lists every proven one.
-    fn handle_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, mut early: EarlyRound) {
-        let PublishedRound { round, group_signature } = early.published;
-        if self.is_unlisted_early_round(unix_ms, &early)
-            && self.exchange.verify_signature(unix_ms, sender, round, &group_signature)
+    fn acknowledge_early_rounds(&mut self, unix_ms: u64) {
+        for requester in (0..OPERATOR_COUNT as u8).map(OperatorIndex) {
+            for round in self.early_release.take_stored_rounds(requester) {
+                if requester == self.index {
+                    self.record_ack(unix_ms, requester, round);
+                } else {
+                    let is_clock_ahead = self.is_reached_by_drift(unix_ms, round);
+                    self.messages
+                        .push((Peer::Operator(requester), Message::EarlyRoundAck { round, is_clock_ahead }));
+                }
+            }
+        }
+    }
+
+    fn record_ack(&mut self, unix_ms: u64, operator: OperatorIndex, round: Round) {
+        let Some(recipients) = self.early_release.record_ack(operator, round) else { return };
+        self.outbox.add_deliveries(round, recipients);
+        if self.faults.stall.is_none() {
+            self.release_deliveries(unix_ms);
+        }
+    }
+
+    /// A round that is due needs no acknowledgement.
+    fn release_due_rounds(&mut self, unix_ms: u64) {
+        let due_round = self.get_due_round(unix_ms);
+        for (round, unreleased) in self.early_release.rounds.extract_if(..=due_round, |_, _| true) {
+            self.outbox.add_deliveries(round, unreleased.recipients);
+        }
+    }
+
+    /// The highest round that this operator signs on request, if its clock drifts so far ahead that it is not due.
+    fn get_drift_round(&self, unix_ms: u64) -> Option<Round> {
+        Some(self.get_clock_round(unix_ms))
+            .filter(|round| self.faults.stall.is_none() && *round > self.get_due_round(unix_ms))
+    }
+
+    /// A round that has fallen due, for example while its acknowledgement waited for the disk, shows no drift.
+    fn is_reached_by_drift(&self, unix_ms: u64, round: Round) -> bool {
+        round > self.get_due_round(unix_ms) && Some(round) <= self.get_drift_round(unix_ms)
+    }
+
+    /// The clock of `peer` has reached `round` early. A computed round alone does not show that, since it may have leaked.
+    fn record_drift_step(&mut self, unix_ms: u64, peer: OperatorIndex, round: Round) {
+        if let Some(&listed) = self.early_rounds.get(&round)
+            && self.is_reached_by_drift(unix_ms, round)
         {
-            if let Some(signing_height) = self.exchange.get_signing_height(round) {
-                early.saved_height = early.saved_height.min(signing_height);
+            let early = EarlyRound { saved_height: listed.saved_height.max(self.saved_height), ..listed };
+            let due_round = self.get_due_round(unix_ms);
+            self.drift_steps[peer.to_usize()].record_round(early, due_round);
+        }
+    }
+
+    /// The rounds that anyone can request, because this operator and another one both drift ahead.
+    pub fn list_drift_rounds(&self, unix_ms: u64) -> Vec<EarlyRound> {
+        let (due_round, drift_round) = (self.get_due_round(unix_ms), self.get_drift_round(unix_ms));
+        let steps = self.drift_steps.iter().flat_map(|steps| steps.list_steps(due_round));
+        steps.filter(|step| Some(step.published.round) <= drift_round).collect()
+    }
+
+    /// An operator cannot tell whether an earlier process of it signed the round, so each lists every proven one.
+    fn handle_early_round(&mut self, unix_ms: u64, sender: OperatorIndex, early: EarlyRound) {
+        let PublishedRound { round, group_signature } = early.published;
+        if self.is_unlisted_early_round(unix_ms, &early) {
+            if !self.exchange.verify_signature(unix_ms, sender, round, &group_signature) {
+                return;
             }
             self.record_early_round(unix_ms, self.apply_leak_height(early));
         }
+        self.early_release.request_ack(sender, round);
     }
 
     /// The draw that selected a round for a leak was saved before that leak.
@@ -254,15 +379,9 @@ impl Operator {
     }
 
     fn record_early_round(&mut self, unix_ms: u64, mut early: EarlyRound) {
-        let due_round = self.get_due_round(unix_ms);
         // This precedes the insertion, because a merge would lower the `saved_height` of `early`.
-        if self.early_rounds.len() >= EARLY_ROUND_MERGE_THRESHOLD {
-            match self.early_rounds.first_entry().filter(|entry| *entry.key() <= due_round) {
-                Some(entry) => _ = entry.remove(),
-                None => self.merge_early_rounds(),
-            }
-        }
-        self.has_unsaved_early_round = true;
+        self.merge_early_rounds(self.get_due_round(unix_ms));
+        self.early_release.revision += 1;
         if !self.is_unlisted_early_round(unix_ms, &early) {
             return;
         }
@@ -280,22 +399,28 @@ impl Operator {
         self.insert_early_round(early);
     }
 
-    pub(crate) fn insert_early_round(&mut self, early: EarlyRound) {
+    fn insert_early_round(&mut self, early: EarlyRound) {
         self.early_rounds.entry(early.published.round).or_insert(early);
     }
 
-    /// Merges the two closest entries, the lowest if several are, so that the list is bounded and loses no round.
-    /// A merge across a gap flags the draws on the rounds in it, so only a full list has one.
-    fn merge_early_rounds(&mut self) {
-        let pairs = self.early_rounds.values().zip(self.early_rounds.values().skip(1));
-        let closest =
-            pairs.min_by_key(|(lower, upper)| upper.first_round.0.saturating_sub(lower.published.round.0));
-        let Some((&lower, &upper)) = closest else { return };
-        if upper.first_round > lower.published.round.get_next()
-            && self.early_rounds.len() < MAX_EARLY_ROUND_COUNT
-        {
-            return;
-        }
+    /// Merges at most two entries, so that the list is bounded and loses no round: a draw may lack its cutoff long after
+    /// its round was due. A merge across a gap flags the draws on the rounds in it, so it takes the oldest due entries,
+    /// and others only if the list is full.
+    fn merge_early_rounds(&mut self, due_round: Round) {
+        let is_full = self.early_rounds.len() >= MAX_EARLY_ROUND_COUNT;
+        let due_count = self.early_rounds.range(..=due_round).count();
+        let mut pairs = self.early_rounds.values().zip(self.early_rounds.values().skip(1));
+        let count_gap = |(lower, upper): &(&EarlyRound, &EarlyRound)| {
+            upper.first_round.0.saturating_sub(lower.published.round.get_next().0)
+        };
+        let pair = if due_count >= EARLY_ROUND_MERGE_THRESHOLD || (is_full && due_count >= 2) {
+            pairs.next()
+        } else if self.early_rounds.len() - due_count >= EARLY_ROUND_MERGE_THRESHOLD {
+            pairs.min_by_key(count_gap).filter(|pair| is_full || count_gap(pair) == 0)
+        } else {
+            None
+        };
+        let Some((&lower, &upper)) = pair else { return };
         let first_round = lower.first_round.min(upper.first_round);
         let saved_height = lower.saved_height.min(upper.saved_height);
         self.early_rounds.remove(&lower.published.round);
@@ -308,8 +433,26 @@ impl Operator {
     }
 
     /// All early rounds, if they have changed since the last call.
-    pub(crate) fn take_unsaved_early_rounds(&mut self) -> Option<Vec<EarlyRound>> {
-        std::mem::take(&mut self.has_unsaved_early_round).then(|| self.list_early_rounds(Round(0)))
+    pub fn take_unsaved_early_rounds(&mut self) -> Option<EarlyRoundSnapshot> {
+        let revision = self.early_release.revision;
+        (std::mem::replace(&mut self.snapshot_revision, revision) != revision).then(|| EarlyRoundSnapshot {
+            revision,
+            rounds: self.list_early_rounds(Round(0)),
+            anchors: self.anchors.current.iter().copied().collect(),
+        })
+    }
+
+    /// From now on, each new early round is acknowledged only after `set_stored_revision`.
+    pub fn restore_early_rounds(&mut self, snapshot: EarlyRoundSnapshot) {
+        for &early in &snapshot.rounds {
+            self.insert_early_round(EarlyRound { saved_height: Height(0), ..early });
+        }
+        self.anchors.restore_rounds(snapshot.anchors, snapshot.rounds);
+        self.set_stored_revision(snapshot.revision);
+    }
+
+    pub fn set_stored_revision(&mut self, revision: u64) {
+        self.early_release.stored_revision = Some(revision);
     }
 
     /// The commit proof shows that the draws on the closed rounds can no longer be withdrawn.
@@ -374,7 +517,8 @@ impl Operator {
     /// A peer that has just connected may have missed the latest messages.
     pub fn handle_connection(&mut self, unix_ms: u64, peer: Peer) {
         if let Peer::Operator(_) = peer {
-            let early_rounds = self.list_early_rounds(self.get_due_round(unix_ms));
+            let mut early_rounds = self.list_early_rounds(self.get_due_round(unix_ms));
+            early_rounds.retain(|early| self.anchors.is_announceable(early.published.round));
             self.messages.extend(early_rounds.into_iter().map(|early| (peer, Message::EarlyRound(early))));
         }
         if self.faults.stall.is_some() {
@@ -403,8 +547,11 @@ impl Operator {
         let next_time_ms = due_time_ms.min(self.outbox.get_next_release_time_ms().unwrap_or(u64::MAX));
         let clock_delay_ms = next_time_ms.saturating_sub(read_clock(&self.faults.drifts, unix_ms));
         let retry_delay_ms = (self.last_retry_unix_ms + RETRY_INTERVAL_MS).saturating_sub(unix_ms);
+        let release_delay_ms = (self.early_release.rounds.keys().next())
+            .map(|round| self.outbox.timetable.get_due_time_ms(*round).saturating_sub(unix_ms));
         let queues = [&self.producer_requests, &self.http_requests, &self.backlog];
         (queues.into_iter().filter_map(|queue| queue.get_delay_ms(unix_ms)))
+            .chain(release_delay_ms)
             .fold(convert_to_real_ms(&self.faults.drifts, clock_delay_ms), u64::min)
             .min(retry_delay_ms)
             .clamp(1, RETRY_INTERVAL_MS)
@@ -413,7 +560,7 @@ impl Operator {
     /// The group signature that the HTTP routes show for `round`, if it is cached and released.
     pub fn read_round(&self, unix_ms: u64, round: Round) -> Option<BlsSignature> {
         let forgery = self.select_forgery(round, Recipient::Http);
-        self.is_released_over_http(unix_ms, round).then(|| self.build_signature(round, forgery))?
+        self.is_readable(unix_ms, round).then(|| self.build_signature(round, forgery))?
     }
 
     /// Whether no fault of this operator keeps `round` from its HTTP clients.
@@ -427,13 +574,12 @@ impl Operator {
     pub fn get_latest_round(&self, unix_ms: u64) -> Option<Round> {
         let leaked_round = self.outbox.get_selected_rounds().get_highest_leaked_round();
         let mut rounds = self.exchange.list_rounds(self.get_clock_round(unix_ms).max(leaked_round));
-        rounds.find(|round| self.is_released_over_http(unix_ms, *round))
+        rounds.find(|round| self.is_readable(unix_ms, *round))
     }
 
-    /// Shows a writer that its clock is behind. A round that only a drift made due counts until that drift ends,
-    /// and from then on only as one of `list_early_rounds`.
+    /// Shows a writer that its clock is behind. Early rounds do not count, since those below one may be secret.
     pub fn get_published_round(&self, unix_ms: u64) -> Option<PublishedRound> {
-        self.find_highest_round(self.get_clock_round(unix_ms))
+        self.find_highest_round(self.get_due_round(unix_ms))
     }
 
     /// The highest computed round up to `last_round`, or `highest_due_round` if that is higher.
@@ -460,6 +606,10 @@ impl Operator {
 
     fn may_sign_round(&self, unix_ms: u64, round: Round) -> bool {
         round <= self.get_clock_round(unix_ms) || self.outbox.get_selected_rounds().is_leaked(round)
+    }
+
+    fn is_readable(&self, unix_ms: u64, round: Round) -> bool {
+        !self.early_release.rounds.contains_key(&round) && self.is_released_over_http(unix_ms, round)
     }
 
     fn is_released_over_http(&self, unix_ms: u64, round: Round) -> bool {
@@ -548,6 +698,10 @@ impl Operator {
         let mut attestations = BTreeMap::new();
         while let Some((round, recipient)) = self.outbox.pop_released(clock_ms) {
             let Recipient::Peer(peer) = recipient else { continue };
+            if let Some(unreleased) = self.early_release.rounds.get_mut(&round) {
+                unreleased.recipients.insert(recipient);
+                continue;
+            }
             let forgery = self.select_forgery(round, recipient);
             let attestation = attestations.entry((round, forgery)).or_insert_with(|| {
                 let signature = self.build_signature(round, forgery)?;

@@ -14,9 +14,9 @@ use wildgate_node::{
 };
 use wildgate_server::{ObservedNode, RoundSource, build_drand_router, observe_app_reads, serve_http};
 use wildgate_transport::{EventReceiver, Transport, TransportEvent};
-use wildgate_types::{BlsSignature, EarlyRound, Height, Message, Peer, ReadingList, Round};
+use wildgate_types::{BlsSignature, Height, Message, Peer, PublishedRound, ReadingList, Round};
 
-use crate::early_round_file::EarlyRoundFile;
+use crate::early_round_file::{EarlyRoundFile, EarlyRoundSnapshot};
 use crate::reading_store::{MAX_QUEUED_LIST_COUNT, ReadingStore};
 use crate::round_file::RoundFile;
 use crate::selection_route::build_selection_router;
@@ -86,7 +86,9 @@ struct EventLoop {
     events: EventReceiver,
     requests: mpsc::Receiver<Round>,
     reading_lists: mpsc::Sender<(Peer, ReadingList)>,
-    early_rounds: watch::Sender<Vec<EarlyRound>>,
+    early_rounds: watch::Sender<EarlyRoundSnapshot>,
+    stored_revisions: watch::Receiver<u64>,
+    highest_due_round: watch::Sender<Option<PublishedRound>>,
     faults: watch::Receiver<NodeFaults>,
     report: watch::Sender<NodeReport>,
 }
@@ -100,6 +102,8 @@ impl EventLoop {
             if let Some(rounds) = operator.lock().take_unsaved_early_rounds() {
                 self.early_rounds.send_replace(rounds);
             }
+            let round = operator.lock().highest_due_round;
+            self.highest_due_round.send_if_modified(|previous| std::mem::replace(previous, round) != round);
             let messages = operator.lock().take_messages();
             messages.iter().for_each(|(peer, message)| self.transport.send(*peer, message));
             self.state.progress.notify_waiters();
@@ -108,6 +112,9 @@ impl EventLoop {
                 () = tokio::time::sleep(delay) => self.publish_report(),
                 Some(round) = self.requests.recv() => {
                     operator.lock().handle_request(get_confirmed_time_ms(), Recipient::Http, round);
+                }
+                Ok(()) = self.stored_revisions.changed() => {
+                    operator.lock().set_stored_revision(*self.stored_revisions.borrow_and_update());
                 }
                 Ok(()) = self.faults.changed() => {
                     let faults = self.faults.borrow_and_update();
@@ -156,9 +163,11 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
         path: config.data_dir.join(EARLY_ROUND_FILE_NAME),
         network_id: committee.get_network_id(),
     };
-    early_round_file.read_rounds()?.into_iter().for_each(|early| operator.insert_early_round(early));
-    let (early_rounds, early_round_updates) = watch::channel(Vec::new());
-    tokio::spawn(early_round_file.write_rounds(early_round_updates));
+    operator.restore_early_rounds(early_round_file.read_rounds()?);
+    let (early_rounds, early_round_updates) = watch::channel(EarlyRoundSnapshot::default());
+    let (revision_sender, stored_revisions) = watch::channel(0);
+    let confirm_revision = move |revision| _ = revision_sender.send_replace(revision);
+    tokio::spawn(early_round_file.write_rounds(early_round_updates, confirm_revision));
     let (transport, events) = Transport::start(
         committee.clone(),
         config.identity,
@@ -173,17 +182,20 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     let (sender, requests) = mpsc::channel(MAX_QUEUED_REQUEST_COUNT);
     let state =
         Arc::new(SharedState { operator: Mutex::new(operator), progress: Notify::new(), requests: sender });
-    let (store_state, early_state, file_state) = (state.clone(), state.clone(), state.clone());
+    let (store_state, early_state, drift_state) = (state.clone(), state.clone(), state.clone());
     let get_published_round =
         move || store_state.operator.lock().get_published_round(get_confirmed_time_ms());
+    let list_drift_rounds = move || drift_state.operator.lock().list_drift_rounds(get_confirmed_time_ms());
     let list_early_rounds = move |round| early_state.operator.lock().list_early_rounds(round);
     tokio::spawn(store.serve_writers(
         list_receiver,
         transport.clone(),
         get_published_round,
+        list_drift_rounds,
         list_early_rounds,
     ));
-    tokio::spawn(round_file.write_rounds(move || file_state.operator.lock().highest_due_round));
+    let (highest_due_round, round_updates) = watch::channel(None);
+    tokio::spawn(round_file.write_rounds(round_updates));
     let (selection_state, control_token) = (state.clone(), config.http_access.control_token.as_deref());
     let router = observe_app_reads(
         build_drand_router(committee, state.clone()),
@@ -194,8 +206,20 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     .merge(build_selection_router(faults.clone(), control_token, move |fault, round, saved_height| {
         selection_state.select_round(fault, round, saved_height)
     }));
+    let event_loop = EventLoop {
+        state,
+        transport,
+        events,
+        requests,
+        reading_lists,
+        early_rounds,
+        stored_revisions,
+        highest_due_round,
+        faults,
+        report,
+    };
     tokio::select! {
-        result = EventLoop { state, transport, events, requests, reading_lists, early_rounds, faults, report }.run_forever() => result,
+        result = event_loop.run_forever() => result,
         result = serve_http(http_listener, router, &config.http_access) => result.context("cannot serve HTTP"),
     }
 }

@@ -75,6 +75,7 @@ impl ReadingStore {
         mut lists: mpsc::Receiver<(Peer, ReadingList)>,
         transport: Transport,
         get_published_round: impl Fn() -> Option<PublishedRound>,
+        list_drift_rounds: impl Fn() -> Vec<EarlyRound>,
         list_early_rounds: impl Fn(Round) -> Vec<EarlyRound>,
     ) {
         let mut requests = Vec::new();
@@ -90,7 +91,7 @@ impl ReadingStore {
                 tracing::warn!("cannot store the writers' readings: {error:#}");
                 recipients.clear();
             }
-            let published_round = get_published_round();
+            let (published_round, drift_rounds) = (get_published_round(), list_drift_rounds());
             for ((recipient, producer), request_id) in recipients {
                 let mut readings = self.sets[&producer].list_readings();
                 readings.truncate(MAX_READING_COUNT);
@@ -102,6 +103,7 @@ impl ReadingStore {
                     readings,
                     published_round,
                     early_rounds,
+                    drift_rounds: drift_rounds.clone(),
                     request_id,
                 };
                 transport.send(recipient, &Message::Readings(list));

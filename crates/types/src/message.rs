@@ -120,6 +120,14 @@ pub enum Message {
     },
     /// Between operators: rounds that are public before their due times, for the recipient's replies to writers.
     EarlyRound(EarlyRound),
+    /// The reply to `EarlyRound`, once the sender has stored it durably.
+    EarlyRoundAck {
+        round: Round,
+        /// Whether `round` is not due, and the sender's clock is so far ahead that it signs every round up to it.
+        is_clock_ahead: bool,
+    },
+    /// Between operators: the sender withdraws each earlier `is_clock_ahead`.
+    DriftEnd,
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

@@ -76,8 +76,8 @@ pub struct EarlyRound {
     /// It stands for all rounds from this one to `published`. They differ only after a merge.
     pub first_round: Round,
     pub published: PublishedRound,
-    /// The draws up to this height were saved before the round was computed. It is not stored, because a restored
-    /// backup may have other blocks at that height.
+    /// The draws up to this height were saved before the round was computed. It is stored separately, because a
+    /// restored backup may have other blocks at that height.
     #[serde(skip)]
     pub saved_height: Height,
 }
@@ -127,11 +127,15 @@ pub struct ReadingList {
     pub covered_height: Height,
     #[borsh(deserialize_with = "decode_readings")]
     pub readings: Vec<SignedReading>,
-    /// From an operator: the highest round that it has published.
+    /// From an operator: the highest round that it has published by its machine's clock.
     pub published_round: Option<PublishedRound>,
     /// From an operator: its early rounds above the lowest round of `readings`.
     #[borsh(deserialize_with = "decode_early_rounds")]
     pub early_rounds: Vec<EarlyRound>,
+    /// From an operator: the rounds that it and another one currently sign on request, because both drift ahead.
+    /// Each entry has the height at which the drift reached its last round.
+    #[borsh(deserialize_with = "decode_early_rounds")]
+    pub drift_rounds: Vec<EarlyRound>,
     /// A reply repeats the writer's, which shows that it was built after that request.
     pub request_id: Option<u64>,
 }

@@ -24,6 +24,7 @@ struct TestNetwork {
     published_round: Option<PublishedRound>,
     /// By operator.
     early_rounds: [Option<EarlyRound>; 3],
+    drift_rounds: Vec<EarlyRound>,
     batch_rounds: BTreeMap<Height, BatchRounds>,
 }
 
@@ -47,6 +48,7 @@ impl TestNetwork {
             now: Duration::ZERO,
             published_round: None,
             early_rounds: [None; 3],
+            drift_rounds: Vec::new(),
             batch_rounds: BTreeMap::new(),
         }
     }
@@ -79,6 +81,7 @@ impl TestNetwork {
                     readings: set.list_readings().into_iter().take(limits::MAX_READING_COUNT).collect(),
                     published_round: self.published_round,
                     early_rounds: Vec::from_iter(self.early_rounds[usize::from(operator)]),
+                    drift_rounds: self.drift_rounds.clone(),
                     ..list.clone()
                 };
                 writer.readings.record_reply(self.now, unix_ms, &self.ledger, OperatorIndex(operator), reply);
@@ -245,7 +248,13 @@ fn replayed_readings_do_not_evict_a_timely_one() {
     for (successor_index, is_behind) in [(0, false), (1, false), (0, true)] {
         let (ledger, operators) = (network.ledger.clone(), network.operators.clone());
         let (mut run, mut successor) = (
-            TestNetwork { ledger, operators, batch_rounds: BTreeMap::new(), ..network },
+            TestNetwork {
+                ledger,
+                operators,
+                batch_rounds: BTreeMap::new(),
+                drift_rounds: Vec::new(),
+                ..network
+            },
             start_writer(successor_index, Vec::new()),
         );
         if is_behind {
@@ -410,6 +419,68 @@ fn a_successor_needs_a_signature_before_an_early_round_is_due_and_two_reports_af
         network.cover_draws(&mut start_writer(0, Vec::new()), current_round, ALL_OPERATORS);
         assert_eq!(network.is_late(8, 1), expected, "round {current_round}, {report_count} reports");
     }
+}
+
+fn build_drift_step(last_round: u64, saved_height: u64) -> EarlyRound {
+    EarlyRound { first_round: Round(1), ..build_early_round(last_round, last_round, saved_height).unwrap() }
+}
+
+#[test]
+fn a_drift_flags_only_the_rounds_that_it_had_reached_before_a_draw() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    [20, 21, 21, 31].into_iter().for_each(|round| network.append_draw(&mut writer, round));
+    network.drift_rounds = vec![build_drift_step(20, 0), build_drift_step(30, 2)];
+    network.cover_draws(&mut writer, 4, ALL_OPERATORS);
+    let flags = [(20, 1), (21, 2), (21, 3), (31, 4)].map(|(round, height)| network.is_late(round, height));
+    assert_eq!(flags, [true, false, true, false]);
+}
+
+/// The last reply of operator 0 precedes the end of the drift.
+#[test]
+fn a_reported_drift_flags_no_draw_that_follows_the_reply() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    network.drift_rounds = vec![build_drift_step(600, 0)];
+    network.append_draw(&mut writer, 20);
+    network.cover_draws(&mut writer, 4, ALL_OPERATORS);
+    network.drift_rounds.clear();
+    network.append_draw(&mut writer, 20);
+    let height = network.ledger.get_height().0;
+    network.cover_draws(&mut writer, 4, &[1, 2]);
+    assert_eq!([1, height].map(|height| network.is_late(20, height)), [true, false]);
+}
+
+/// Round 8 is due. Operator 0 lists it, operator 1 does not, and operator 2 replies late or never.
+#[test]
+fn one_report_of_a_due_early_round_counts_unless_both_other_operators_refute_it() {
+    for (signed_round, operators, expected) in
+        [(8, &[0, 1][..], true), (8, ALL_OPERATORS, false), (7, &[0, 1], false)]
+    {
+        let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+        network.early_rounds[0] = build_early_round(8, signed_round, 0);
+        network.append_draw(&mut writer, 8);
+        network.exchange_readings(&mut writer, get_time_ms(4), &[]);
+        (0..2).for_each(|_| network.exchange_readings(&mut writer, get_time_ms(9), &[0, 1]));
+        network.append_header(network.build_cutoff_header(&mut writer, 9));
+        network.cover_draws(&mut writer, 9, operators);
+        assert_eq!(
+            network.is_late(8, 1),
+            expected,
+            "signed_round is {signed_round}, operators are {operators:?}"
+        );
+    }
+}
+
+/// A known issue: see `journal/late-flag.md`.
+#[test]
+#[should_panic(expected = "a false report flags a timely draw")]
+fn an_operator_cannot_flag_a_due_round_while_another_is_unreachable() {
+    let (mut network, mut writer) = (TestNetwork::new(), start_writer(0, Vec::new()));
+    network.append_draw(&mut writer, 8);
+    network.exchange_readings(&mut writer, get_time_ms(4), &[1]);
+    network.early_rounds[0] = build_early_round(8, 8, 0);
+    (0..2).for_each(|_| network.exchange_readings(&mut writer, get_time_ms(9), &[0, 1]));
+    network.cover_draws(&mut writer, 9, &[0, 1]);
+    assert!(!network.is_late(8, 1), "a false report flags a timely draw");
 }
 
 /// A known issue: see `journal/late-flag.md`.

@@ -1,10 +1,10 @@
 //! Each operator lists the early rounds that the other two have computed.
 
-use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, Recipient};
-use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, Round};
+use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, EarlyRoundSnapshot, Recipient};
+use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, ReadingList, Round};
 
-use crate::cluster::Cluster;
-use crate::faults::{build_drift, run_with_faults};
+use crate::cluster::{Cluster, PRODUCER};
+use crate::faults::{build_drift, build_leak_fault, build_list, run_with_faults};
 
 fn get_operator(index: u8) -> Peer {
     Peer::Operator(OperatorIndex(index))
@@ -80,16 +80,155 @@ fn a_new_entry_of_a_long_list_keeps_its_height() {
     assert_eq!(find_early_round(&cluster, 2, 1_001), Some(expected));
 }
 
-/// A known issue. Operator 1 receives a partial, and none of its messages arrives from then on.
-#[test]
-#[should_panic(expected = "only one operator lists a public round")]
-fn an_isolated_operator_serves_no_early_round_that_only_it_lists() {
+/// Operator 1 computes round 10 from a partial, and its resulting messages are lost.
+fn compute_isolated_round() -> Cluster {
     let mut cluster = run_with_drift();
     cluster.operators[0].handle_request(cluster.unix_ms, Recipient::Http, Round(10));
     for (_, message) in cluster.operators[0].take_messages() {
         cluster.operators[1].handle_message(cluster.unix_ms, get_operator(0), &message);
     }
-    let is_public = cluster.operators[1].read_round(cluster.unix_ms, Round(10)).is_some();
-    let operator_count = (0..3).filter_map(|index| find_early_round(&cluster, index, 10)).count();
-    assert!(!is_public || operator_count > 1, "only one operator lists a public round");
+    cluster.operators[1].take_messages();
+    cluster
+}
+
+#[test]
+fn an_isolated_operator_serves_no_early_round_that_only_it_lists() {
+    let mut cluster = compute_isolated_round();
+    assert_eq!((0..3).filter_map(|index| find_early_round(&cluster, index, 10)).count(), 1);
+    cluster.operators[1].handle_request(cluster.unix_ms, Recipient::Peer(PRODUCER), Round(10));
+    assert!(cluster.operators[1].take_messages().is_empty());
+    assert_eq!(cluster.operators[1].read_round(cluster.unix_ms, Round(10)), None);
+
+    cluster.restart_operator(0);
+    cluster.run_for(1_000);
+    assert!(cluster.operators[1].read_round(cluster.unix_ms, Round(10)).is_some());
+    assert_eq!(cluster.list_deliveries(1, 10).count(), 1);
+}
+
+#[test]
+fn an_unacknowledged_round_is_released_at_its_due_time() {
+    let mut cluster = compute_isolated_round();
+    let due_time_ms = cluster.get_due_time_ms(10);
+    for (unix_ms, expected) in [(due_time_ms - 1, false), (due_time_ms, true)] {
+        cluster.operators[1].handle_timer(unix_ms);
+        assert_eq!(cluster.operators[1].read_round(unix_ms, Round(10)).is_some(), expected);
+    }
+}
+
+/// The last round and the `saved_height` of each range that operator 0 reports.
+fn list_drift_steps(cluster: &Cluster) -> Vec<(u64, u64)> {
+    let steps = cluster.operators[0].list_drift_rounds(cluster.unix_ms);
+    steps.iter().map(|step| (step.published.round.0, step.saved_height.0)).collect()
+}
+
+fn leak_round(cluster: &mut Cluster, indexes: &[usize], round: u64, height: u64) {
+    for &index in indexes {
+        cluster.operators[index].select_round(
+            cluster.unix_ms,
+            &build_leak_fault(),
+            Round(round),
+            Height(height),
+        );
+    }
+    cluster.run_for(1);
+}
+
+#[test]
+fn a_drift_is_reported_only_while_two_operators_drift() {
+    for healed_index in [0, 1] {
+        let mut cluster = run_with_drift();
+        assert_eq!(list_drift_steps(&cluster), [(1_201, 0)]);
+        cluster.set_faults(&[healed_index], &Default::default());
+        assert_eq!(list_drift_steps(&cluster), []);
+
+        leak_round(&mut cluster, &[0, 1, 2], 600, 1);
+        assert!(find_early_round(&cluster, 0, 600).is_some());
+        assert_eq!(list_drift_steps(&cluster), []);
+        let published = cluster.operators[0].get_published_round(cluster.unix_ms);
+        assert!(published.is_none_or(|published| published.round <= Round(2)));
+    }
+}
+
+#[test]
+fn the_drift_of_a_lost_peer_expires() {
+    let mut cluster = run_with_drift();
+    cluster.restart_operator(1);
+    cluster.run_through_round(4);
+    assert_eq!(list_drift_steps(&cluster), []);
+}
+
+#[test]
+fn a_running_drift_exempts_the_draws_that_preceded_each_of_its_rounds() {
+    let mut cluster = run_with_drift();
+    for (height, round) in [(7, 3), (9, 4)] {
+        cluster.operators[0].record_readings(&build_list(height));
+        cluster.run_through_round(round);
+    }
+    assert_eq!(list_drift_steps(&cluster), [(1_201, 0), (1_203, 7), (1_204, 9)]);
+}
+
+/// Round 3 leaks, and operator 1 stores it only once it is due. Its clock is right, whatever that of operator 0 is.
+#[test]
+fn a_delayed_acknowledgement_shows_no_drift() {
+    for offset_ms in [0, -3_600_000] {
+        let mut cluster = run_with_faults(&[0], &build_drift(offset_ms, 0.0), 1);
+        cluster.operators[1].restore_early_rounds(EarlyRoundSnapshot::default());
+        leak_round(&mut cluster, &[0, 1], 3, 1);
+        cluster.run_through_round(3);
+        cluster.operators[1].set_stored_revision(u64::MAX);
+        cluster.run_for(1);
+        assert_eq!(list_drift_steps(&cluster), [], "offset_ms is {offset_ms}");
+    }
+}
+
+#[test]
+fn a_long_list_keeps_its_due_rounds_and_the_heights_of_new_ones() {
+    let mut cluster = Cluster::new();
+    let rounds = Vec::from_iter((10..).step_by(2).take(EARLY_ROUND_MERGE_THRESHOLD + 6));
+    rounds.iter().for_each(|&round| leak_round(&mut cluster, &[0, 1], round, 1));
+    cluster.unix_ms = cluster.get_due_time_ms(3_000);
+    for round in 3_010..3_020 {
+        leak_round(&mut cluster, &[0, 1], round, round);
+    }
+    assert!(rounds.iter().all(|&round| find_early_round(&cluster, 0, round).is_some()));
+    for round in 3_010..3_020 {
+        assert_eq!(find_early_round(&cluster, 0, round).unwrap().saved_height, Height(round));
+    }
+    assert_eq!(cluster.operators[0].list_early_rounds(Round(0)).len(), EARLY_ROUND_MERGE_THRESHOLD - 1 + 10);
+}
+
+/// Round 10 leaks after the draw at height 7. Then operator 0 restarts with its file, and operator 2 without one.
+fn restart_after_leak(has_reading: bool) -> Cluster {
+    let mut cluster = Cluster::new();
+    if has_reading {
+        cluster.operators[0].record_readings(&build_list(7));
+    }
+    leak_round(&mut cluster, &[0, 1], 10, 7);
+    let snapshot = cluster.operators[0].take_unsaved_early_rounds().unwrap();
+    [0, 2].into_iter().for_each(|index| cluster.restart_operator(index));
+    cluster.operators[0].restore_early_rounds(snapshot);
+    cluster.operators[0].handle_connection(cluster.unix_ms, get_operator(2));
+    cluster.run_for(1);
+    cluster
+}
+
+#[test]
+fn a_restarted_operator_announces_a_round_once_its_height_is_confirmed_or_covered() {
+    let covering_list = ReadingList { covered_height: Height(7), ..ReadingList::default() };
+    for (list, expected) in [(build_list(7), Height(7)), (covering_list, Height(0))] {
+        let mut cluster = restart_after_leak(true);
+        cluster.operators[0].record_readings(&list);
+        cluster.run_for(1);
+        assert_eq!(find_early_round(&cluster, 2, 10).unwrap().saved_height, expected);
+    }
+}
+
+/// A known issue: see `journal/bugs/operator-restart-flags-selected-draw.md`.
+#[test]
+#[should_panic(expected = "the selected draw is not exempt")]
+fn an_operator_that_restarts_before_any_reading_exempts_the_selected_draw() {
+    let mut cluster = restart_after_leak(false);
+    cluster.operators[0].record_readings(&build_list(7));
+    let saved_height = find_early_round(&cluster, 0, 10).unwrap().saved_height;
+    assert_eq!(saved_height, Height(7), "the selected draw is not exempt");
 }

@@ -10,8 +10,8 @@ use wildgate_node::{
 };
 use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, MAX_BACKLOG_ROUND_COUNT, Recipient};
 use wildgate_types::{
-    BlsSignature, ByteArray, Height, Message, OperatorIndex, Peer, ProducerId, ReadingList, Round,
-    SignedReading, WriterClock,
+    BlsSignature, ByteArray, Height, Message, OperatorIndex, Peer, ProducerId, ReadingAnchor, ReadingList,
+    Round, SignedReading, WriterClock,
 };
 
 use crate::cluster::{Cluster, PRODUCER, VALIDATOR_COUNT, get_validator};
@@ -44,6 +44,14 @@ pub fn build_leak_fault() -> RequestFault {
 fn build_equivocation(colluders: &[u8]) -> BeaconFaults {
     let colluders = colluders.iter().copied().map(OperatorIndex).collect();
     BeaconFaults { equivocation: Some(BeaconEquivocation { colluders }), ..BeaconFaults::default() }
+}
+
+/// A writer's list with a reading on the draws up to `height`.
+pub fn build_list(height: u64) -> ReadingList {
+    let clock = WriterClock { round: Round(1), verified_height: Height(height) };
+    let anchor = Some(ReadingAnchor { block_hash: ByteArray([height as u8; _]), process_nonce: 1 });
+    let reading = SignedReading { author: ProducerId(0), clock, anchor, signature: Default::default() };
+    ReadingList { readings: vec![reading], ..ReadingList::default() }
 }
 
 pub fn run_with_faults(operators: &[usize], faults: &BeaconFaults, last_round: u64) -> Cluster {
@@ -369,22 +377,21 @@ fn no_round_between_two_leaked_ones_is_listed() {
     );
 }
 
-/// The reading at height 9 arrives while operator 0 waits for the partial of operator 1, which may have computed the round.
+/// The reading at height 9 arrives while operator 0 waits for a second partial, and that at height 11 after the release.
 #[test]
-fn an_early_round_exempts_only_the_draws_whose_readings_preceded_the_partial() {
-    let build_list = |height| {
-        let clock = WriterClock { round: Round(1), verified_height: Height(height) };
-        let reading =
-            SignedReading { author: ProducerId(0), clock, anchor: None, signature: Default::default() };
-        ReadingList { readings: vec![reading], ..ReadingList::default() }
-    };
+fn an_early_round_exempts_only_the_draws_whose_readings_preceded_its_computation() {
     let mut cluster = run_with_faults(&[0, 1], &build_drift(-3_600_000, 0.0), 1);
     cluster.operators[0].record_readings(&build_list(7));
     cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
     cluster.operators[0].record_readings(&build_list(9));
+    assert!(
+        cluster.operators.iter().all(|operator| operator.read_round(cluster.unix_ms, Round(10)).is_none())
+    );
+    cluster.operators[1].handle_request(cluster.unix_ms, Recipient::Http, Round(10));
     cluster.run_for(1);
+    cluster.operators[0].record_readings(&build_list(11));
     let early = cluster.operators[0].list_early_rounds(Round(9))[0];
-    assert_eq!((early.published.round, early.saved_height), (Round(10), Height(7)));
+    assert_eq!((early.published.round, early.saved_height), (Round(10), Height(9)));
 }
 
 #[test]
