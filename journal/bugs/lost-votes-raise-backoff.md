@@ -11,3 +11,23 @@
 
 `backoff_grows_with_the_root_of_the_time_that_views_fail` required this bug. It now loses each view's second votes. Such a turn lasts `T` in place of `1.2 T`,
 so its range moved by the root of 1.2. `turns_grow_while_refusals_arrive_after_their_views` has the former range.
+
+## Failed attempt: the same bound for turns with a certificate
+
+A prototype bounded a turn with one certificate if more than `f` validators had its next proposal. Late votes and proposals of later steps counted like late refusals,
+and the leader repeated a view's second proposal after 0.3 s. The cells have the time to a receipt with 7 validators, in 3 seeds.
+
+| Fault on each view's later steps | Present | Prototype |
+|---|---|---|
+| All votes lost for 1,000 s, then two faulty leaders (1 seed) | Over 2 s | Under 2 s |
+| One copy of each vote lost | 39 s | 1-2 s |
+| Two copies lost | 191 s | **None in 600 s** |
+| Votes 2 s late | 191-193 s | 205-208 s |
+| Proposals 2 s late | 350-358 s | 166-169 s |
+
+It was not kept. It trades a slow recovery for none, sends further copies of large blocks under overload, and leaves the growth for lost second proposals.
+No rule has both: until a turn lasts long enough for a third copy, the loss of two looks like the loss of all.
+`commits_resume_if_two_copies_of_every_later_vote_of_a_view_are_lost` guards the present choice.
+
+The fix above makes the opposite choice for a view's first votes. If exactly the first two copies of each are lost at every voter, none is late, and nothing commits while that lasts.
+`commits_resume_if_two_copies_of_every_vote_are_lost` is expected to fail. No fault of Wildgate loses messages in either pattern.

@@ -15,7 +15,7 @@ const MAX_VIEW_COUNT: usize = 1_024;
 const JITTER_FACTOR: u32 = 2;
 /// The delays of this many proposers are not expected of the others. Each sample takes a view, so it does not grow with `f`.
 const MAX_OUTLIER_COUNT: usize = 3;
-/// Refusals and sync responses name no view, so their delay is unknown. Each view in which one arrives too late adds this.
+/// Refusals and sync responses name no view, so their delay is unknown. While they arrive too late, each view adds this.
 const LATE_RESPONSE_STEP: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Copy)]
@@ -82,11 +82,14 @@ impl ProposalDelays {
         }
     }
 
-    /// A refusal or a sync response has arrived in `view`, which has no use for it.
-    pub fn record_late_response(&mut self, view: View) {
-        if self.late_response_view.replace(view) != Some(view) {
-            self.response_delay += LATE_RESPONSE_STEP;
-        }
+    /// A refusal or a sync response has arrived in a view that has no use for it. Only a leader is refused, so it counts
+    /// for each view since the previous one, up to one rotation of the leaders.
+    pub fn record_late_response(&mut self, context: &Context) {
+        let view_count = self.late_response_view.replace(context.view).map_or(1, |previous_view| {
+            let later_views = self.view_starts.keys().rev().take_while(|&&view| view > previous_view);
+            later_views.take(context.committee.get_validator_count()).count()
+        });
+        self.response_delay += LATE_RESPONSE_STEP * view_count as u32;
     }
 
     /// The delay of the current leader's latest proposal, or a longer one that several proposers have reached.

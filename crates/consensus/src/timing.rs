@@ -24,6 +24,8 @@ const GRACE_FACTOR: f64 = 0.25;
 /// A producer repeats its base timeout once a second while its batches are slow.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 const REPORT_LIFETIME_FACTOR: u32 = 4;
+/// After another producer's report, a base timeout lasts this long from its own, and only for the no-commit timeout.
+const SUPERSEDED_REPORT_LIFETIME: Duration = Duration::from_secs(5);
 /// A producer repeats its `TransferNotice` once per `RETRANSMISSION_INTERVAL` while the transfer runs.
 const TRANSFER_NOTICE_LIFETIME: Duration = Duration::from_secs(5);
 
@@ -40,16 +42,25 @@ pub(crate) struct Timing {
     round_trip: Duration,
     /// A producer's base timeout, and when it expires.
     report: Option<(Duration, Duration)>,
+    /// The same for each producer, with `SUPERSEDED_REPORT_LIFETIME`.
+    recent_reports: BTreeMap<ProducerId, (Duration, Duration)>,
     transfers: BTreeMap<ProducerId, Transfer>,
 }
 
 impl Timing {
     pub fn new(min_block_interval: Duration) -> Self {
-        Self { min_block_interval, round_trip: Duration::ZERO, report: None, transfers: BTreeMap::new() }
+        Self {
+            min_block_interval,
+            round_trip: Duration::ZERO,
+            report: None,
+            recent_reports: BTreeMap::new(),
+            transfers: BTreeMap::new(),
+        }
     }
 
     pub fn advance_time(&mut self, now: Duration, is_leader: bool) {
         self.report.take_if(|(_, end_time)| *end_time <= now);
+        self.recent_reports.retain(|_, (_, end_time)| *end_time > now);
         // On the leader's connection, the repeated notices are queued behind the upload.
         if !is_leader {
             self.transfers.retain(|_, transfer| transfer.end_time > now);
@@ -77,7 +88,8 @@ impl Timing {
     }
 
     /// Of several producers, the latest counts. One that needs a shorter interval finds its batch late, and probes.
-    pub fn set_base_timeout(&mut self, now: Duration, base_timeout: Duration) {
+    pub fn set_base_timeout(&mut self, now: Duration, producer: ProducerId, base_timeout: Duration) {
+        self.recent_reports.insert(producer, (base_timeout, now + SUPERSEDED_REPORT_LIFETIME));
         self.report = Some((base_timeout, now + REPORT_LIFETIME + base_timeout * REPORT_LIFETIME_FACTOR));
     }
 
@@ -105,11 +117,33 @@ impl Timing {
         self.get_base_timeout().mul_f64(GRACE_FACTOR)
     }
 
-    /// Each view of the epoch in which this timeout expired adds a second, without a bound.
+    /// Each view of the epoch in which this timeout expired adds a second, without a bound. It must outlast every
+    /// producer's deadline, so the longest recent report counts: a process that has just started has measured nothing.
     pub fn compute_no_commit_timeout(&self, expired_view_count: u32) -> Duration {
+        let base_timeouts = self.recent_reports.values().map(|&(base_timeout, _)| base_timeout);
         MIN_NO_COMMIT_TIMEOUT
             + self.transfers.values().map(|transfer| transfer.timeout).max().unwrap_or_default()
-            + self.get_base_timeout() * NO_COMMIT_FACTOR
+            + base_timeouts.fold(self.get_base_timeout(), Duration::max) * NO_COMMIT_FACTOR
             + RETRANSMISSION_INTERVAL * expired_view_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn superseded_report_sets_only_the_no_commit_timeout_and_only_while_it_is_repeated() {
+        let (short_timeout, long_timeout) = (Duration::from_secs(1), Duration::from_secs(900));
+        let mut timing = Timing::new(short_timeout);
+        timing.set_base_timeout(Duration::ZERO, ProducerId(0), long_timeout);
+        timing.set_base_timeout(Duration::ZERO, ProducerId(1), short_timeout);
+        assert_eq!(timing.get_base_timeout(), short_timeout);
+        assert!(timing.compute_no_commit_timeout(0) > long_timeout);
+        timing.advance_time(SUPERSEDED_REPORT_LIFETIME, false);
+        assert_eq!(
+            timing.compute_no_commit_timeout(0),
+            Timing::new(short_timeout).compute_no_commit_timeout(0)
+        );
     }
 }

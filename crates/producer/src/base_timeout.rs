@@ -149,13 +149,15 @@ impl BaseTimeout {
     }
 
     /// A new process has not counted the `failed_view_count` views before its start. If it began with short turns, each restart
-    /// would repeat the growth of the vote backoff. More than `f` validators must state `proven_delay`.
+    /// would repeat the growth of the vote backoff. More than `f` validators must state `proven_delay`. A delay that
+    /// fewer state counts up to a block interval per failed view, which those views have already taken.
     pub fn restore_vote_backoff(&mut self, failed_view_count: u32, proven_delay: Duration) {
         if !self.has_commit
             && (self.failure_count..f64::from(failed_view_count)).contains(&FREE_FAILURE_COUNT)
         {
             self.record_proposal_delay(proven_delay);
-            self.vote_backoff = self.vote_backoff.max(proven_delay.mul_f64(VOTE_BACKOFF_FACTOR));
+            let delay = self.proposal_delay.min(proven_delay.max(self.minimum * failed_view_count));
+            self.vote_backoff = self.vote_backoff.max(delay.mul_f64(VOTE_BACKOFF_FACTOR));
         }
     }
 

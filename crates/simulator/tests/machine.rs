@@ -60,6 +60,28 @@ fn slow_machine_gives_a_slower_chain_and_no_view_change() {
     assert!(slow.timeout_certificates <= 1.0, "{slow:?}");
 }
 
+/// 100 honest validators share one core with a busy loop. Receipts may be slow, but must not stop.
+fn check_receipts_on_busy_core(records_per_s: u32) {
+    let flags = format!(
+        "load --load healthy --duration-s 20 --core-count 1 --busy-neighbors 1 --rate {records_per_s}"
+    );
+    let report = simulate_load(1..=1, None, false, &Arguments::parse_from(flags.split(' ')).options);
+    assert!(report.runs[0].max_gap_ms <= 5_000.0, "no receipt for over 5 s: {report}");
+    assert!(report.summary.failures.is_empty(), "{report}");
+}
+
+#[test]
+fn receipts_continue_on_a_busy_core() {
+    check_receipts_on_busy_core(10_000);
+}
+
+/// A known issue: the producer deposes one honest leader after another.
+#[test]
+#[should_panic(expected = "no receipt for over 5 s")]
+fn receipts_continue_on_a_busy_core_above_its_capacity() {
+    check_receipts_on_busy_core(20_000);
+}
+
 #[test]
 fn disk_limit_bounds_the_block_rate() {
     // The disk completes 100 fsyncs a second, and a block needs those of a quorum of 7.

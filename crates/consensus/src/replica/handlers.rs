@@ -34,9 +34,11 @@ impl Replica {
                 Peer::Producer(producer),
                 Message::Probe(Probe { probe_id, base_timeout_us, view, sync_info }),
             ) => {
-                self.context
-                    .timing
-                    .set_base_timeout(self.context.now, Duration::from_micros(base_timeout_us.into()));
+                self.context.timing.set_base_timeout(
+                    self.context.now,
+                    producer,
+                    Duration::from_micros(base_timeout_us.into()),
+                );
                 if view > self.context.view {
                     self.handle_sync_info(peer, &sync_info)?;
                     self.view.record_peer_view(&self.context, &self.certificates, view);
@@ -245,10 +247,11 @@ impl Replica {
         Ok(())
     }
 
-    /// `certificate` is from a refusal or a sync response that this view has no use for.
+    /// `certificate` is from a refusal or a sync response that this view has no use for. It needs no check: a forged one
+    /// adds less to the stated delay than its sender could state in its own reply.
     fn record_unused_certificate(&mut self, certificate: &QuorumCertificate) {
         if certificate.vote.rank > self.certificates.get_highest().vote.rank {
-            self.proposal_delays.record_late_response(self.context.view);
+            self.proposal_delays.record_late_response(&self.context);
         }
     }
 

@@ -11,25 +11,45 @@ use crate::measurement::check_seeds;
 use crate::partitions::start_partition;
 use crate::support::*;
 
+/// `count_lost_copies` takes a vote's sender and step. Requires a receipt within `timeout`.
+fn check_lost_copies(
+    timeout: Duration,
+    count_lost_copies: impl Fn(ValidatorIndex, u32) -> u16 + Copy + Send + Sync + 'static,
+) {
+    check_seeds(3, |seed| {
+        let (mut cluster, mut copy_counts) = (start_partition(seed, 7, 0), BTreeMap::new());
+        cluster.set_filter(move |sender, _, message| {
+            let (Peer::Validator(voter), Message::Vote(vote)) = (sender, message) else { return true };
+            let copy_count = copy_counts.entry((voter, vote.data.rank)).or_insert(0);
+            *copy_count += 1;
+            *copy_count > count_lost_copies(voter, vote.data.rank.step)
+        });
+        cluster.run_for(SECOND);
+        let saved_height = cluster.get_saved_height(0);
+        let is_saved = cluster.run_until(timeout, |cluster| cluster.get_saved_height(0) > saved_height);
+        assert!(is_saved, "seed {seed}: no receipt in {timeout:?}");
+    });
+}
+
 #[test]
 fn commits_resume_if_the_first_copies_of_every_vote_are_lost() {
     // With 4, each voter loses another count of copies, and a quorum needs the fourth copy.
     for max_lost_count in [1, 4] {
-        check_seeds(3, |seed| {
-            let (mut cluster, mut copy_counts) = (start_partition(seed, 7, 0), BTreeMap::new());
-            cluster.set_filter(move |sender, _, message| {
-                let (Peer::Validator(voter), Message::Vote(vote)) = (sender, message) else { return true };
-                let copy_count = copy_counts.entry((voter, vote.data.rank)).or_insert(0);
-                *copy_count += 1;
-                *copy_count > voter.0.clamp(1, max_lost_count)
-            });
-            cluster.run_for(SECOND);
-            let saved_height = cluster.get_saved_height(0);
-            let is_saved =
-                cluster.run_until(150 * SECOND, |cluster| cluster.get_saved_height(0) > saved_height);
-            assert!(is_saved, "seed {seed}: no receipt with up to {max_lost_count} lost copies");
-        });
+        check_lost_copies(150 * SECOND, move |voter, _| voter.0.clamp(1, max_lost_count));
     }
+}
+
+/// A bound on the backoff of turns with a certificate would stop commits here.
+#[test]
+fn commits_resume_if_two_copies_of_every_later_vote_of_a_view_are_lost() {
+    check_lost_copies(300 * SECOND, |_, step| if step > 1 { 2 } else { 0 });
+}
+
+/// A known issue: no vote is late, so each turn ends before the third copy.
+#[test]
+#[should_panic(expected = "no receipt in 300s")]
+fn commits_resume_if_two_copies_of_every_vote_are_lost() {
+    check_lost_copies(300 * SECOND, |_, _| 2);
 }
 
 /// Calls `run_step` for `outage`, and returns the mean duration of the turns in the 100 s after that.
@@ -51,40 +71,80 @@ fn measure_turn_duration(
 #[test]
 fn hostile_behaviors_do_not_lengthen_turns_while_votes_are_lost() {
     for &behavior in Behavior::VARIANTS {
-        let mut cluster = start_partition(1, 7, 0);
-        cluster.set_batch_interval(Some(SECOND));
+        let mut cluster = start_vote_loss(7);
         cluster.set_behaviors(&list_validators(0..2), &[behavior]);
-        cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
         let duration = measure_turn_duration(&mut cluster, 500 * SECOND, |cluster| cluster.run_for(SECOND));
         assert!(duration < SECOND, "{behavior}: turns of {duration:?}");
     }
+}
+
+/// Its certificate is invalid, and ranks above every block of validator 0's highest certified view.
+fn build_refusal(cluster: &Cluster, is_deferred: bool) -> Message {
+    let mut sync_info = get_replica(cluster, 0).build_sync_info();
+    sync_info.highest_certificate.vote.rank.step = u32::MAX;
+    if is_deferred {
+        Message::DeferredCertificate(sync_info.highest_certificate)
+    } else {
+        Message::SyncResponse(SyncResponse { committed: None, uncommitted: Vec::new(), sync_info })
+    }
+}
+
+fn start_vote_loss(validator_count: usize) -> Cluster {
+    let mut cluster = start_partition(1, validator_count, 0);
+    cluster.set_batch_interval(Some(SECOND));
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
+    cluster
+}
+
+/// `select_recipient` gets a refusal twice a second. Returns the cluster, whose votes are still lost.
+fn check_late_refusals(
+    validator_count: usize,
+    is_deferred: bool,
+    select_recipient: fn(&Cluster) -> ValidatorIndex,
+) -> Cluster {
+    let mut cluster = start_vote_loss(validator_count);
+    let refusal = build_refusal(&cluster, is_deferred);
+    for duration in [500 * SECOND, 5_000 * SECOND] {
+        let turn_duration = measure_turn_duration(&mut cluster, duration, |cluster| {
+            let recipient = select_recipient(cluster);
+            cluster.send_message(usize::from(recipient.0 == 0), &[recipient.into()], refusal.clone());
+            cluster.run_for(SECOND / 2);
+        });
+        let root = cluster.get_time().as_secs().isqrt() as u32 * SECOND;
+        assert!(
+            (root / 7..root / 5).contains(&turn_duration),
+            "{turn_duration:?} at {:?}",
+            cluster.get_time()
+        );
+    }
+    cluster
 }
 
 /// A cap on the backoff would stop commits if every leader needed a refusal with a delay above it.
 #[test]
 fn turns_grow_while_refusals_arrive_after_their_views() {
     for is_deferred in [false, true] {
-        let mut cluster = start_partition(1, 4, 0);
-        cluster.set_batch_interval(Some(SECOND));
-        cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
-        let mut sync_info = get_replica(&cluster, 0).build_sync_info();
-        sync_info.highest_certificate.vote.rank.step = u32::MAX;
-        let refusal = if is_deferred {
-            Message::DeferredCertificate(sync_info.highest_certificate)
-        } else {
-            Message::SyncResponse(SyncResponse { committed: None, uncommitted: Vec::new(), sync_info })
-        };
-        for duration in [500 * SECOND, 5_000 * SECOND] {
-            let turn_duration = measure_turn_duration(&mut cluster, duration, |cluster| {
-                cluster.send_message(0, &[ValidatorIndex(1).into()], refusal.clone());
-                cluster.run_for(SECOND / 2);
-            });
-            let root = cluster.get_time().as_secs().isqrt() as u32 * SECOND;
-            assert!(
-                (root / 7..root / 5).contains(&turn_duration),
-                "{turn_duration:?} at {:?}",
-                cluster.get_time()
-            );
-        }
+        check_late_refusals(4, is_deferred, |_| ValidatorIndex(1));
     }
+}
+
+/// An honest voter sends a refusal only to the proposer, so each validator receives one in `n` views.
+#[test]
+fn turns_grow_as_fast_if_each_late_refusal_reaches_only_its_leader() {
+    for is_deferred in [false, true] {
+        check_late_refusals(7, is_deferred, |cluster| {
+            *cluster.get_leaders().values().nth_back(1).unwrap_or(&ValidatorIndex(1))
+        });
+    }
+}
+
+#[test]
+fn commits_end_the_effect_of_forged_refusals() {
+    let mut cluster = check_late_refusals(4, true, |_| ValidatorIndex(1));
+    cluster.heal_faults();
+    cluster.set_batch_interval(Some(SECOND / 5));
+    cluster.run_for(60 * SECOND);
+    cluster.set_filter(|_, _, message| !matches!(message, Message::Vote(_)));
+    let duration = measure_turn_duration(&mut cluster, 500 * SECOND, |cluster| cluster.run_for(SECOND));
+    assert!(duration < SECOND, "turns of {duration:?}");
 }

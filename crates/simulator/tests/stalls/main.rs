@@ -5,6 +5,7 @@
 mod backoff;
 mod coalition;
 mod hidden_certificates;
+mod hostile_producers;
 mod lagging_validators;
 mod load;
 mod lost_votes;
