@@ -11,6 +11,6 @@ heal itself if the process was paused.
 **Fix:** A superseded process is restarted if any heal has happened since its start. Each heal allows one restart, so two
 live processes cannot alternate forever. The gateway also reports at once. That alone would leave the paused case.
 
-**Cost:** A gateway that is superseded long after a heal fences back once.
+**Cost:** A gateway that is superseded long after a heal fences back once, so the rule [holds only on a replacement](returning-machine-wins-after-heal.md).
 
 **Test:** `test_replaced_machine_supersedes_replacement[False]`.

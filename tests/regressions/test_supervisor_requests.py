@@ -43,9 +43,9 @@ def test_stopped_operators_block_gateway_restart(start_cluster):
     assert cluster.measure_write(40) < 40
 
 
-@pytest.mark.needs("root")
-@pytest.mark.parametrize("is_reported_before_heal", [True, False])
-def test_replaced_machine_supersedes_replacement(stack, tmp_path, create_cluster, is_reported_before_heal):
+@pytest.fixture
+def named_cluster(tmp_path, create_cluster):
+    """Four machines whose names are in the file `hosts`."""
     cluster, hosts_path = create_cluster(4, True), tmp_path / "hosts"
     for index, machine in enumerate(cluster.machines):
         machine.name = f"machine-{index}"
@@ -54,14 +54,38 @@ def test_replaced_machine_supersedes_replacement(stack, tmp_path, create_cluster
     cluster.init_network("validators = 4")
     cluster.start_machines(cluster.machines)
     cluster.wait_for_ready()
-    replaced = cluster.machines[0]
-    replaced.kill_processes()
+    return cluster
+
+
+def replace_first_machine(stack, tmp_path, cluster):
+    replaced, hosts_path = cluster.machines[0], tmp_path / "hosts"
     replacement = cluster.machines[0] = Machine(tmp_path / "replacement", replaced.name, Host(stack, 4))
     stack.callback(replacement.kill_processes)
     hosts_path.write_text(hosts_path.read_text().replace(replaced.host.address, replacement.host.address))
     cluster.install_fresh_copy(replacement)
     cluster.start_machines([replacement])
     cluster.wait_for_ready()
+
+
+@pytest.mark.needs("root")
+def test_returning_machine_wins_after_heal(stack, tmp_path, named_cluster):
+    cluster, replaced = named_cluster, named_cluster.machines[0]
+    cluster.require_command("heal")
+    gateway_pid = cluster.get_state()["gateways"][0]["pid"]
+    pids = replaced.signal_processes(signal.SIGSTOP)
+    replace_first_machine(stack, tmp_path, cluster)
+    cluster.retry_write().require_body()
+    send_signal(pids, signal.SIGCONT)
+    assert not wait_until(lambda: not is_running(gateway_pid), 10), "the replaced machine restarted its gateway"
+    assert cluster.retry_write(timeout_s=30).status == 200
+
+
+@pytest.mark.needs("root")
+@pytest.mark.parametrize("is_reported_before_heal", [True, False])
+def test_replaced_machine_supersedes_replacement(stack, tmp_path, named_cluster, is_reported_before_heal):
+    cluster, replaced = named_cluster, named_cluster.machines[0]
+    replaced.kill_processes()
+    replace_first_machine(stack, tmp_path, cluster)
     if not is_reported_before_heal:
         send_signal([cluster.get_state()["gateways"][0]["pid"]], signal.SIGSTOP)
     cluster.start_machines([replaced])

@@ -31,20 +31,22 @@ pub(crate) struct GatewayPermit {
     /// The adoption after which a superseded process has been restarted.
     restarted_adoption: Option<Adoption>,
     is_superseded: bool,
-    /// The plan's `heal_count` before the running process started.
+    /// The plan's `heal_count` up to which no heal restarts the running process.
     start_heal_count: u64,
 }
 
 impl GatewayPermit {
     /// Returns whether the process may run. After each `adoption` a superseded process is restarted once: a machine
-    /// that was paused during its fence cannot notice the loss of its majority in time. So it is after each heal
-    /// since its start, because a process can learn of its supersession only after the heal that should end it.
+    /// that was paused during its fence cannot notice the loss of its majority in time. So it is after each heal.
+    /// A process can learn of its supersession only after that heal, so with `is_replacement` any heal since its start
+    /// counts. Otherwise the machine may be the replaced one, which must not take the writes back.
     pub fn update_permit(
         &mut self,
         should_run: bool,
         status: &NodeStatus,
         adoption: Option<Adoption>,
         heal_count: u64,
+        is_replacement: bool,
     ) -> bool {
         let count = status.report.counters.get(SUPERSESSION_COUNTER).copied().unwrap_or(0);
         let is_new_supersession = std::mem::replace(&mut self.supersession_count, count) < count;
@@ -55,7 +57,7 @@ impl GatewayPermit {
         let can_run = should_run && status.process != ProcessState::Failed;
         self.is_needed = can_run && !status.was_ready && status.confirmed.is_none();
         self.is_granted &= can_run && !needs_restart;
-        if !self.is_granted {
+        if !self.is_granted || !(self.is_superseded || is_replacement) {
             (self.is_superseded, self.start_heal_count) = (false, heal_count);
         }
         self.is_granted

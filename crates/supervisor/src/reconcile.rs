@@ -299,6 +299,7 @@ impl Supervisor {
                     &node.handle.status.borrow(),
                     adoption,
                     plan.heal_count,
+                    history.is_replacement == Some(true),
                 );
                 if permit.is_requested() {
                     self.permit_requested.notify_one();
