@@ -59,3 +59,46 @@ impl ReceiptFile {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wildgate_types::ProducerId;
+
+    use super::*;
+
+    #[test]
+    fn height_never_falls_within_a_process_or_after_a_restart() {
+        let directory = tempfile::tempdir().unwrap();
+        for heights in [[7, 5], [3, 6]] {
+            let mut file = ReceiptFile::open(directory.path()).unwrap();
+            heights.into_iter().for_each(|height| file.raise_height(Height(height)).unwrap());
+            assert_eq!(read_height(directory.path()).unwrap(), Height(7));
+        }
+    }
+
+    #[test]
+    fn truncated_or_altered_file_has_height_zero() {
+        let (directory, bytes) = (tempfile::tempdir().unwrap(), encode_height(Height(7)));
+        for offset in 0..bytes.len() {
+            let mut altered = bytes.clone();
+            altered[offset] ^= 1;
+            for content in [&bytes[..offset], &altered] {
+                fs::write(directory.path().join(RECEIPT_FILE_NAME), content).unwrap();
+                assert_eq!(read_height(directory.path()).unwrap(), Height(0), "{content:?}");
+            }
+        }
+    }
+
+    #[test]
+    fn highest_gateway_counts_beside_a_lower_and_an_absent_one() {
+        let directory = tempfile::tempdir().unwrap();
+        let data_dir = DataDir::new(directory.path()).unwrap();
+        let gateways = [0, 1, 2].map(|index| Peer::Producer(ProducerId(index)));
+        for (gateway, height) in gateways.into_iter().zip([9, 4]) {
+            let node_directory = data_dir.get_node_dir(gateway);
+            fs::create_dir_all(&node_directory).unwrap();
+            ReceiptFile::open(&node_directory).unwrap().raise_height(Height(height)).unwrap();
+        }
+        assert_eq!(read_receipt_height(&data_dir, gateways).unwrap(), Height(9));
+    }
+}

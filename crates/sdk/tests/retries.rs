@@ -285,3 +285,44 @@ async fn a_refused_later_batch_with_a_generated_key_is_a_definite_partial_write(
     assert!(matches!(error, Error::PartialWrite { saved_count: 1, .. }), "{error:?}");
     assert!(error.get_unresolved_write().is_none(), "{error}");
 }
+
+#[tokio::test]
+async fn a_repeated_draw_keeps_its_unresolved_round_from_the_client_or_from_the_identity() {
+    for is_same_client in [true, false] {
+        let (client, requests) = serve_responses(&[&create_status(3), CLOSE, UNAUTHORIZED, RECEIPT]).await;
+        let submit_draw = async |client: &Client, identity: &WriteIdentity| {
+            client.submit_draw(create_bet(), "1", DrawKind::Shuffle { size: 2 }, 1, identity).await
+        };
+        let identity = WriteIdentity::new("draw");
+        let error = submit_draw(&client, &identity).await.unwrap_err();
+        let result = if is_same_client {
+            submit_draw(&client, &identity).await
+        } else {
+            submit_draw(&Client::new(client.get_url()).unwrap(), error.get_unresolved_write().unwrap()).await
+        };
+        assert_eq!(result.unwrap(), Position(5));
+        let request = &requests.await.unwrap()[3];
+        assert!(request.contains("allow_late") && request.contains("\"round\":3"), "{request}");
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_call_allows_late_until_its_key_has_a_receipt_and_resend_records_always_does() {
+    let (client, requests) = serve_responses(&[CLOSE, UNAUTHORIZED, RECEIPT, RECEIPT, RECEIPT]).await;
+    for is_saved in [false, true, true] {
+        assert_eq!(client.submit_records_with_key("bet", &[create_bet()]).await.is_ok(), is_saved);
+    }
+    client.resend_records("other", &[create_bet()]).await.unwrap();
+    let allows_late: Vec<_> =
+        requests.await.unwrap().iter().map(|text| text.contains("allow_late")).collect();
+    assert_eq!(allows_late, [false, true, true, false, true]);
+}
+
+#[tokio::test]
+async fn a_receipt_with_a_wrong_record_count_is_no_success() {
+    let empty_receipt = RECEIPT.replace("\"record_count\": 1", "\"record_count\": 0");
+    let (client, _) = serve_responses(&[&empty_receipt, RECEIPT, UNAUTHORIZED]).await;
+    assert!(client.submit_body_once("body", "{}".into()).await.is_err());
+    let error = client.submit_records(&[create_bet(), create_bet()]).await.unwrap_err();
+    assert!(error.get_unresolved_write().is_some(), "{error}");
+}

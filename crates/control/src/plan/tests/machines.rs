@@ -307,3 +307,37 @@ fn deferred_wipe_is_postponed_if_its_target_has_recovered_during_a_reboot() {
     plan.resolve_deferred_losses(&scenario, &BTreeSet::new(), Moment::default());
     assert_eq!((plan.active.len(), plan.get_next_start_ms()), (0, Some(1_000)));
 }
+
+#[test]
+fn wipe_of_a_missing_validator_stays_deferred_and_an_earlier_wipe_is_not_deferred() {
+    let wipe = json!({"type": "crash", "disk": "wipe", "validators": [1], "at": "1s"});
+    let (scenario, missing) =
+        (parse_scenario(json!({"validators": 4, "faults": [wipe]})), BTreeSet::from([1]));
+    let previous = create_ready_plan(&scenario);
+    let mut plan = previous.clone();
+    advance_clock(&mut plan, &scenario, 1_000);
+    assert!(!plan.clone().defer_new_losses(&plan, &scenario, &missing));
+    assert!(plan.defer_new_losses(&previous, &scenario, &missing));
+    plan.resolve_deferred_losses(&scenario, &missing, Moment::default());
+    assert_eq!((plan.active.len(), plan.list_due_losses(1).count()), (1, 0));
+}
+
+#[test]
+fn start_is_refused_after_a_bounded_wait_for_the_reservation_of_a_stalled_machine() {
+    let mut model = Model::new(3);
+    let build_wipe = |validators: Vec<u16>| -> Fault {
+        serde_json::from_value(json!({"type": "crash", "disk": "wipe", "validators": validators})).unwrap()
+    };
+    let fault_limit = model.scenario.get_fault_limit();
+    model.machines.iter_mut().for_each(|machine| {
+        machine.plan = create_ready_plan(&parse_scenario(json!({"validators": VALIDATOR_COUNT})))
+    });
+    // Two exchanges with two recipients each. Machine 0 then stalls before its last step.
+    (0..6).for_each(|_| model.advance_start(0, build_wipe((0..fault_limit).collect())));
+    let step_count = (1..100).find(|_| {
+        model.advance_start(1, build_wipe(vec![fault_limit]));
+        model.machines[1].start.is_none()
+    });
+    assert!(step_count > Some(1), "step_count is {step_count:?}");
+    assert_eq!(model.machines[1].plan.active, []);
+}
