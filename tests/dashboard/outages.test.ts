@@ -8,8 +8,15 @@ import { after, test } from "node:test";
 
 import { Network } from "wildgate";
 
-import { assertLayoutFits, findFigure, findLaneTitles, launchBrowser, openPage } from "./browser.js";
 import { printLogsOnFailure } from "../../sdks/typescript/test/failure-logs.js";
+import {
+  assertLayoutFits,
+  clickButton,
+  findFigure,
+  findLaneTitles,
+  launchBrowser,
+  openPage,
+} from "./browser.js";
 
 const dataDir = await mkdtemp(join(tmpdir(), "wildgate-dashboard-"));
 let network = await Network.start({ validators: 7, dataDir });
@@ -48,6 +55,30 @@ test("an idle network that commits nothing is not live", async () => {
     waitForHealth(/^no commit for \d+ s$/, "failed"),
   );
   await waitForHealth("live", "passed");
+});
+
+test("abandoned reads of a paused gateway leave connections for the state", async (context) => {
+  const { dashboard_url: url, gateways } = network.readDescriptor();
+  const { page } = await openPage(browser, url);
+  // The browser has six connections, which equal URLs would share. Each read takes 20 s to fail.
+  const READ_COUNT = 8;
+  const links = page.locator('#log-rows [data-type="height"]');
+  await links.nth(READ_COUNT).waitFor();
+  const pid = gateways[0]?.pid;
+  assert.ok(pid);
+  process.kill(pid, "SIGSTOP");
+  context.after(() => {
+    process.kill(pid, "SIGCONT");
+    return page.close();
+  });
+  for (let index = 0; index < READ_COUNT; index++) await links.nth(index).dispatchEvent("click");
+  await clickButton(page, "Close");
+  for (let index = 0; index < READ_COUNT; index++) {
+    await page.locator("#log-from").fill(`${index + 1}`);
+    await page.keyboard.press("Enter");
+  }
+  const request = await page.waitForRequest("**/dashboard/state");
+  assert.equal((await request.response())?.status(), 200);
 });
 
 test("an on-demand beacon is missing only under a fault", async (context) => {

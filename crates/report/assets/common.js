@@ -17,7 +17,10 @@ export class RequestError extends Error {
   }
 }
 
-export async function requestJson(path, { method = "GET", body, timeoutMs = REQUEST_TIMEOUT_MS } = {}) {
+export async function requestJson(
+  path,
+  { method = "GET", body, signal, timeoutMs = REQUEST_TIMEOUT_MS } = {},
+) {
   // The fragment is never sent to a server, so the token stays out of logs and referrers.
   const token = new URLSearchParams(location.hash.slice(1)).get("token");
   if (!token) throw new RequestError("no token in the address", 401);
@@ -25,7 +28,7 @@ export async function requestJson(path, { method = "GET", body, timeoutMs = REQU
     method,
     headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
     body: JSON.stringify(body),
-    signal: AbortSignal.timeout(timeoutMs),
+    signal: AbortSignal.any([AbortSignal.timeout(timeoutMs), signal].filter(Boolean)),
   })
     .then(async (response) => [response, await response.text()])
     .catch(() => Promise.reject(new RequestError("the network does not answer")));

@@ -65,7 +65,7 @@ async function readPage(current) {
     return { items: [...keptItems, ...page.items], nextFrom: page.nextFrom };
   }
   const low = filter ? nextFrom : items.length > 0 ? getIndex(items[0]) : 0;
-  const end = Math.max(low, await readEnd(name));
+  const end = Math.max(low, await readEnd(name, current.signal));
   const lastItems = await readLastItems(name, low, end, current);
   return { items: [...keptItems, ...lastItems].slice(-PAGE_SIZE), nextFrom: end };
 }

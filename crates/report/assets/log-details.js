@@ -24,8 +24,8 @@ export function describeDrawStatus(draw) {
   return [draw.status, draw.late && "late", draw.forced && "forced"].filter(Boolean).join(", ");
 }
 
-async function listHeightFields(height) {
-  const { beacon, ...block } = await readItem("heights", height);
+async function listHeightFields(height, signal) {
+  const { beacon, ...block } = await readItem("heights", height, signal);
   const hasValue = beacon.status === "value";
   return {
     Hash: block.hash,
@@ -40,8 +40,8 @@ async function listHeightFields(height) {
   };
 }
 
-async function listRecordFields(position) {
-  const record = await readItem("records", position);
+async function listRecordFields(position, signal) {
+  const record = await readItem("records", position, signal);
   return {
     Height: createLink("height", record.height),
     Kind: decodeString(record.kind),
@@ -51,8 +51,11 @@ async function listRecordFields(position) {
   };
 }
 
-async function listDrawFields(position) {
-  const [draw, record] = await Promise.all([readItem("draws", position), readItem("records", position)]);
+async function listDrawFields(position, signal) {
+  const [draw, record] = await Promise.all([
+    readItem("draws", position, signal),
+    readItem("records", position, signal),
+  ]);
   return {
     Status: describeDrawStatus(draw),
     Parameters: record.draw,
@@ -64,15 +67,15 @@ async function listDrawFields(position) {
   };
 }
 
-async function listRoundFields(round) {
-  const { randomness, signature } = await readResource(`rounds/${round}`);
+async function listRoundFields(round, signal) {
+  const { randomness, signature } = await readResource(`rounds/${round}`, signal);
   return { Value: randomness, Signature: signature };
 }
 
 const FIELD_READERS = {
-  height: (index) => listHeightFields(Number(index)),
-  record: (index) => listRecordFields(Number(index)),
-  draw: (index) => listDrawFields(Number(index)),
+  height: (index, signal) => listHeightFields(Number(index), signal),
+  record: (index, signal) => listRecordFields(Number(index), signal),
+  draw: (index, signal) => listDrawFields(Number(index), signal),
   round: listRoundFields,
 };
 
@@ -80,9 +83,11 @@ const FIELD_READERS = {
 export async function refreshDetails() {
   const current = selection;
   if (!getElement("details").open || current.isFinal) return;
-  const fields = await FIELD_READERS[current.type](current.index).catch((error) => ({
-    [ERROR_LABEL]: error.message,
-  }));
+  const fields = await FIELD_READERS[current.type](current.index, current.controller.signal).catch(
+    (error) => ({
+      [ERROR_LABEL]: error.message,
+    }),
+  );
   if (current !== selection || current.isFinal) return;
   current.isFinal = !(ERROR_LABEL in fields || fields.Status?.startsWith("pending"));
   const createField = ([name, value]) =>
@@ -92,7 +97,8 @@ export async function refreshDetails() {
 
 function showDetails(type, index) {
   const dialog = getElement("details");
-  selection = { type, index, isFinal: false };
+  selection?.controller.abort();
+  selection = { type, index, isFinal: false, controller: new AbortController() };
   getElement("details-title").textContent = `${type[0].toUpperCase()}${type.slice(1)} ${index}`;
   getElement("details-fields").replaceChildren();
   if (!dialog.open) dialog.showModal();

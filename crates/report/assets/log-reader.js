@@ -4,8 +4,9 @@ import { requestJson } from "./common.js";
 
 export const PAGE_SIZE = 10;
 
-export function readResource(name, parameters = {}) {
-  return requestJson(`/dashboard/gateway/${name}?${new URLSearchParams(parameters)}`);
+/** `signal` frees the connection. A browser has only six, and a gateway may take 20 s to fail. */
+export function readResource(name, signal, parameters = {}) {
+  return requestJson(`/dashboard/gateway/${name}?${new URLSearchParams(parameters)}`, { signal });
 }
 
 export function getIndex(item) {
@@ -19,8 +20,7 @@ export function getIndex(item) {
 export async function readItems(name, from, count, { filter, signal, end = Infinity } = {}) {
   const items = [];
   while (items.length < count && from < end) {
-    signal?.throwIfAborted();
-    const page = await readResource(name, { ...filter, from, limit: count - items.length });
+    const page = await readResource(name, signal, { ...filter, from, limit: count - items.length });
     const nextFrom = page.next_position ?? (page[name].length > 0 ? getIndex(page[name].at(-1)) + 1 : from);
     items.push(...page[name].filter((item) => getIndex(item) < end));
     if (nextFrom <= from) break;
@@ -29,15 +29,15 @@ export async function readItems(name, from, count, { filter, signal, end = Infin
   return { items, nextFrom: from };
 }
 
-export async function readItem(name, index) {
-  const [item] = (await readItems(name, index, 1)).items;
+export async function readItem(name, index, signal) {
+  const [item] = (await readItems(name, index, 1, { signal })).items;
   if (!item || getIndex(item) !== index) throw new Error(`the log has no such item at ${index}`);
   return item;
 }
 
 /** The index after the last item that can exist. */
-export async function readEnd(name) {
-  const status = await readResource("status");
+export async function readEnd(name, signal) {
+  const status = await readResource("status", signal);
   return name === "heights" ? status.committed_height + 1 : status.record_count;
 }
 
@@ -47,7 +47,7 @@ export async function readEnd(name) {
  */
 export async function readLastItems(name, low, end, { filter, signal }) {
   if (name !== "draws" && !filter)
-    return (await readItems(name, Math.max(low, end - PAGE_SIZE), PAGE_SIZE, { end })).items;
+    return (await readItems(name, Math.max(low, end - PAGE_SIZE), PAGE_SIZE, { signal, end })).items;
   const limit = 2 * PAGE_SIZE;
   const lastItems = [];
   for (let from = low; ; from = Math.floor((low + end) / 2)) {
