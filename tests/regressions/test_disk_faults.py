@@ -324,6 +324,15 @@ def fill_gateway_disk(stack, network):
 
 
 @pytest.mark.needs("root")
+def test_disk_error_names_process_link(stack, network):
+    move_gateway_to_tmpfs(stack, network, "16m")
+    fill_gateway_disk(stack, network)
+    directory = str(network.directory / "gateways/0")
+    assert wait_until(lambda: directory in str(network.write_records().body), 30), network.write_records()
+    assert wait_until(lambda: directory in str(network.get_state()["pending"]), 30), network.get_state()["pending"]
+
+
+@pytest.mark.needs("root")
 def test_full_disk_refuses_saved_retry(stack, network):
     move_gateway_to_tmpfs(stack, network, "16m")
     receipt = network.save_records(key="bet-1")

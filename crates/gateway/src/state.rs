@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicUsize;
 use futures::future::BoxFuture;
 use wildgate_api::Problem;
 use wildgate_client::Client;
+use wildgate_node::working_directory::expand_working_directory;
 use wildgate_node::{NodeReport, SUPERSESSION_COUNTER};
 use wildgate_payload::{DecodedBatch, LabelFilter};
 use wildgate_server::{ChainIndex, LatencyHistogram, LogSource, Readiness, Store};
@@ -47,7 +48,7 @@ impl Gateway {
     /// See [`Readiness::set_store_error`](wildgate_server::Readiness::set_store_error).
     pub fn set_store_error(&self, store: Store, error: Option<String>) {
         let previous = self.chain_index.read_readiness().clone();
-        self.chain_index.set_store_error(store, error);
+        self.chain_index.set_store_error(store, error.as_deref().map(expand_working_directory));
         if previous != *self.chain_index.read_readiness() {
             self.publish_report();
         }
@@ -94,7 +95,8 @@ impl LogSource for Gateway {
     ) -> BoxFuture<'a, Result<Arc<DecodedBatch>, Problem>> {
         Box::pin(async move {
             let batch = self.payloads.load_batch(height, batch_index, header).await;
-            batch.map_err(|error| Problem::create_unavailable(format!("{error:#}")))
+            batch
+                .map_err(|error| Problem::create_unavailable(expand_working_directory(&format!("{error:#}"))))
         })
     }
 
