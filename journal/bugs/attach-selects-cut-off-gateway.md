@@ -8,6 +8,12 @@ confirmed record.
 
 **Cause:** Clients take the URL from the first supervisor that answers, even in a minority.
 
-**Open:** No fix has been attempted. The commands and the three SDKs would have to prefer a supervisor of the majority.
+**Fix:** `GET /v1/descriptor?majority=true` exchanges the plan with a majority first, or answers 503. The commands and the
+SDKs' `attach` and `connect` ask the first machine that answers and, if that fails, all others at once. A majority that
+the supervisor merely remembers was rejected: an adoption can follow the partition within a second.
 
-**Test:** `test_attach_selects_cut_off_gateway`, which is expected to fail.
+**Cost:** One exchange per call, and up to 10 s if the first machine has no majority. A client that reaches no machine of
+a majority still uses the gateway that its side knows, since a network that has lost half of its machines must stay
+readable. That gateway serves a prefix of the log, like any that is cut off.
+
+**Test:** `test_attach_selects_cut_off_gateway`.

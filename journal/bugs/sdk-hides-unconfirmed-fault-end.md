@@ -8,6 +8,12 @@ partition.
 
 **Cause:** The SDKs discard `unreachable_machines` in the responses to changes of faults.
 
-**Open:** No fix has been attempted. The SDKs would have to send the change to the majority, or raise an error.
+**Fix:** The SDKs send each change to a machine of the majority, selected [as for
+`attach`](attach-selects-cut-off-gateway.md), and with `?majority=true`. The supervisor then answers 503 unless a majority
+has the change. It refuses a start beforehand, or ends the fault again, because the caller gets no id. An error for each
+unreachable machine was rejected: no test could inject a fault after the loss of one machine.
 
-**Test:** `test_sdk_hides_unconfirmed_fault_end`, which is expected to fail.
+**Cost:** One more exchange per change. Without a majority the SDKs start no fault; `wildgate fault` still does. A machine
+that is cut off keeps its faults until it returns.
+
+**Tests:** `test_sdk_hides_unconfirmed_fault_end` and `test_sdk_changes_faults_without_majority`.

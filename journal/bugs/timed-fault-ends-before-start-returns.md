@@ -6,6 +6,11 @@
 
 **Cause:** `apply_new_fault` waits for the `EXCHANGE_TIMEOUT` of the paused machine while the duration elapses.
 
-**Open:** No fix has been attempted. The call would have to skip machines that are already unreachable.
+**Fix:** The start of a timed fault does not wait for a machine that has left an exchange unanswered and sent nothing
+since. That alone misses a machine that was paused within the last 10 s, so one exchange precedes the start, and any
+timeout elapses there. `is_reachable` was not used, because it is also false before a new coordinator's first exchange.
 
-**Test:** `test_timed_fault_ends_before_start_returns`, which is expected to fail.
+**Cost:** One more exchange per timed fault. A machine that stops between the two exchanges, which are milliseconds
+apart, still delays the response.
+
+**Test:** `test_timed_fault_ends_before_start_returns`.

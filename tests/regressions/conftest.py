@@ -79,6 +79,11 @@ def network(start_network):
     return start_network()
 
 
+@pytest.fixture(params=["python", "typescript"])
+def language(request):
+    return request.param
+
+
 @pytest.fixture
 def create_cluster(stack, tmp_path):
     return functools.partial(Cluster, stack, tmp_path)

@@ -20,11 +20,6 @@ from harness.processes import BINARY, REPOSITORY, run_process, run_tool, run_typ
 from harness.records import BET, DIE
 
 
-@pytest.fixture(params=["python", "typescript"])
-def language(request):
-    return request.param
-
-
 def submit_bet(language, url, token):
     """Returns "receipt", or the name and the status of the error."""
     if language == "typescript":

@@ -1,6 +1,5 @@
 """A user's test suite, with the SDK and the pytest plugin, on a network with failed parts."""
 
-import contextlib
 import json
 import signal
 import sys
@@ -10,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.conditions import require_setup, wait_until
-from harness.processes import BINARY, run_process, send_signal
+from harness.processes import BINARY, run_process, run_typescript, send_signal
 from wildgate import Network, WildgateError
 
 MOCK_NETWORK_TESTS = """
@@ -74,37 +73,74 @@ def test_paused_gateway_fails_run(start_network, stack):
     assert timeline.result().status == 200
 
 
+def start_machines(start_cluster, scenario=""):
+    """Gateway 0 runs on the first machine, which is also the first choice of every client."""
+    return start_cluster(4, scenario, validator_count=4, has_namespaces=True)
+
+
 @pytest.mark.needs("root", "nft")
-@pytest.mark.open_bug("tail omits a confirmed record")
 def test_attach_selects_cut_off_gateway(start_cluster):
-    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
+    cluster = start_machines(start_cluster)
     cluster.set_partition([cluster.machines[0]])
     time.sleep(8)
     cluster.adopt_gateway(cluster.machines[3])
     cluster.retry_write().require_body()
-    result = cluster.run_command("tail", "--from", "0", "--no-follow")
-    assert result.returncode != 0 or result.stdout, "tail omits a confirmed record"
+    assert cluster.require_command("tail", "--from", "0", "--no-follow"), "tail omits a confirmed record"
+
+    address = cluster.descriptor["control_url"], cluster.descriptor["control_token"]
+    networks = Network.attach(cluster.directory), Network.connect(*address)
+    assert [network.client.get_status()["record_count"] for network in networks] == [1, 1]
+    source = """
+        const networks = [sdk.Network.attach(argv[0]), await sdk.Network.connect(argv[1], argv[2])];
+        return Promise.all(networks.map(async ({ client }) => (await client.getStatus()).record_count));"""
+    assert run_typescript(source, cluster.directory, *address) == [1, 1]
 
 
 @pytest.mark.needs("root", "nft")
-@pytest.mark.open_bug("the fault is active after its block")
-def test_sdk_hides_unconfirmed_fault_end(start_cluster):
-    cluster = start_cluster(4, "gateways = 2", validator_count=4, has_namespaces=True)
+def test_sdk_hides_unconfirmed_fault_end(start_cluster, language):
+    cluster = start_machines(start_cluster, "gateways = 2")
     network = Network.attach(cluster.directory)
-    with contextlib.suppress(WildgateError):
-        with network.inject_fault("refuse_write", gateways=[1]):
-            require_setup(cluster.write_records(index=1).status == 429, "the fault is not active")
-            cluster.set_partition([cluster.machines[0]])
-            time.sleep(8)
-        assert cluster.write_records(index=1).status != 429, "the fault is active after its block"
+    fault_id = network.start_fault("refuse_write", gateways=[1])
+    require_setup(cluster.write_records(index=1).status == 429, "the fault is not active")
+    cluster.set_partition([cluster.machines[0]])
+    time.sleep(8)
+    if language == "typescript":
+        source = "await sdk.Network.attach(argv[0]).endFault(Number(argv[1])); return null;"
+        run_typescript(source, cluster.directory, fault_id)
+    else:
+        network.end_fault(fault_id)
+    assert cluster.write_records(index=1).status != 429, "the fault is active after its end"
 
 
 @pytest.mark.needs("root", "nft")
-@pytest.mark.open_bug("the fault ended before its block")
-def test_timed_fault_ends_before_start_returns(start_cluster):
-    cluster = start_cluster(4, validator_count=4, has_namespaces=True)
+def test_sdk_changes_faults_without_majority(start_cluster, language):
+    cluster = start_machines(start_cluster)
+    network = Network.attach(cluster.directory)
+    network.start_fault("refuse_write")
+    cluster.set_partition(cluster.machines[:2])
+    if language == "typescript":
+        source = """
+            const network = sdk.Network.attach(argv[0]), describe = (call) => call.then(String, String);
+            const startResult = await describe(network.startFault({ type: "refuse_read" }));
+            return [startResult, await describe(network.healFaults())];"""
+        results = run_typescript(source, cluster.directory)
+    else:
+        results = []
+        for change_faults in lambda: network.start_fault("refuse_read"), network.heal_faults:
+            try:
+                results.append(str(change_faults()))
+            except WildgateError as error:
+                results.append(str(error))
+    assert all("at most half of the validators" in result for result in results), results
+    assert cluster.get_state()["faults"] == []
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.parametrize("pause_s", [0, 15])
+def test_timed_fault_ends_before_start_returns(start_cluster, pause_s):
+    cluster = start_machines(start_cluster)
     network = Network.attach(cluster.directory)
     cluster.machines[2].signal_processes(signal.SIGSTOP)
-    time.sleep(15)
+    time.sleep(pause_s)
     with network.inject_fault("refuse_write", duration="5s"):
         assert cluster.write_records().status == 429, "the fault ended before its block"

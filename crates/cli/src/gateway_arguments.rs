@@ -29,11 +29,7 @@ impl GatewayArguments {
     pub async fn connect_client(&self) -> Result<Client> {
         let Some(url) = &self.url else {
             let mut descriptor = self.target.find_network().await?;
-            let state = ControlClient::new(&descriptor)?.get_state().await?;
-            // Another machine may have adopted the gateway, and no process updates a directory for clients.
-            if let Some(gateway) = state.gateways.first().filter(|_| descriptor.machines.len() > 1) {
-                descriptor.gateway_url.clone_from(&gateway.url);
-            }
+            ControlClient::attach(&mut descriptor).await?;
             if self.target.get_control_url().is_some() {
                 locate_gateway(&mut descriptor, None).await?;
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use futures::StreamExt;
-use futures::future::{join_all, try_join_all};
+use futures::future::{join_all, select_ok, try_join_all};
 use futures::stream::FuturesUnordered;
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use serde::de::DeserializeOwned;
@@ -27,6 +27,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a machine may leave a probe unanswered before the next machine is probed as well.
 const PROBE_DELAY: Duration = Duration::from_secs(1);
+/// Longer than a supervisor waits for a majority.
+const MAJORITY_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Makes a request fail unless machines with more than half of the validators answer the one that receives it.
+const MAJORITY_QUERY: &str = "?majority=true";
 /// Longer than a supervisor waits for its nodes to exit.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
@@ -97,6 +101,45 @@ impl ControlClient {
         Self::new(&NetworkDescriptor::read_running(data_dir)?)
     }
 
+    /// As `new`, with the current `gateway_url` put into `descriptor`: another machine may have adopted the gateway,
+    /// and no process updates a directory for clients. Fails unless a supervisor answers.
+    pub async fn attach(descriptor: &mut NetworkDescriptor) -> Result<Self> {
+        let client = Self::new(descriptor)?;
+        if let Some((client, gateway_url)) = client.select_majority().await? {
+            descriptor.gateway_url = gateway_url;
+            return Ok(client);
+        }
+        let state = client.get_state().await?;
+        if descriptor.machines.len() > 1 {
+            descriptor.gateway_url = state.gateway_url;
+        }
+        Ok(client)
+    }
+
+    /// A client that prefers a machine of the majority, and the `gateway_url` there. `None` if no such machine
+    /// answers, and on one machine.
+    pub async fn select_majority(&self) -> Result<Option<(Self, String)>> {
+        let mut urls: Vec<_> = self.urls.iter().map(String::as_str).collect();
+        let Some(first_url) = self.select_machine(&urls).await?.filter(|_| urls.len() > 1) else {
+            return Ok(None);
+        };
+        let path = format!("/v1/descriptor{MAJORITY_QUERY}");
+        let probe_machine = async |url: &str| {
+            let mut client = Self { urls: vec![url.into()], ..self.clone() };
+            let request = client.request_json::<NetworkDescriptor>(Method::GET, &path, None);
+            let descriptor = tokio::time::timeout(MAJORITY_PROBE_TIMEOUT, request).await??;
+            client.urls.extend(self.urls.iter().filter(|other| *other != url).cloned());
+            anyhow::Ok((client, descriptor.gateway_url))
+        };
+        // One machine first, because each probe causes a request to every machine.
+        if let Ok(selection) = probe_machine(first_url).await {
+            return Ok(Some(selection));
+        }
+        urls.retain(|url| *url != first_url);
+        let probes: Vec<_> = urls.into_iter().map(|url| Box::pin(probe_machine(url))).collect();
+        Ok(select_ok(probes).await.ok().map(|(selection, _)| selection))
+    }
+
     pub async fn get_state(&self) -> Result<NetworkState> {
         self.request_json(Method::GET, "/v1/network", None).await
     }
@@ -123,26 +166,37 @@ impl ControlClient {
         self.request_json(Method::GET, "/v1/findings?final=true", None).await
     }
 
-    /// Returns once the fault is in force.
+    /// Returns once the fault is in force. On several machines, this and the ends of faults need a majority.
     pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
-        self.request_fault_start(fault).await?.get_id()
+        self.change_faults(Method::POST, None, Some(json!(fault))).await?.get_id()
     }
 
     pub async fn end_fault(&self, id: FaultId) -> Result<()> {
-        self.request_fault_end(Some(id)).await.map(drop)
+        self.change_faults(Method::DELETE, Some(id), None).await.map(drop)
     }
 
     /// Ends all faults, cancels scheduled ones, and returns once every process runs again.
     pub async fn heal_network(&self) -> Result<()> {
-        self.request_fault_end(None).await.map(drop)
+        self.change_faults(Method::DELETE, None, None).await.map(drop)
     }
 
-    /// As `start_fault`, and names the machines that have not confirmed it.
+    async fn change_faults(
+        &self,
+        method: Method,
+        id: Option<FaultId>,
+        body: Option<Value>,
+    ) -> Result<FaultChange> {
+        let client = self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client);
+        client.request_json(method, &(format_fault_path(id) + MAJORITY_QUERY), body).await
+    }
+
+    /// As `start_fault`, but needs no majority, and names the machines that have not confirmed it.
     pub async fn request_fault_start(&self, fault: &Fault) -> Result<FaultChange> {
         self.request_json(Method::POST, &format_fault_path(None), Some(json!(fault))).await
     }
 
-    /// As `end_fault`, or without an `id` as `heal_network`, and names the machines that have not confirmed it.
+    /// As `end_fault`, or without an `id` as `heal_network`, but needs no majority, and names the machines that
+    /// have not confirmed it.
     pub async fn request_fault_end(&self, id: Option<FaultId>) -> Result<FaultChange> {
         self.request_json(Method::DELETE, &format_fault_path(id), None).await
     }

@@ -39,7 +39,11 @@ fn block_on_thread<T: Send>(future: impl Future<Output = anyhow::Result<T>> + Se
 }
 
 impl Network {
-    fn new(descriptor: NetworkDescriptor, data_dir: Option<PathBuf>) -> Result<Self, Error> {
+    fn new(
+        descriptor: NetworkDescriptor,
+        control: ControlClient,
+        data_dir: Option<PathBuf>,
+    ) -> Result<Self, Error> {
         let mut client = Client::new(&descriptor.gateway_url)?;
         if let Some(token) = descriptor.write_token.clone().or_else(|| read_variable("WILDGATE_WRITE_TOKEN"))
         {
@@ -48,7 +52,6 @@ impl Network {
         if let Some(instance_id) = &descriptor.instance_id {
             client = client.with_instance_id(instance_id);
         }
-        let control = ControlClient::new(&descriptor)?;
         Ok(Self {
             client,
             control,
@@ -75,12 +78,8 @@ impl Network {
     /// Uses the network that runs in `data_dir`, and leaves it running.
     pub fn attach(data_dir: &Path) -> Result<Self, Error> {
         let mut descriptor = NetworkDescriptor::read_running(data_dir)?;
-        // A supervisor that was killed, or that runs on another machine, has not updated the file.
-        let state = block_on_thread(ControlClient::new(&descriptor)?.get_state())?;
-        if descriptor.machines.len() > 1 {
-            descriptor.gateway_url = state.gateway_url;
-        }
-        Self::new(descriptor, Some(data_dir.to_owned()))
+        let control = block_on_thread(ControlClient::attach(&mut descriptor))?;
+        Self::new(descriptor, control, Some(data_dir.to_owned()))
     }
 
     /// Uses a network with no shared directory, waiting for it to start, and leaves it running.
@@ -98,8 +97,12 @@ impl Network {
         let mut control = HttpEndpoint::new(control_url)?;
         control.token = Some(token.into());
         let mut descriptor = control.get_json("/v1/descriptor", control.create_deadline()).await?;
+        let mut control = ControlClient::new(&descriptor)?;
+        if let Some(selection) = control.select_majority().await? {
+            (control, descriptor.gateway_url) = selection;
+        }
         crate::locate_gateway(&mut descriptor, gateway_url).await?;
-        Self::new(descriptor, None)
+        Self::new(descriptor, control, None)
     }
 
     /// The network of the enclosing `wildgate run` or of `WILDGATE_CONTROL_URL`, or else a new one.

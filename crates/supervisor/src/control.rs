@@ -5,12 +5,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow};
 use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, Path, RawQuery, Request, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, RawQuery, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
@@ -19,6 +20,7 @@ use wildgate_control::history::{CONFIRMATIONS_PATH, Confirmations};
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::{NetworkState, ProcessState, Timeline, translate_type_names};
 use wildgate_node::receipt_file::read_receipt_height;
+use wildgate_node::role::Role;
 use wildgate_node::working_directory::expand_working_directory;
 
 use crate::attribution::{list_faults, report_test};
@@ -34,6 +36,13 @@ const MAX_FAULT_BYTES: usize = 64 << 10;
 const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;
 
 pub(crate) type SupervisorExtractor = State<Arc<Supervisor>>;
+
+#[derive(Clone, Copy, Deserialize)]
+struct MajorityQuery {
+    /// The request fails unless machines with more than half of the validators answer this one.
+    #[serde(default)]
+    majority: bool,
+}
 
 pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpListener) -> Result<()> {
     let network_routes = Router::new()
@@ -91,6 +100,12 @@ fn create_problem(status: StatusCode, error: &anyhow::Error) -> Problem {
 
 fn create_server_problem(error: anyhow::Error) -> Problem {
     create_problem(StatusCode::INTERNAL_SERVER_ERROR, &error)
+}
+
+fn create_minority_problem(result: &str) -> Problem {
+    Problem::create_unavailable(format!(
+        "{result}: the machines that answer hold at most half of the validators"
+    ))
 }
 
 async fn require_token(
@@ -190,16 +205,34 @@ impl Supervisor {
         FaultChange { id, unreachable_machines, ..FaultChange::default() }
     }
 
+    async fn check_majority(&self, query: MajorityQuery, result: &str) -> Result<(), Problem> {
+        if query.majority && !self.can_reach_majority().await {
+            return Err(create_minority_problem(result));
+        }
+        Ok(())
+    }
+
     /// Puts the new fault `id` in force, and returns it if its change of disks is still deferred.
-    async fn apply_new_fault(self: &Arc<Self>, id: FaultId) -> Result<Option<FaultRecord>> {
+    async fn apply_new_fault(
+        self: &Arc<Self>,
+        id: FaultId,
+        has_duration: bool,
+    ) -> Result<Option<FaultRecord>> {
+        let apply_plan = async || {
+            if has_duration {
+                tokio::join!(self.apply_plan(), self.replicate_to_responsive_machines()).0
+            } else {
+                self.apply_plan_everywhere().await
+            }
+        };
         let find_deferred = || self.find_fault(id).filter(|record| record.is_disk_change_deferred);
         let was_deferred = find_deferred().is_some();
-        self.apply_plan_everywhere().await?;
+        apply_plan().await?;
         if was_deferred {
             self.protect_recovery();
             self.apply_plan().await?;
             if find_deferred().is_none() {
-                self.apply_plan_everywhere().await?;
+                apply_plan().await?;
             }
         }
         Ok(find_deferred())
@@ -212,13 +245,17 @@ impl Supervisor {
     /// Repeats the idempotent `change` if another plan has replaced this one meanwhile, as at the end of a partition.
     async fn repeat_if_replaced<Change: Future<Output = Result<(), Problem>>>(
         &self,
+        query: MajorityQuery,
         change: impl Fn() -> Change,
     ) -> Result<(), Problem> {
         const MAX_ATTEMPT_COUNT: usize = 4;
+        const UNCONFIRMED_END: &str = "faults may still be in force on other machines";
         self.refresh_statuses().await;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let replacement_count = self.count_replacements();
             let result = change().await;
+            // This error comes first, because a minority also does not know the majority's new ids.
+            let result = self.check_majority(query, UNCONFIRMED_END).await.and(result);
             if self.count_replacements() == replacement_count {
                 return result;
             }
@@ -260,10 +297,21 @@ async fn get_timeline(State(supervisor): SupervisorExtractor) -> Json<Timeline> 
 
 async fn get_descriptor(
     State(supervisor): SupervisorExtractor,
+    Query(query): Query<MajorityQuery>,
     headers: HeaderMap,
 ) -> Result<Json<NetworkDescriptor>, Problem> {
-    let descriptor = supervisor.state.lock().stored_descriptor.clone();
-    let descriptor = descriptor.ok_or(Problem::create_unavailable("the network is not ready"))?;
+    // A new exchange, since the majority may have adopted a gateway after the last one.
+    if query.majority && !supervisor.replicate_to_majority().await {
+        return Err(create_minority_problem("the gateways may have moved"));
+    }
+    let state = supervisor.state.lock();
+    let descriptor = state.stored_descriptor.clone();
+    let mut descriptor = descriptor.ok_or(Problem::create_unavailable("the network is not ready"))?;
+    // The file follows the plan later, and not at all on a full disk.
+    let get_url =
+        |index| supervisor.addresses.get_node_url(Role::Gateway.to_identity(index), &state.plan.lasting);
+    descriptor.gateways.iter_mut().for_each(|gateway| gateway.url = get_url(gateway.index));
+    descriptor.gateway_url = get_url(0);
     let translate_addresses = || {
         let host = headers.get(header::HOST).context("the request has no Host")?.to_str()?;
         descriptor.translate_addresses(&format!("http://{host}").parse()?)
@@ -279,12 +327,19 @@ fn parse_fault_fields(body: &[u8]) -> Result<FaultFields> {
 
 async fn start_fault(
     State(supervisor): SupervisorExtractor,
+    Query(query): Query<MajorityQuery>,
     body: Bytes,
 ) -> Result<Json<FaultChange>, Problem> {
     let fields =
         parse_fault_fields(&body).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))?;
     let fault =
         Fault::try_from(fields).map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
+    let has_duration = fault.duration.is_some();
+    if has_duration {
+        // The timeout of a machine that has just stopped must not elapse within the duration.
+        supervisor.replicate_to_responsive_machines().await;
+    }
+    supervisor.check_majority(query, "no fault has started").await?;
     tokio::join!(supervisor.refresh_statuses(), supervisor.flush_timeline());
     let id = supervisor
         .start_faults(|plan, now| {
@@ -294,11 +349,14 @@ async fn start_fault(
         .map_err(create_server_problem)?
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
     let replacement_count = supervisor.count_replacements();
-    let deferred = supervisor.apply_new_fault(id).await.map_err(|error| {
+    let apply_fault = async {
+        let deferred = supervisor.apply_new_fault(id, has_duration).await.map_err(create_server_problem)?;
+        supervisor.check_majority(query, &format!("fault {id} has ended again")).await.map(|()| deferred)
+    };
+    let deferred = apply_fault.await.inspect_err(|_| {
         // The caller gets no id with which to end the fault.
         supervisor.change_plan(|plan, _| plan.end_fault(id));
         supervisor.spawn_replication();
-        create_server_problem(error)
     })?;
     if supervisor.count_replacements() != replacement_count
         && supervisor.state.lock().plan.list_records().all(|record| record.id != id)
@@ -324,8 +382,9 @@ async fn start_fault(
 async fn end_fault(
     State(supervisor): SupervisorExtractor,
     Path(id): Path<FaultId>,
+    Query(query): Query<MajorityQuery>,
 ) -> Result<Json<FaultChange>, Problem> {
-    supervisor.repeat_if_replaced(|| end_fault_once(&supervisor, id)).await?;
+    supervisor.repeat_if_replaced(query, || end_fault_once(&supervisor, id)).await?;
     Ok(Json(supervisor.describe_change(Some(id))))
 }
 
@@ -346,8 +405,11 @@ async fn end_fault_once(supervisor: &Supervisor, id: FaultId) -> Result<(), Prob
     Ok(())
 }
 
-async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<FaultChange>, Problem> {
-    supervisor.repeat_if_replaced(|| heal_network_once(&supervisor)).await?;
+async fn heal_network(
+    State(supervisor): SupervisorExtractor,
+    Query(query): Query<MajorityQuery>,
+) -> Result<Json<FaultChange>, Problem> {
+    supervisor.repeat_if_replaced(query, || heal_network_once(&supervisor)).await?;
     Ok(Json(supervisor.describe_change(None)))
 }
 

@@ -37,6 +37,7 @@ pub(crate) const PLAN_PATH: &str = "/v1/machine/plan";
 const EXCHANGE_INTERVAL: Duration = Duration::from_secs(1);
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 const REFRESH_TIMEOUT: Duration = Duration::from_millis(250);
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const MAJORITY_TIMEOUT: Duration = Duration::from_secs(3);
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// Added per rank, so that one machine takes over before the next one tries.
@@ -69,9 +70,17 @@ pub(crate) struct PlanResponse {
     is_witness: bool,
 }
 
+enum AwaitedMachines {
+    All,
+    Responsive,
+}
+
 #[derive(Default)]
 struct RemoteMachine {
     is_reachable: bool,
+    last_response_time: Option<Instant>,
+    /// An exchange has failed, and no response has arrived since its start.
+    is_silent: bool,
     /// The start of the latest exchange that the machine has answered as a witness.
     witness_time: Option<Instant>,
     statuses: BTreeMap<Peer, NodeStatus>,
@@ -133,6 +142,18 @@ impl MachineLinks {
 
     pub fn list_unreachable(&self) -> impl Iterator<Item = usize> {
         self.remotes.iter().filter(|(_, remote)| !remote.is_reachable).map(|(machine, _)| *machine)
+    }
+
+    /// Whether this machine and those that answered their last exchange are a majority.
+    fn has_majority(
+        &self,
+        Settings { scenario, placement, machine, .. }: &Settings,
+        is_witness: bool,
+    ) -> bool {
+        let mut majority = MajorityCount::new(placement, scenario.get_node_count(Role::Validator));
+        let mut remotes = self.remotes.iter().filter(|(_, remote)| remote.is_reachable);
+        majority.add_machine(*machine, is_witness)
+            || remotes.any(|(machine, remote)| majority.add_machine(*machine, remote.witness_time.is_some()))
     }
 
     /// Drops what an earlier supervisor of `machine` has reported.
@@ -304,20 +325,41 @@ impl Supervisor {
     pub(crate) fn spawn_replication(self: &Arc<Self>) {
         // A short fault may expire before the task runs.
         let (supervisor, update) = (Arc::clone(self), self.state.lock().build_update());
-        tokio::spawn(async move { supervisor.exchange_plan(update, || {}).await });
+        tokio::spawn(async move { supervisor.exchange_plan(update, AwaitedMachines::All, || {}).await });
     }
 
     /// Returns once the plan is in force on every machine that responds.
     pub(crate) async fn replicate_plan(&self) {
         let update = self.state.lock().build_update();
-        self.exchange_plan(update, || {}).await;
+        self.exchange_plan(update, AwaitedMachines::All, || {}).await;
+    }
+
+    /// As `replicate_plan`, but does not wait again for a machine that has already left an exchange unanswered.
+    pub(crate) async fn replicate_to_responsive_machines(&self) {
+        let update = self.state.lock().build_update();
+        self.exchange_plan(update, AwaitedMachines::Responsive, || {}).await;
+    }
+
+    async fn wait_until_silent(&self, machine: usize) {
+        while !self.state.lock().links.remotes[&machine].is_silent {
+            tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Whether a majority has answered the last exchanges, or else answers a new one.
+    pub(crate) async fn can_reach_majority(&self) -> bool {
+        let has_majority = {
+            let state = self.state.lock();
+            state.links.has_majority(self.get_settings(), state.history.is_witness())
+        };
+        has_majority || self.replicate_to_majority().await
     }
 
     /// Returns `true` as soon as machines with more than half of the validators have stored the plan.
     pub(crate) async fn replicate_to_majority(&self) -> bool {
         let (sender, mut has_majority) = watch::channel(false);
         let update = PlanUpdate { waits_for_nodes: false, ..self.state.lock().build_update() };
-        let exchange = self.exchange_plan(update, || _ = sender.send_replace(true));
+        let exchange = self.exchange_plan(update, AwaitedMachines::All, || _ = sender.send_replace(true));
         tokio::select! {
             biased;
             _ = tokio::time::timeout(MAJORITY_TIMEOUT, exchange) => {}
@@ -327,7 +369,7 @@ impl Supervisor {
     }
 
     /// Calls `on_majority` once the machines that have answered, and this one, are a majority.
-    async fn exchange_plan(&self, update: PlanUpdate, on_majority: impl Fn()) {
+    async fn exchange_plan(&self, update: PlanUpdate, awaited: AwaitedMachines, on_majority: impl Fn()) {
         let Settings { scenario, placement, machine, .. } = self.get_settings();
         if placement.hosts.len() == 1 {
             return on_majority();
@@ -352,6 +394,11 @@ impl Supervisor {
             let state = &mut *self.state.lock();
             let remote = state.links.remotes.entry(machine).or_default();
             remote.is_reachable = response.is_some();
+            if remote.is_reachable {
+                remote.last_response_time = Some(Instant::now());
+            }
+            remote.is_silent =
+                !remote.is_reachable && (remote.is_silent || remote.last_response_time < Some(start_time));
             let Some(PlanResponse { update, statuses, collected_counts, is_witness }) = response else {
                 return;
             };
@@ -364,11 +411,13 @@ impl Supervisor {
             count_machine(state, machine, is_witness);
         };
         let message = self.encode_message(update);
-        let calls = self.list_other_machines().into_iter().map(|machine| {
-            let call = self.call_machine(machine, PLAN_PATH, message.clone());
-            call.map(move |response| handle_response(machine, response))
-        });
-        join_all(calls).await;
+        let call_machine = async |machine| {
+            tokio::select! {
+                response = self.call_machine(machine, PLAN_PATH, message.clone()) => handle_response(machine, response),
+                () = self.wait_until_silent(machine), if matches!(awaited, AwaitedMachines::Responsive) => {}
+            }
+        };
+        join_all(self.list_other_machines().into_iter().map(|machine| call_machine(machine))).await;
         self.environment.status_changed.notify_one();
     }
 

@@ -11,6 +11,10 @@ import { DEFAULT_TIMEOUT_MS } from "./retry.js";
 const PROBE_PATH = "/v1/descriptor";
 /** The second pass is for machines that accept connections but are overloaded. */
 const PROBE_TIMEOUTS_MS = [2000, 30_000];
+/** Longer than a supervisor waits for a majority. */
+const MAJORITY_PROBE_TIMEOUT_MS = 5000;
+/** Makes a request fail unless machines with more than half of the validators answer the one that receives it. */
+const MAJORITY_QUERY = "?majority=true";
 /** Prints the first response with status 200 and exits with 0, or else prints each failure. */
 const PROBE_PROGRAM = `
   const { urls, options } = JSON.parse(require("node:fs").readFileSync(0, "utf8"));
@@ -54,15 +58,19 @@ export class ControlClient {
   }
 
   /** Throws unless a supervisor answers. Node.js has no synchronous socket, hence the child process. */
-  fetchDescriptorSync(): NetworkDescriptor {
+  fetchDescriptorSync(
+    urls = this.#listUrls(),
+    path = PROBE_PATH,
+    timeout = PROBE_TIMEOUTS_MS.at(-1),
+  ): NetworkDescriptor {
     const { control_token: token, instance_id: instanceId } = this.#descriptor;
     const headers = {
       authorization: `Bearer ${token}`,
       ...(instanceId && { "wildgate-instance": instanceId }),
     };
-    const options = { headers, agent: false, timeout: PROBE_TIMEOUTS_MS.at(-1) };
+    const options = { headers, agent: false, timeout };
     const { status, stdout, stderr, error } = spawnSync(process.execPath, ["--eval", PROBE_PROGRAM], {
-      input: JSON.stringify({ urls: this.#listUrls().map((url) => url + PROBE_PATH), options }),
+      input: JSON.stringify({ urls: urls.map((url) => url + path), options }),
       encoding: "utf8",
       // The app's loaders and debugger must not start in the child.
       env: { ...process.env, NODE_OPTIONS: "" },
@@ -70,6 +78,52 @@ export class ControlClient {
     if (error) throw error;
     if (status !== 0) throw createStoppedError(stderr.trim());
     return parseJson(stdout) as NetworkDescriptor;
+  }
+
+  /** As `selectMajority`, but blocks. */
+  fetchMajorityDescriptorSync(): NetworkDescriptor {
+    const descriptor = this.fetchDescriptorSync();
+    for (const urls of this.#groupUrls(descriptor.control_url)) {
+      try {
+        return this.fetchDescriptorSync(urls, PROBE_PATH + MAJORITY_QUERY, MAJORITY_PROBE_TIMEOUT_MS);
+      } catch (error) {
+        if (!(error instanceof WildgateError)) throw error;
+      }
+    }
+    return descriptor;
+  }
+
+  /** One machine first, because each probe for a majority causes a request to every machine. */
+  #groupUrls(firstUrl: string): string[][] {
+    return [[firstUrl], this.#listUrls().filter((url) => url !== firstUrl)];
+  }
+
+  /**
+   * Selects a machine that reaches those with more than half of the validators, and returns its descriptor.
+   * Returns `undefined` if no such machine answers, and on one machine.
+   */
+  async selectMajority(): Promise<NetworkDescriptor | undefined> {
+    if (this.#descriptor.machines.length === 1) return undefined;
+    const probeMachine = async (url: string) => {
+      const path = PROBE_PATH + MAJORITY_QUERY;
+      return {
+        url,
+        descriptor: await this.#sendRequest<NetworkDescriptor>(url, path, MAJORITY_PROBE_TIMEOUT_MS),
+      };
+    };
+    for (const urls of this.#groupUrls(await this.#selectMachine())) {
+      const selection = await Promise.any(urls.map(probeMachine)).catch(() => undefined);
+      if (!selection) continue;
+      this.url = selection.url;
+      return selection.descriptor;
+    }
+    return undefined;
+  }
+
+  /** Fails unless a majority has the change. */
+  async changeFaults<T>(method: RequestOptions["method"], path: string, body?: object): Promise<T> {
+    await this.selectMajority();
+    return this.requestJson(method, path + MAJORITY_QUERY, body);
   }
 
   /** Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere. */

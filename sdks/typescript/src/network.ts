@@ -50,6 +50,12 @@ function formatArguments(options: NetworkOptions): string[] {
   return options.dataDir === undefined ? ["--temporary", ...upArguments] : upArguments;
 }
 
+/** A machine that is cut off does not know that another has adopted the gateway. */
+function copyUrls(descriptor: NetworkDescriptor, majorityDescriptor = descriptor): void {
+  descriptor.gateway_url = majorityDescriptor.gateway_url;
+  descriptor.control_url = majorityDescriptor.control_url;
+}
+
 export class Network {
   readonly client: Client;
   readonly #control: ControlClient;
@@ -83,7 +89,7 @@ export class Network {
     const descriptor = readRunningDescriptor(resolve(dataDir));
     const control = new ControlClient(descriptor);
     // A supervisor that was killed, or that runs on another machine, has not updated the file.
-    if (descriptor.machines.length > 1) descriptor.gateway_url = control.fetchDescriptorSync().gateway_url;
+    if (descriptor.machines.length > 1) copyUrls(descriptor, control.fetchMajorityDescriptorSync());
     else if (existsSync(resolve(dataDir, "settings.json"))) control.fetchDescriptorSync();
     return new Network(descriptor, resolve(dataDir));
   }
@@ -109,6 +115,7 @@ export class Network {
     const descriptor = await control
       .getJson<NetworkDescriptor>("/v1/descriptor", new Deadline(timeoutMs))
       .finally(() => control.close());
+    copyUrls(descriptor, await new ControlClient(descriptor).selectMajority());
     if (gatewayUrl) descriptor.gateway_url = gatewayUrl.replace(/\/+$/, "");
     await checkGatewayAddress(descriptor);
     return new Network(descriptor);
@@ -139,13 +146,13 @@ export class Network {
 
   /** Returns the fault's id once it is in force. */
   async startFault(fault: Fault): Promise<number> {
-    return (await this.#control.requestJson<{ id: number }>("POST", "/v1/faults", fault)).id;
+    return (await this.#control.changeFaults<{ id: number }>("POST", "/v1/faults", fault)).id;
   }
 
   /** Does nothing if the fault has already ended. */
   async endFault(faultId: number): Promise<void> {
     try {
-      await this.#control.requestJson("DELETE", `/v1/faults/${faultId}`);
+      await this.#control.changeFaults("DELETE", `/v1/faults/${faultId}`);
     } catch (error) {
       if (!(error instanceof ApiError && error.status === 404)) throw error;
     }
@@ -153,7 +160,7 @@ export class Network {
 
   /** Ends all faults and cancels the scheduled ones. */
   async healFaults(): Promise<void> {
-    await this.#control.requestJson("DELETE", "/v1/faults");
+    await this.#control.changeFaults("DELETE", "/v1/faults");
   }
 
   /** Keeps `fault` in force while `callback` runs. */

@@ -343,3 +343,20 @@ fn wipe_beside_a_missing_machine_runs_only_if_that_returns_with_its_disk() {
     assert_eq!(cluster.root.submit_bet("first"), receipt);
     assert_eq!(cluster.root.submit_bet("second")["first_position"], 1);
 }
+
+#[tokio::test]
+async fn the_rust_sdk_changes_faults_only_with_a_majority() {
+    let cluster = Cluster::initialize("validators = 4");
+    cluster.start_all();
+    let fault = serde_json::from_value(json!({"type": "refuse_write"})).unwrap();
+    cluster.kill_machine(0);
+    let network = wildgate_sdk::Network::attach(cluster.root.get_data_dir()).unwrap();
+    let fault_id = network.start_fault(&fault).await.unwrap();
+
+    cluster.kill_machine(1);
+    for result in [network.start_fault(&fault).await.map(drop), network.end_fault(fault_id).await] {
+        let message = format!("{:#}", anyhow::Error::from(result.unwrap_err()));
+        assert!(message.contains("at most half of the validators"), "{message}");
+    }
+    assert!(network.get_control().get_state().await.unwrap().faults.is_empty());
+}

@@ -1,6 +1,7 @@
 """Requests to the control API, through any machine that answers."""
 
-from contextlib import closing
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import closing, suppress
 from typing import Any, cast
 
 import urllib3
@@ -13,6 +14,10 @@ from wildgate.errors import WildgateError
 
 # The second pass is for machines that accept connections but are overloaded.
 PROBE_TIMEOUTS_S = (2.0, 30.0)
+# Longer than a supervisor waits for a majority.
+MAJORITY_PROBE_TIMEOUT_S = 5.0
+# Makes a request fail unless machines with more than half of the validators answer the one that receives it.
+MAJORITY_QUERY = "?majority=true"
 
 
 class ControlClient:
@@ -25,9 +30,12 @@ class ControlClient:
         with closing(Endpoint(url, self._descriptor["control_token"], self._descriptor.get("instance_id"))) as endpoint:
             return endpoint.request_json(method, path, timeout_s, body)
 
+    def _list_urls(self) -> list[str]:
+        return list(dict.fromkeys([self.url, *(machine["control_url"] for machine in self._descriptor["machines"])]))
+
     def select_machine(self) -> NetworkDescriptor:
         """Sets `url` to that of a supervisor that answers, and returns its descriptor."""
-        urls = list(dict.fromkeys([self.url, *(machine["control_url"] for machine in self._descriptor["machines"])]))
+        urls = self._list_urls()
         errors_by_url: dict[str, Exception] = {}
         for timeout_s in PROBE_TIMEOUTS_S:
             for url in urls:
@@ -41,6 +49,33 @@ class ControlClient:
             urls = [url for url in urls if is_attempt_timeout(errors_by_url[url])]
         causes = "; ".join(f"{url}: {error}" for url, error in errors_by_url.items())
         raise WildgateError(f"the network is stopped or unreachable; start it with `wildgate up` ({causes})")
+
+    def select_majority(self) -> NetworkDescriptor:
+        """As `select_machine`, but prefers a machine that reaches those with more than half of the validators."""
+        descriptor = self.select_machine()
+
+        def probe_machine(url: str) -> NetworkDescriptor:
+            response = self._send_request(url, "GET", "/v1/descriptor" + MAJORITY_QUERY, MAJORITY_PROBE_TIMEOUT_S)
+            return cast(NetworkDescriptor, response)
+
+        # One machine first, because each probe causes a request to every machine.
+        with suppress(WildgateError, urllib3.exceptions.HTTPError):
+            return probe_machine(self.url)
+        other_urls = self._list_urls()[1:]
+        executor = ThreadPoolExecutor(len(other_urls))
+        urls_by_probe = {executor.submit(probe_machine, url): url for url in other_urls}
+        executor.shutdown(wait=False)
+        for probe in as_completed(urls_by_probe):
+            if probe.exception() is None:
+                self.url = urls_by_probe[probe]
+                return probe.result()
+        return descriptor
+
+    def change_faults(self, method: str, path: str, body: object = None) -> Any:
+        """Fails unless a majority has the change."""
+        if len(self._descriptor["machines"]) > 1:
+            self.select_majority()
+        return self.request_json(method, path + MAJORITY_QUERY, body)
 
     def request_json(self, method: str, path: str, body: object = None) -> Any:
         """Not retried, because starting a fault is not idempotent."""

@@ -52,6 +52,13 @@ def has_enclosing_network() -> bool:
     return is_inside_run() or bool(os.environ.get("WILDGATE_CONTROL_URL"))
 
 
+def follow_majority(descriptor: NetworkDescriptor) -> None:
+    """A machine that is cut off does not know that another has adopted the gateway."""
+    control = ControlClient(descriptor)
+    descriptor["gateway_url"] = control.select_majority()["gateway_url"]
+    descriptor["control_url"] = control.url
+
+
 class Network:
     """A running network. Use `start`, `attach` or `connect`, as a context manager or with `close`."""
 
@@ -94,7 +101,7 @@ class Network:
         descriptor = read_running_descriptor(path)
         # A supervisor that was killed, or that runs on another machine, has not updated the file.
         if len(descriptor["machines"]) > 1:
-            descriptor["gateway_url"] = ControlClient(descriptor).select_machine()["gateway_url"]
+            follow_majority(descriptor)
         elif (path / "settings.json").exists():
             ControlClient(descriptor).select_machine()
         return cls(descriptor, path)
@@ -119,6 +126,8 @@ class Network:
             raise WildgateError("pass control_url and token, or set WILDGATE_CONTROL_URL and WILDGATE_CONTROL_TOKEN")
         with closing(Endpoint(control_url, token, None)) as control:
             descriptor = control.get_json("/v1/descriptor", Deadline(timeout_s))
+        if len(descriptor["machines"]) > 1:
+            follow_majority(descriptor)
         # Inside `wildgate run`, the variable names the gateway of that run.
         if gateway_url := gateway_url or (None if is_inside_run() else os.environ.get("WILDGATE_URL")):
             descriptor["gateway_url"] = gateway_url.rstrip("/")
@@ -161,19 +170,19 @@ class Network:
 
     def start_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> int:
         """Returns the fault's id once it is in force."""
-        return int(self._control.request_json("POST", "/v1/faults", {"type": fault_type, **options})["id"])
+        return int(self._control.change_faults("POST", "/v1/faults", {"type": fault_type, **options})["id"])
 
     def end_fault(self, fault_id: int) -> None:
         """Does nothing if the fault has already ended."""
         try:
-            self._control.request_json("DELETE", f"/v1/faults/{fault_id}")
+            self._control.change_faults("DELETE", f"/v1/faults/{fault_id}")
         except ApiError as error:
             if error.status != HTTPStatus.NOT_FOUND:
                 raise
 
     def heal_faults(self) -> None:
         """Ends all faults and cancels the scheduled ones."""
-        self._control.request_json("DELETE", "/v1/faults")
+        self._control.change_faults("DELETE", "/v1/faults")
 
     @contextmanager
     def inject_fault(self, fault_type: FaultType, **options: Unpack[FaultOptions]) -> Iterator[None]:
