@@ -14,4 +14,13 @@ in the first run does so in the second. There the claimant returns. Its header i
 draw's own header decides whether it is forced. The instruction has then forced two draws. Only the claimant's fence voids that
 header, and its restart does release the claim.
 
-**Tests:** `test_claim_of_stopped_gateway_blocks_instruction`, which is expected to fail.
+**Failed attempt:** A claim expired once it was overdue, even without a repeated instruction. The open test then passed, but a
+claimant that was only paused used the instruction as well, in 4 of 4 runs. A wrong second outcome is worse than an ordinary draw.
+A repetition by the supervisor after a crash has the same defect, since a signed draw can outlive its process in a leader's pool.
+
+**Not attempted:** In a new chain format, a use could state the last height at which it counts, after which another writer may
+claim. A proof has that height and that header, so it would stay complete. Every verifier would have to change, and the draw of a
+slow claimant would be ordinary.
+
+**Tests:** `test_claim_of_stopped_gateway_blocks_instruction`, which is expected to fail, and
+`test_paused_claimant_forces_second_draw`, which refutes the attempt.

@@ -529,6 +529,24 @@ def test_claim_of_stopped_gateway_blocks_instruction(start_network):
         assert count_forced_draws(network, [save_distant_draw(network, "table", 0)]) == 1, "the next draw is not forced"
 
 
+def test_paused_claimant_forces_second_draw(start_network, stack):
+    """Gateway 1 continues after its claim is overdue."""
+    network = start_network("gateways = 2\nallow_forced_draws = true")
+    network.force_draw("table", [1, 2, 3, 4, 5]).require_body()
+    network.save_records(index=1)
+    pause_id = network.inject_fault("pause", validators="all")
+    record, pids = build_draw("paused", 1000, "table", parameters=HAND), [network.get_pid(index=1)]
+    network.write_records([record], "paused", index=1, timeout_s=2)
+    send_signal(pids, signal.SIGSTOP)
+    stack.callback(send_signal, pids, signal.SIGCONT)
+    network.end_fault(pause_id)
+    network.save_values(range(2))
+    position = save_distant_draw(network, "table", 0)
+    send_signal(pids, signal.SIGCONT)
+    receipt = network.save_records([record], "paused", index=1)
+    assert count_forced_draws(network, [position, receipt["first_position"]]) == 1
+
+
 def test_forced_outcome_refused_by_control_api(start_network):
     network = start_network('seed = 1\nallow_forced_draws = true\nbeacon_mode = "on_demand"')
     outcome = list(range(100_000, 110_000))
