@@ -22,7 +22,7 @@ Its test modelled a proxy by a half-close alone, which that client sends too. It
 1xx would be the first line that a simple client reads. Answering a late FIN without probes would hide each timeout behind a proxy from the findings.
 
 **Cost.** Seven system calls per disconnect. A late half-close delays one response by up to 0.8 s, and splits its status line over several segments.
-It still ends a stream, whose next event would count as delivered before a reset could arrive. A client that disconnects within 250 ms behind a proxy
-can count as answered, so its duplicate gets no finding. The server reads 32 KiB ahead, since the model tester `retries` found that any pipelined request hid the FIN.
+It still ends a stream, whose next event would count as delivered before a reset could arrive. The probes [miss some timeouts](proxy-hides-timeout.md), and were [not sent after
+`100 Continue`](expect-continue-hides-disconnect.md). The server reads 32 KiB ahead, since the model tester `retries` found that any pipelined request hid the FIN.
 
 **Tests.** `tests/regressions/test_half_close.py`, `response_waits_until_a_proxy_can_have_failed_to_forward_the_probes`.

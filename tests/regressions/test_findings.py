@@ -11,13 +11,8 @@ import pytest
 
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
-from harness.connections import open_connection
+from harness.connections import format_headers, open_connection
 from harness.records import BET
-
-
-def lose_receipt(run, records=(BET,), **selector):
-    run.inject_fault("lose_response", mode="504", count=1, **selector)
-    require_setup(run.write_records(records, uuid.uuid4().hex).status == 504, "the write did not get 504")
 
 
 def assert_no_finding(run):
@@ -45,7 +40,7 @@ def test_abandoned_write_passes_after_retries(start_run):
 
 
 def test_duplicate_write_passes_after_gateway_crash(run):
-    lose_receipt(run)
+    run.lose_receipt()
     run.restart_gateway()
     run.retry_write().require_body()
     time.sleep(2)
@@ -196,7 +191,7 @@ def test_later_page_withdraws_duplicate_write(run):
     run.save_records([{"kind": "join", "key": "table", "data": index} for index in range(12)], "join")
     run.get_json("/v1/records?from=0&limit=10")
     time.sleep(1)
-    lose_receipt(run)
+    run.lose_receipt()
     run.retry_write().require_body()
     time.sleep(2)
     run.call_control("/v1/findings").require_body()
@@ -237,7 +232,7 @@ def test_undelivered_event_hides_abandoned_write(run):
         stream = connection.getresponse()
         run.save_records([BET | {"kind": "join"}], "join")
         time.sleep(0.5)
-        lose_receipt(run)
+        run.lose_receipt()
         events = stream.read()
     require_setup(b'"join"' in events and b'"bet"' not in events, f"the stream had {events}")
     time.sleep(3)
@@ -257,7 +252,7 @@ def test_other_traffic_hides_duplicate_write(run):
                 run.retry_write([BET | {"data": {"id": uuid.uuid4().hex}}]).require_body()
 
     send_other_traffic(15)
-    lose_receipt(run, [payout], kind="payout")
+    run.lose_receipt([payout], kind="payout")
     send_other_traffic(2)
     run.retry_write([payout]).require_body()
     send_other_traffic(15)
@@ -294,14 +289,14 @@ def test_final_query_hides_later_abandoned_write(network):
 
 def test_findings_key_filter_misses_batch(run):
     records = [BET | {"key": "lobby"}, BET]
-    lose_receipt(run, records, key="table")
+    run.lose_receipt(records, key="table")
     run.retry_write(records).require_body()
     time.sleep(2)
     assert run.run_command("findings", "--key", "table").returncode == 4
 
 
 def test_failed_run_exits_as_inconclusive(run):
-    lose_receipt(run)
+    run.lose_receipt()
     run.retry_write().require_body()
     run.inject_fault("refuse_write", key="unused")
     assert (run.finish_run()["verdict"], run.process.returncode) == ("failed", 4)
@@ -333,7 +328,7 @@ def test_brief_clock_jump_changes_findings(start_network, tmp_path, has_lookup, 
     clock_path = tmp_path / "clock"
     set_clock_offset(clock_path, 0)
     network = start_network(environment=build_clock_environment(clock_path))
-    lose_receipt(network)
+    network.lose_receipt()
     if has_lookup:
         require_setup(network.get_json("/v1/records?key=table")["records"], "the lookup found no record")
     for offset_s in (0, 3600, 3600, 0):
@@ -495,7 +490,7 @@ def encode_bet_request(run, is_chunked, key="table", padding_bytes=0):
     body = json.dumps({"records": [BET | {"key": key}]}) + " " * padding_bytes
     framing = {"Transfer-Encoding": "chunked"} if is_chunked else {"Content-Length": len(body)}
     headers = run.build_headers("write_token") | {"Host": "localhost"} | framing
-    head = "POST /v1/records HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    head = "POST /v1/records HTTP/1.1\r\n" + format_headers(headers)
     return (head + "\r\n" + (f"{len(body):x}\r\n{body}\r\n0\r\n\r\n" if is_chunked else body)).encode()
 
 
@@ -572,7 +567,7 @@ def test_pipelined_request_hides_bet_behind_chunked_write(run, is_late, later_by
 def test_pipelined_request_hides_bet_behind_waiting_read(run, is_late):
     run.inject_fault("beacon_stall")
     position = run.save_draw("other", key="other")
-    headers = "".join(f"{name}: {value}\r\n" for name, value in run.build_headers("write_token").items())
+    headers = format_headers(run.build_headers("write_token"))
     with open_connection(run.get_url()) as connection:
         connection.send(f"GET /v1/draws/{position}?wait=5s HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n".encode())
         time.sleep(0.5)

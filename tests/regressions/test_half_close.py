@@ -4,15 +4,18 @@ import contextlib
 import http.client
 import itertools
 import json
+import signal
 import socket
 import socketserver
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness.conditions import map_concurrently, require_setup, wait_until
-from harness.connections import build_write_head, parse_address, run_server
+from harness.connections import build_write_head, format_headers, parse_address, run_server
+from harness.processes import send_signal
 from harness.records import BET, build_bet
 
 # hyper serves a request with the second one, and the plain decoder a small one without.
@@ -27,15 +30,26 @@ def located_network(request, start_network, start_cluster):
     return start_cluster(1, validator_count=4, has_namespaces=True)
 
 
-def format_headers(network):
-    return "".join(f"{name}: {value}\r\n" for name, value in network.build_headers("write_token").items())
+def format_write_headers(network):
+    return format_headers(network.build_headers("write_token"))
+
+
+def encode_write(record):
+    """In the form of `Network.write_records`, since records are compared byte for byte."""
+    return json.dumps({"records": [record]}, separators=(",", ":")).encode()
 
 
 def send_write(network, record=BET, headers="", url=None):
-    body = json.dumps({"records": [record]}).encode()
-    headers += format_headers(network)
+    body = encode_write(record)
+    headers += format_write_headers(network)
     connection = socket.create_connection(parse_address(url or network.get_url()), 35)
     connection.sendall(build_write_head(body, headers) + body)
+    return connection
+
+
+def send_read(url, target):
+    connection = socket.create_connection(parse_address(url), 35)
+    connection.sendall(f"GET {target} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
     return connection
 
 
@@ -46,8 +60,33 @@ def read_json(connection):
         return json.load(response)
 
 
-def has_duplicate_write(network):
-    return "duplicate_write" in str(network.call_control("/v1/findings"))
+def has_finding(network, name="duplicate_write"):
+    return name in str(network.call_control("/v1/findings"))
+
+
+@contextlib.contextmanager
+def pause_gateway(network):
+    pid = network.get_state()["gateways"][0]["pid"]
+    send_signal([pid], signal.SIGSTOP)
+    try:
+        time.sleep(0.3)
+        yield
+    finally:
+        send_signal([pid], signal.SIGCONT)
+
+
+def list_connection_inodes(pid, port):
+    """Of the established connections that the process `pid` has accepted on `port`."""
+    rows = [line.split() for line in Path(f"/proc/{pid}/net/tcp").read_text().splitlines()[1:]]
+    return {f"socket:[{row[9]}]" for row in rows if row[1].endswith(f":{port:04X}") and row[3] == "01"}
+
+
+def list_descriptor_targets(pid):
+    targets = set()
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with contextlib.suppress(OSError):
+            targets.add(str(path.readlink()))
+    return targets
 
 
 def run_half_closing_proxy(url):
@@ -84,12 +123,22 @@ def test_late_half_close_gets_no_receipt(located_network, headers):
     located_network.heal_faults()
     assert read_json(connection)["first_position"] == 0
     assert read_json(send_write(located_network))["first_position"] == 1
-    assert not wait_until(lambda: has_duplicate_write(located_network), 3)
+    assert not wait_until(lambda: has_finding(located_network), 3)
+
+
+@pytest.mark.parametrize("headers", HEADER_VARIANTS)
+def test_late_half_close_waits_for_a_held_write(located_network, headers):
+    """The receipt is due long after the last probe."""
+    located_network.inject_fault("hold_write", delay="3s")
+    connection = send_write(located_network, headers=headers)
+    time.sleep(0.5)
+    connection.shutdown(socket.SHUT_WR)
+    assert read_json(connection)["first_position"] == 0
 
 
 def test_late_half_close_drops_pipelined_responses(located_network):
     located_network.save_records([build_bet("x" * 1_000)] * 200)
-    headers, body = format_headers(located_network), json.dumps({"records": [BET]}).encode()
+    headers, body = format_write_headers(located_network), encode_write(BET)
     page, status = (
         f"GET {target} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n".encode()
         for target in ["/v1/records?limit=200", "/v1/status"]
@@ -125,7 +174,7 @@ def test_half_closed_writes_wait_through_an_outage(located_network):
 @pytest.mark.parametrize("headers", ["", "Expect: 100-continue\r\n"])
 def test_half_close_drops_pipelined_receipt(network, headers):
     network.inject_fault("hold_write", delay="1s")
-    body = json.dumps({"records": [BET]}).encode()
+    body = encode_write(BET)
     with send_write(network, headers=headers) as connection, connection.makefile("rb") as responses:
         time.sleep(0.1)
         connection.sendall(build_write_head(body) + body)
@@ -135,23 +184,150 @@ def test_half_close_drops_pipelined_receipt(network, headers):
 
 def test_half_closed_read_gets_its_whole_page(located_network):
     located_network.save_records([build_bet("x" * 1_000)] * 1_000)
-    connection = socket.create_connection(parse_address(located_network.get_url()), 35)
-    connection.sendall(b"GET /v1/records HTTP/1.1\r\nHost: localhost\r\n\r\n")
+    connection = send_read(located_network.get_url(), "/v1/records")
     connection.shutdown(socket.SHUT_WR)
     time.sleep(1)
     assert len(read_json(connection)["records"]) == 1_000
+
+
+def repeat_write_after_outage(network):
+    network.heal_faults()
+    require_setup(wait_until(lambda: network.get_status()["record_count"], 30), "the write was not saved")
+    read_json(send_write(network))
 
 
 @pytest.mark.parametrize("headers", HEADER_VARIANTS)
 @pytest.mark.parametrize("is_proxied", [False, True])
 def test_disconnect_counts_as_a_lost_receipt(stack, located_network, headers, is_proxied):
     """A direct client closes at once. A proxy forwards its client's timeout as a half-close."""
+    pid, port = located_network.get_state()["gateways"][0]["pid"], parse_address(located_network.get_url())[1]
     located_network.inject_fault("pause", validators="all")
     url = stack.enter_context(run_half_closing_proxy(located_network.get_url())) if is_proxied else None
+    earlier_inodes = list_connection_inodes(pid, port)
     with send_write(located_network, headers=headers, url=url):
         time.sleep(1 if is_proxied else 0.1)
+        inodes = list_connection_inodes(pid, port) - earlier_inodes
+    if is_proxied:
+        require_setup(inodes, "the gateway has not accepted the connection")
+        # Before the 504 at 30 s, which would also end the connection.
+        assert wait_until(lambda: inodes - list_descriptor_targets(pid), 20), "the gateway kept the connection"
     time.sleep(1)
-    located_network.heal_faults()
-    require_setup(wait_until(lambda: located_network.get_status()["record_count"], 30), "the write was not saved")
-    read_json(send_write(located_network))
-    assert wait_until(lambda: has_duplicate_write(located_network), 30)
+    repeat_write_after_outage(located_network)
+    assert wait_until(lambda: has_finding(located_network), 30)
+
+
+def count_unchecked_requests(network):
+    findings = network.call_control("/v1/findings").require_body()
+    assert findings["finding_counts"] == {}
+    return findings["unchecked_request_count"]
+
+
+@pytest.mark.parametrize("headers", HEADER_VARIANTS)
+def test_proxy_that_discards_the_receipt_hides_duplicate_write(located_network, headers):
+    """Like Node's `client.pipe(upstream).pipe(client)`, it half-closes at its client's timeout, and never resets."""
+    located_network.inject_fault("pause", validators="all")
+    with send_write(located_network, headers=headers) as connection:
+        time.sleep(1)
+        connection.shutdown(socket.SHUT_WR)
+        time.sleep(1)
+        repeat_write_after_outage(located_network)
+        assert wait_until(lambda: count_unchecked_requests(located_network), 30), "the duplicate passed as checked"
+
+
+@pytest.mark.parametrize("target", [None, "/v1/records?key=table", "/v1/proofs/0"], ids=["retry", "page", "proof"])
+def test_proxy_that_discards_the_response_hides_abandoned_write(located_network, target):
+    located_network.lose_receipt(idempotency_key="bet")
+    with pause_gateway(located_network):
+        if target:
+            connection = send_read(located_network.get_url(), target)
+        else:
+            connection = send_write(located_network, headers="Idempotency-Key: bet\r\n")
+        time.sleep(1)
+        connection.shutdown(socket.SHUT_WR)
+    read_json(connection)
+    assert wait_until(lambda: located_network.call_control("/v1/findings").body["unchecked_request_count"], 30)
+    assert count_unchecked_requests(located_network) == 1
+    located_network.save_records(key="bet")
+    assert wait_until(lambda: not count_unchecked_requests(located_network), 30)
+
+
+@pytest.mark.parametrize("is_reset", [False, True])
+def test_proxy_hides_redraw(stack, network, is_reset):
+    """The wait for the first draw times out behind a proxy, which may never reset its connection."""
+    network.inject_fault("beacon_stall")
+    position = network.save_draw("spin-1")
+    url = stack.enter_context(run_half_closing_proxy(network.get_url())) if is_reset else network.get_url()
+    connection = stack.enter_context(send_read(url, f"/v1/draws/{position}?wait=60s"))
+    time.sleep(8)
+    if is_reset:
+        connection.close()
+    else:
+        connection.shutdown(socket.SHUT_WR)
+    network.save_draw("spin-2")
+    if is_reset:
+        assert wait_until(lambda: has_finding(network, "redraw"), 30)
+    else:
+        assert wait_until(lambda: count_unchecked_requests(network), 30), "the second draw passed as checked"
+
+
+def test_short_timeout_behind_proxy_hides_duplicate_write(stack, network):
+    network.inject_fault("pause", validators="all")
+    with send_write(network, url=stack.enter_context(run_half_closing_proxy(network.get_url()))):
+        time.sleep(0.1)
+    time.sleep(1)
+    repeat_write_after_outage(network)
+
+    def is_reported():
+        """If the proxy is late with the FIN, it gets probes, and the duplicate is certain."""
+        findings = network.call_control("/v1/findings").require_body()
+        return "duplicate_write" in findings["finding_counts"] or findings["unchecked_request_count"]
+
+    assert wait_until(is_reported, 30), "the duplicate passed as checked"
+
+
+def test_expect_continue_hides_disconnect(stack, located_network):
+    located_network.inject_fault("pause", validators="all")
+    body = encode_write(BET)
+    url = stack.enter_context(run_half_closing_proxy(located_network.get_url()))
+    with socket.create_connection(parse_address(url), 35) as connection:
+        connection.sendall(build_write_head(body, "Expect: 100-continue\r\n" + format_write_headers(located_network)))
+        require_setup(connection.recv(100).startswith(b"HTTP/1.1 100"), "the gateway sent no interim response")
+        connection.sendall(body)
+        time.sleep(1)
+    time.sleep(2)
+    repeat_write_after_outage(located_network)
+    assert wait_until(lambda: has_finding(located_network), 30)
+
+
+@pytest.mark.parametrize("headers", HEADER_VARIANTS)
+@pytest.mark.parametrize("record", [BET, build_bet("other")], ids=["equal", "conflicting"])
+def test_stale_retry_hides_abandoned_write(located_network, headers, record):
+    """The retry times out in the socket of a paused gateway, which can answer it without a wait."""
+    located_network.lose_receipt(idempotency_key="bet")
+    with pause_gateway(located_network), send_write(located_network, record, f"Idempotency-Key: bet\r\n{headers}"):
+        time.sleep(1)
+    time.sleep(3)
+    assert wait_until(lambda: has_finding(located_network, "abandoned_write"), 40)
+
+
+def test_app_that_half_closes_with_each_request_passes(run):
+    """It retries a lost write, and waits for a held one."""
+
+    def send_half_closed_write(record, key):
+        body = encode_write(record)
+        head = build_write_head(body, f"Idempotency-Key: {key}\r\n{format_write_headers(run)}")
+        connection = socket.create_connection(parse_address(run.get_url()), 35)
+        # The FIN is in the request's segment, so no scheduling delay separates them.
+        connection.sendall(head + body, socket.MSG_MORE)
+        connection.shutdown(socket.SHUT_WR)
+        return connection
+
+    run.lose_receipt(idempotency_key="bet")
+    with pause_gateway(run):
+        connection = send_half_closed_write(BET, "bet")
+        time.sleep(1.5)
+    read_json(connection)
+    run.inject_fault("hold_write", delay="2s")
+    read_json(send_half_closed_write(build_bet("held"), "held"))
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)

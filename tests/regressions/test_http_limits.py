@@ -13,7 +13,14 @@ from pathlib import Path
 import pytest
 
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
-from harness.connections import build_write_head, open_connection, open_unread_requests, parse_address, send_request
+from harness.connections import (
+    build_write_head,
+    format_headers,
+    open_connection,
+    open_unread_requests,
+    parse_address,
+    send_request,
+)
 from harness.processes import read_memory_mib
 from harness.records import BET, build_bet, build_draw
 
@@ -198,7 +205,7 @@ def test_remote_slow_reader_of_page_is_reset(start_cluster):
     cluster = start_cluster(1, validator_count=4, has_namespaces=True)
     cluster.save_records([build_bet("x" * 1_000)] * 1_500)
     headers = cluster.build_headers("write_token") | {"Host": "localhost"}
-    head = " HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    head = " HTTP/1.1\r\n" + format_headers(headers)
 
     def count_records(targets):
         requests = "\r\n".join(f"GET {target}{head}" for target in targets) + "Connection: close\r\n\r\n"
@@ -215,11 +222,34 @@ def test_remote_slow_reader_of_page_is_reset(start_cluster):
     assert list(map_concurrently(count_records, clients)) == [200, 200, 1_500, 1_500]
 
 
+@pytest.mark.needs("root", "ip")
+@pytest.mark.parametrize(("descriptor_limit", "client_count"), [(400, 400), (4_096, 600)])
+def test_unread_remote_pages_hold_connections(stack, create_cluster, descriptor_limit, client_count):
+    """Each page fits its socket. The clients take either every connection, or over 50 MB of the kernel's memory."""
+    cluster = create_cluster(1, True)
+    cluster.machines[0].prefix = [*cluster.machines[0].prefix, "prlimit", f"--nofile={descriptor_limit}"]
+    cluster.init_network("validators = 4")
+    cluster.start_machines(cluster.machines)
+    cluster.wait_for_ready()
+    cluster.save_records([build_bet("x" * 1_000)] * 100)
+    descriptor_directory = Path(f"/proc/{cluster.get_state()['gateways'][0]['pid']}/fd")
+
+    def count_descriptors():
+        return len(list(descriptor_directory.iterdir()))
+
+    open_unread_requests(stack, cluster.get_url(), "/v1/records", client_count, 0.01)
+    time.sleep(10)
+    descriptor_count = count_descriptors()
+    require_setup(descriptor_count > client_count * 3 // 4, f"the gateway has only {descriptor_count} descriptors")
+    assert wait_until(lambda: count_descriptors() < descriptor_count - 50, 180, 1), "the gateway kept the connections"
+    assert cluster.write_records().status == 200
+
+
 def test_pipelined_slow_reader_is_reset(network):
     """A small response follows the page, from hyper or from the path of plain writes."""
     network.save_records([build_bet("x" * 1_000)] * 200)
     headers = network.build_headers("write_token") | {"Host": "127.0.0.1", "Content-Type": "application/json"}
-    head = " HTTP/1.1\r\n" + "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+    head = " HTTP/1.1\r\n" + format_headers(headers)
     body = json.dumps({"records": [build_bet("x")]})
 
     def count_responses(request):
@@ -267,17 +297,24 @@ def test_slow_stream_reader_reset_beside_unread_responses(stack, start_network, 
     network = start_cluster(1, validator_count=4, has_namespaces=True) if is_remote else start_network()
     network.save_records(STREAM_RECORDS)
     network.save_records([build_bet("x" * 1_000)] * 6_000)
-
-    def open_stalled_streams():
-        open_unread_requests(stack, network.get_url(), "/v1/records/stream?from=20000", 100)
+    stalled_streams = stack.enter_context(contextlib.ExitStack())
 
     def is_page_shortened():
         return len(network.get_json("/v1/records?from=20000&limit=1500")["records"]) < 1_500
 
-    open_stalled_streams()
-    require_setup(wait_until(is_page_shortened, 60), "pages did not shrink")
-    with repeat_in_background(open_stalled_streams, 50):
+    def replace_stalled_streams(delay_s):
+        """Only streams that start with a free budget fill it, and they are closed after 120 s."""
+        time.sleep(delay_s)
+        stalled_streams.close()
+        require_setup(wait_until(lambda: not is_page_shortened(), 60), "pages did not grow")
+        open_unread_requests(stalled_streams, network.get_url(), "/v1/records/stream?from=20000", 100)
+        require_setup(wait_until(is_page_shortened, 60), "pages did not shrink")
+
+    replace_stalled_streams(0)
+    with ThreadPoolExecutor(1) as executor:
+        replacement = executor.submit(replace_stalled_streams, 30)
         assert_slow_stream_completes(network)
+    replacement.result()
 
 
 @pytest.mark.parametrize(

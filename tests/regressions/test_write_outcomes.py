@@ -11,7 +11,14 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 import wildgate
-from harness.connections import build_response, build_write_head, forward_request, parse_address, run_proxy
+from harness.connections import (
+    build_response,
+    build_write_head,
+    format_headers,
+    forward_request,
+    parse_address,
+    run_proxy,
+)
 from harness.processes import BINARY, run_process, run_typescript
 from harness.records import BET, build_bet, build_draw
 
@@ -134,7 +141,7 @@ def test_clients_classify_each_refusal_of_the_gateway(start_network, submit_valu
     def send_write(body=(BET,), headers=None, target="/v1/records"):
         body = body if isinstance(body, bytes) else json.dumps({"records": body}).encode()
         headers = network.build_headers("write_token") | (headers or {})
-        head = build_write_head(body, "".join(f"{name}: {value}\r\n" for name, value in headers.items()))
+        head = build_write_head(body, format_headers(headers))
         return forward_request(network.get_url(), head.replace(b"/v1/records", target.encode()) + body)
 
     receipt = send_write(headers={"Idempotency-Key": "used"})

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position, Round};
 
-use crate::{AnsweredRequest, BetProbe, ExpectedAnswers, Finding};
+use crate::{AnsweredRequest, BetProbe, ExpectedAnswers, Finding, ReadFilter};
 
 pub type FaultId = u64;
 
@@ -30,6 +30,11 @@ pub enum Observation {
     RetryAnswered {
         key_hash: u64,
     },
+    /// Such a request was answered after its client's FIN, so the app may not have got the answer.
+    RetryUnconfirmed {
+        key_hash: u64,
+        may_be_timeout: bool,
+    },
     /// The retry that started at `start_unix_ms` gets its receipt, unless an `AnswerCancelled` exists for it. It
     /// exists only in `Replicated`.
     AnswerPrepared {
@@ -45,6 +50,11 @@ pub enum Observation {
     WriteRead {
         position: Position,
     },
+    /// The records at `positions` that pass `filter` were sent after a FIN that may be their reader's timeout.
+    ReadUnconfirmed {
+        filter: ReadFilter,
+        positions: Range<u64>,
+    },
     /// An operator's copy of an observation of `gateway`, which is on another machine.
     Replicated {
         gateway: Peer,
@@ -54,6 +64,10 @@ pub enum Observation {
     RoundWithheld {
         receipt: Receipt,
         fault_id: FaultId,
+    },
+    /// A wait for the draw at `position` was ended at its client's FIN, although the client may still be waiting.
+    WaitHalfClosed {
+        position: Position,
     },
     /// `second` has the id and scope of `first`. `is_overdue` refers to `first`, at the arrival of `second`.
     DrawIdRepeated {
@@ -137,6 +151,8 @@ pub enum LossCause {
     GatewayTimeout,
     /// The client closed its connection.
     Disconnect,
+    /// The receipt was sent after the client's FIN, so a proxy may have discarded it.
+    HalfClose { may_be_timeout: bool },
     /// The gateway's process ended during the attempt.
     GatewayCrash,
 }

@@ -14,7 +14,9 @@ use wildgate_findings::{
 };
 use wildgate_node::{AppRecorder, NodeConfig, get_unix_time_ms};
 use wildgate_payload::Record;
-use wildgate_server::{ChainIndex, Readiness, describe_refusal, measure_request_age};
+use wildgate_server::{
+    ChainIndex, HalfClose, Readiness, check_delivery, describe_refusal, measure_request_age,
+};
 use wildgate_types::{Height, History, Peer, Position, TokenBucket};
 
 use crate::maintenance::FULL_COPY_COUNT;
@@ -43,12 +45,13 @@ pub(crate) type HoldFault = (FaultId, Option<Duration>);
 pub(crate) struct WriteWatch<'a> {
     observer: &'a Arc<AppObserver>,
     key_hash: Option<u64>,
-    start_unix_ms: u64,
+    start: Moment,
     open_write: Option<OpenWrite>,
     notable: NotableRecords,
     progress: AttemptProgress,
     hold: Option<HoldFault>,
     cause: LossCause,
+    half_close: Option<HalfClose>,
 }
 
 /// While it exists, the observer would search the log for the write after a crash.
@@ -167,14 +170,14 @@ impl AppObserver {
     }
 
     /// Returns `problem`, with a longer `Retry-After` for a retry loop.
-    pub fn observe_refusal(
+    pub async fn observe_refusal(
         &self,
         key: Option<&str>,
         body: &[u8],
         headers: &HeaderMap,
         problem: Problem,
     ) -> Problem {
-        self.observe_key_conflict(key.map(hash_key), &problem);
+        self.observe_key_conflict(key.map(hash_key), &problem).await;
         let Some(refusal) = describe_refusal(&problem, is_sdk_request(headers)) else { return problem };
         let request = RefusedRequest::Write { idempotency_key: key, body };
         let retry_after_s = self.recorder.observer.observe_refusal(request, refusal);
@@ -182,10 +185,17 @@ impl AppObserver {
     }
 
     /// This refusal also tells the app that the key's first write is saved.
-    fn observe_key_conflict(&self, key_hash: Option<u64>, problem: &Problem) {
+    async fn observe_key_conflict(&self, key_hash: Option<u64>, problem: &Problem) {
         if let (Some(key_hash), Some(ProblemCode::IdempotencyKeyReused)) = (key_hash, problem.code) {
-            self.record_observation(Observation::RetryAnswered { key_hash });
+            self.observe_retry_answer(key_hash, check_delivery().await);
         }
+    }
+
+    fn observe_retry_answer(&self, key_hash: u64, half_close: Option<HalfClose>) {
+        self.record_observation(match half_close.map(HalfClose::may_be_timeout) {
+            None => Observation::RetryAnswered { key_hash },
+            Some(may_be_timeout) => Observation::RetryUnconfirmed { key_hash, may_be_timeout },
+        });
     }
 
     pub fn watch_admission(
@@ -202,12 +212,13 @@ impl AppObserver {
         WriteWatch {
             observer: self,
             key_hash,
-            start_unix_ms: start.unix_ms,
+            start,
             open_write,
             notable,
             progress,
             hold,
             cause,
+            half_close: None,
         }
     }
 
@@ -227,15 +238,15 @@ impl AppObserver {
 
 impl WriteWatch<'_> {
     /// `result` ends the attempt's wait for its commit.
-    pub fn observe_result(&mut self, result: &Result<SavedWrite, Problem>) {
+    pub async fn observe_result(&mut self, result: &Result<SavedWrite, Problem>) {
         match result {
             Ok(saved) => {
                 self.observer.observe_saved(std::mem::take(&mut self.notable), saved);
                 self.progress = AttemptProgress::Saved(*saved);
             }
             Err(problem) => {
-                self.observer.observe_key_conflict(self.key_hash, problem);
                 self.cause = LossCause::GatewayTimeout;
+                Box::pin(self.observer.observe_key_conflict(self.key_hash, problem)).await;
             }
         }
     }
@@ -259,25 +270,32 @@ impl WriteWatch<'_> {
         if let AttemptProgress::Saved(saved) = self.progress
             && let Some(key_hash) = self.get_retried_key()
         {
-            self.observer.recorder.observer.prepare_answer(key_hash, self.start_unix_ms);
+            self.observer.recorder.observer.prepare_answer(key_hash, self.start.unix_ms);
             self.progress = AttemptProgress::Prepared(saved);
         }
     }
 
-    pub fn deliver_receipt(mut self) {
+    /// `half_close` is the result of `check_delivery`.
+    pub fn deliver_receipt(mut self, half_close: Option<HalfClose>) {
         if let Some(key_hash) = self.get_retried_key() {
-            self.observer.record_observation(Observation::RetryAnswered { key_hash });
+            self.observer.observe_retry_answer(key_hash, half_close);
         }
-        self.progress = AttemptProgress::Ended;
+        self.half_close = half_close;
+        match half_close.map(HalfClose::may_be_timeout) {
+            None => self.progress = AttemptProgress::Ended,
+            Some(may_be_timeout) => self.cause = LossCause::HalfClose { may_be_timeout },
+        }
     }
 
     fn end_attempt(&self) -> Attempt {
-        Attempt {
-            key_hash: self.key_hash,
-            start_unix_ms: self.start_unix_ms,
-            end_unix_ms: get_unix_time_ms(),
-            end_height: self.observer.chain_index.get_committed_height(),
-        }
+        let (end_unix_ms, end_height) = match self.half_close {
+            // The height at the FIN is unknown, and the app's next write may be saved before this one.
+            Some(HalfClose { delay }) => {
+                (get_unix_time_ms().min(self.start.unix_ms + delay.as_millis() as u64), self.start.height)
+            }
+            None => (get_unix_time_ms(), self.observer.chain_index.get_committed_height()),
+        };
+        Attempt { key_hash: self.key_hash, start_unix_ms: self.start.unix_ms, end_unix_ms, end_height }
     }
 }
 
@@ -290,7 +308,7 @@ impl Drop for WriteWatch<'_> {
                 self.observer.observe_loss(self.end_attempt(), saved, self.cause, was_withheld);
             }
             AttemptProgress::Prepared(saved) => {
-                let start_unix_ms = self.start_unix_ms;
+                let start_unix_ms = self.start.unix_ms;
                 if let Some(key_hash) = self.key_hash {
                     self.observer
                         .record_observation(Observation::AnswerCancelled { key_hash, start_unix_ms });

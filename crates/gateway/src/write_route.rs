@@ -15,7 +15,7 @@ use wildgate_api::Problem;
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_findings::RefusedRequest;
 use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
-use wildgate_server::{QueryParameters, describe_answer};
+use wildgate_server::{QueryParameters, check_delivery, describe_answer};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
@@ -66,9 +66,14 @@ pub(crate) async fn post_records(
         let hold = faults.as_ref().and_then(|faults| faults.hold);
         Ok((gateway.app_observer.watch_admission(arrival, &admission, hold), admission, faults))
     };
-    let (mut watch, admission, faults) = write
-        .and_then(admit_write)
-        .map_err(|problem| gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem))?;
+    let (mut watch, admission, faults) = match write.and_then(admit_write) {
+        Ok(admitted) => admitted,
+        Err(problem) => {
+            return Err(
+                Box::pin(gateway.app_observer.observe_refusal(key, &body, &parts.headers, problem)).await
+            );
+        }
+    };
     let observer = &gateway.app_observer.recorder.observer;
     let admission_unix_ms = get_unix_time_ms();
     let storm_hash = observer
@@ -77,7 +82,7 @@ pub(crate) async fn post_records(
     drop((parts, body, reservation));
 
     let result = wait_for_commit(admission).await;
-    watch.observe_result(&result);
+    watch.observe_result(&result).await;
     let saved = result?;
     if reports_commit {
         Box::pin(remote_nodes.report_draw_commit(saved.receipt.height)).await;
@@ -94,7 +99,7 @@ pub(crate) async fn post_records(
     }
     watch.prepare_receipt();
     remote_nodes.flush_messages(message_count).await;
-    watch.deliver_receipt();
+    watch.deliver_receipt(check_delivery().await);
     if let Some(storm_hash) = storm_hash {
         observer.observe_answer(storm_hash, describe_answer(admission_unix_ms));
     }

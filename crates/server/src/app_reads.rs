@@ -1,6 +1,8 @@
 //! Passes the app's reads to the node's observer.
 
+use std::future::poll_fn;
 use std::hash::{BuildHasher, RandomState};
+use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
@@ -13,12 +15,15 @@ use futures::StreamExt;
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_findings::{
-    AnsweredRequest, Moment, NodeObserver, ReadCursor, Refusal, RefusedRequest, is_app_request,
+    AnsweredRequest, Moment, NodeObserver, Observation, ReadCursor, Refusal, RefusedRequest, is_app_request,
     is_sdk_request,
 };
 use wildgate_node::{AppRecorder, HttpAccess, get_unix_time_ms};
-use wildgate_types::{Height, Round};
+use wildgate_types::{Height, Position, Round};
 
+use crate::half_close::{
+    HalfClose, cancel_timeout_callback, check_delivery, get_half_close, set_timeout_callback,
+};
 use crate::inquiries::build_inquiry_router;
 use crate::listener::get_connection_index;
 use crate::{ChainIndex, LogSource};
@@ -95,16 +100,38 @@ pub fn describe_refusal(problem: &Problem, is_from_sdk: bool) -> Option<Refusal>
     })
 }
 
-/// An open request for a draw. It is dropped when the client leaves.
+/// An open request for a draw. It is dropped when the client leaves, but its wait ends at a FIN that may be a timeout.
 struct DrawRequest<'a> {
     observer: &'a NodeObserver,
     position: u64,
     is_answered: bool,
+    is_half_closed: bool,
+}
+
+impl<'a> DrawRequest<'a> {
+    fn start_wait(observer: &'a Arc<NodeObserver>, position: u64) -> Self {
+        observer.start_draw_wait(position, get_unix_time_ms());
+        let owned_observer = observer.clone();
+        let end_wait = move || owned_observer.end_draw_wait(position, false, get_unix_time_ms());
+        set_timeout_callback(Box::new(end_wait));
+        Self { observer, position, is_answered: false, is_half_closed: false }
+    }
+
+    /// Reports a FIN that has ended the wait, but that the probes have not shown to be a disconnect.
+    fn observe_half_close(&mut self) {
+        if !self.is_half_closed && get_half_close().is_some_and(HalfClose::may_be_timeout) {
+            self.is_half_closed = true;
+            let observation = Observation::WaitHalfClosed { position: Position(self.position) };
+            self.observer.record_observation(observation, get_unix_time_ms());
+        }
+    }
 }
 
 impl Drop for DrawRequest<'_> {
     fn drop(&mut self) {
-        self.observer.end_draw_wait(self.position, self.is_answered, get_unix_time_ms());
+        if !cancel_timeout_callback() {
+            self.observer.end_draw_wait(self.position, self.is_answered, get_unix_time_ms());
+        }
     }
 }
 
@@ -121,15 +148,19 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     let is_gateway = matches!(state.node, ObservedNode::Gateway { .. });
     // A copy, because the URI would pin the connection's read buffer while the handler waits.
     let target = (is_content || path == "/v1/status").then(|| request.uri().to_string());
-    let mut draw_request = state.parse_position(path, "/v1/draws/").map(|position| {
-        observer.start_draw_wait(position, get_unix_time_ms());
-        DrawRequest { observer, position, is_answered: false }
-    });
+    let mut draw_request = state
+        .parse_position(path, "/v1/draws/")
+        .map(|position| DrawRequest::start_wait(&state.recorder.observer, position));
     let position =
         draw_request.as_ref().map(|draw| draw.position).or_else(|| state.parse_position(path, "/v1/proofs/"));
 
     let (is_from_sdk, arrival_unix_ms) = (is_sdk_request(request.headers()), get_unix_time_ms());
-    let mut response = next.run(request).await;
+    let mut handler = pin!(next.run(request));
+    let mut response = poll_fn(|context| {
+        draw_request.iter_mut().for_each(DrawRequest::observe_half_close);
+        handler.as_mut().poll(context)
+    })
+    .await;
     if let Some(draw_request) = &mut draw_request {
         draw_request.is_answered = true;
         if let Some(seconds) = response.extensions().get().and_then(Problem::get_retry_after_s) {
@@ -149,6 +180,7 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     {
         observer.observe_answer(storm_hash, describe_answer(arrival_unix_ms));
     }
+    let is_unconfirmed = is_content && check_delivery().await.is_some_and(HalfClose::may_be_timeout);
     match response.extensions_mut().remove::<ReadCursor>() {
         Some(cursor @ ReadCursor::Stream { .. }) => {
             let observer = state.recorder.observer.clone();
@@ -158,11 +190,14 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
             };
             response = response.map(|body| Body::from_stream(body.into_data_stream().inspect(observe_chunk)));
         }
+        Some(cursor) if is_unconfirmed => observer.observe_unconfirmed_read(cursor, state.get_moment()),
         Some(cursor) => observer.observe_read(cursor, state.get_moment()),
         None => {}
     }
-    if let Some(position) = position {
-        observer.observe_lookup(position, state.get_moment().height);
+    match position {
+        Some(position) if is_unconfirmed => observer.observe_unconfirmed_lookup(position, get_unix_time_ms()),
+        Some(position) => observer.observe_lookup(position, state.get_moment().height),
+        None => {}
     }
     if let Some(Some(round)) = round {
         observer.observe_served_round(round);

@@ -1,7 +1,8 @@
 //! Distinguishes a client that has disconnected from one that has closed only its sending side. Both send a FIN.
 //!
 //! A closed socket answers data with a reset, so the first bytes of the response serve as probes. A TCP proxy forwards
-//! its client's disconnect as a half-close, and closes its own socket once it has failed to forward a probe.
+//! its client's disconnect as a half-close, and closes its own socket once it has failed to forward a probe. Some
+//! proxies never do, so a handler also learns of a half-close that passes the probes (`half_close`).
 
 use std::pin::Pin;
 use std::task::{Context, Poll};
@@ -16,8 +17,9 @@ use wildgate_transport::read_close_delay;
 
 use crate::client_socket::find_client_socket;
 use crate::connection::ConnectionEnd;
+use crate::half_close::{CLOSE_STATE, HalfClose, run_timeout_callback};
 
-/// From the request's last byte. A later FIN may be a client's timeout, so the response waits for the probes.
+/// From the request's last byte. A local client with an earlier FIN gets no probes, which would split its status line.
 const MIN_CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
 /// After a FIN, a socket stays readable, so a disconnect wakes no task.
 pub(crate) const HALF_CLOSE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
@@ -36,8 +38,8 @@ pub(crate) enum ResponseStage {
 
 #[derive(Default)]
 pub(crate) struct DisconnectDetector {
-    /// Whether the FIN came after `MIN_CLIENT_TIMEOUT`. `None` before the FIN.
-    is_close_late: Option<bool>,
+    /// `None` before the FIN.
+    half_close: Option<HalfClose>,
     check_timer: Option<Pin<Box<Sleep>>>,
     /// The probe intervals that have started. It exceeds the length of `PROBE_BYTES` once the last has ended.
     interval_count: usize,
@@ -47,13 +49,17 @@ pub(crate) struct DisconnectDetector {
 
 impl DisconnectDetector {
     /// Fails if the client cannot receive the response. While it is pending, that is unknown, and the caller must not
-    /// poll the handler, which would count its response as delivered. Unread input hides a disconnect.
+    /// poll the handler, which would count its response as delivered. Unread input hides a disconnect
+    /// until the handler calls `check_delivery`.
     pub fn poll_disconnect(
         &mut self,
         context: &mut Context<'_>,
         stream: &TcpStream,
         stage: ResponseStage,
     ) -> Poll<Result<(), ConnectionEnd>> {
+        if CLOSE_STATE.try_with(|state| state.is_check_requested.get()) == Ok(true) {
+            return self.poll_half_close(context, stream, stage);
+        }
         match stream.poll_peek(context, &mut ReadBuf::new(&mut [0])) {
             Poll::Pending | Poll::Ready(Ok(1..)) => Poll::Ready(Ok(())),
             Poll::Ready(Ok(0)) => self.poll_half_close(context, stream, stage),
@@ -72,12 +78,15 @@ impl DisconnectDetector {
         stream: &TcpStream,
         stage: ResponseStage,
     ) -> Poll<Result<(), ConnectionEnd>> {
-        let is_late =
-            *self.is_close_late.get_or_insert_with(|| read_close_delay(stream) > Some(MIN_CLIENT_TIMEOUT));
+        let read_half_close = || HalfClose { delay: read_close_delay(stream).unwrap_or_default() };
+        let half_close = *self.half_close.get_or_insert_with(read_half_close);
         let needs_probes = match find_client_socket(stream) {
             Some(client) if !client.is_open => return Poll::Ready(Err(ConnectionEnd::Closed)),
-            client => is_late || client.is_none(),
+            client => half_close.delay > MIN_CLIENT_TIMEOUT || client.is_none(),
         };
+        if half_close.may_be_timeout() {
+            run_timeout_callback();
+        }
         let is_probing = needs_probes && stage == ResponseStage::Unsent;
         while self.check_timer.as_mut().is_none_or(|timer| timer.poll_unpin(context).is_ready()) {
             let interval = if is_probing { self.send_probe(stream) } else { HALF_CLOSE_CHECK_INTERVAL };
@@ -86,9 +95,10 @@ impl DisconnectDetector {
         // `peer_addr` fails after a reset. A stream's next event would count as delivered before one could arrive.
         if stream.peer_addr().is_err() || (needs_probes && stage == ResponseStage::Streaming) {
             Poll::Ready(Err(ConnectionEnd::Closed))
-        } else if is_late && is_probing && self.interval_count <= PROBE_BYTES.len() {
+        } else if half_close.may_be_timeout() && is_probing && self.interval_count <= PROBE_BYTES.len() {
             Poll::Pending
         } else {
+            let _ = CLOSE_STATE.try_with(|state| state.half_close.set(Some(half_close)));
             Poll::Ready(Ok(()))
         }
     }

@@ -43,6 +43,8 @@ struct ExchangeProgress {
     has_request: bool,
     is_persistent: bool,
     is_request_read: bool,
+    /// The handler has returned. Before that, hyper writes only `100 Continue`.
+    has_response: bool,
     /// hyper has taken the whole response.
     is_response_taken: bool,
     /// It has written all that it had taken.
@@ -86,6 +88,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
         };
         let request = request.map(|body| Body::new(RequestBody { body, progress: progress.clone() }));
         answer(request).map(|response| {
+            progress.lock().has_response = true;
             progress.lock().is_persistent &= is_persistent(response.headers());
             let stream_budget = response.extensions().get().map(|StreamBudget(budget)| budget);
             progress.lock().is_stream = stream_budget.is_some();
@@ -268,6 +271,7 @@ impl ExchangeProgress {
     fn get_response_stage(&self) -> ResponseStage {
         match (self.written_bytes, self.is_stream) {
             (0, _) => ResponseStage::Unsent,
+            _ if !self.has_response && self.is_flushed => ResponseStage::Unsent,
             (_, false) => ResponseStage::Sending,
             (_, true) => ResponseStage::Streaming,
         }

@@ -18,6 +18,8 @@ use wildgate_transport::{read_receive_idle_time, read_send_idle_time};
 use crate::arrival::REQUEST_READ_TIME;
 use crate::backlog::{BacklogLimiter, LISTEN_BACKLOG};
 use crate::connection::{ConnectionAdmission, configure_socket};
+use crate::half_close::{CLOSE_STATE, CloseState};
+use crate::stall::{CONNECTION_LOAD, ConnectionLoad};
 use crate::thread_pool::ThreadPool;
 
 /// The connections beyond the limit that are being told so. Further ones wait in the kernel's backlog.
@@ -36,6 +38,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 #[derive(Clone)]
 pub(crate) struct Placement {
     pool: Arc<ThreadPool>,
+    load: Arc<ConnectionLoad>,
     connection_index: usize,
     thread_index: usize,
 }
@@ -51,7 +54,7 @@ tokio::task_local! {
     /// Unlike the task's id, it stays the same when the connection moves to another thread.
     static CONNECTION_INDEX: usize;
     /// It is open while a handler runs.
-    static SOCKET_DESCRIPTOR: RawFd;
+    pub(crate) static SOCKET_DESCRIPTOR: RawFd;
 }
 
 /// The time since the last byte arrived on the calling handler's connection. It is zero if too short to measure.
@@ -92,6 +95,7 @@ pub(crate) async fn accept_connections<Task: Future<Output = Option<TcpStream>> 
     let [connections, refusals, unstarted] = [max_connection_count, MAX_REFUSAL_COUNT, MAX_UNSTARTED_COUNT]
         .map(|count| Arc::new(Semaphore::new(count)));
     let pool = Arc::new(ThreadPool::new(runtimes.to_vec()));
+    let load = Arc::new(ConnectionLoad::new(connections.clone()));
     for connection_index in 0.. {
         if unstarted.available_permits() == 0 {
             // Waiting for one permit would wake this task for each connection.
@@ -104,6 +108,7 @@ pub(crate) async fn accept_connections<Task: Future<Output = Option<TcpStream>> 
         // Every thread gets new connections, because one does not move while it streams a response.
         let placement = Placement {
             pool: pool.clone(),
+            load: load.clone(),
             connection_index,
             thread_index: connection_index % runtimes.len(),
         };
@@ -142,6 +147,8 @@ fn spawn_connection<Task: Future<Output = Option<TcpStream>> + Send + 'static>(
         let task = SOCKET_DESCRIPTOR
             .scope(descriptor, serve(stream, ConnectionAdmission::Accepted, placement.clone()));
         let task = REQUEST_READ_TIME.scope(None.into(), task);
+        let task =
+            CONNECTION_LOAD.scope(placement.load.clone(), CLOSE_STATE.scope(CloseState::default(), task));
         let Some(stream) = CONNECTION_INDEX.scope(placement.connection_index, task).await else {
             return drop(permit);
         };

@@ -72,6 +72,19 @@ pub fn read_receive_idle_time(_stream: &impl AsRawFd) -> Option<Duration> {
     None
 }
 
+/// Whether the connection has received a FIN or a reset, even behind unread data.
+#[cfg(target_os = "linux")]
+pub fn is_peer_closed(stream: &impl AsRawFd) -> bool {
+    const TCP_CLOSE: u8 = 7;
+    const TCP_CLOSE_WAIT: u8 = 8;
+    read_tcp_info(stream).is_some_and(|info| matches!(info.tcpi_state, TCP_CLOSE | TCP_CLOSE_WAIT))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn is_peer_closed(_stream: &impl AsRawFd) -> bool {
+    false
+}
+
 /// The time from the last received data to the last received segment, which is the FIN if the peer has just closed.
 #[cfg(target_os = "linux")]
 pub fn read_close_delay(stream: &impl AsRawFd) -> Option<Duration> {

@@ -56,6 +56,10 @@ def open_unread_requests(stack, url, path, connection_count, interval_s=0.0):
         time.sleep(interval_s)
 
 
+def format_headers(headers):
+    return "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+
+
 def build_write_head(body, headers=""):
     return f"POST /v1/records HTTP/1.1\r\nHost: localhost\r\n{headers}Content-Length: {len(body)}\r\n\r\n".encode()
 

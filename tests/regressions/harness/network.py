@@ -143,6 +143,11 @@ class Network:
         headers = {"Idempotency-Key": key} if key else {}
         return self.call_node("/v1/records" + query, {"records": records}, headers=headers, **options)
 
+    def lose_receipt(self, records=(BET,), idempotency_key=None, **selector):
+        self.inject_fault("lose_response", mode="504", count=1, **selector)
+        response = self.write_records(records, idempotency_key or uuid.uuid4().hex)
+        require_setup(response.status == 504, "the write did not get 504")
+
     def save_records(self, records=(BET,), key=None, **options):
         return self.write_records(records, key, **options).require_body()
 

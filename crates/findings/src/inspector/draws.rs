@@ -6,10 +6,11 @@ use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position};
 
 use super::faults::{FaultEffect, describe_fault, find_delaying_fault};
-use super::writes::LostWrites;
+use super::writes::{LostWrites, ReceiptDelivery};
 use super::{Judgement, ListOptions, RECENT_AGE_MS, Subject};
 use crate::draw::{create_redraw_finding, create_repeated_id_finding};
 use crate::finding::MAX_POSITION_COUNT;
+use crate::recent_map::RecentMap;
 use crate::{BetProbe, FaultId, Finding, FindingName, InquiryAnswer, NodeClocks, Observation, SavedDraw};
 
 const MAX_SUSPICION_COUNT: usize = 20_000;
@@ -43,8 +44,8 @@ struct Suspicion {
     second: Subject,
     /// Whether `draw` was overdue when `second` arrived.
     is_overdue: bool,
-    /// Whether the app lacks the receipt of `draw`. It is kept, because a resolved write is forgotten.
-    is_receipt_lost: bool,
+    /// Of the receipt of `draw`. It is kept, because a resolved write is forgotten.
+    delivery: ReceiptDelivery,
     /// Whether the gateway of `first` lost observations while it was undecided.
     has_gap: bool,
     kind: SuspicionKind,
@@ -90,6 +91,8 @@ pub(super) struct SuspectDraws {
     suspicions: BTreeMap<((Position, FindingName), Position), Suspicion>,
     /// By first position: the end position, and the fault that withheld the write's rounds.
     withheld_writes: BTreeMap<Position, (u64, FaultId)>,
+    /// The positions of each `Observation::WaitHalfClosed`.
+    half_closed_waits: RecentMap<Position, (), { 1 << 16 }>,
 }
 
 impl SuspectDraws {
@@ -116,6 +119,10 @@ impl SuspectDraws {
         let (key, draw, second, is_overdue, kind) = match observation {
             Observation::RoundWithheld { receipt, fault_id } => {
                 self.add_withheld_write(&receipt, fault_id);
+                return true;
+            }
+            Observation::WaitHalfClosed { position } => {
+                self.half_closed_waits.get_or_default(position);
                 return true;
             }
             Observation::DrawIdRepeated { first, second, id, is_overdue } => {
@@ -158,7 +165,7 @@ impl SuspectDraws {
                 first: convert_draw(draw),
                 second,
                 is_overdue,
-                is_receipt_lost: false,
+                delivery: ReceiptDelivery::Probable,
                 has_gap: false,
                 kind,
             };
@@ -237,9 +244,9 @@ impl SuspectDraws {
             let is_recent =
                 suspicion.first.probed_unix_ms < Some(suspicion.first.observed_unix_ms + RECENT_AGE_MS);
             if is_recent {
-                suspicion.is_receipt_lost = writes.is_receipt_lost(suspicion.draw.position);
+                suspicion.delivery = writes.find_delivery(suspicion.draw.position);
             }
-            let is_receipt_lost = is_recent || suspicion.is_receipt_lost;
+            let is_receipt_lost = is_recent || suspicion.delivery != ReceiptDelivery::Probable;
             !matches!(
                 suspicion.judge_repetition(has_equal_data, is_receipt_lost, false),
                 Some(Judgement::Correct)
@@ -299,11 +306,16 @@ impl SuspectDraws {
                 create_repeated_id_finding(draw.position, second.receipt.first_position, id)
             }
             SuspicionKind::Repetition { second, has_equal_data } => {
-                let is_receipt_lost = suspicion.is_receipt_lost;
-                match suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final) {
+                let judge_repetition = |is_receipt_lost| {
+                    suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final)
+                };
+                let is_ambiguous = self.half_closed_waits.get_value(&draw.position).is_some()
+                    || suspicion.delivery == ReceiptDelivery::Unknown && judge_repetition(false).is_some();
+                match judge_repetition(suspicion.delivery != ReceiptDelivery::Probable) {
                     Some(Judgement::Correct) => return Judgement::Correct,
                     _ if suspicion.has_gap => return Judgement::Undecidable,
                     Some(judgement) => return judgement,
+                    None if is_ambiguous => return Judgement::Undecidable,
                     None => {}
                 }
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))

@@ -441,13 +441,16 @@ impl Inspector {
             Observation::ReceiptLost { .. }
             | Observation::RetryWithheld { .. }
             | Observation::RetryLost { .. }
+            | Observation::RetryUnconfirmed { .. }
             | Observation::AnswerPrepared { .. }
             | Observation::AnswerCancelled { .. }
             | Observation::WriteRead { .. }
+            | Observation::ReadUnconfirmed { .. }
             | Observation::GatewayRestarted
             | Observation::BatchInterrupted { .. }
             | Observation::RetryAnswered { .. } => self.writes.add_observation(node, &observation, unix_ms),
             Observation::RoundWithheld { .. }
+            | Observation::WaitHalfClosed { .. }
             | Observation::DrawIdRepeated { .. }
             | Observation::DrawRepeated { .. }
             | Observation::BetAfterDraw { .. } => self.draws.add_observation(node, observation, unix_ms),

@@ -2,14 +2,16 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use rangemap::RangeMap;
+use rangemap::{RangeMap, RangeSet};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position};
 
 use super::faults::{FaultEffect, FaultSpan, describe_fault, find_crash_fault, find_delaying_fault};
 use super::{Judgement, ListOptions, NodeProgress, Subject};
 use crate::recent_map::RecentMap;
-use crate::{Attempt, CopySearch, Finding, FindingName, LossCause, Observation, ReadSummary, RecordCopy};
+use crate::{
+    Attempt, CopySearch, Finding, FindingName, LossCause, Observation, ReadFilter, ReadSummary, RecordCopy,
+};
 
 const MAX_LOST_WRITE_COUNT: usize = 1 << 19;
 /// A client that leaves sooner than this was cancelled, and did not time out.
@@ -24,6 +26,23 @@ const COPY_PERIOD_MS: u64 = 60_000;
 /// By position, the gateway and the `crash_height` of each `Observation::BatchInterrupted`.
 type InterruptedBatches = RangeMap<u64, (Peer, Height)>;
 
+/// Whether the app has got a write's receipt.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum ReceiptDelivery {
+    Lost,
+    /// It followed a half-close that may have been a timeout.
+    Unknown,
+    /// Only equal records would suggest that it has not.
+    #[default]
+    Probable,
+}
+
+impl ReceiptDelivery {
+    fn from_half_close(may_be_timeout: bool) -> Self {
+        if may_be_timeout { Self::Unknown } else { Self::Probable }
+    }
+}
+
 /// The attempts after the first with one idempotency key on one gateway.
 #[derive(Clone, Copy, Default)]
 struct Retries {
@@ -32,6 +51,8 @@ struct Retries {
     prepared_unix_ms: Option<u64>,
     /// The same, of an `AnswerCancelled`, or the time just before a restart that lost no observation.
     cancelled_unix_ms: Option<u64>,
+    /// The highest of a `RetryUnconfirmed`.
+    delivery: Option<ReceiptDelivery>,
     open_count: u32,
     first_start_unix_ms: Option<u64>,
     last_end_unix_ms: u64,
@@ -81,6 +102,15 @@ impl LostWrite {
         self.subject.description.as_ref().map_or(&[], |description| &description.fingerprints)
     }
 
+    fn get_delivery(&self) -> ReceiptDelivery {
+        let first_delivery = match self.cause {
+            _ if self.retries.has_prepared_answer() => ReceiptDelivery::Probable,
+            LossCause::HalfClose { may_be_timeout } => ReceiptDelivery::from_half_close(may_be_timeout),
+            _ => ReceiptDelivery::Lost,
+        };
+        first_delivery.max(self.retries.delivery.unwrap_or(first_delivery))
+    }
+
     fn is_searching(&self) -> bool {
         self.copies.len() < self.list_fingerprints().len()
             && self.last_copy_height.is_none_or(|height| self.searched_height < height)
@@ -113,7 +143,7 @@ impl LostWrite {
     /// An app that shuts down, or cancels a task, leaves its requests in flight.
     fn is_cancelled(&self) -> bool {
         let retry_end_unix_ms = self.retries.first_start_unix_ms.map_or(0, |_| self.retries.last_end_unix_ms);
-        self.cause == LossCause::Disconnect
+        matches!(self.cause, LossCause::Disconnect | LossCause::HalfClose { .. })
             && !self.is_delayed
             && self.attempt.end_unix_ms.max(retry_end_unix_ms) < self.attempt.start_unix_ms + MIN_TIMEOUT_MS
     }
@@ -142,7 +172,10 @@ impl LostWrite {
             };
         }
         let is_duplicated = self.is_duplicated();
-        let is_resolved = self.is_cancelled() || self.subject.reads.values().any(|summary| summary.is_served);
+        let delivery = self.get_delivery();
+        let is_resolved = self.is_cancelled()
+            || delivery == ReceiptDelivery::Probable
+            || self.subject.reads.values().any(|summary| summary.is_served);
         if self.list_fingerprints().is_empty() || (is_resolved && !is_duplicated) {
             return Judgement::Correct;
         }
@@ -151,7 +184,10 @@ impl LostWrite {
         if !is_replaced && !self.has_stopped_retrying(options.exit_age_ms) {
             return Judgement::Undecided;
         }
-        if self.has_gap || is_duplicated && !self.is_duplicated_before(|summary| summary.ambiguous_height) {
+        if self.has_gap
+            || delivery != ReceiptDelivery::Lost
+            || is_duplicated && !self.is_duplicated_before(|summary| summary.ambiguous_height)
+        {
             return Judgement::Undecidable;
         }
         let subject = self.describe_loss();
@@ -200,7 +236,7 @@ impl LostWrite {
         let cause = match self.cause {
             LossCause::Fault(_) => "a fault kept its receipt from the app",
             LossCause::GatewayTimeout => "it was answered with 504",
-            LossCause::Disconnect => "its client stopped waiting",
+            LossCause::Disconnect | LossCause::HalfClose { .. } => "its client stopped waiting",
             LossCause::GatewayCrash => "its gateway crashed before the answer",
         };
         format!("The write at {positions} was saved although {cause}")
@@ -246,6 +282,8 @@ pub(super) struct LostWrites {
     /// The retries of other keys. One can end before the first attempt does.
     early_retries: RecentMap<(Peer, u64), Retries, { 1 << 17 }>,
     interrupted_batches: InterruptedBatches,
+    /// The positions of each `Observation::ReadUnconfirmed`.
+    unconfirmed_reads: RecentMap<ReadFilter, RangeSet<u64>, { 1 << 16 }>,
 }
 
 impl LostWrites {
@@ -305,6 +343,11 @@ impl LostWrites {
                 Some(position) => _ = self.by_position.remove(&position),
                 None => self.get_retries((gateway, key_hash)).is_answered = true,
             },
+            Observation::RetryUnconfirmed { key_hash, may_be_timeout } => {
+                let retries = self.get_retries((gateway, key_hash));
+                retries.delivery =
+                    retries.delivery.max(Some(ReceiptDelivery::from_half_close(may_be_timeout)));
+            }
             Observation::AnswerPrepared { key_hash, start_unix_ms } => {
                 let retries = self.get_retries((gateway, key_hash));
                 retries.prepared_unix_ms = retries.prepared_unix_ms.max(Some(start_unix_ms));
@@ -317,6 +360,9 @@ impl LostWrites {
                 if let Some(write) = self.by_position.get_mut(&position) {
                     write.subject.reads.entry(gateway).or_default().is_served = true;
                 }
+            }
+            Observation::ReadUnconfirmed { filter, ref positions } => {
+                self.unconfirmed_reads.get_or_default(filter).insert(positions.clone())
             }
             Observation::BatchInterrupted { ref positions, crash_height } => {
                 self.interrupted_batches.insert(positions.clone(), (gateway, crash_height));
@@ -431,7 +477,19 @@ impl LostWrites {
                 || !write.is_duplicated() && !ignored.contains(&FindingName::AbandonedWrite)
         };
         let writes = self.by_position.values().filter(is_relevant);
-        writes.map(|write| (write.subject.list_keys(), write.judge_write(options)))
+        let judge_write = |write: &LostWrite| match write.judge_write(options) {
+            Judgement::Defect(_) if self.has_unconfirmed_read(&write.subject) => Judgement::Undecidable,
+            judgement => judgement,
+        };
+        writes.map(move |write| (write.subject.list_keys(), judge_write(write)))
+    }
+
+    fn has_unconfirmed_read(&self, subject: &Subject) -> bool {
+        subject.create_probe().is_some_and(|probe| {
+            let mut reads =
+                probe.filters.iter().filter_map(|filter| self.unconfirmed_reads.get_value(filter));
+            reads.any(|positions| positions.overlaps(&probe.positions))
+        })
     }
 
     fn find_write(&self, position: Position) -> Option<&LostWrite> {
@@ -439,8 +497,8 @@ impl LostWrites {
         (position.0 < first_position.0 + u64::from(write.subject.receipt.record_count)).then_some(write)
     }
 
-    pub fn is_receipt_lost(&self, position: Position) -> bool {
-        self.find_write(position).is_some_and(|write| !write.retries.has_prepared_answer())
+    pub fn find_delivery(&self, position: Position) -> ReceiptDelivery {
+        self.find_write(position).map(LostWrite::get_delivery).unwrap_or_default()
     }
 
     pub fn find_loss_fault(&self, position: Position, faults: &[FaultSpan]) -> Option<String> {

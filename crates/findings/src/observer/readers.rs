@@ -16,7 +16,7 @@ use wildgate_types::Height;
 use super::events::Event;
 use super::{Moment, NodeObserver};
 use crate::recent_map::RecentMap;
-use crate::{DrawWait, Inquiry, ReadProbe, ReadSummary, compute_fingerprint};
+use crate::{DrawWait, Inquiry, Observation, ReadProbe, ReadSummary, compute_fingerprint};
 
 /// Longer than an attempt can wait, because a reader can get a record before its writer's attempt ends.
 pub(crate) const READER_RETENTION_MS: u64 = 60_000;
@@ -516,6 +516,25 @@ impl NodeObserver {
             // No log is that long.
             ReadCursor::Page { .. } => {}
         }
+    }
+
+    /// Replaces `observe_read` for a response that follows a FIN that may be a timeout.
+    pub fn observe_unconfirmed_read(&self, cursor: ReadCursor, now: Moment) {
+        match cursor {
+            ReadCursor::Page { filter, positions, entry_end, .. }
+                if entry_end > positions.start && !filter.is_for_draws() =>
+            {
+                let positions = positions.start..entry_end;
+                self.record_observation(Observation::ReadUnconfirmed { filter, positions }, now.unix_ms);
+            }
+            cursor => self.observe_read(cursor, now),
+        }
+    }
+
+    /// The same, for `observe_lookup`.
+    pub fn observe_unconfirmed_lookup(&self, position: u64, unix_ms: u64) {
+        let (filter, positions) = (ReadFilter::hash_labels([], false), position..position + 1);
+        self.record_observation(Observation::ReadUnconfirmed { filter, positions }, unix_ms);
     }
 
     /// The app has asked for the draw or the proof at `position`, which is in the log.

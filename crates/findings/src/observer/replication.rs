@@ -25,7 +25,13 @@ impl NodeObserver {
 
     pub(super) fn replicate_observation(&self, observation: &Observation) {
         if let Some(replication) = self.replication.get()
-            && matches!(observation, Observation::RetryAnswered { .. } | Observation::AnswerCancelled { .. })
+            && matches!(
+                observation,
+                Observation::RetryAnswered { .. }
+                    | Observation::RetryUnconfirmed { .. }
+                    | Observation::AnswerCancelled { .. }
+                    | Observation::ReadUnconfirmed { .. }
+            )
         {
             (replication.send_copy)(observation.clone());
         }
