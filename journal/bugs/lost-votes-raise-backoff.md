@@ -26,8 +26,7 @@ and the leader repeated a view's second proposal after 0.3 s. The cells have the
 | Proposals 2 s late | 350-358 s | 166-169 s |
 
 It was not kept. It trades a slow recovery for none, sends further copies of large blocks under overload, and leaves the growth for lost second proposals.
-No rule has both: until a turn lasts long enough for a third copy, the loss of two looks like the loss of all.
+Until a third copy has been sent, the loss of two looks like the loss of all.
 `commits_resume_if_two_copies_of_every_later_vote_of_a_view_are_lost` guards the present choice.
 
-The fix above makes the opposite choice for a view's first votes. If exactly the first two copies of each are lost at every voter, none is late, and nothing commits while that lasts.
-`commits_resume_if_two_copies_of_every_vote_are_lost` is expected to fail. No fault of Wildgate loses messages in either pattern.
+The fix above made the opposite choice for a view's first votes, which [stopped commits](lost-vote-copies-stop-commits.md). No fault of Wildgate loses messages in either pattern.

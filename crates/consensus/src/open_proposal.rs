@@ -20,6 +20,8 @@ const REFUSAL_FACTOR: u32 = 2;
 /// Until the second copy of the empty block that follows failed views. While no vote is late, a producer ends such a turn
 /// before `RETRANSMISSION_INTERVAL`. A vote that only this copy brings is late, so later turns have time for more copies.
 const EARLY_RESEND_INTERVAL: Duration = Duration::from_millis(300);
+/// Further early copies share this time after that one, so that they too are within the turn.
+const EARLY_RESEND_WINDOW: Duration = Duration::from_millis(200);
 
 /// These receive each proposal first, as they lead next.
 const PRIORITY_FOLLOWER_COUNT: usize = 3;
@@ -126,15 +128,24 @@ impl OpenProposal {
     /// Sends the proposal to each validator whose vote is missing, the next leaders first.
     pub fn broadcast_proposal(&self, context: &Context, effects: &mut Effects) {
         let transfer_time = compute_transfer_time(self.block.sum_weighted_sizes(&context.committee));
-        let is_resent_early = context.now == self.start_time
-            && context.view.attempt >= MAX_UNCERTIFIED_COPY_COUNT
-            && self.get_parent_certificate().vote.rank.view < context.view
-            && self.block.batches.is_empty();
-        let interval = if is_resent_early { EARLY_RESEND_INTERVAL } else { RETRANSMISSION_INTERVAL };
-        effects.timers.set_timer(Timer::ProposalResend, context.now + interval + transfer_time);
+        let resend_time =
+            self.find_early_resend_time(context).unwrap_or(context.now + RETRANSMISSION_INTERVAL);
+        effects.timers.set_timer(Timer::ProposalResend, resend_time + transfer_time);
         for follower in self.list_followers(context) {
             self.send_proposal(follower, effects);
         }
+    }
+
+    /// Lost votes do not lengthen turns, so the count of early copies grows instead, with the logarithm of the failed views.
+    /// With a fixed count, the loss of that many copies would stop commits.
+    fn find_early_resend_time(&self, context: &Context) -> Option<Duration> {
+        if self.get_parent_certificate().vote.rank.view >= context.view || !self.block.batches.is_empty() {
+            return None;
+        }
+        let copy_count = context.view.attempt.checked_ilog(MAX_UNCERTIFIED_COPY_COUNT)?;
+        (0..copy_count)
+            .map(|index| self.start_time + EARLY_RESEND_INTERVAL + EARLY_RESEND_WINDOW * index / copy_count)
+            .find(|&time| time > context.now)
     }
 
     /// The order rotates, so that every honest validator signs some certificates; see `SignerHistory`.

@@ -44,7 +44,6 @@ pub(crate) struct BaseTimeout {
     /// Of any validator to a probe, since the last commit.
     slowest_reply: Duration,
     failure_count: f64,
-    has_commit: bool,
     backoff: Duration,
     /// The part of `backoff` that failed turns have added. The rest is from the probe at a failure.
     step_sum: Duration,
@@ -148,13 +147,11 @@ impl BaseTimeout {
         }
     }
 
-    /// A new process has not counted the `failed_view_count` views before its start. If it began with short turns, each restart
+    /// A new or idle producer has not counted `failed_view_count` views. If it began with short turns, each such producer
     /// would repeat the growth of the vote backoff. More than `f` validators must state `proven_delay`. A delay that
     /// fewer state counts up to a block interval per failed view, which those views have already taken.
     pub fn restore_vote_backoff(&mut self, failed_view_count: u32, proven_delay: Duration) {
-        if !self.has_commit
-            && (self.failure_count..f64::from(failed_view_count)).contains(&FREE_FAILURE_COUNT)
-        {
+        if (self.failure_count..f64::from(failed_view_count)).contains(&FREE_FAILURE_COUNT) {
             self.record_proposal_delay(proven_delay);
             let delay = self.proposal_delay.min(proven_delay.max(self.minimum * failed_view_count));
             self.vote_backoff = self.vote_backoff.max(delay.mul_f64(VOTE_BACKOFF_FACTOR));
@@ -198,7 +195,6 @@ impl BaseTimeout {
     pub fn record_commit(&mut self, is_early: bool, open_probe_age: Duration) {
         (self.latest_probe, self.slowest_reply) = (self.latest_probe.min(open_probe_age), Duration::ZERO);
         self.failure_count *= DECAY_PER_COMMIT;
-        self.has_commit = true;
         if is_early {
             [self.backoff, self.step_sum, self.vote_backoff] =
                 [self.backoff, self.step_sum, self.vote_backoff].map(|it| it.mul_f64(DECAY_PER_COMMIT));

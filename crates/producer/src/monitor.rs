@@ -41,6 +41,9 @@ const UNPROVEN_LEADER_FACTOR: u32 = 2;
 /// Probes report at least this part of the vote backoff. A validator waits for eight reported base timeouts, which must
 /// cover the three votes of a first commit after an empty block.
 const REPORTED_BACKOFF_DIVISOR: u32 = 2;
+/// A turn that another node ends has failed here too if it was late for this share of the base timeout. It exceeds the inverse
+/// of the vote backoff's growth, so a producer that is one step ahead of the others does not grow further.
+const SHARED_FAILURE_FACTOR: f64 = 0.75;
 
 /// One leader's time in one view.
 struct Turn {
@@ -85,6 +88,9 @@ pub(crate) struct LeaderMonitor {
     /// The other producers' batches, which share the leader's time, as of the latest probe since the last commit.
     foreign_backlog_bytes: usize,
     reach_history: ReachHistory,
+    /// The failed views since the chain's last commit that this producer has not timed, since it skipped them or had no batch.
+    /// `None` before the first commit of one of its batches.
+    missed_view_count: Option<u32>,
     /// Until the first commit or probe result.
     is_starting: bool,
     /// The validators that have sent an invalid timeout. Their shares are used last, so each costs one search.
@@ -108,6 +114,7 @@ impl LeaderMonitor {
             foreign_backlog_bytes: 0,
             statuses: vec![ProbeStatus::default(); committee.get_validator_count()],
             reach_history: ReachHistory::default(),
+            missed_view_count: None,
             is_starting: true,
             suspects: BTreeSet::new(),
             turn: None,
@@ -205,6 +212,31 @@ impl LeaderMonitor {
         self.next_deadline
     }
 
+    /// Call before the turn of `next_view` starts. The shortest deadline of any producer ends a view, so each must count
+    /// the failures that the others declare. `oldest` is the oldest uncommitted batch.
+    pub fn end_turn(&mut self, now: Duration, next_view: View, oldest: Option<PendingBatch>) {
+        let Some(turn) = &self.turn else { return };
+        let is_ended_elsewhere =
+            turn.failure_time.is_none() && next_view.epoch == turn.view.epoch && next_view > turn.view;
+        if let Some(count) = &mut self.missed_view_count {
+            let is_turn_missed = is_ended_elsewhere && oldest.is_none();
+            let first_view =
+                View::new(turn.view.epoch, turn.view.attempt.saturating_add(u32::from(!is_turn_missed)))
+                    .max(self.certified_rank.view)
+                    .max(View::new(next_view.epoch, 0))
+                    .min(next_view);
+            *count = count.saturating_add(next_view.attempt - first_view.attempt);
+        }
+        let base_timeout = self.get_base_timeout().mul_f64(SHARED_FAILURE_FACTOR);
+        let is_late = |batch| turn.deadline.compute_deadline(self.add_allowance(batch), base_timeout) <= now;
+        if is_ended_elsewhere
+            && self.compute_reach() == ProposalReach::PossibleQuorum
+            && oldest.is_some_and(is_late)
+        {
+            self.record_failure();
+        }
+    }
+
     /// `leader` has been sent batches since `delivery_time`. Its time starts once their connection is up to speed.
     pub fn start_turn(&mut self, now: Duration, view: View, leader: ValidatorIndex, delivery_time: Duration) {
         let allowance =
@@ -239,6 +271,7 @@ impl LeaderMonitor {
     /// `oldest` is the oldest of this producer's batches in the commit.
     pub fn record_commit(&mut self, now: Duration, oldest: PendingBatch) {
         self.is_starting = false;
+        self.missed_view_count = Some(0);
         self.base_timeout.limit_delays(now.saturating_sub(oldest.start_time));
         let latency =
             now.saturating_sub(oldest.start_time + self.spacing + self.round_trip * COMMIT_ROUND_TRIP_COUNT);
@@ -283,7 +316,13 @@ impl LeaderMonitor {
         Ok(())
     }
 
-    pub fn record_certified_rank(&mut self, rank: Rank) {
+    /// Call for each commit of any block, with the rank of its proof's certificate.
+    pub fn record_commit_proof(&mut self, rank: Rank) {
+        self.record_certified_rank(rank);
+        self.missed_view_count = self.missed_view_count.and(Some(0));
+    }
+
+    fn record_certified_rank(&mut self, rank: Rank) {
         self.certified_rank = self.certified_rank.max(rank);
     }
 
@@ -351,7 +390,7 @@ impl LeaderMonitor {
         let proven_delay =
             Duration::from_millis(self.find_proven_value(|status| status.proposal_delay_ms).into());
         self.base_timeout.restore_vote_backoff(
-            self.turn.as_ref().map_or(0, |turn| turn.view.attempt),
+            self.missed_view_count.or(self.turn.as_ref().map(|turn| turn.view.attempt)).unwrap_or_default(),
             proven_delay.saturating_sub(self.max_reception_time),
         );
         if !std::mem::take(&mut self.is_starting) {

@@ -323,6 +323,7 @@ impl<Reply> Producer<Reply> {
             let standby = self.delivery.standby.take_if(|standby| standby.validator == leader);
             self.output.former_leaders.extend(self.delivery.standby.take().map(|unused| unused.validator));
             let delivery_time = standby.map_or(now.elapsed, |standby| standby.start_time);
+            self.monitor.end_turn(now.elapsed, view, self.stream.get_oldest());
             self.monitor.start_turn(now.elapsed, view, leader, delivery_time);
             self.batcher.record_progress();
             self.poller.record_progress(now.elapsed);

@@ -77,7 +77,7 @@ impl<Reply> Producer<Reply> {
             Err(LightClientError::Segment(_) | LightClientError::Block(_)) => return false,
         };
         self.delivery.record_certified_block(&segment.proof.child);
-        self.monitor.record_certified_rank(segment.proof.certificate.vote.rank);
+        self.monitor.record_commit_proof(segment.proof.certificate.vote.rank);
         segment.blocks.drain(..segment.blocks.len() - new_count);
         let (oldest, previous_count) = (self.stream.get_oldest(), self.stream.list_in_flight().count());
         let payloads = segment.blocks.iter().map(|block| self.apply_block(block)).collect();

@@ -45,27 +45,32 @@ fn commits_resume_if_two_copies_of_every_later_vote_of_a_view_are_lost() {
     check_lost_copies(300 * SECOND, |_, step| if step > 1 { 2 } else { 0 });
 }
 
-/// A known issue: no vote is late, so each turn ends before the third copy.
+/// No vote is late, so the third copy must leave within a turn that does not grow.
 #[test]
-#[should_panic(expected = "no receipt in 300s")]
 fn commits_resume_if_two_copies_of_every_vote_are_lost() {
     check_lost_copies(300 * SECOND, |_, _| 2);
 }
 
-/// Calls `run_step` for `outage`, and returns the mean duration of the turns in the 100 s after that.
+#[test]
+fn commits_resume_if_three_copies_of_every_vote_are_lost() {
+    check_lost_copies(1_200 * SECOND, |_, _| 3);
+}
+
+/// Calls `run_step` for `outage`, and returns the mean duration of the turns in the next tenth of that time, at least 100 s.
 fn measure_turn_duration(
     cluster: &mut Cluster,
     outage: Duration,
     run_step: impl Fn(&mut Cluster),
 ) -> Duration {
-    let [first_count, last_count] = [outage, 100 * SECOND].map(|duration| {
+    let window = (outage / 10).max(100 * SECOND);
+    let [first_count, last_count] = [outage, window].map(|duration| {
         let end_time = cluster.get_time() + duration;
         while cluster.get_time() < end_time {
             run_step(cluster);
         }
         cluster.get_leaders().len() as u32
     });
-    100 * SECOND / (last_count - first_count).max(1)
+    window / (last_count - first_count).max(1)
 }
 
 #[test]
@@ -103,8 +108,10 @@ fn check_late_refusals(
     select_recipient: fn(&Cluster) -> ValidatorIndex,
 ) -> Cluster {
     let mut cluster = start_vote_loss(validator_count);
+    // The last commit must spread first: a forged refusal penalizes its sender, and a postponed commit resets the delays.
+    cluster.run_for(2 * SECOND);
     let refusal = build_refusal(&cluster, is_deferred);
-    for duration in [500 * SECOND, 5_000 * SECOND] {
+    for duration in [500 * SECOND, 5_000 * SECOND, 4_500 * SECOND] {
         let turn_duration = measure_turn_duration(&mut cluster, duration, |cluster| {
             let recipient = select_recipient(cluster);
             cluster.send_message(usize::from(recipient.0 == 0), &[recipient.into()], refusal.clone());

@@ -9,6 +9,7 @@ mod hostile_producers;
 mod lagging_validators;
 mod load;
 mod lost_votes;
+mod many_producers;
 #[path = "../coalitions/measurement.rs"]
 #[expect(dead_code, reason = "shared with other tests")]
 mod measurement;

@@ -49,7 +49,7 @@ fn check_restarts(start_fault: fn(&mut Cluster, usize)) {
 }
 
 /// Cuts `f` validators off from the others. They still answer probes.
-fn partition_first_validators(cluster: &mut Cluster, validator_count: usize) {
+pub fn partition_first_validators(cluster: &mut Cluster, validator_count: usize) {
     let fault_limit = cluster.get_committee().get_fault_limit();
     let groups = (0..validator_count).map(|index| u8::from(index < fault_limit)).collect();
     cluster.set_partition(Partition { groups, is_one_way: false });

@@ -1,5 +1,7 @@
 //! When a producer probes the validators and deposes a leader.
 
+use std::ops::Range;
+
 use wildgate_types::{Probe, ProbeStatus, VoteData};
 
 use super::*;
@@ -79,6 +81,16 @@ impl Fixture {
         }
     }
 
+    fn deliver_first_certificate(&mut self, is_valid: bool) {
+        let ClientStatus { view, leader, .. } = self.producer.get_status();
+        let vote = VoteData { rank: Rank { view, step: 1 }, ..self.certificate.vote };
+        let message = if is_valid { vote.hash_message(&self.committee) } else { Digest::default() };
+        let highest_certificate = QuorumCertificate { vote, aggregate: self.sign_with_quorum(&message) };
+        let sync_info = SyncInfo { highest_certificate, ..SyncInfo::create_genesis(&self.committee) };
+        let progress = Progress { committed: None, sync_info, next_proposal_delay_us: Some(0) };
+        self.producer.handle_message(self.now, leader.unwrap().into(), Message::Progress(progress));
+    }
+
     /// Commits one batch `latency` after it was sent.
     fn complete_batch(&mut self, latency: Duration) {
         let header = self.send_requests(&[1]);
@@ -105,14 +117,8 @@ fn first_certificate_of_a_turn_gives_it_a_further_base_timeout_only_if_it_is_val
     let durations = [true, false].map(|is_valid| {
         let mut fixture = Fixture::start_active();
         fixture.measure_deadline(PROMPT_REPLY);
-        let ClientStatus { view, leader, .. } = fixture.producer.get_status();
-        let vote = VoteData { rank: Rank { view, step: 1 }, ..fixture.certificate.vote };
-        let message = if is_valid { vote.hash_message(&fixture.committee) } else { Digest::default() };
-        let highest_certificate = QuorumCertificate { vote, aggregate: fixture.sign_with_quorum(&message) };
-        let sync_info = SyncInfo { highest_certificate, ..SyncInfo::create_genesis(&fixture.committee) };
         fixture.now.elapsed += INTERVAL / 2;
-        let progress = Progress { committed: None, sync_info, next_proposal_delay_us: Some(0) };
-        fixture.producer.handle_message(fixture.now, leader.unwrap().into(), Message::Progress(progress));
+        fixture.deliver_first_certificate(is_valid);
         fixture.wait_for_next_view(3, PROMPT_REPLY)
     });
     assert!(durations[0] == INTERVAL && durations[1] < INTERVAL / 4, "{durations:?}");
@@ -195,7 +201,7 @@ fn slow_probe_during_the_launch_restarts_the_first_deadline_and_does_not_scale_i
     assert_eq!(fixture.wait_for_next_view(3, PROMPT_REPLY), INTERVAL + FIRST_DEADLINE);
 }
 
-/// The simulator's tests require further growth for late messages, and for turns with a certificate.
+/// The simulator's tests require further growth for late messages.
 #[test]
 fn deadline_grows_to_a_bound_after_failed_turns_without_a_late_message() {
     let mut fixture = Fixture::start_active();
@@ -209,6 +215,70 @@ fn deadline_grows_to_a_bound_after_failed_turns_without_a_late_message() {
     assert!(
         durations[11] < Duration::from_millis(750) && durations[12..] == [durations[11]; 18],
         "{durations:?}"
+    );
+}
+
+/// `run_turn` returns the time until a turn fails. Beyond the bound above, each must take `step_range_ms` longer than the last.
+fn check_deadline_step(step_range_ms: Range<f64>, mut run_turn: impl FnMut(&mut Fixture) -> Duration) {
+    let mut fixture = Fixture::start_active();
+    let durations = [(); 30].map(|()| run_turn(&mut fixture));
+    for pair in durations[20..].windows(2) {
+        assert!(
+            step_range_ms.contains(&(pair[1].saturating_sub(pair[0]).as_secs_f64() * 1e3)),
+            "{durations:?}"
+        );
+    }
+}
+
+#[test]
+fn deadline_grows_without_a_bound_after_failed_turns_with_a_certificate() {
+    check_deadline_step(9.9..10.1, |fixture| {
+        if fixture.get_attempt() == 0 {
+            fixture.measure_deadline(PROMPT_REPLY);
+        }
+        fixture.deliver_first_certificate(true);
+        fixture.wait_for_next_view(4, PROMPT_REPLY)
+    });
+}
+
+/// Each commit is late, and has the certificate of an earlier view. The next batch gets three base timeouts, plus slack.
+#[test]
+fn deadline_grows_without_a_bound_after_failed_turns_with_a_commit_and_no_certificate() {
+    let mut header = None;
+    check_deadline_step(30.0..40.0, |fixture| {
+        let late_header = header.take().unwrap_or_else(|| fixture.send_requests(&[1]));
+        fixture.now.elapsed += Duration::from_secs(2);
+        fixture.commit_batches(vec![late_header]);
+        header = Some(fixture.send_requests(&[1]));
+        fixture.wait_for_next_view(4, PROMPT_REPLY)
+    });
+}
+
+/// One validator states the longest possible delay to a producer that was idle for 100 failed views.
+#[test]
+fn false_delay_counts_up_to_a_block_interval_per_missed_view_and_only_until_any_commit() {
+    let deadlines = [false, true].map(|has_commit| {
+        let mut fixture = Fixture::start_active();
+        let view = View { attempt: 99, ..View::default() };
+        let aggregate = fixture.sign_with_quorum(&TimeoutCertificate::hash_message(&fixture.committee, view));
+        let mut progress = fixture.build_progress(1);
+        progress.sync_info.timeout_certificate = Some(TimeoutCertificate { view, aggregate });
+        fixture.deliver_progress(0, progress);
+        if has_commit {
+            fixture.commit_batches(Vec::new());
+        }
+        fixture.send_requests(&[1]);
+        fixture.now.elapsed += 2 * INTERVAL;
+        let Probe { view, probe_id, .. } = fixture.poll_probe();
+        assert_eq!(view.attempt, 100);
+        let status = ProbeStatus { proposal_delay_ms: u32::MAX, ..ProbeStatus::default() };
+        fixture.deliver_probe_status(0, view, probe_id, status);
+        (1..4).for_each(|sender| fixture.deliver_probe_reply(sender, view, probe_id));
+        fixture.wait_for_next_view(4, PROMPT_REPLY)
+    });
+    assert!(
+        (290 * INTERVAL..310 * INTERVAL).contains(&deadlines[0]) && deadlines[1] < INTERVAL,
+        "{deadlines:?}"
     );
 }
 
