@@ -8,7 +8,8 @@
 **Cause:** The audit read the confirmations of its own machine only.
 
 **Fix:** It also fetches those of every machine that responds. That writes stop is right, since they would get positions that
-have receipts. The manual lacked the step of restoring all machines together, and now has it.
+have receipts. The manual lacked the step of restoring all machines together, and now has it. The model tester `archives` showed that only
+the gateway with the later receipts stops: one that is restored too confirms their positions again. That loses more than `f` logs, which no promise covers.
 
 **Cost:** An audit waits up to 2 s longer if a machine does not respond.
 

@@ -4,13 +4,15 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
 from harness.conditions import map_concurrently, require_setup, wait_until
-from harness.processes import BINARY, run_process
+from harness.processes import BINARY, read_stat_fields, run_process, start_process
 from harness.records import build_bet
 
 
@@ -285,3 +287,17 @@ def test_status_wait_ignores_lag_beside_other_partition(start_network):
         network.end_fault(fault_id)
         network.assert_command("status", "--wait", "60s")
         assert network.call_node("/v1/status", role="validators", index=5).body["record_count"] == record_count
+
+
+@pytest.mark.needs("root")
+def test_pause_returns_before_stop(network):
+    """A tracer holds the first SIGSTOP in the main thread, as a busy core does that does not schedule that thread."""
+    pid, ptrace_seize = network.get_pid("validators"), 0x4206
+    source = f"import ctypes; print(ctypes.CDLL(None).ptrace({ptrace_seize}, {pid}, 0, 0), flush=True); input()"
+    with ThreadPoolExecutor() as executor, start_process(sys.executable, "-c", source) as tracer:
+        require_setup(tracer.stdout.readline().strip() == "0", "cannot trace the validator")
+        pause = executor.submit(network.request_fault, "pause", validators=[0])
+        require_setup(wait_until(lambda: read_stat_fields(pid)[0] == "t", 10), "no signal arrived")
+        assert not wait_until(pause.done, 1), "the pause returned before the stop"
+    assert pause.result().status == 200
+    assert {read_stat_fields(path.name)[0] for path in Path(f"/proc/{pid}/task").iterdir()} == {"T"}

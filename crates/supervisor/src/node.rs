@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, waitid};
 use serde::{Deserialize, Serialize};
 use tokio::process::{Child, Command};
 use tokio::sync::{Notify, watch};
@@ -37,6 +37,7 @@ use crate::sockets::{Listeners, close_connections};
 const TERMINATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 const DIRECTORY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(2);
 /// Lets the `rm` or `cp` that has damaged a node's files finish.
 const DAMAGE_RESTART_DELAY: Duration = Duration::from_secs(1);
 
@@ -112,6 +113,8 @@ struct Process {
     /// The last heal that the process has answered. An exit before the latest one is part of what it heals.
     survived_heal_count: u64,
     is_paused: bool,
+    /// From a pause until all threads have stopped. They run on until the one that gets the signal is scheduled.
+    is_stopping: bool,
     reported_failure: Option<String>,
     /// Of the directory that the process was started in.
     directory_inode: u64,
@@ -157,6 +160,7 @@ impl NodeTask {
     async fn follow_directives(mut self, mut directives: watch::Receiver<Directive>) {
         let mut directory_checks = tokio::time::interval(DIRECTORY_CHECK_INTERVAL);
         loop {
+            let is_stopping = self.process.as_ref().is_some_and(|process| process.is_stopping);
             let result = tokio::select! {
                 changed = directives.changed() => {
                     let Ok(()) = changed else { return };
@@ -165,6 +169,7 @@ impl NodeTask {
                 }
                 event = receive_event(&mut self.process, &self.listeners) => self.handle_event(event).await,
                 _ = directory_checks.tick() => self.check_directory().await,
+                () = tokio::time::sleep(STOP_POLL_INTERVAL), if is_stopping => Ok(()),
             };
             if let Err(error) = result {
                 self.record_failure(&error).await;
@@ -289,9 +294,11 @@ impl NodeTask {
             let _ = process.channel.send_message(&process.sent_faults).await;
         }
         let should_pause = self.directive.is_paused && process.is_acknowledged;
-        if let Some(pid) = process.child.id().filter(|_| should_pause != process.is_paused) {
+        // The signal is repeated, because a SIGCONT from another program cancels it.
+        let needs_signal = should_pause != process.is_paused || process.is_stopping;
+        if let Some(pid) = process.child.id().filter(|_| needs_signal) {
             signal_process_and_group(pid, if should_pause { Signal::STOP } else { Signal::CONT });
-            process.is_paused = should_pause;
+            (process.is_paused, process.is_stopping) = (should_pause, should_pause && !is_stopped(pid));
         }
         Ok(())
     }
@@ -351,6 +358,7 @@ impl NodeTask {
             sent_heal_count: self.directive.heal_count,
             survived_heal_count: self.directive.heal_count,
             is_paused: false,
+            is_stopping: false,
             reported_failure: None,
             directory_inode,
         })
@@ -419,7 +427,8 @@ impl NodeTask {
             None => ProcessState::Starting,
         };
         let pid = self.process.as_ref().and_then(|process| process.child.id());
-        let is_in_force = self.process.as_ref().is_none_or(|process| process.is_acknowledged);
+        let is_in_force =
+            self.process.as_ref().is_none_or(|process| process.is_acknowledged && !process.is_stopping);
         let is_changed = self.status.send_if_modified(|status| {
             let previous = (status.revision, status.pid, status.process);
             let revision = if is_in_force { self.directive.revision } else { status.revision };
@@ -431,6 +440,12 @@ impl NodeTask {
             self.environment.status_changed.notify_one();
         }
     }
+}
+
+/// Also true for a child that has exited.
+fn is_stopped(pid: u32) -> bool {
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    Pid::from_raw(pid.cast_signed()).is_none_or(|pid| !matches!(waitid(WaitId::Pid(pid), options), Ok(None)))
 }
 
 /// Without a process, this closes the node's incoming connections and never returns.
