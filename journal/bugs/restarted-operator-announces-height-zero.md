@@ -6,10 +6,12 @@
 
 **Cause:** A stored height counts as 0 until [a reading confirms the chain](operator-restart-flags-selected-draw.md). Each connection announced that 0, and its recipient kept it.
 
-**Fix:** A restored round is announced once its height is confirmed, or once a writer's cutoffs cover that height.
+**Fix:** The operator announces the round again once its height is confirmed. A recipient lets only the operator from which it got a 0 raise it, since that
+one could have stated any height at first. A second computation of a listed round announces the listed height.
 
-**Rejected:** A second announcement that raises the height. A hostile operator could then exempt any draw.
+**Failed attempt:** Withholding the announcement until then [lost the round](withheld-announcement-loses-early-round.md).
 
-**Cost:** An operator that has lost its file gets such a round only after the next draw. The other two have it.
+**Cost:** A further announcement. A reply that precedes it still flags the draw.
 
-**Test:** `a_restarted_operator_announces_a_round_once_its_height_is_confirmed_or_covered`.
+**Test:** `a_restarted_operator_announces_a_round_at_once_and_its_height_once_that_is_confirmed` and
+`neither_another_operator_nor_a_second_computation_raises_an_announced_height`.

@@ -160,3 +160,23 @@ def test_running_drift_flags_timely_draw(start_network):
         receipt = network.save_records([build_draw("timely", round_number)])
         wait_for_public_round(network, round_number + 1)
     assert_timely_draw(network, receipt)
+
+
+@pytest.mark.open_bug("a timely draw is late", is_intermittent=True)
+@pytest.mark.parametrize("has_resume", [False, True])
+def test_stale_height_flags_timely_draw(start_network, has_resume):
+    """The drift passes the draws' round in an outage, after which the operators compute before they read the lists."""
+    network = start_network('beacon_period = "1s"\n[[faults]]\ntype = "beacon_drift"\noffset = "-10s"')
+    pids = [network.get_pid("operators", index) for index in (1, 2)]
+    send_signal(pids, signal.SIGSTOP)
+    receipts = []
+    for _ in range(150):
+        receipts.append(network.save_records([build_draw("timely", network.get_status()["next_draw_round"] + 25)]))
+        time.sleep(0.2)
+    if has_resume:
+        network.kill_nodes()
+        network.start_nodes()
+    else:
+        send_signal(pids, signal.SIGCONT)
+    for receipt in receipts:
+        assert_timely_draw(network, receipt)

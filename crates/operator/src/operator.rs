@@ -52,6 +52,8 @@ pub struct Operator {
     /// The highest computed round that has been due by Unix time, which may have stepped back since.
     pub(crate) highest_due_round: Option<PublishedRound>,
     early_rounds: BTreeMap<Round, EarlyRound>,
+    /// The sender of each future round that arrived with height 0, as after its restart. Only it may raise that height.
+    height_sources: BTreeMap<Round, OperatorIndex>,
     early_release: EarlyRelease,
     /// The revision of the last result of `take_unsaved_early_rounds`.
     snapshot_revision: u64,
@@ -80,6 +82,7 @@ impl Operator {
             outbox,
             highest_due_round: None,
             early_rounds: BTreeMap::new(),
+            height_sources: BTreeMap::new(),
             early_release: EarlyRelease::default(),
             snapshot_revision: 0,
             anchors: ChainAnchors::default(),
@@ -191,17 +194,11 @@ impl Operator {
         let heights = list.readings.iter().map(|reading| reading.clock.verified_height);
         self.saved_height = heights.fold(self.saved_height, Height::max);
         if let Some(common_height) = self.anchors.raise_common_height(&list.readings) {
-            for restored in &self.anchors.restored_rounds {
-                if let Some(listed) = self.early_rounds.get_mut(&restored.published.round)
-                    && listed.first_round == restored.first_round
-                {
-                    listed.saved_height = restored.saved_height.min(common_height);
-                }
-            }
-        }
-        for round in self.anchors.take_announceable_rounds(list.covered_height) {
-            if let Some(&early) = self.early_rounds.get(&round) {
-                self.send_early_round(early);
+            for restored in self.anchors.restored_rounds.clone() {
+                self.raise_saved_height(EarlyRound {
+                    saved_height: restored.saved_height.min(common_height),
+                    ..restored
+                });
             }
         }
         // The next process needs the anchor while a draw that precedes an early round has no cutoff.
@@ -210,6 +207,18 @@ impl Operator {
             && self.early_rounds.values().any(|early| early.saved_height > list.covered_height)
         {
             self.early_release.revision += 1;
+        }
+    }
+
+    /// Applies the height of `early` to the entry of the same rounds, which the other operators may have from this one.
+    fn raise_saved_height(&mut self, early: EarlyRound) {
+        if let Some(listed) = self.early_rounds.get_mut(&early.published.round)
+            && listed.first_round == early.first_round
+            && listed.saved_height < early.saved_height
+        {
+            listed.saved_height = early.saved_height;
+            let listed = *listed;
+            self.send_early_round(listed);
         }
     }
 
@@ -278,13 +287,16 @@ impl Operator {
     fn announce_early_round(&mut self, unix_ms: u64, round: Round) {
         let is_early = round > self.get_due_round(unix_ms);
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
-        let early = self.apply_leak_height(EarlyRound {
+        let mut early = self.apply_leak_height(EarlyRound {
             first_round: round,
             published: PublishedRound { round, group_signature },
             saved_height: self.saved_height,
         });
         if self.is_unlisted_early_round(unix_ms, &early) {
             self.record_early_round(unix_ms, early);
+        } else if let Some((_, listed)) = self.early_rounds.range(round..).next() {
+            // The round may have been public since it was listed.
+            early.saved_height = listed.saved_height;
         }
         self.early_release.withhold_round(early);
         self.request_acks(early);
@@ -365,7 +377,17 @@ impl Operator {
             if !self.exchange.verify_signature(unix_ms, sender, round, &group_signature) {
                 return;
             }
+            let is_disjoint = self.early_rounds.range(early.first_round.min(round)..=round).next().is_none();
             self.record_early_round(unix_ms, self.apply_leak_height(early));
+            let due_round = self.get_due_round(unix_ms);
+            self.height_sources
+                .retain(|round, _| *round > due_round && self.early_rounds.contains_key(round));
+            // An entry that has absorbed others keeps their heights.
+            if early.saved_height == Height(0) && is_disjoint {
+                self.height_sources.insert(round, sender);
+            }
+        } else if self.height_sources.get(&round) == Some(&sender) {
+            self.raise_saved_height(early);
         }
         self.early_release.request_ack(sender, round);
     }
@@ -447,7 +469,7 @@ impl Operator {
         for &early in &snapshot.rounds {
             self.insert_early_round(EarlyRound { saved_height: Height(0), ..early });
         }
-        self.anchors.restore_rounds(snapshot.anchors, snapshot.rounds);
+        (self.anchors.restored, self.anchors.restored_rounds) = (snapshot.anchors, snapshot.rounds);
         self.set_stored_revision(snapshot.revision);
     }
 
@@ -517,8 +539,7 @@ impl Operator {
     /// A peer that has just connected may have missed the latest messages.
     pub fn handle_connection(&mut self, unix_ms: u64, peer: Peer) {
         if let Peer::Operator(_) = peer {
-            let mut early_rounds = self.list_early_rounds(self.get_due_round(unix_ms));
-            early_rounds.retain(|early| self.anchors.is_announceable(early.published.round));
+            let early_rounds = self.list_early_rounds(self.get_due_round(unix_ms));
             self.messages.extend(early_rounds.into_iter().map(|early| (peer, Message::EarlyRound(early))));
         }
         if self.faults.stall.is_some() {

@@ -1,7 +1,7 @@
 //! Each operator lists the early rounds that the other two have computed.
 
 use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, EarlyRoundSnapshot, Recipient};
-use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, ReadingList, Round};
+use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, Round};
 
 use crate::cluster::{Cluster, PRODUCER};
 use crate::faults::{build_drift, build_leak_fault, build_list, run_with_faults};
@@ -213,14 +213,25 @@ fn restart_after_leak(has_reading: bool) -> Cluster {
 }
 
 #[test]
-fn a_restarted_operator_announces_a_round_once_its_height_is_confirmed_or_covered() {
-    let covering_list = ReadingList { covered_height: Height(7), ..ReadingList::default() };
-    for (list, expected) in [(build_list(7), Height(7)), (covering_list, Height(0))] {
-        let mut cluster = restart_after_leak(true);
-        cluster.operators[0].record_readings(&list);
-        cluster.run_for(1);
-        assert_eq!(find_early_round(&cluster, 2, 10).unwrap().saved_height, expected);
-    }
+fn a_restarted_operator_announces_a_round_at_once_and_its_height_once_that_is_confirmed() {
+    let mut cluster = restart_after_leak(true);
+    let get_height = |cluster: &Cluster| find_early_round(cluster, 2, 10).map(|early| early.saved_height);
+    assert_eq!(get_height(&cluster), Some(Height(0)));
+    cluster.operators[0].record_readings(&build_list(7));
+    cluster.run_for(1);
+    assert_eq!(get_height(&cluster), Some(Height(7)));
+}
+
+#[test]
+fn neither_another_operator_nor_a_second_computation_raises_an_announced_height() {
+    let mut cluster = restart_after_leak(true);
+    let early = EarlyRound { saved_height: Height(50), ..find_early_round(&cluster, 2, 10).unwrap() };
+    cluster.operators[2].handle_message(cluster.unix_ms, get_operator(1), &Message::EarlyRound(early));
+    cluster.operators[0].record_readings(&build_list(50));
+    cluster.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
+    compute_round(&mut cluster, 10);
+    assert!(cluster.operators[0].read_round(cluster.unix_ms, Round(10)).is_some());
+    assert_eq!(find_early_round(&cluster, 2, 10).unwrap().saved_height, Height(7));
 }
 
 /// A known issue: see `journal/bugs/operator-restart-flags-selected-draw.md`.

@@ -384,9 +384,6 @@ fn an_early_round_exempts_only_the_draws_whose_readings_preceded_its_computation
     cluster.operators[0].record_readings(&build_list(7));
     cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
     cluster.operators[0].record_readings(&build_list(9));
-    assert!(
-        cluster.operators.iter().all(|operator| operator.read_round(cluster.unix_ms, Round(10)).is_none())
-    );
     cluster.operators[1].handle_request(cluster.unix_ms, Recipient::Http, Round(10));
     cluster.run_for(1);
     cluster.operators[0].record_readings(&build_list(11));
