@@ -10,5 +10,6 @@
   So does a late bet during a pause that fills a read buffer, which hyper starts at 8 KiB. A pause under 20 ms is not detected.
 - **Failed attempts:** Parsing the requests a second time at the start of hyper's exchange fixed only those that had arrived by then. Using the exchange's start for the others would pass every late bet behind a long poll.
   Giving hyper the last byte of every read separately would keep its adaptive buffer at the minimum size.
-- **Tests:** `test_pipelined_request_hides_arrival_of_bet`, `test_pipelined_bets_follow_the_start_of_a_pause`, `test_false_bet_after_draw_behind_held_write`, `test_pipelined_request_hides_bet_behind_chunked_write`,
+  The first version took the kernel's time for the last byte without checking that the socket was empty. A pause that began between the read and that call gave 13 of 2,700 timely bets the time of the later request.
+- **Tests:** `bytes_that_arrive_after_a_read_do_not_change_its_time`; `test_pipelined_request_hides_arrival_of_bet`, `test_pipelined_bets_follow_the_start_of_a_pause`, `test_false_bet_after_draw_behind_held_write`, `test_pipelined_request_hides_bet_behind_chunked_write`,
   `test_pipelined_request_hides_bet_behind_waiting_read` and `test_pause_hides_arrival_of_single_bet` in `tests/regressions`.

@@ -3,7 +3,10 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
+
+use rustix::io::ioctl_fionread;
 
 use crate::listener::read_queue_delay;
 
@@ -60,6 +63,13 @@ fn find_earliest_arrival(time: Instant) -> Instant {
     heartbeat.map_or(time, |heartbeat| heartbeat.suspension_start.min(time))
 }
 
+/// Of the last byte that was read from `socket`; `None` if the socket has received later ones, as during a suspension
+/// just after that read.
+fn read_last_byte_arrival(socket: impl AsFd, read_time: Instant) -> Option<Instant> {
+    let time = read_time - read_queue_delay();
+    (ioctl_fionread(socket) == Ok(0)).then_some(time)
+}
+
 /// The bytes of one read.
 struct InputChunk {
     end_offset: u64,
@@ -79,7 +89,7 @@ pub(crate) struct InputTimes {
 
 impl InputTimes {
     /// Call it in the connection's task, after a read of `byte_count` bytes into a buffer of `capacity` bytes.
-    pub fn record_read(&mut self, byte_count: usize, capacity: usize) {
+    pub fn record_read(&mut self, socket: impl AsFd, byte_count: usize, capacity: usize) {
         let read_time = Instant::now();
         let earliest_arrival = self.backlog_start.unwrap_or_else(|| find_earliest_arrival(read_time));
         if byte_count == capacity && earliest_arrival < read_time {
@@ -87,7 +97,7 @@ impl InputTimes {
         }
         let last_byte_arrival = match self.backlog_start.is_some() || earliest_arrival == read_time {
             true => earliest_arrival,
-            false => read_time - read_queue_delay(),
+            false => read_last_byte_arrival(socket, read_time).unwrap_or(earliest_arrival),
         };
         self.end_offset += byte_count as u64;
         let merged = (self.chunks.len() == MAX_CHUNK_COUNT).then(|| self.chunks.pop_back()).flatten();
@@ -136,12 +146,29 @@ pub fn measure_request_age(includes_socket_wait: bool) -> Duration {
 
 #[cfg(test)]
 mod tests {
+    use std::io::Write;
+    use std::os::unix::net::UnixStream;
+
     use super::*;
 
     #[test]
+    fn bytes_that_arrive_after_a_read_do_not_change_its_time() {
+        for later_bytes in [&b""[..], b"GET"] {
+            let (mut client, socket) = UnixStream::pair().unwrap();
+            let last_time = Instant::now() - Duration::from_secs(10);
+            let recovery_end = Instant::now() + Duration::from_secs(3_600);
+            HEARTBEAT.set(Some(Heartbeat { last_time, suspension_start: last_time, recovery_end }));
+            client.write_all(later_bytes).unwrap();
+            let mut times = InputTimes::default();
+            times.record_read(&socket, 1, 2);
+            assert_eq!(times.chunks[0].last_byte_arrival == last_time, !later_bytes.is_empty());
+        }
+    }
+
+    #[test]
     fn segmented_input_has_a_bounded_number_of_chunks() {
-        let mut times = InputTimes::default();
-        (0..10_000).for_each(|_| times.record_read(1, 2));
+        let (mut times, (socket, _)) = (InputTimes::default(), UnixStream::pair().unwrap());
+        (0..10_000).for_each(|_| times.record_read(&socket, 1, 2));
         assert_eq!(times.chunks.len(), MAX_CHUNK_COUNT);
         let mut unconsumed_count = 10_000;
         while unconsumed_count > 0 {

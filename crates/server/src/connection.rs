@@ -92,7 +92,11 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
         budget: None,
     };
     if !connection.input.is_empty() {
-        connection.input_times.record_read(connection.input.len(), MAX_CONNECTION_BUFFER_BYTES);
+        connection.input_times.record_read(
+            &connection.stream,
+            connection.input.len(),
+            MAX_CONNECTION_BUFFER_BYTES,
+        );
     }
     let plain_path = plain_path.filter(|_| admission == ConnectionAdmission::Accepted);
     loop {
@@ -253,7 +257,7 @@ impl Connection<'_> {
                 return Poll::Ready(Err(ConnectionEnd::Closed));
             }
             self.input.extend_from_slice(buffer.filled());
-            self.input_times.record_read(buffer.filled().len(), buffer.capacity());
+            self.input_times.record_read(&self.stream, buffer.filled().len(), buffer.capacity());
             Poll::Ready(Ok(()))
         })
     }

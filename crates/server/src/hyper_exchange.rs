@@ -175,7 +175,7 @@ fn buffer_input(
         let mut buffer = [0; 1 << 12];
         match stream.try_read(&mut buffer) {
             Ok(byte_count @ 1..) => {
-                times.record_read(byte_count, buffer.len());
+                times.record_read(stream, byte_count, buffer.len());
                 *bytes = [bytes, &buffer[..byte_count]].concat().into();
             }
             Err(error) if error.kind() != io::ErrorKind::WouldBlock => return Err(ConnectionEnd::Closed),
@@ -377,7 +377,7 @@ impl AsyncRead for LentStream<'_, '_, '_> {
             if read_count == 0 {
                 return Poll::Ready(Ok(()));
             }
-            times.record_read(read_count, capacity);
+            times.record_read(stream, read_count, capacity);
             let filled_count =
                 buffer.filled().len() - read_count + times.count_simultaneous_bytes(read_count);
             *bytes = Bytes::copy_from_slice(&buffer.filled()[filled_count..]);
