@@ -1,6 +1,7 @@
 """Which machine, and which of its directories, a command acts on."""
 
 import json
+import os
 import shutil
 import signal
 import socket
@@ -8,15 +9,31 @@ import urllib.parse
 
 import pytest
 
+from harness.conditions import require_setup, wait_until
+from harness.log_frames import find_commit_vote_end
 from harness.processes import is_running, start_process
 
 
-def start_single_validator_host(create_cluster):
-    """Returns a cluster with all validators on its first machine, and the gateway on its second."""
-    cluster = create_cluster(2, has_namespaces=False)
-    validator_machine, gateway_machine = cluster.machines
-    options = ["--gateway-hosts", gateway_machine.name]
-    cluster.init_network("validators = 4", *options, validator_machines=[validator_machine])
+def save_backups(machines, directory):
+    for machine in machines:
+        shutil.copytree(machine.directory, directory / "backups" / machine.name)
+
+
+def copy_backups(machines, directory):
+    for machine in machines:
+        machine.kill_processes()
+        shutil.rmtree(machine.directory)
+        shutil.copytree(directory / "backups" / machine.name, machine.directory)
+
+
+def start_single_validator_host(create_cluster, gateway_count=1):
+    """Returns a cluster with all validators on its first machine, and a gateway on each other."""
+    cluster = create_cluster(1 + gateway_count, has_namespaces=False)
+    validator_machine, *gateway_machines = cluster.machines
+    options = ["--gateway-hosts", ",".join(machine.name for machine in gateway_machines)]
+    cluster.init_network(
+        f"validators = 4\ngateways = {gateway_count}", *options, validator_machines=[validator_machine]
+    )
     cluster.start_machines(cluster.machines)
     cluster.wait_for_ready()
     return cluster
@@ -97,14 +114,10 @@ def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_pat
     cluster.save_values(range(3))
     for machine in cluster.machines:
         machine.kill_processes()
-    for machine in cluster.machines:
-        shutil.copytree(machine.directory, tmp_path / "backups" / machine.name)
+    save_backups(cluster.machines, tmp_path)
 
     def restore_backups(machines):
-        for machine in machines:
-            machine.kill_processes()
-            shutil.rmtree(machine.directory)
-            shutil.copytree(tmp_path / "backups" / machine.name, machine.directory)
+        copy_backups(machines, tmp_path)
         cluster.start_machines(machines)
 
     cluster.start_machines(cluster.machines)
@@ -123,6 +136,36 @@ def test_export_of_restored_validator_host_lacks_records(create_cluster, tmp_pat
     cluster.wait_for_ready()
     assert cluster.save_records()["first_position"] == 3
     cluster.assert_command("audit")
+
+
+def test_restored_host_overtakes_last_receipt(create_cluster, tmp_path):
+    """Gateway 0 is restored with the validators. Gateway 1 is not, and its machine reboots."""
+    cluster = start_single_validator_host(create_cluster, gateway_count=2)
+    restored_machines = cluster.machines[:2]
+
+    def restart_machines(change_files):
+        for machine in cluster.machines:
+            machine.kill_processes()
+        change_files()
+        cluster.start_machines(cluster.machines)
+
+    restart_machines(lambda: save_backups(restored_machines, tmp_path))
+    cluster.wait_for_ready()
+    height = [cluster.save_records(index=1) for _ in range(5)][-1]["height"]
+    restart_machines(lambda: copy_backups(restored_machines, tmp_path))
+    require_setup(wait_until(lambda: cluster.retry_write().require_body()["height"] > height + 20, 60), "no commits")
+    assert cluster.machines[0].run_command("audit").returncode == 1, "the audit passes without confirmed records"
+
+
+def test_short_rollback_beside_stopped_gateway_machine(create_cluster):
+    """Each log ends at its vote for the last record's commit, so the proof is lost, and no vote."""
+    cluster = start_single_validator_host(create_cluster)
+    cluster.save_values(range(5))
+    for machine in cluster.machines:
+        machine.kill_processes()
+    for path in cluster.machines[0].directory.glob("validators/*/chain.log"):
+        os.truncate(path, find_commit_vote_end(path.read_bytes(), record_count=5))
+    assert cluster.machines[0].run_command("audit").returncode == 2, "the audit lacks the last receipt"
 
 
 def test_audit_of_backup_reports_loss(create_cluster, create_network):

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use wildgate_control::history::{Confirmations, MachineHistory};
+use wildgate_control::history::MachineHistory;
 use wildgate_control::{ConfirmedBlock, ControlClient, DataDir, NetworkDescriptor};
 
 use crate::Promise;
@@ -14,7 +14,9 @@ const MACHINE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Those of the machines that respond, if there are several. Call it before the logs are opened, so that it lists no
 /// block that is newer than they are.
-pub(crate) fn fetch_confirmations(descriptor: &NetworkDescriptor) -> anyhow::Result<Vec<Confirmations>> {
+pub(crate) fn fetch_confirmations(
+    descriptor: &NetworkDescriptor,
+) -> anyhow::Result<Vec<Vec<ConfirmedBlock>>> {
     if descriptor.machines.len() <= 1 {
         return Ok(Vec::new());
     }

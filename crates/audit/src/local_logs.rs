@@ -75,15 +75,18 @@ fn describe_damage(NodeLog { owner, reader }: &NodeLog) -> Option<String> {
 
 impl LocalLogs {
     /// Waits until a log has the proofs that the gateways have verified, or that a lost log may have had.
+    /// `has_all_receipts` is false if a gateway's `receipt.bin` may be on a machine that did not respond.
     pub fn open_logs(
         committee: &Arc<Committee>,
         data_dir: &DataDir,
         descriptor: &NetworkDescriptor,
         hostile_validators: &[ValidatorIndex],
+        has_all_receipts: bool,
         notes: &mut Vec<String>,
     ) -> Result<Self, AuditError> {
         let (gateways, mut receipt_height) = (fetch_gateway_heights(data_dir.get_path(), descriptor)?, None);
-        let history = read_history(data_dir)?;
+        let mut history = read_history(data_dir)?;
+        history.has_durable_proofs &= has_all_receipts;
         // The only commit proof behind a receipt can be lost with no vote, so that its log still looks intact.
         let stored_height = read_receipt_height(data_dir, history.started_nodes.iter().copied())?;
         let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());

@@ -80,13 +80,22 @@ fn audit_network(
     let mut confirmations = Vec::from_iter(read_history(&data_dir)?.confirmed_blocks);
     confirmations.extend(confirmed);
     let machines = fetch_confirmations(&descriptor)?;
-    let remote_blocks = machines.iter().flat_map(|machine| machine.blocks.iter().copied());
+    let remote_blocks = machines.iter().flatten().copied();
+    let has_all_receipts = descriptor.gateways.iter().all(|gateway| gateway.data_dir.is_some())
+        || machines.len() == descriptor.machines.len();
     AuditReport::collect_verdicts(&PROMISES, |report| {
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
         let hostile = list_hostile_validators(&descriptor, &mut report.notes);
         let logs: Box<dyn NetworkLogs> = if descriptor.validators.iter().all(|node| node.data_dir.is_some()) {
-            Box::new(LocalLogs::open_logs(&committee, &data_dir, &descriptor, &hostile, &mut report.notes)?)
+            Box::new(LocalLogs::open_logs(
+                &committee,
+                &data_dir,
+                &descriptor,
+                &hostile,
+                has_all_receipts,
+                &mut report.notes,
+            )?)
         } else {
             Box::new(RemoteLogs::fetch_chain(
                 &committee,
@@ -130,9 +139,7 @@ fn audit_network(
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
         let blocks = confirmations.into_iter().chain(remote_blocks);
         let uncovered = blocks.filter(|block| block.record_count > report.record_count);
-        let receipt_height = (uncovered.map(|block| block.height))
-            .chain(machines.iter().map(|machine| machine.receipt_height))
-            .fold(logs.get_receipt_height(), Height::max);
+        let receipt_height = uncovered.map(|block| block.height).fold(logs.get_receipt_height(), Height::max);
         if receipt_height > report.committed_height {
             let detail = format!(
                 "records up to height {receipt_height} may have receipts, but the logs prove only height {}; audit again \

@@ -15,11 +15,11 @@ use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, ForcedDrawReceipt, ROUNDS_PATH, RoundReceipt};
 use wildgate_findings::FindingList;
 use wildgate_node::data_dir::KeyFile;
-use wildgate_node::{INSTANCE_HEADER, build_http_client, resolve_host};
+use wildgate_node::{ConfirmedBlock, INSTANCE_HEADER, build_http_client, resolve_host};
 
 use crate::descriptor::NetworkDescriptor;
 use crate::fault::{Fault, FaultChange, FaultId};
-use crate::history::{CONFIRMATIONS_PATH, Confirmations};
+use crate::history::CONFIRMATIONS_PATH;
 use crate::state::NetworkState;
 use crate::timeline::Timeline;
 
@@ -220,14 +220,14 @@ impl ControlClient {
         response["url"].as_str().map(String::from).context("the control API returned no gateway url")
     }
 
-    /// Those of every machine that responds within `timeout`.
-    pub async fn list_confirmations(&self, timeout: Duration) -> Vec<Confirmations> {
-        let fetch_confirmations = async |url: &String| {
+    /// The last blocks that its gateways have confirmed, for each machine that responds within `timeout`.
+    pub async fn list_confirmations(&self, timeout: Duration) -> Vec<Vec<ConfirmedBlock>> {
+        let fetch_blocks = async |url: &String| {
             let machine = Self { urls: vec![url.clone()], ..self.clone() };
-            let request = machine.request_json(Method::GET, CONFIRMATIONS_PATH, None);
+            let request = machine.request_json::<Vec<ConfirmedBlock>>(Method::GET, CONFIRMATIONS_PATH, None);
             tokio::time::timeout(timeout, request).await.ok()?.ok()
         };
-        join_all(self.urls.iter().map(fetch_confirmations)).await.into_iter().flatten().collect()
+        join_all(self.urls.iter().map(fetch_blocks)).await.into_iter().flatten().collect()
     }
 
     /// Stops every machine that responds. Returns the URLs of those whose state is unknown.

@@ -18,17 +18,8 @@ use crate::plan::LastingState;
 /// what nodes store.
 const HISTORY_FORMAT_VERSION: u32 = 2;
 
-/// Returns the [`Confirmations`] of the machine that is asked.
+/// Returns the `confirmed_blocks` of the machine that is asked, and the blocks in its gateways' `receipt.bin`.
 pub const CONFIRMATIONS_PATH: &str = "/v1/machine/confirmations";
-
-/// What the gateways of a machine have confirmed.
-#[derive(Serialize, Deserialize)]
-pub struct Confirmations {
-    /// The last blocks of the gateway processes that have ended.
-    pub blocks: BTreeSet<ConfirmedBlock>,
-    /// From `receipt.bin`, which also covers processes that are paused, or were killed with their supervisor.
-    pub receipt_height: Height,
-}
 
 /// A random number that distinguishes a machine from a replacement with a fresh copy of its directory.
 pub type Incarnation = u64;

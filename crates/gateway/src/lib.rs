@@ -255,7 +255,7 @@ fn create_observer(
             }
             let has_records = |block: &&Block| block.list_headers().any(|header| header.record_count > 0);
             if let Some(block) = commit.segment.blocks.iter().rfind(has_records)
-                && let Err(error) = receipt_file.raise_height(block.get_height())
+                && let Err(error) = receipt_file.record_block(block)
             {
                 tracing::warn!("cannot write {RECEIPT_FILE_NAME}: {error}");
             }

@@ -1,7 +1,8 @@
-//! `receipt.bin`: the height of the last records that a gateway has confirmed.
+//! `receipt.bin`: the last block with records that a gateway has confirmed.
 //!
 //! The gateway writes it before the receipts, and its log only later. It has no fsync, and so survives a SIGKILL but not
-//! always a power loss. The file is the height and its bitwise complement, as little-endian `u64`.
+//! always a power loss. The file has the block's height and record count as little-endian `u64`, its hash, and then the
+//! bitwise complement of those 48 bytes.
 
 use std::fs::{self, File};
 use std::io;
@@ -9,8 +10,9 @@ use std::os::unix::fs::{FileExt as _, OpenOptionsExt as _};
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use wildgate_types::{Height, Peer};
+use wildgate_types::{Block, ByteArray, Height, Peer};
 
+use crate::ConfirmedBlock;
 use crate::data_dir::{DataDir, PRIVATE_FILE_MODE, ignore_not_found};
 
 pub const RECEIPT_FILE_NAME: &str = "receipt.bin";
@@ -20,25 +22,46 @@ pub struct ReceiptFile {
     height: Height,
 }
 
-fn encode_height(height: Height) -> Vec<u8> {
-    [height.0, !height.0].map(u64::to_le_bytes).concat()
+fn encode_block(block: ConfirmedBlock) -> Vec<u8> {
+    let bytes =
+        [&block.height.0.to_le_bytes()[..], &block.record_count.to_le_bytes(), &block.hash.0].concat();
+    bytes.iter().copied().chain(bytes.iter().map(|byte| !byte)).collect()
+}
+
+fn decode_block(bytes: &[u8]) -> Option<ConfirmedBlock> {
+    let (height, rest) = bytes.split_first_chunk()?;
+    let (record_count, rest) = rest.split_first_chunk()?;
+    let block = ConfirmedBlock {
+        height: Height(u64::from_le_bytes(*height)),
+        hash: ByteArray(*rest.first_chunk()?),
+        record_count: u64::from_le_bytes(*record_count),
+    };
+    (encode_block(block) == bytes).then_some(block)
 }
 
 /// Height 0 for a file that is absent or damaged.
-fn read_height(directory: &Path) -> Result<Height> {
+fn read_block(directory: &Path) -> Result<ConfirmedBlock> {
     let path = directory.join(RECEIPT_FILE_NAME);
     let bytes =
         ignore_not_found(fs::read(&path)).with_context(|| format!("cannot read {}", path.display()))?;
-    let bytes = bytes.unwrap_or_default();
-    let height = bytes.first_chunk().map(|word| Height(u64::from_le_bytes(*word)));
-    Ok(height.filter(|&height| encode_height(height) == bytes).unwrap_or_default())
+    Ok(decode_block(&bytes.unwrap_or_default()).unwrap_or_default())
 }
 
-/// The highest height in the files of the gateways among `nodes`.
+/// The blocks in the files of the gateways among `nodes`.
+pub fn read_receipt_blocks(
+    data_dir: &DataDir,
+    nodes: impl IntoIterator<Item = Peer>,
+) -> Result<Vec<ConfirmedBlock>> {
+    let gateways = nodes.into_iter().filter(|node| matches!(node, Peer::Producer(_)));
+    let mut blocks =
+        gateways.map(|gateway| read_block(&data_dir.get_node_dir(gateway))).collect::<Result<Vec<_>>>()?;
+    blocks.retain(|block| block.height > Height(0));
+    Ok(blocks)
+}
+
+/// The highest height among those blocks.
 pub fn read_receipt_height(data_dir: &DataDir, nodes: impl IntoIterator<Item = Peer>) -> Result<Height> {
-    let mut gateways = nodes.into_iter().filter(|node| matches!(node, Peer::Producer(_)));
-    gateways
-        .try_fold(Height(0), |height, gateway| Ok(height.max(read_height(&data_dir.get_node_dir(gateway))?)))
+    Ok(read_receipt_blocks(data_dir, nodes)?.iter().map(|block| block.height).max().unwrap_or_default())
 }
 
 impl ReceiptFile {
@@ -47,14 +70,23 @@ impl ReceiptFile {
         let file =
             (File::options().write(true).create(true).truncate(false).mode(PRIVATE_FILE_MODE).open(&path))
                 .with_context(|| format!("cannot open {}", path.display()))?;
-        Ok(Self { file, height: read_height(directory)? })
+        Ok(Self { file, height: read_block(directory)?.height })
     }
 
-    /// Ignores a `height` that is not above the stored one, as while the gateway catches up.
-    pub fn raise_height(&mut self, height: Height) -> io::Result<()> {
-        if height > self.height {
-            self.file.write_all_at(&encode_height(height), 0)?;
-            self.height = height;
+    pub fn record_block(&mut self, block: &Block) -> io::Result<()> {
+        let record_count = block.get_end_position().0;
+        self.raise_height(ConfirmedBlock {
+            height: block.get_height(),
+            hash: block.compute_hash(),
+            record_count,
+        })
+    }
+
+    /// Ignores a `block` that is not above the stored one, as while the gateway catches up.
+    fn raise_height(&mut self, block: ConfirmedBlock) -> io::Result<()> {
+        if block.height > self.height {
+            self.file.write_all_at(&encode_block(block), 0)?;
+            self.height = block.height;
         }
         Ok(())
     }
@@ -66,25 +98,33 @@ mod tests {
 
     use super::*;
 
+    fn build_block(height: u64) -> ConfirmedBlock {
+        ConfirmedBlock {
+            height: Height(height),
+            hash: ByteArray([height as u8; 32]),
+            record_count: 3 * height,
+        }
+    }
+
     #[test]
     fn height_never_falls_within_a_process_or_after_a_restart() {
         let directory = tempfile::tempdir().unwrap();
         for heights in [[7, 5], [3, 6]] {
             let mut file = ReceiptFile::open(directory.path()).unwrap();
-            heights.into_iter().for_each(|height| file.raise_height(Height(height)).unwrap());
-            assert_eq!(read_height(directory.path()).unwrap(), Height(7));
+            heights.into_iter().for_each(|height| file.raise_height(build_block(height)).unwrap());
+            assert_eq!(read_block(directory.path()).unwrap(), build_block(7));
         }
     }
 
     #[test]
     fn truncated_or_altered_file_has_height_zero() {
-        let (directory, bytes) = (tempfile::tempdir().unwrap(), encode_height(Height(7)));
+        let (directory, bytes) = (tempfile::tempdir().unwrap(), encode_block(build_block(7)));
         for offset in 0..bytes.len() {
             let mut altered = bytes.clone();
             altered[offset] ^= 1;
             for content in [&bytes[..offset], &altered] {
                 fs::write(directory.path().join(RECEIPT_FILE_NAME), content).unwrap();
-                assert_eq!(read_height(directory.path()).unwrap(), Height(0), "{content:?}");
+                assert_eq!(read_block(directory.path()).unwrap().height, Height(0), "{content:?}");
             }
         }
     }
@@ -97,7 +137,7 @@ mod tests {
         for (gateway, height) in gateways.into_iter().zip([9, 4]) {
             let node_directory = data_dir.get_node_dir(gateway);
             fs::create_dir_all(&node_directory).unwrap();
-            ReceiptFile::open(&node_directory).unwrap().raise_height(Height(height)).unwrap();
+            ReceiptFile::open(&node_directory).unwrap().raise_height(build_block(height)).unwrap();
         }
         assert_eq!(read_receipt_height(&data_dir, gateways).unwrap(), Height(9));
     }

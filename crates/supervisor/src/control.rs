@@ -16,10 +16,10 @@ use serde_json::{Value, json};
 use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
-use wildgate_control::history::{CONFIRMATIONS_PATH, Confirmations};
+use wildgate_control::history::CONFIRMATIONS_PATH;
 use wildgate_control::plan::FaultPlan;
 use wildgate_control::{NetworkState, ProcessState, Timeline, translate_type_names};
-use wildgate_node::receipt_file::read_receipt_height;
+use wildgate_node::receipt_file::read_receipt_blocks;
 use wildgate_node::role::Role;
 use wildgate_node::working_directory::expand_working_directory;
 
@@ -80,8 +80,8 @@ fn create_machine_routes() -> Router<Arc<Supervisor>> {
     };
     let list_confirmations = async move |State(supervisor): SupervisorExtractor| {
         let history = supervisor.state.lock().collect_history();
-        read_receipt_height(&supervisor.environment.data_dir, history.started_nodes)
-            .map(|receipt_height| Json(Confirmations { blocks: history.confirmed_blocks, receipt_height }))
+        read_receipt_blocks(&supervisor.environment.data_dir, history.started_nodes)
+            .map(|blocks| Json(Vec::from_iter(history.confirmed_blocks.into_iter().chain(blocks))))
             .map_err(convert_error)
     };
     Router::new()
