@@ -57,9 +57,9 @@ def named_cluster(tmp_path, create_cluster):
     return cluster
 
 
-def replace_first_machine(stack, tmp_path, cluster):
+def replace_first_machine(stack, tmp_path, cluster, host_index=4):
     replaced, hosts_path = cluster.machines[0], tmp_path / "hosts"
-    replacement = cluster.machines[0] = Machine(tmp_path / "replacement", replaced.name, Host(stack, 4))
+    replacement = cluster.machines[0] = Machine(tmp_path / f"host-{host_index}", replaced.name, Host(stack, host_index))
     stack.callback(replacement.kill_processes)
     hosts_path.write_text(hosts_path.read_text().replace(replaced.host.address, replacement.host.address))
     cluster.install_fresh_copy(replacement)
@@ -68,8 +68,16 @@ def replace_first_machine(stack, tmp_path, cluster):
 
 
 @pytest.mark.needs("root")
-def test_returning_machine_wins_after_heal(stack, tmp_path, named_cluster):
-    cluster, replaced = named_cluster, named_cluster.machines[0]
+@pytest.mark.parametrize(
+    "was_replacement",
+    [False, pytest.param(True, marks=pytest.mark.open_bug("the replaced machine restarted its gateway"))],
+)
+def test_returning_machine_wins_after_heal(stack, tmp_path, named_cluster, was_replacement):
+    cluster = named_cluster
+    if was_replacement:
+        cluster.machines[0].kill_processes()
+        replace_first_machine(stack, tmp_path, cluster, host_index=5)
+    replaced = cluster.machines[0]
     cluster.require_command("heal")
     gateway_pid = cluster.get_state()["gateways"][0]["pid"]
     pids = replaced.signal_processes(signal.SIGSTOP)
