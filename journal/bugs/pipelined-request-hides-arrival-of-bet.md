@@ -7,7 +7,7 @@
   With several gateways, each HTTP thread also has a heartbeat. What is read just after a gap in it counts as having arrived at the gap's start, except for the last byte, whose time the kernel has. hyper gets that byte separately.
   Likewise, what a connection reads after its buffer of 32 KiB was full counts as having arrived when it filled, since TCP may have held it back in the client.
 - **Cost:** With several gateways, 100 wakeups a second per HTTP thread. A late bet passes if its draw was saved during that pause and another request follows it, or while that buffer was full: the gateway then has the same bytes and times as for a timely one.
-  So does a late bet during a pause that fills a read buffer, which hyper starts at 8 KiB. A pause under 20 ms is not detected.
+  So does [a large one](pause-hides-late-bet.md). A pause under 20 ms is not detected.
 - **Failed attempts:** Parsing the requests a second time at the start of hyper's exchange fixed only those that had arrived by then. Using the exchange's start for the others would pass every late bet behind a long poll.
   Giving hyper the last byte of every read separately would keep its adaptive buffer at the minimum size.
   The first version took the kernel's time for the last byte without checking that the socket was empty. A pause that began between the read and that call gave 13 of 2,700 timely bets the time of the later request.

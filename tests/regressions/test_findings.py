@@ -1,5 +1,6 @@
 """A correct app gets no finding, and a defective one never passes with nothing unchecked."""
 
+import contextlib
 import json
 import os
 import signal
@@ -11,8 +12,9 @@ import pytest
 
 from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
-from harness.connections import format_headers, open_connection
-from harness.records import BET
+from harness.connections import format_headers, open_connection, read_message
+from harness.processes import send_signal
+from harness.records import BET, build_draw
 
 
 def assert_no_finding(run):
@@ -487,9 +489,14 @@ def test_pipelined_request_hides_arrival_of_bet(start_run):
 
 
 def encode_bet_request(run, is_chunked, key="table", padding_bytes=0):
-    body = json.dumps({"records": [BET | {"key": key}]}) + " " * padding_bytes
+    return encode_write_request(run, [BET | {"key": key}], is_chunked, padding_bytes)
+
+
+def encode_write_request(run, records, is_chunked=False, padding_bytes=0, idempotency_key=None):
+    body = json.dumps({"records": records}) + " " * padding_bytes
     framing = {"Transfer-Encoding": "chunked"} if is_chunked else {"Content-Length": len(body)}
     headers = run.build_headers("write_token") | {"Host": "localhost"} | framing
+    headers |= {"Idempotency-Key": idempotency_key} if idempotency_key else {}
     head = "POST /v1/records HTTP/1.1\r\n" + format_headers(headers)
     return (head + "\r\n" + (f"{len(body):x}\r\n{body}\r\n0\r\n\r\n" if is_chunked else body)).encode()
 
@@ -604,6 +611,140 @@ def test_pause_hides_arrival_of_single_bet(start_run, is_chunked, is_late):
             os.kill(run.get_pid(index=1), signal.SIGCONT)
         read_receipts(connection, 1)
     assert run.finish_run()["finding_counts"] == ({"bet_after_draw": 1} if is_late else {})
+
+
+@contextlib.contextmanager
+def pause_nodes(run, role, indices):
+    pids = [run.get_pid(role, index) for index in indices]
+    send_signal(pids, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send_signal(pids, signal.SIGCONT)
+
+
+@pytest.mark.parametrize(("padding_bytes", "later_bytes"), [(40_000, b""), (0, b"GET /")], ids=["large", "pipelined"])
+def test_false_bet_after_ready_draw_on_paused_gateway(start_run, padding_bytes, later_bytes):
+    run = start_run("gateways = 3")
+    for key in map(str, range(4)):
+        with open_connection(run.get_url(index=2)) as connection:
+            connection.connect()
+            time.sleep(1.3)
+            position = run.save_draw(key, key=key)
+            time.sleep(0.02)
+            with pause_nodes(run, "gateways", [2]):
+                wait_for_draw(run, position, 30, "ready")
+                time.sleep(0.5)
+                connection.send(encode_bet_request(run, False, key, padding_bytes) + later_bytes)
+                time.sleep(0.3)
+            read_receipts(connection, 1)
+    assert_no_finding(run)
+
+
+def test_throttled_gateway_hides_late_bet(start_run):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+
+    def throttle_gateway():
+        with pause_nodes(run, "gateways", [1]):
+            time.sleep(0.06)
+
+    with repeat_in_background(throttle_gateway, 0.04), open_connection(run.get_url(index=1)) as connection:
+        time.sleep(1)
+        run.save_draw("spin")
+        time.sleep(3)
+        connection.send(encode_bet_request(run, False, padding_bytes=40_000))
+        read_receipts(connection, 1)
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}
+
+
+@pytest.mark.parametrize(
+    "is_connected", [False, pytest.param(True, marks=pytest.mark.open_bug("the late bet has passed"))]
+)
+@pytest.mark.parametrize(("padding_bytes", "later_bytes"), [(40_000, b""), (0, b"GET /")], ids=["large", "pipelined"])
+def test_pause_hides_late_bet(start_run, is_connected, padding_bytes, later_bytes):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    with open_connection(run.get_url(index=1)) as connection:
+        if is_connected:
+            connection.connect()
+        with pause_nodes(run, "gateways", [1]):
+            time.sleep(0.1)
+            run.save_draw("spin")
+            time.sleep(0.3)
+            connection.send(encode_bet_request(run, False, padding_bytes=padding_bytes) + later_bytes)
+            time.sleep(0.1)
+        read_receipts(connection, 1)
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}, "the late bet has passed"
+
+
+@pytest.mark.parametrize("padding_bytes", [0, 1_000_000])
+def test_false_bet_after_draw_on_paused_single_gateway(run, padding_bytes):
+    """The paused validators keep the gateway from saving the draw before its own pause."""
+    run.retry_write([BET | {"key": "warmup"}]).require_body()
+    run.inject_fault("beacon_stall")
+    for key in map(str, range(20)):
+        with (
+            open_connection(run.get_url()) as draw,
+            open_connection(run.get_url()) as bet,
+            ThreadPoolExecutor() as pool,
+        ):
+            record = build_draw(key, run.get_status()["next_draw_round"], key=key)
+            with contextlib.ExitStack() as gateway_pause:
+                with pause_nodes(run, "validators", range(4)):
+                    draw.send(encode_write_request(run, [record]))
+                    time.sleep(0.05)
+                    gateway_pause.enter_context(pause_nodes(run, "gateways", [0]))
+                    time.sleep(0.05)
+                bet.connect()
+                pool.submit(bet.send, encode_bet_request(run, False, key, padding_bytes))
+                time.sleep(0.3)
+            read_receipts(bet, 1)
+            with draw.sock.makefile("rb") as stream:
+                require_setup(read_message(stream), "the draw got no response")
+    assert_no_finding(run)
+
+
+def test_old_burst_hides_late_bet(run):
+    run.inject_fault("beacon_stall")
+    event = {"kind": "chat", "data": {}}
+    with open_connection(run.get_url()) as connection:
+        connection.send(4 * encode_write_request(run, [event], padding_bytes=12_000))
+        requests = []
+        with connection.sock.makefile("rb") as stream:
+
+            def replace_request():
+                require_setup(b"first_position" in read_message(stream), "a write got no receipt")
+                connection.send(requests.pop() if requests else encode_write_request(run, [event]))
+
+            with repeat_in_background(replace_request):
+                time.sleep(2)
+                run.save_draw("spin")
+                time.sleep(3)
+                requests.append(encode_bet_request(run, False))
+                require_setup(wait_until(lambda: not requests, 60), "the bet was not sent")
+            for _ in range(4):
+                read_message(stream)
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}
+
+
+def test_timely_bets_hide_late_bet(start_run):
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    for key in map(str, range(4)):
+        with open_connection(run.get_url(index=1)) as connection:
+            with pause_nodes(run, "gateways", [1]):
+                connection.send(encode_write_request(run, [BET | {"key": key, "data": index} for index in range(120)]))
+                time.sleep(0.1)
+                run.save_draw(key, key=key)
+                time.sleep(0.1)
+            read_receipts(connection, 1)
+        time.sleep(0.05)
+        run.save_records([BET | {"key": key}], index=1)
+        time.sleep(1.3)
+    report = run.finish_run()
+    assert report["finding_counts"] == {"bet_after_draw": 4}
+    assert [len(finding["positions"]) for finding in report["findings"]] == [2] * 4
 
 
 def refuse_tasks_with_one_key(run):

@@ -86,8 +86,9 @@ pub struct BetProbe {
     pub draw_height: Height,
     /// From `DrawContext::find_ready_height`.
     pub ready_height: Option<Height>,
+    /// The latest possible.
     pub arrival_unix_ms: u64,
-    /// On the probed gateway's clock, the bet may have arrived this much earlier.
+    /// The bet may have arrived this much earlier, by the errors of its gateway's measurement and of the clocks' offset.
     pub clock_error_ms: u64,
     /// Whether the bet's own gateway gets the probe too.
     pub is_provisional: bool,
@@ -97,13 +98,24 @@ pub struct BetProbe {
     pub may_claim: bool,
 }
 
+/// When a request's last byte arrived. A bet is late only if it is so at both times.
+#[derive(Clone, Copy)]
+pub(crate) struct ArrivalBounds {
+    pub earliest_unix_ms: u64,
+    pub latest_unix_ms: u64,
+}
+
 impl BetProbe {
+    pub(crate) fn get_earliest_arrival(&self) -> u64 {
+        self.arrival_unix_ms.saturating_sub(self.clock_error_ms)
+    }
+
     /// Of the record at `index` in the write with `receipt`.
     pub(crate) fn new(
         receipt: &Receipt,
         index: u64,
         fingerprints: [u64; 2],
-        arrival_unix_ms: u64,
+        arrival: ArrivalBounds,
         draw: &SavedDraw,
         context: &impl DrawContext,
     ) -> Self {
@@ -115,8 +127,8 @@ impl BetProbe {
             draw_saved_unix_ms: draw.saved_unix_ms,
             draw_height: draw.height,
             ready_height: context.find_ready_height(draw),
-            arrival_unix_ms,
-            clock_error_ms: 0,
+            arrival_unix_ms: arrival.latest_unix_ms,
+            clock_error_ms: arrival.latest_unix_ms.saturating_sub(arrival.earliest_unix_ms),
             is_provisional: false,
             is_draw_unseen: false,
             may_claim: false,

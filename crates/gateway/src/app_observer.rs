@@ -158,7 +158,9 @@ impl AppObserver {
             self.recorder.observer.inspect_records(records, attempt_hash, key.is_some(), self, unix_ms);
         self.recorder.observer.record_queue_delay(&mut notable, || {
             let age = measure_request_age(self.recorder.observer.has_other_gateways());
-            (age.as_millis() as u64).saturating_sub(get_unix_time_ms().saturating_sub(unix_ms))
+            let elapsed_ms = get_unix_time_ms().saturating_sub(unix_ms);
+            let convert_age = |age: &Duration| (age.as_millis() as u64).saturating_sub(elapsed_ms);
+            convert_age(age.start())..=convert_age(age.end())
         });
         let start = Moment { unix_ms, height: self.chain_index.get_committed_height() };
         ArrivedWrite { key_hash, identity, start, notable }

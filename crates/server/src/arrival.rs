@@ -1,66 +1,91 @@
 //! Bounds the time at which a request arrived. The kernel has only that of a connection's last byte, which may belong
 //! to a later, pipelined request.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use rustix::io::ioctl_fionread;
+use wildgate_transport::read_connection_age;
 
-use crate::listener::read_queue_delay;
+use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
+use crate::listener::{MAX_TICK_DURATION, read_queue_delay};
 
 /// Of one connection. Further reads extend the last chunk.
 const MAX_CHUNK_COUNT: usize = 64;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(10);
-/// After a suspension, a thread reads what has arrived meanwhile within the suspension's duration, and within this.
+/// After a suspension, a thread reads what has arrived meanwhile within a running time of the suspension's duration,
+/// and of this. A client sends what flow control has held within this too.
 const MAX_RECOVERY_DURATION: Duration = Duration::from_millis(500);
+/// A socket that holds fewer bytes has not closed its receive window.
+const MIN_RECEIVE_WINDOW_BYTES: usize = MAX_CONNECTION_BUFFER_BYTES;
 
-#[derive(Clone, Copy)]
+struct Suspension {
+    start_time: Instant,
+    /// Input that is read before `Heartbeat::running_time` reaches this may have arrived at any time since `start_time`.
+    recovery_end: Duration,
+}
+
 struct Heartbeat {
     last_time: Instant,
-    /// Input that is read before `recovery_end` may have arrived at any time since this one.
-    suspension_start: Instant,
-    recovery_end: Instant,
+    /// A suspension adds only `HEARTBEAT_INTERVAL`.
+    running_time: Duration,
+    /// In ascending order of both fields.
+    suspensions: VecDeque<Suspension>,
 }
 
 thread_local! {
-    static HEARTBEAT: Cell<Option<Heartbeat>> = const { Cell::new(None) };
+    static HEARTBEAT: RefCell<Option<Heartbeat>> = const { RefCell::new(None) };
 }
 
 tokio::task_local! {
-    /// Of the last byte of the request that the task handles.
-    pub(crate) static REQUEST_READ_TIME: Cell<Option<Instant>>;
+    /// The earliest arrival, and the read, of the last byte of the request that the task handles.
+    pub(crate) static REQUEST_READ_TIME: Cell<Option<(Instant, Instant)>>;
+}
+
+impl Heartbeat {
+    fn new(last_time: Instant) -> Self {
+        Self { last_time, running_time: Duration::ZERO, suspensions: VecDeque::new() }
+    }
+
+    /// Returns the start of the earliest suspension whose input may still be unread.
+    fn record_time(&mut self, now: Instant) -> Option<Instant> {
+        let start_time = std::mem::replace(&mut self.last_time, now);
+        let interval = now - start_time;
+        let is_suspension = interval > 2 * HEARTBEAT_INTERVAL;
+        self.running_time += if is_suspension { HEARTBEAT_INTERVAL } else { interval };
+        let recovery_end = self.running_time + interval.min(MAX_RECOVERY_DURATION);
+        if is_suspension && self.suspensions.back().is_none_or(|last| last.recovery_end < recovery_end) {
+            self.suspensions.push_back(Suspension { start_time, recovery_end });
+        }
+        self.suspensions.retain(|suspension| self.running_time < suspension.recovery_end);
+        self.suspensions.front().map(|suspension| suspension.start_time)
+    }
 }
 
 /// Detects the times in which the calling thread is paused or busy. Its runtime must have no other thread.
 pub async fn detect_suspensions() {
-    let now = Instant::now();
-    HEARTBEAT.set(Some(Heartbeat { last_time: now, suspension_start: now, recovery_end: now }));
+    HEARTBEAT.set(Some(Heartbeat::new(Instant::now())));
     loop {
         tokio::time::sleep(HEARTBEAT_INTERVAL).await;
         update_heartbeat();
     }
 }
 
-fn update_heartbeat() -> Option<Heartbeat> {
-    let (mut heartbeat, now) = (HEARTBEAT.get()?, Instant::now());
-    let interval = now - heartbeat.last_time;
-    if interval > 2 * HEARTBEAT_INTERVAL {
-        if heartbeat.last_time > heartbeat.recovery_end {
-            heartbeat.suspension_start = heartbeat.last_time;
-        }
-        heartbeat.recovery_end = heartbeat.recovery_end.max(now + interval.min(MAX_RECOVERY_DURATION));
-    }
-    heartbeat.last_time = now;
-    HEARTBEAT.set(Some(heartbeat));
-    Some(heartbeat)
+fn update_heartbeat() -> Option<Instant> {
+    HEARTBEAT.with_borrow_mut(|heartbeat| heartbeat.as_mut()?.record_time(Instant::now()))
 }
 
 /// The earliest arrival of input that this thread had not read before `time`.
 fn find_earliest_arrival(time: Instant) -> Instant {
-    let heartbeat = update_heartbeat().filter(|heartbeat| time < heartbeat.recovery_end);
-    heartbeat.map_or(time, |heartbeat| heartbeat.suspension_start.min(time))
+    update_heartbeat().map_or(time, |suspension_start| suspension_start.min(time))
+}
+
+/// The socket's last byte has waited at least this long.
+fn read_min_queue_delay() -> Duration {
+    read_queue_delay().saturating_sub(MAX_TICK_DURATION)
 }
 
 /// Of the last byte that was read from `socket`; `None` if the socket has received later ones, as during a suspension
@@ -76,6 +101,36 @@ struct InputChunk {
     earliest_arrival: Instant,
     /// Only the last byte's arrival can be known to be later than `earliest_arrival`.
     last_byte_arrival: Instant,
+    read_time: Instant,
+}
+
+/// A period in which a connection leaves input in its socket, or TCP's flow control may hold it in the client's.
+struct Backlog {
+    start_time: Instant,
+    /// Read since the socket was last empty.
+    byte_count: usize,
+    /// Whether the connection has emptied its socket, and goes on reading.
+    is_drained: bool,
+    /// Until then, the client may send bytes that a closed receive window has held.
+    flow_control_end: Option<Instant>,
+}
+
+impl Backlog {
+    fn new(start_time: Instant) -> Self {
+        Self { start_time, byte_count: 0, is_drained: false, flow_control_end: None }
+    }
+
+    fn may_hold_input(&self, time: Instant) -> bool {
+        !self.is_drained || self.flow_control_end.is_some_and(|end_time| time < end_time)
+    }
+
+    fn record_read(&mut self, byte_count: usize, is_drained: bool, read_time: Instant) {
+        self.byte_count += byte_count;
+        self.is_drained = is_drained;
+        if is_drained && std::mem::take(&mut self.byte_count) >= MIN_RECEIVE_WINDOW_BYTES {
+            self.flow_control_end = Some(read_time + MAX_RECOVERY_DURATION);
+        }
+    }
 }
 
 /// When a connection's unconsumed input arrived.
@@ -83,19 +138,41 @@ struct InputChunk {
 pub(crate) struct InputTimes {
     chunks: VecDeque<InputChunk>,
     end_offset: u64,
-    /// Since when the connection has left input in its socket, or TCP's flow control may have held it in the client's.
-    backlog_start: Option<Instant>,
+    backlog: Option<Backlog>,
 }
 
 impl InputTimes {
+    /// The earliest arrival of input that the connection had not read before `time`.
+    fn update_backlog(&mut self, time: Instant) -> Instant {
+        let earliest_arrival = find_earliest_arrival(time);
+        self.backlog.take_if(|backlog| !backlog.may_hold_input(earliest_arrival));
+        self.backlog.as_ref().map_or(earliest_arrival, |backlog| backlog.start_time)
+    }
+
     /// Call it in the connection's task, after a read of `byte_count` bytes into a buffer of `capacity` bytes.
     pub fn record_read(&mut self, socket: impl AsFd, byte_count: usize, capacity: usize) {
-        let read_time = Instant::now();
-        let earliest_arrival = self.backlog_start.unwrap_or_else(|| find_earliest_arrival(read_time));
-        if byte_count == capacity && earliest_arrival < read_time {
-            self.backlog_start = Some(earliest_arrival);
+        self.record_read_at(socket, byte_count, capacity, Instant::now());
+    }
+
+    fn record_read_at(&mut self, socket: impl AsFd, byte_count: usize, capacity: usize, read_time: Instant) {
+        let mut earliest_arrival = self.update_backlog(read_time);
+        if earliest_arrival < read_time
+            && let Some(age) = read_connection_age(&socket.as_fd())
+        {
+            earliest_arrival = earliest_arrival.max(read_time - age - MAX_TICK_DURATION);
         }
-        let last_byte_arrival = match self.backlog_start.is_some() || earliest_arrival == read_time {
+        if byte_count == capacity && self.backlog.is_none() {
+            // A thread without `detect_suspensions` learns of a suspension only from the socket.
+            earliest_arrival = earliest_arrival.min(read_time - read_min_queue_delay());
+            self.backlog = (earliest_arrival < read_time).then(|| Backlog::new(earliest_arrival));
+        }
+        if let Some(backlog) = &mut self.backlog {
+            let is_drained = byte_count < capacity || ioctl_fionread(&socket) == Ok(0);
+            backlog.record_read(byte_count, is_drained, read_time);
+        }
+        let may_be_held =
+            self.backlog.as_ref().is_some_and(|backlog| backlog.may_hold_input(earliest_arrival));
+        let last_byte_arrival = match may_be_held || earliest_arrival == read_time {
             true => earliest_arrival,
             false => read_last_byte_arrival(socket, read_time).unwrap_or(earliest_arrival),
         };
@@ -106,12 +183,14 @@ impl InputTimes {
             end_offset: self.end_offset,
             earliest_arrival,
             last_byte_arrival,
+            read_time,
         });
     }
 
     /// The connection reads no more until it has served a request.
     pub fn record_full_buffer(&mut self) {
-        self.backlog_start.get_or_insert_with(|| find_earliest_arrival(Instant::now()));
+        let start_time = self.update_backlog(Instant::now());
+        self.backlog.get_or_insert_with(|| Backlog::new(start_time)).is_drained = false;
     }
 
     /// How many of the last `unconsumed_count` bytes have the arrival time of their first. hyper reads only if it has no
@@ -129,19 +208,21 @@ impl InputTimes {
         let offset = self.end_offset - unconsumed_count as u64;
         self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.end_offset < offset));
         let time = self.chunks.front().map(|chunk| match chunk.end_offset == offset {
-            true => chunk.last_byte_arrival,
-            false => chunk.earliest_arrival,
+            true => (chunk.last_byte_arrival, chunk.read_time),
+            false => (chunk.earliest_arrival, chunk.read_time),
         });
         let _ = REQUEST_READ_TIME.try_with(|cell| cell.set(time));
     }
 }
 
-/// The time since the calling handler's request arrived. Call it after reading the body. `includes_socket_wait` adds a
-/// wait in the socket that was too short for `detect_suspensions`.
-pub fn measure_request_age(includes_socket_wait: bool) -> Duration {
-    let read_time = REQUEST_READ_TIME.try_with(Cell::get).ok().flatten();
-    let socket_wait = if includes_socket_wait { read_queue_delay() } else { Duration::ZERO };
-    read_time.map_or(Duration::ZERO, |time| time.elapsed()).max(socket_wait)
+/// Bounds the time since the calling handler's request arrived. Call it after reading the body. The upper bound may
+/// exceed a wait in the socket by a tick of the kernel's timer only if `includes_tick`.
+pub fn measure_request_age(includes_tick: bool) -> RangeInclusive<Duration> {
+    let times = REQUEST_READ_TIME.try_with(Cell::get).ok().flatten();
+    let (now, socket_wait) = (Instant::now(), read_queue_delay());
+    let (earliest_arrival, read_time) = times.unwrap_or((now, now));
+    let min_age = (now - read_time).max(socket_wait.saturating_sub(MAX_TICK_DURATION));
+    min_age..=earliest_arrival.elapsed().max(if includes_tick { socket_wait } else { min_age })
 }
 
 #[cfg(test)]
@@ -156,12 +237,39 @@ mod tests {
         for later_bytes in [&b""[..], b"GET"] {
             let (mut client, socket) = UnixStream::pair().unwrap();
             let last_time = Instant::now() - Duration::from_secs(10);
-            let recovery_end = Instant::now() + Duration::from_secs(3_600);
-            HEARTBEAT.set(Some(Heartbeat { last_time, suspension_start: last_time, recovery_end }));
+            HEARTBEAT.set(Some(Heartbeat::new(last_time)));
             client.write_all(later_bytes).unwrap();
             let mut times = InputTimes::default();
             times.record_read(&socket, 1, 2);
             assert_eq!(times.chunks[0].last_byte_arrival == last_time, !later_bytes.is_empty());
+        }
+    }
+
+    #[test]
+    fn repeated_suspensions_do_not_extend_a_recovery() {
+        let mut now = Instant::now();
+        let mut heartbeat = Heartbeat::new(now);
+        for interval_ms in [60, 10, 10, 10, 10].repeat(100) {
+            now += Duration::from_millis(interval_ms);
+            let age = now - heartbeat.record_time(now).unwrap();
+            assert!((60..=200).contains(&age.as_millis()), "age={age:?}");
+        }
+    }
+
+    #[test]
+    fn backlog_outlasts_an_empty_socket_only_after_a_closed_receive_window() {
+        for (byte_count, delay_ms, is_held) in [
+            (MIN_RECEIVE_WINDOW_BYTES - 1, 1, false),
+            (MIN_RECEIVE_WINDOW_BYTES, 499, true),
+            (MIN_RECEIVE_WINDOW_BYTES, 500, false),
+        ] {
+            let (mut times, (socket, _client)) = (InputTimes::default(), UnixStream::pair().unwrap());
+            times.record_full_buffer();
+            let drain_time = Instant::now();
+            times.record_read_at(&socket, byte_count, usize::MAX, drain_time);
+            times.record_read_at(&socket, 1, usize::MAX, drain_time + Duration::from_millis(delay_ms));
+            let is_early = times.chunks[1].earliest_arrival <= drain_time;
+            assert_eq!(is_early, is_held, "byte_count={byte_count}, delay_ms={delay_ms}");
         }
     }
 

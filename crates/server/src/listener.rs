@@ -34,6 +34,9 @@ const MAX_UNSTARTED_COUNT: usize = 64;
 /// After an error such as EMFILE, which would recur at once.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// At the lowest frequency of the kernel's timer.
+pub(crate) const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
+
 /// A connection's thread, and how it chooses the next one.
 #[derive(Clone)]
 pub(crate) struct Placement {
@@ -59,8 +62,6 @@ tokio::task_local! {
 
 /// The time since the last byte arrived on the calling handler's connection. It is zero if too short to measure.
 pub(crate) fn read_queue_delay() -> Duration {
-    /// At the lowest frequency of the kernel's timer.
-    const MAX_TICK_DURATION: Duration = Duration::from_millis(10);
     let idle_time = SOCKET_DESCRIPTOR.try_with(read_receive_idle_time).ok().flatten();
     idle_time.filter(|time| *time > MAX_TICK_DURATION).unwrap_or_default()
 }

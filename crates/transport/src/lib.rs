@@ -65,8 +65,8 @@ pub use crate::poller::Poller;
 use crate::proposal_repeats::ProposalRepeats;
 pub use crate::rate_limit::{PeerBudget, RateLimits};
 pub use crate::round_trip::{
-    RoundTripSampler, is_peer_closed, read_close_delay, read_receive_idle_time, read_send_idle_time,
-    read_unsent_bytes,
+    RoundTripSampler, is_peer_closed, read_close_delay, read_connection_age, read_receive_idle_time,
+    read_send_idle_time, read_unsent_bytes,
 };
 use crate::traffic::Traffic;
 pub use crate::traffic::TrafficCount;

@@ -61,6 +61,18 @@ pub fn read_send_idle_time(stream: &impl AsRawFd) -> Option<Duration> {
     Some(Duration::from_millis(read_tcp_info(stream)?.tcpi_last_data_sent.into()))
 }
 
+/// The time since the handshake; `None` once the connection has sent data.
+#[cfg(target_os = "linux")]
+pub fn read_connection_age(stream: &impl AsRawFd) -> Option<Duration> {
+    let info = read_tcp_info(stream)?;
+    (info.tcpi_data_segs_out == 0).then(|| Duration::from_millis(info.tcpi_last_data_sent.into()))
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn read_connection_age(_stream: &impl AsRawFd) -> Option<Duration> {
+    None
+}
+
 /// The time since the connection last received data, in whole ticks of the kernel's timer.
 #[cfg(target_os = "linux")]
 pub fn read_receive_idle_time(stream: &impl AsRawFd) -> Option<Duration> {

@@ -14,6 +14,8 @@ use crate::recent_map::RecentMap;
 use crate::{BetProbe, FaultId, Finding, FindingName, InquiryAnswer, NodeClocks, Observation, SavedDraw};
 
 const MAX_SUSPICION_COUNT: usize = 20_000;
+/// The bets of all draws beyond the first `MAX_POSITION_COUNT` of each, which the probes may still acquit.
+const MAX_EXCESS_BET_COUNT: usize = 1 << 16;
 const MAX_WITHHELD_WRITE_COUNT: usize = 1 << 16;
 /// The time that an app has to begin waiting for a draw, after it has saved another one.
 const FIRST_WAIT_DELAY_MS: u64 = 1_200;
@@ -33,6 +35,8 @@ struct LateBet {
     gateways: BTreeSet<Peer>,
     /// Whether one of them may have been down at such an attempt.
     is_unchecked: bool,
+    /// Whether all gateways have found it late.
+    is_confirmed: bool,
     /// The gateway whose probe has `may_claim`.
     claimant: Option<Peer>,
 }
@@ -89,6 +93,7 @@ pub(super) struct SuspectDraws {
     /// Several gateways report the draws of a third one. The first position is the draw's for late bets, and else the
     /// later one. The second is the draw's.
     suspicions: BTreeMap<((Position, FindingName), Position), Suspicion>,
+    excess_bet_count: usize,
     /// By first position: the end position, and the fault that withheld the write's rounds.
     withheld_writes: BTreeMap<Position, (u64, FaultId)>,
     /// The positions of each `Observation::WaitHalfClosed`.
@@ -144,13 +149,19 @@ impl SuspectDraws {
                         observed_unix_ms: unix_ms,
                         gateways,
                         is_unchecked: false,
+                        is_confirmed: false,
                         claimant: None,
                     },
                 );
                 if let Some(SuspicionKind::LateBets { bets }) =
                     self.suspicions.get_mut(&(key, draw.position)).map(|known| &mut known.kind)
                 {
-                    bets.extend((bets.len() < MAX_POSITION_COUNT).then_some(bet));
+                    let is_excess = bets.len() >= MAX_POSITION_COUNT;
+                    if is_excess && self.excess_bet_count >= MAX_EXCESS_BET_COUNT {
+                        return bets.values().any(|bet| bet.is_confirmed);
+                    }
+                    self.excess_bet_count += usize::from(is_excess);
+                    bets.extend([bet]);
                     return true;
                 }
                 let subject = create_subject(probe.position, probe.height, probe.arrival_unix_ms);
@@ -185,7 +196,7 @@ impl SuspectDraws {
             may_claim: claimant == Some(gateway),
             draw_saved_unix_ms: clocks.compute_latest_time(probe.draw_saved_unix_ms, source, gateway),
             arrival_unix_ms: clocks.compute_latest_time(probe.arrival_unix_ms, source, gateway),
-            clock_error_ms: clocks.compute_error_ms(source, gateway),
+            clock_error_ms: probe.clock_error_ms + clocks.compute_error_ms(source, gateway),
             ..probe
         };
         bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(convert_probe).collect()
@@ -200,8 +211,10 @@ impl SuspectDraws {
         gateway_count: usize,
     ) {
         let probed = &BTreeSet::from_iter(probes.iter().map(|probe| probe.position)) - &answer.undecided_bets;
+        self.excess_bet_count = 0;
         self.suspicions.retain(|_, Suspicion { kind, second, .. }| {
             let SuspicionKind::LateBets { bets } = kind else { return true };
+            let (mut confirmed_count, mut unchecked_count) = (0, 0);
             bets.retain(|position, bet| {
                 bet.gateways.extend(probed.contains(position).then_some(gateway));
                 if answer.claimable_bets.contains(position)
@@ -211,9 +224,16 @@ impl SuspectDraws {
                 }
                 bet.is_unchecked |= answer.unchecked_bets.contains(position);
                 bet.probe.is_draw_unseen &= !answer.preceded_bets.contains(position);
-                let was_in_flight = bet.probe.is_draw_unseen && bet.gateways.len() >= gateway_count;
-                !was_in_flight && !answer.deferred_bets.contains(position)
+                let is_probed = bet.gateways.len() >= gateway_count;
+                if bet.probe.is_draw_unseen && is_probed || answer.deferred_bets.contains(position) {
+                    return false;
+                }
+                bet.is_confirmed = is_probed && !bet.is_unchecked;
+                let count = if bet.is_unchecked { &mut unchecked_count } else { &mut confirmed_count };
+                *count += usize::from(is_probed);
+                !is_probed || *count <= MAX_POSITION_COUNT
             });
+            self.excess_bet_count += bets.len().saturating_sub(MAX_POSITION_COUNT);
             let Some((&first_position, bet)) = bets.iter().min_by_key(|(_, bet)| bet.is_unchecked) else {
                 return false;
             };

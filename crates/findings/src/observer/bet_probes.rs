@@ -1,6 +1,7 @@
 //! Bets on a network with several gateways, each of which sees only its own requests, and each commit at its own time.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
@@ -10,6 +11,7 @@ use super::draws::{NotableRecord, NotableRecords, PendingDraw};
 use super::events::Event;
 use super::{DrawContext, NodeObserver};
 use crate::draw::Scope;
+use crate::inquiry::ArrivalBounds;
 use crate::{
     BetProbe, InquiryAnswer, LocatedRecords, Observation, RecentMap, SavedDraw, compute_fingerprint,
 };
@@ -45,7 +47,7 @@ pub(super) struct ArrivedBet {
     pub fingerprints: [u64; 2],
     /// `DrawTable::draw_count` at the arrival.
     pub draw_count: u64,
-    pub arrival_unix_ms: u64,
+    pub arrival: ArrivalBounds,
 }
 
 /// How far this gateway has read the batches of the others.
@@ -167,11 +169,10 @@ impl NodeObserver {
         let may_close_bets = |draw: &&PendingDraw| {
             draw.index >= bet.draw_count
                 && draw.saved.height < receipt.height
-                && draw.closes_bets(bet.arrival_unix_ms)
+                && draw.closes_bets(bet.arrival.earliest_unix_ms)
         };
         let Some(draw) = batches.last_draws.get_value(&bet.scope).filter(may_close_bets) else { return };
-        let probe =
-            BetProbe::new(receipt, bet.index, bet.fingerprints, bet.arrival_unix_ms, &draw.saved, context);
+        let probe = BetProbe::new(receipt, bet.index, bet.fingerprints, bet.arrival, &draw.saved, context);
         let bet = BetProbe { is_provisional: true, is_draw_unseen: true, ..probe };
         self.record_observation(
             Observation::BetAfterDraw { draw: draw.saved, bet, is_overdue: false },
@@ -179,47 +180,52 @@ impl NodeObserver {
         );
     }
 
-    /// Reports `bet`, which this gateway inspected after it had seen `draw`, and `queue_delay_ms` after its socket had it.
+    /// Reports `bet`, which this gateway inspected after it had seen `draw`. If `was_queued`, its socket had it earlier.
     pub(super) fn report_late_bet(
         &self,
         draw: SavedDraw,
         bet: BetProbe,
-        queue_delay_ms: u64,
+        was_queued: bool,
         is_overdue: bool,
         unix_ms: u64,
     ) {
-        let arrival_unix_ms = bet.arrival_unix_ms.saturating_sub(queue_delay_ms);
-        let bet = if queue_delay_ms == 0 || draw.saved_unix_ms <= arrival_unix_ms {
+        if was_queued && self.draws.lock().precedes_scheduled_round(&bet) {
+            return;
+        }
+        let bet = if !was_queued || draw.saved_unix_ms <= bet.get_earliest_arrival() {
             bet
         } else if self.has_other_gateways() {
-            BetProbe { arrival_unix_ms, is_provisional: true, is_draw_unseen: true, ..bet }
+            BetProbe { is_provisional: true, is_draw_unseen: true, ..bet }
         } else {
             return;
         };
         self.record_observation(Observation::BetAfterDraw { draw, bet, is_overdue }, unix_ms);
     }
 
-    /// Call after `inspect_records`. `read_delay_ms` returns the time since the socket received the request's last byte.
+    /// Call after `inspect_records`. `read_delay_ms` bounds the time since the socket received the request's last byte.
     /// Another gateway can save a draw while this one is paused or busy, and any while a pipelined request waits.
-    pub fn record_queue_delay(&self, notable: &mut NotableRecords, read_delay_ms: impl FnOnce() -> u64) {
+    pub fn record_queue_delay(
+        &self,
+        notable: &mut NotableRecords,
+        read_delay_ms: impl FnOnce() -> RangeInclusive<u64>,
+    ) {
         let is_bet = |(_, record): &(u64, NotableRecord)| matches!(record, NotableRecord::LateBet { .. });
         if !notable.other_bets.is_empty() || notable.records.iter().any(is_bet) {
-            notable.queue_delay_ms = read_delay_ms();
-            for bet in &mut notable.other_bets {
-                bet.arrival_unix_ms = bet.arrival_unix_ms.saturating_sub(notable.queue_delay_ms);
-            }
+            (notable.min_queue_delay_ms, notable.queue_delay_ms) = read_delay_ms().into_inner();
+            let arrival = notable.get_arrival_bounds();
+            notable.other_bets.iter_mut().for_each(|bet| bet.arrival = arrival);
         }
     }
 
     pub(super) fn answer_bet_probe(&self, bet: &BetProbe, answer: &mut InquiryAnswer) {
         let is_behind =
             self.foreign_batches.get().is_some_and(|batches| batches.lock().observed_height < bet.height);
-        let (table, arrival_unix_ms) = (self.draws.lock(), bet.arrival_unix_ms);
+        let (table, arrival_unix_ms) = (self.draws.lock(), bet.get_earliest_arrival());
         let ready_unix_ms = bet.ready_height.and_then(|height| table.commit_times.find_commit_time(height));
         if table
             .commit_times
             .find_commit_time(bet.draw_height)
-            .is_some_and(|unix_ms| unix_ms.saturating_add(bet.clock_error_ms) <= arrival_unix_ms)
+            .is_some_and(|unix_ms| unix_ms <= arrival_unix_ms)
         {
             answer.preceded_bets.insert(bet.position);
         }
@@ -234,7 +240,7 @@ impl NodeObserver {
                 .is_some_and(|unix_ms| unix_ms <= bet.draw_saved_unix_ms);
         let precedes_round = table.precedes_scheduled_round(bet);
         drop(table);
-        if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= arrival_unix_ms) {
+        if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= bet.arrival_unix_ms) {
             answer.deferred_bets.insert(bet.position);
         } else if is_behind && is_record_deferred && !is_key_deferred {
             answer.undecided_bets.insert(bet.position);

@@ -15,6 +15,7 @@ use super::draw_slots::{DrawSlots, SlotFile};
 use super::events::Event;
 use super::{NodeObserver, ReadFilter};
 use crate::draw::{DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope, parse_key};
+use crate::inquiry::ArrivalBounds;
 use crate::recent_map::RecentMap;
 use crate::{BetProbe, FindingName, Observation, SavedDraw, compute_fingerprint};
 
@@ -153,8 +154,10 @@ pub struct NotableRecords {
     pub(super) draw_count: u64,
     pub(super) attempt_hash: u64,
     pub(super) arrival_unix_ms: u64,
-    /// How long before `arrival_unix_ms` the socket had the request.
+    /// How long before `arrival_unix_ms` the socket may have had the request.
     pub(super) queue_delay_ms: u64,
+    #[serde(skip)]
+    pub(super) min_queue_delay_ms: u64,
 }
 
 fn is_overdue(draw: &SavedDraw, policy: &RoundPolicy, unix_ms: u64) -> bool {
@@ -220,7 +223,7 @@ impl DrawTable {
 
     /// Whether an attempt of `bet`, which another gateway has saved, can have found this one down before the draw.
     pub fn may_have_missed_attempt(&self, bet: &BetProbe) -> bool {
-        self.find_restart(bet.arrival_unix_ms)
+        self.find_restart(bet.get_earliest_arrival())
             .is_some_and(|restart| restart.last_draw_position < Some(bet.draw_position))
     }
 
@@ -231,7 +234,9 @@ impl DrawTable {
     }
 
     pub fn precedes_scheduled_round(&self, bet: &BetProbe) -> bool {
-        self.scheduled_times.get_value(&bet.draw_position).is_some_and(|due_ms| bet.arrival_unix_ms < *due_ms)
+        self.scheduled_times
+            .get_value(&bet.draw_position)
+            .is_some_and(|due_ms| bet.get_earliest_arrival() < *due_ms)
     }
 
     pub fn add_served_round(&mut self, round: Round) {
@@ -418,7 +423,7 @@ impl NodeObserver {
                         scope,
                         fingerprints: hashes,
                         draw_count,
-                        arrival_unix_ms: unix_ms,
+                        arrival: ArrivalBounds { earliest_unix_ms: unix_ms, latest_unix_ms: unix_ms },
                     };
                     other_bets.extend(scope.map(create_bet));
                 }
@@ -438,6 +443,7 @@ impl NodeObserver {
             attempt_hash,
             arrival_unix_ms: unix_ms,
             queue_delay_ms: 0,
+            min_queue_delay_ms: 0,
         }
     }
 
@@ -515,7 +521,7 @@ impl NodeObserver {
         unix_ms: u64,
     ) {
         let (policy, arrival_unix_ms) = (context.get_policy(), notable.arrival_unix_ms);
-        let (height, mut draws) = (receipt.height, Vec::new());
+        let (height, mut draws, arrival) = (receipt.height, Vec::new(), notable.get_arrival_bounds());
         self.end_deferrals(notable.fingerprints, arrival_unix_ms);
         self.add_saved_bets(notable.other_bets, receipt, context, unix_ms);
         for (index, record) in notable.records {
@@ -523,9 +529,9 @@ impl NodeObserver {
             match record {
                 NotableRecord::LateBet { draw, fingerprints, is_provisional } => {
                     let is_overdue = is_overdue(&draw, policy, arrival_unix_ms);
-                    let probe = BetProbe::new(receipt, index, fingerprints, arrival_unix_ms, &draw, context);
+                    let probe = BetProbe::new(receipt, index, fingerprints, arrival, &draw, context);
                     let bet = BetProbe { is_provisional, ..probe };
-                    self.report_late_bet(draw, bet, notable.queue_delay_ms, is_overdue, unix_ms);
+                    self.report_late_bet(draw, bet, notable.queue_delay_ms > 0, is_overdue, unix_ms);
                 }
                 NotableRecord::UncheckedBet { .. }
                     if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
@@ -601,6 +607,13 @@ impl NodeObserver {
 }
 
 impl NotableRecords {
+    pub(super) fn get_arrival_bounds(&self) -> ArrivalBounds {
+        ArrivalBounds {
+            earliest_unix_ms: self.arrival_unix_ms.saturating_sub(self.queue_delay_ms),
+            latest_unix_ms: self.arrival_unix_ms.saturating_sub(self.min_queue_delay_ms),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records.is_empty() && self.fingerprints.is_empty() && self.other_bets.is_empty()
     }

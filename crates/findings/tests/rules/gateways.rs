@@ -146,7 +146,9 @@ fn bet_arrives_when_its_socket_receives_it() {
             observe_draw(&network, &receipt);
         }
         let mut notable = inspect_record(&network, &create_bet("t", 1), "bet");
-        network.get_observer(OTHER_GATEWAY).record_queue_delay(&mut notable, || queue_delay_ms);
+        network
+            .get_observer(OTHER_GATEWAY)
+            .record_queue_delay(&mut notable, || queue_delay_ms..=queue_delay_ms);
         commit_bet(&mut network, notable);
         if !is_draw_read {
             observe_draw(&network, &receipt);
@@ -162,6 +164,26 @@ fn bet_arrives_when_its_socket_receives_it() {
             expected,
             "queue_delay_ms={queue_delay_ms}, is_draw_read={is_draw_read}"
         );
+    }
+}
+
+#[test]
+fn bet_is_not_late_if_its_draw_was_ready_at_its_latest_arrival() {
+    for (min_delay_ms, is_late) in [(100, false), (101, true)] {
+        let mut network = create_network();
+        let receipt = network.save_record(create_draw("a", 2));
+        network.get_observer(GATEWAY).observe_commit(receipt.height, 100);
+        network.get_observer(GATEWAY).observe_commit(receipt.height.get_next(), 300);
+        network.unix_ms = 400;
+        let mut notable = inspect_record(&network, &create_bet("t", 1), "bet");
+        let observer = network.get_observer(OTHER_GATEWAY);
+        observer.record_queue_delay(&mut notable, || min_delay_ms..=200);
+        observe_draw(&network, &receipt);
+        network.ready_rounds.insert(2);
+        commit_bet(&mut network, notable);
+        let observer = network.get_observer(OTHER_GATEWAY);
+        observer.observe_foreign_height(BET_RECEIPT.height, &network, network.unix_ms);
+        assert_eq!(network.exit_app(), build_summary(is_late, 0), "min_delay_ms={min_delay_ms}");
     }
 }
 
