@@ -162,7 +162,6 @@ def test_running_drift_flags_timely_draw(start_network):
     assert_timely_draw(network, receipt)
 
 
-@pytest.mark.open_bug("a timely draw is late", is_intermittent=True)
 @pytest.mark.parametrize("has_resume", [False, True])
 def test_stale_height_flags_timely_draw(start_network, has_resume):
     """The drift passes the draws' round in an outage, after which the operators compute before they read the lists."""

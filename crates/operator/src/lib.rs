@@ -21,6 +21,7 @@ mod outbox;
 mod pacing;
 mod process;
 mod reading_store;
+mod reading_wait;
 mod round_file;
 mod selected_rounds;
 mod selection_route;

@@ -21,6 +21,7 @@ use crate::equivocation::FalseValueId;
 use crate::exchange::{Exchange, PartialOutcome, PendingRound, list_other_operators};
 use crate::outbox::{Recipient, RoundOutbox};
 use crate::pacing::{Pace, QueueOrder, RoundQueue};
+use crate::reading_wait::ReadingWait;
 use crate::selected_rounds::MAX_ROUND_COUNT;
 
 /// The newest rounds that are published after a stall or a clock jump, newest first. Older ones are served on request.
@@ -60,6 +61,7 @@ pub struct Operator {
     anchors: ChainAnchors,
     /// The highest height whose commit a writer has reported to this process.
     saved_height: Height,
+    reading_wait: ReadingWait,
     /// By the other operator of a drift.
     drift_steps: [DriftSteps; OPERATOR_COUNT],
     last_retry_unix_ms: u64,
@@ -87,6 +89,7 @@ impl Operator {
             snapshot_revision: 0,
             anchors: ChainAnchors::default(),
             saved_height: Height(0),
+            reading_wait: ReadingWait::new(unix_ms),
             drift_steps: Default::default(),
             last_retry_unix_ms: unix_ms,
             committee,
@@ -105,6 +108,11 @@ impl Operator {
     /// See `get_share_index`.
     pub fn set_duplicate_share(&mut self, has_duplicate_share: bool) {
         self.exchange.has_duplicate_share = has_duplicate_share;
+    }
+
+    /// For a start in a network that may have draws. See `ReadingWait`.
+    pub fn wait_for_readings(&mut self, unix_ms: u64) {
+        self.reading_wait.start_wait(unix_ms);
     }
 
     pub fn set_faults(&mut self, unix_ms: u64, faults: BeaconFaults) {
@@ -146,6 +154,7 @@ impl Operator {
     }
 
     pub fn handle_timer(&mut self, unix_ms: u64) {
+        self.reading_wait.record_input(unix_ms);
         self.highest_due_round = self.find_highest_round(self.get_due_round(unix_ms));
         self.acknowledge_early_rounds(unix_ms);
         self.release_due_rounds(unix_ms);
@@ -223,12 +232,13 @@ impl Operator {
     }
 
     pub fn handle_message(&mut self, unix_ms: u64, peer: Peer, message: &Message) {
+        self.reading_wait.record_input(unix_ms);
         match (peer, message) {
             (_, &Message::AttestationRequest { round }) => {
                 self.handle_request(unix_ms, Recipient::Peer(peer), round)
             }
             (Peer::Operator(sender), &Message::PartialSignature { round, signature })
-                if self.faults.stall.is_none() && self.may_sign_round(unix_ms, round) =>
+                if self.accepts_partial(unix_ms, round) =>
             {
                 self.join_early_round(unix_ms, sender, round);
                 match self.exchange.add_partial(unix_ms, sender, round, signature) {
@@ -259,6 +269,15 @@ impl Operator {
             _ => {}
         }
         self.acknowledge_early_rounds(unix_ms);
+    }
+
+    /// Each operator repeats its request for a partial that it has dropped. A leak has its own height, so it needs no reading.
+    fn accepts_partial(&self, unix_ms: u64, round: Round) -> bool {
+        let needs_readings =
+            round > self.get_due_round(unix_ms) && !self.outbox.get_selected_rounds().is_leaked(round);
+        self.faults.stall.is_none()
+            && self.may_sign_round(unix_ms, round)
+            && !(needs_readings && self.reading_wait.is_active())
     }
 
     /// A request for an early round is answered only once it is computed. `may_sign_round` must hold for `round`.
@@ -538,6 +557,7 @@ impl Operator {
 
     /// A peer that has just connected may have missed the latest messages.
     pub fn handle_connection(&mut self, unix_ms: u64, peer: Peer) {
+        self.reading_wait.record_connection(unix_ms, peer);
         if let Peer::Operator(_) = peer {
             let early_rounds = self.list_early_rounds(self.get_due_round(unix_ms));
             self.messages.extend(early_rounds.into_iter().map(|early| (peer, Message::EarlyRound(early))));
@@ -553,6 +573,10 @@ impl Operator {
             }
             _ => {}
         }
+    }
+
+    pub fn handle_disconnection(&mut self, peer: Peer) {
+        self.reading_wait.record_disconnection(peer);
     }
 
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {

@@ -128,7 +128,7 @@ impl EventLoop {
                     }
                     TransportEvent::Message(peer, message) => operator.lock().handle_message(get_confirmed_time_ms(), peer, &message),
                     TransportEvent::Connected(peer) => operator.lock().handle_connection(get_confirmed_time_ms(), peer),
-                    TransportEvent::Disconnected(_) => {}
+                    TransportEvent::Disconnected(peer) => operator.lock().handle_disconnection(peer),
                 },
             }
             // After every input, so that a stream of messages cannot postpone a due round.
@@ -156,6 +156,9 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     start_blocking_thread(&Handle::current());
     let mut operator = Operator::new(committee.clone(), index, Box::new(keys), get_confirmed_time_ms());
     operator.set_duplicate_share(config.has_duplicate_share);
+    if !config.is_first_start {
+        operator.wait_for_readings(get_confirmed_time_ms());
+    }
     let round_file =
         RoundFile { path: config.data_dir.join(ROUND_FILE_NAME), network_id: committee.get_network_id() };
     operator.highest_due_round = round_file.read_round()?;

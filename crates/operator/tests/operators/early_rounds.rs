@@ -3,7 +3,7 @@
 use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, EarlyRoundSnapshot, Recipient};
 use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, Round};
 
-use crate::cluster::{Cluster, PRODUCER};
+use crate::cluster::{Cluster, PRODUCER, get_validator};
 use crate::faults::{build_drift, build_leak_fault, build_list, run_with_faults};
 
 fn get_operator(index: u8) -> Peer {
@@ -232,6 +232,76 @@ fn neither_another_operator_nor_a_second_computation_raises_an_announced_height(
     compute_round(&mut cluster, 10);
     assert!(cluster.operators[0].read_round(cluster.unix_ms, Round(10)).is_some());
     assert_eq!(find_early_round(&cluster, 2, 10).unwrap().saved_height, Height(7));
+}
+
+/// Round 100 is requested under a drift right after `interrupt`, and the operators process the reading at height 7 after `delay_ms`.
+fn assert_exempt_reading(delay_ms: u64, interrupt: impl Fn(&mut Cluster)) {
+    let mut cluster = Cluster::new();
+    cluster.operators.iter_mut().for_each(|operator| operator.handle_connection(cluster.unix_ms, PRODUCER));
+    interrupt(&mut cluster);
+    cluster.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
+    cluster.operators[0].handle_request(cluster.unix_ms, Recipient::Http, Round(100));
+    cluster.run_for(delay_ms);
+    for operator in &mut cluster.operators {
+        operator.handle_connection(cluster.unix_ms, PRODUCER);
+        operator.record_readings(&build_list(7));
+    }
+    cluster.run_for(6_000);
+    for index in 0..3 {
+        let saved_height = find_early_round(&cluster, index, 100).unwrap().saved_height;
+        assert_eq!(saved_height, Height(7), "the draw is not exempt");
+    }
+    assert!(list_drift_steps(&cluster).iter().all(|(_, height)| *height == 7));
+}
+
+fn resume_operators(cluster: &mut Cluster) {
+    for index in 0..3 {
+        cluster.restart_operator(index);
+        cluster.operators[index].wait_for_readings(cluster.unix_ms);
+    }
+}
+
+#[test]
+fn a_paused_operator_processes_the_readings_before_a_drift() {
+    assert_exempt_reading(4_500, |cluster| cluster.unix_ms += 20_000);
+}
+
+#[test]
+fn a_restarted_operator_processes_the_readings_before_a_drift() {
+    assert_exempt_reading(20_000, resume_operators);
+}
+
+#[test]
+fn a_reconnected_operator_processes_the_readings_before_a_drift() {
+    assert_exempt_reading(4_500, |cluster| {
+        for index in 0..2 {
+            cluster.operators[index].handle_disconnection(PRODUCER);
+            cluster.operators[index].handle_connection(cluster.unix_ms, get_operator(2));
+        }
+    });
+}
+
+#[test]
+fn only_a_drift_waits_for_readings_and_at_most_thirty_seconds() {
+    let mut cluster = Cluster::new();
+    resume_operators(&mut cluster);
+    cluster.run_through_round(1);
+    assert_eq!(cluster.list_entry_rounds(get_validator(0)), [1]);
+    cluster.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
+    leak_round(&mut cluster, &[0, 1], 50, 1);
+    assert!(cluster.operators[0].read_round(cluster.unix_ms, Round(50)).is_some());
+    cluster.operators[0].handle_request(cluster.unix_ms, Recipient::Http, Round(100));
+    cluster.run_for(26_000);
+    assert_eq!(cluster.operators[0].read_round(cluster.unix_ms, Round(100)), None);
+    cluster.run_for(3_000);
+    assert!(cluster.operators[0].read_round(cluster.unix_ms, Round(100)).is_some());
+}
+
+/// A known issue: see `journal/bugs/stale-height-flags-timely-draw.md`.
+#[test]
+#[should_panic(expected = "the draw is not exempt")]
+fn a_reading_that_follows_the_wait_is_exempt_from_a_drift() {
+    assert_exempt_reading(35_000, resume_operators);
 }
 
 /// A known issue: see `journal/bugs/operator-restart-flags-selected-draw.md`.
