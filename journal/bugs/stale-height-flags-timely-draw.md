@@ -21,7 +21,8 @@ states an earlier round too, and the guard against such steps misses a round tha
 
 **Why the rest is open:** An operator cannot wait for a gateway that may never return. If the draw's gateway sends its reading only after the wait, and the drift has
 reached the draw's round by then, the draw is late, which is the safe answer. Left to try: count the heights in `readings.json` at a start, once a writer has confirmed their anchors.
-The wait also does not cover a round that is computed while the reading or the leak's selection is in transit. With one drifting operator, 1 of 100 selected draws was late in one run, probably for that reason.
+The wait also does not cover a round that is computed while the reading or the leak's selection is in transit. With one drifting operator, 1 of 100 selected draws is late in some runs,
+with and without the fix, probably because that operator gets a partial before the selection (no test).
 
 **Tests:** `test_stale_height_flags_timely_draw`, and `a_paused_operator_processes_the_readings_before_a_drift` with its variants for a restart and a partition.
 `a_reading_that_follows_the_wait_is_exempt_from_a_drift` is expected to fail.
