@@ -4,9 +4,11 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use strum::VariantArray;
+use wildgate_consensus::Input;
 use wildgate_simulator::Cluster;
 use wildgate_types::*;
 
+use crate::load::MILLISECOND;
 use crate::measurement::check_seeds;
 use crate::partitions::start_partition;
 use crate::support::*;
@@ -108,8 +110,14 @@ fn check_late_refusals(
     select_recipient: fn(&Cluster) -> ValidatorIndex,
 ) -> Cluster {
     let mut cluster = start_vote_loss(validator_count);
-    // The last commit must spread first: a forged refusal penalizes its sender, and a postponed commit resets the delays.
+    // A commit resets the stated delays, so no validator may still defer one. The last certificate spreads, and a read verifies it.
     cluster.run_for(2 * SECOND);
+    (0..validator_count).for_each(|endpoint| cluster.queue_input(endpoint, Input::ReadRequested));
+    cluster.run_for(MILLISECOND);
+    for endpoint in 0..validator_count {
+        let height = get_replica(&cluster, endpoint).get_chain().get_height();
+        assert_eq!(height, cluster.get_committed_height(), "validator {endpoint} has deferred a commit");
+    }
     let refusal = build_refusal(&cluster, is_deferred);
     for duration in [500 * SECOND, 5_000 * SECOND, 4_500 * SECOND] {
         let turn_duration = measure_turn_duration(&mut cluster, duration, |cluster| {
