@@ -49,6 +49,8 @@ pub(crate) struct BaseTimeout {
     step_sum: Duration,
     /// Like `backoff`, but only for the turns whose proposal may have reached a quorum. It grows geometrically.
     vote_backoff: Duration,
+    /// The value of `vote_backoff` before the current turn restored it.
+    previous_vote_backoff: Option<Duration>,
     /// Between validators: the highest value that any has reported since the last failed turn, cut to the latency of each later commit.
     proposal_delay: Duration,
     /// The `proposal_delay` of each of the latest failed turns, the newest first.
@@ -154,7 +156,16 @@ impl BaseTimeout {
         if (self.failure_count..f64::from(failed_view_count)).contains(&FREE_FAILURE_COUNT) {
             self.record_proposal_delay(proven_delay);
             let delay = self.proposal_delay.min(proven_delay.max(self.minimum * failed_view_count));
+            self.previous_vote_backoff.get_or_insert(self.vote_backoff);
             self.vote_backoff = self.vote_backoff.max(delay.mul_f64(VOTE_BACKOFF_FACTOR));
+        }
+    }
+
+    /// Validators also state delays during a partition that no timeout ends. So a restored vote backoff outlasts its turn
+    /// only if that turn `may_have_late_votes`, like one that raises it.
+    pub fn end_turn(&mut self, may_have_late_votes: bool) {
+        if let Some(previous) = self.previous_vote_backoff.take().filter(|_| !may_have_late_votes) {
+            self.vote_backoff = self.vote_backoff.min(previous);
         }
     }
 

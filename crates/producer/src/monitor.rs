@@ -235,6 +235,7 @@ impl LeaderMonitor {
         {
             self.record_failure();
         }
+        self.base_timeout.end_turn(self.may_have_late_votes());
     }
 
     /// `leader` has been sent batches since `delivery_time`. Its time starts once their connection is up to speed.
@@ -470,14 +471,22 @@ impl LeaderMonitor {
         probe
     }
 
+    /// A longer turn would not bring the vote of a validator that has stopped, or that misses the proposal.
+    fn has_voter_quorum(&self) -> bool {
+        self.turn.as_ref().is_some_and(|turn| {
+            let voters =
+                self.list_responsive_validators().filter(|&index| !turn.reports.is_proposal_missing(index));
+            voters.count() >= self.committee.get_quorum()
+        })
+    }
+
+    fn may_have_late_votes(&self) -> bool {
+        self.has_voter_quorum() && self.compute_reach() == ProposalReach::PossibleQuorum
+    }
+
     fn record_failure(&mut self) {
         let Some(turn) = &self.turn else { return };
-        let voter_count = self
-            .list_responsive_validators()
-            .filter(|&index| !turn.reports.is_proposal_missing(index))
-            .count();
-        // A longer turn would not have brought the vote of a validator that has stopped.
-        let has_quorum = voter_count >= self.committee.get_quorum();
+        let has_quorum = self.has_voter_quorum();
         let reach = self.compute_reach();
         self.reach_history.record_failure(turn.leader, reach);
         // A transfer delays the probes that share its link, and the transfer timeout covers that time already.
@@ -493,7 +502,7 @@ impl LeaderMonitor {
             self.base_timeout.compute_certificate_backoff()
         };
         self.base_timeout.record_failure(max_backoff);
-        if has_quorum && reach == ProposalReach::PossibleQuorum {
+        if self.may_have_late_votes() {
             self.base_timeout.record_vote_failure(self.prober.find_slowest_reply());
         }
         self.base_timeout.expire_proposal_delays(self.committee.get_validator_count());

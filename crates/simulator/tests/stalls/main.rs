@@ -21,6 +21,7 @@ mod producers;
 mod raised_deadlines;
 mod restarted_producers;
 mod restarted_validators;
+mod restored_backoff;
 mod round_trips;
 mod slow_networks;
 mod stale_replies;
