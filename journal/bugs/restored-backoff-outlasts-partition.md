@@ -3,7 +3,7 @@
 - **Found by:** the model tester `outages`, on real processes. A regression of the fixes for [restarting](restarting-gateway-ends-every-view.md) and [idle](stall-grows-with-gateway-count.md) gateways.
 - **How it showed:** 7 validators had no quorum for 45 s, one had a delay of 15 s, and two had `withhold_certificate`. The busy gateway crashed, and an idle or restarted one wrote. Both faults ended 4 s later, in a hostile leader's turn. That leader kept its turn, with gaps of 12 to 18 s: 3 to 6 receipts in 40 to 60 s.
 - **Cause:** A producer that had missed four failed views set its vote backoff from the stated delay, whatever its own turns showed. A producer that times the outage raises it only in turns whose proposal may have reached a quorum.
-- **Fix:** A restored value is provisional. At the end of the turn it is discarded, unless that turn meets the condition for raising it (`may_have_late_votes`). The same script now gives 339 to 345 receipts in 40 s and no gap above 1 s, twice each with an idle and a restarted gateway.
+- **Fix:** A restored value is provisional. At the end of the turn it is discarded, unless that turn meets the condition for raising it (`may_have_late_votes`). The same script now gives 267 to 345 receipts in 40 s and no gap above 1 s, in 2 runs with an idle gateway and 4 with a restarted one.
 - **Cost:** A producer whose first four turns all reach no quorum grows its vote backoff from the start, once.
 - **Tests:** `crates/simulator/tests/stalls/restored_backoff.rs`.
 
