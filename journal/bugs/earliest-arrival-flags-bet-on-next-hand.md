@@ -7,3 +7,4 @@
   a scheduled round and a restart with the lower one. The probe's `clock_error_ms` carries the width, so no format changes.
 - **Cost:** A bet passes unless it is late at both bounds: see [what remains](pause-hides-late-bet.md).
 - **Tests:** `test_false_bet_after_ready_draw_on_paused_gateway` in `tests/regressions`; `bet_is_not_late_if_its_draw_was_ready_at_its_latest_arrival`.
+- **Regression:** Adding that width to an unknown clock error overflowed, as the model tester `casinos` read in the code. The sum now saturates: `unknown_clock_offset_does_not_overflow_the_error_of_an_arrival`.

@@ -196,7 +196,7 @@ impl SuspectDraws {
             may_claim: claimant == Some(gateway),
             draw_saved_unix_ms: clocks.compute_latest_time(probe.draw_saved_unix_ms, source, gateway),
             arrival_unix_ms: clocks.compute_latest_time(probe.arrival_unix_ms, source, gateway),
-            clock_error_ms: probe.clock_error_ms + clocks.compute_error_ms(source, gateway),
+            clock_error_ms: probe.clock_error_ms.saturating_add(clocks.compute_error_ms(source, gateway)),
             ..probe
         };
         bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(convert_probe).collect()

@@ -188,6 +188,22 @@ fn bet_is_not_late_if_its_draw_was_ready_at_its_latest_arrival() {
 }
 
 #[test]
+fn unknown_clock_offset_does_not_overflow_the_error_of_an_arrival() {
+    let mut network = create_network();
+    network.clock_offsets_ms.insert(OTHER_GATEWAY, 0);
+    let receipt = network.save_record(create_draw("a", 2));
+    observe_draw(&network, &receipt);
+    network.unix_ms = 400;
+    let mut notable = inspect_record(&network, &create_bet("t", 1), "bet");
+    network.get_observer(OTHER_GATEWAY).record_queue_delay(&mut notable, || 0..=200);
+    commit_bet(&mut network, notable);
+    network.silent_node = Some(GATEWAY);
+    network.advance_time(2_000);
+    let probes = network.inspector.create_inquiry(GATEWAY, Vec::new(), false).bets;
+    assert_eq!(Vec::from_iter(probes.iter().map(|probe| probe.clock_error_ms)), [u64::MAX]);
+}
+
+#[test]
 fn equal_refused_bets_of_two_gateways_explain_one_bet_each() {
     let (mut network, bet) = (create_network(), create_bet("t", 1));
     for (gateway, key) in [(GATEWAY, "first"), (OTHER_GATEWAY, "second")] {
