@@ -493,7 +493,7 @@ def encode_bet_request(run, is_chunked, key="table", padding_bytes=0):
 
 
 def encode_write_request(run, records, is_chunked=False, padding_bytes=0, idempotency_key=None):
-    body = json.dumps({"records": records}) + " " * padding_bytes
+    body = json.dumps({"records": records}, separators=(",", ":")) + " " * padding_bytes
     framing = {"Transfer-Encoding": "chunked"} if is_chunked else {"Content-Length": len(body)}
     headers = run.build_headers("write_token") | {"Host": "localhost"} | framing
     headers |= {"Idempotency-Key": idempotency_key} if idempotency_key else {}
@@ -726,6 +726,60 @@ def test_old_burst_hides_late_bet(run):
             for _ in range(4):
                 read_message(stream)
     assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}
+
+
+def send_bet_behind_held_write(run, connection, is_chunked, is_late):
+    connection.send(encode_write_request(run, [BET | {"key": "other"}], is_chunked, idempotency_key="first"))
+    time.sleep(1)
+    if is_late:
+        run.save_draw("spin")
+        time.sleep(0.1)
+    connection.send(encode_write_request(run, [BET], idempotency_key="second"))
+    time.sleep(1)
+    if not is_late:
+        run.save_draw("spin")
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("is_chunked", [False, True])
+@pytest.mark.parametrize("outcome", ["disconnect", "reset", "refusal"])
+def test_false_bet_after_draw_on_retry_of_pipelined_bet(run, outcome, is_chunked, is_late):
+    run.inject_fault("beacon_stall")
+    hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
+    if outcome == "reset":
+        run.inject_fault("lose_response", mode="reset", kind="bet", count=1)
+    with open_connection(run.get_url()) as connection:
+        send_bet_behind_held_write(run, connection, is_chunked, is_late)
+        if outcome == "refusal":
+            run.inject_fault("refuse_write", kind="bet", count=1)
+        if outcome != "disconnect":
+            run.end_fault(hold_id)
+            content = b""
+            with contextlib.suppress(ConnectionResetError):
+                while b"retry-after" not in content and (chunk := connection.sock.recv(4096)):
+                    content += chunk
+    time.sleep(3)
+    if outcome == "disconnect":
+        run.end_fault(hold_id)
+    run.save_records([BET | {"key": "other"}], "first")
+    run.save_records(key="second")
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == (
+        {"bet_after_draw": 1} if is_late else {},
+        0,
+    )
+
+
+@pytest.mark.open_bug("the timely bet has a finding")
+def test_retry_overtakes_pipelined_bet(run):
+    run.inject_fault("beacon_stall")
+    hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
+    with open_connection(run.get_url()) as connection:
+        send_bet_behind_held_write(run, connection, is_chunked=False, is_late=False)
+        run.save_records(key="second")
+        run.end_fault(hold_id)
+        read_receipts(connection, 2)
+    assert run.finish_run()["finding_counts"] == {}, "the timely bet has a finding"
 
 
 def test_timely_bets_hide_late_bet(start_run):

@@ -166,9 +166,11 @@ impl AppObserver {
         ArrivedWrite { key_hash, identity, start, notable }
     }
 
-    /// A fault has refused or held an attempt with these `records`.
+    /// A fault has refused or held an attempt with these `records`, or its connection has ended before its turn.
     pub fn observe_deferral(&self, key: Option<&str>, records: &[Record]) {
-        self.recorder.observer.observe_deferral(key, records, get_unix_time_ms());
+        let unix_ms = get_unix_time_ms();
+        let age_ms = measure_request_age(false).end().as_millis() as u64;
+        self.recorder.observer.observe_deferral(key, records, unix_ms.saturating_sub(age_ms));
     }
 
     /// Returns `problem`, with a longer `Retry-After` for a retry loop.

@@ -15,7 +15,7 @@ use wildgate_api::Problem;
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_findings::RefusedRequest;
 use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
-use wildgate_server::{QueryParameters, check_delivery, describe_answer};
+use wildgate_server::{QueryParameters, UnservedRequest, check_delivery, describe_answer};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
@@ -41,6 +41,13 @@ pub(crate) async fn post_records(
     let message_count = remote_nodes.count_messages();
     let key = parse_idempotency_key(&parts.headers)?;
     let allow_late = parse_allow_late(&parts.uri)?;
+    if parts.extensions.get::<UnservedRequest>().is_some() {
+        let write = gateway.writes.parse_write(key, allow_late, &body)?;
+        if !gateway.writes.is_retry(write.get_key_hash())? {
+            gateway.app_observer.observe_deferral(key, &write.request.records);
+        }
+        return Ok(Response::default());
+    }
     if let Some(trusted) = &gateway.trusted_validator
         && let Some(receipt) = Box::pin(trusted.offer_write(&parts.headers, body.clone())).await
     {

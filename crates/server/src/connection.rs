@@ -64,6 +64,10 @@ pub fn create_connection_reset() -> Response {
     (StatusCode::GATEWAY_TIMEOUT, Extension(ConnectionEnd::Reset)).into_response()
 }
 
+/// The extension of a pipelined write whose connection has ended before its turn. Its handler must not apply it.
+#[derive(Clone, Copy)]
+pub struct UnservedRequest;
+
 pub(crate) fn check_reset(response: Response) -> Result<Response, ConnectionEnd> {
     response.extensions().get().copied().map_or(Ok(response), Err)
 }
@@ -108,9 +112,13 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
                 return connection.stream.into_std().ok();
             }
             Ok(()) => {}
-            Err(ConnectionEnd::Closed) => return None,
-            Err(ConnectionEnd::Reset) => {
-                let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
+            Err(end) => {
+                if matches!(end, ConnectionEnd::Reset) {
+                    let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
+                }
+                if let Some(path) = plain_path.filter(|_| !connection.input.is_empty()) {
+                    Box::pin(connection.report_unserved_writes(path, &answer)).await;
+                }
                 return None;
             }
         }
@@ -182,10 +190,13 @@ impl Connection<'_> {
         if !std::mem::replace(&mut self.is_configured, true) {
             configure_socket(SockRef::from(&self.stream));
         }
-        let input =
-            ExchangeInput { bytes: std::mem::take(&mut self.input).into(), times: &mut self.input_times };
+        let input = ExchangeInput {
+            bytes: std::mem::take(&mut self.input).into(),
+            times: &mut self.input_times,
+            remainder: &mut self.input,
+        };
         // Boxed, because every connection reserves space for this function's future.
-        self.input = Box::pin(serve_exchange(
+        Box::pin(serve_exchange(
             &mut self.stream,
             &mut self.disconnect,
             &mut self.budget,
@@ -194,8 +205,20 @@ impl Connection<'_> {
             admission,
             answer,
         ))
-        .await?;
-        Ok(())
+        .await
+    }
+
+    /// Passes the plain writes at the start of `input` to `answer`, each as an `UnservedRequest`.
+    async fn report_unserved_writes<Answer: Future<Output = Response>>(
+        &mut self,
+        path: &str,
+        answer: &impl Fn(Request<Body>) -> Answer,
+    ) {
+        while let PlainRequest::Complete(mut request) = parse_plain_request(&mut self.input, path) {
+            self.input_times.consume_input(self.input.len());
+            request.extensions_mut().insert(UnservedRequest);
+            answer(*request).await;
+        }
     }
 
     /// Reads until `input` has `byte_count` bytes. Returns false if `timeout` passes first.

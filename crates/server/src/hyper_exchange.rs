@@ -61,10 +61,10 @@ type SharedProgress = Arc<Mutex<ExchangeProgress>>;
 pub(crate) struct ExchangeInput<'a> {
     pub bytes: Bytes,
     pub times: &'a mut InputTimes,
+    /// Gets the input after the last request that hyper has read completely, also if the connection ends.
+    pub remainder: &'a mut Vec<u8>,
 }
 
-/// Returns the input that hyper has not consumed.
-///
 /// If a handler leaves a request's body unread, hyper keeps the connection for the next request too, or closes it.
 pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     stream: &mut TcpStream,
@@ -74,7 +74,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
     header_deadline: Instant,
     admission: ConnectionAdmission,
     answer: &impl Fn(Request<Body>) -> Answer,
-) -> Result<Vec<u8>, ConnectionEnd> {
+) -> Result<(), ConnectionEnd> {
     let (progress, is_accepted) = (SharedProgress::default(), admission == ConnectionAdmission::Accepted);
     let budget = Mutex::new(budget);
     let service = service_fn(|request: Request<Incoming>| {
@@ -145,17 +145,19 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
             Poll::Ready(result) => Poll::Ready(Ok(Some(result))),
         }
     })
-    .await?;
+    .await;
+    let (unparsed_bytes, input) = (connection.into_parts().read_buf, input.into_inner());
+    if progress.lock().is_request_read {
+        *input.remainder = [unparsed_bytes, input.bytes].concat();
+    }
     let budget = budget.lock().clone();
-    let Some(result) = result else {
-        let input = [connection.into_parts().read_buf, std::mem::take(&mut input.lock().bytes)].concat();
+    let Some(result) = result? else {
         let written_bytes = progress.lock().written_bytes;
-        if input.is_empty() && has_unsent_bytes(stream) {
+        if input.remainder.is_empty() && has_unsent_bytes(stream) {
             wait_for_transmission(stream, &mut stall, written_bytes, budget.as_ref()).await?;
         }
-        return Ok(input);
+        return Ok(());
     };
-    drop(connection);
     let progress = std::mem::take(&mut *progress.lock());
     if result.is_ok() && has_unsent_bytes(stream) {
         let _ = SockRef::from(&*stream).shutdown(Shutdown::Write);
@@ -169,7 +171,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
 fn buffer_input(
     context: &mut Context<'_>,
     stream: &TcpStream,
-    ExchangeInput { bytes, times }: &mut ExchangeInput<'_>,
+    ExchangeInput { bytes, times, .. }: &mut ExchangeInput<'_>,
 ) -> Result<(), ConnectionEnd> {
     while bytes.len() < MAX_CONNECTION_BUFFER_BYTES && stream.poll_read_ready(context).is_ready() {
         let mut buffer = [0; 1 << 12];
@@ -369,7 +371,7 @@ impl AsyncRead for LentStream<'_, '_, '_> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let ExchangeInput { bytes, times } = &mut *self.input.lock();
+        let ExchangeInput { bytes, times, .. } = &mut *self.input.lock();
         if bytes.is_empty() {
             let (stream, capacity) = (self.stream, buffer.remaining());
             let read_count =

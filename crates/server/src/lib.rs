@@ -43,7 +43,7 @@ pub use app_reads::{ObservedNode, describe_answer, describe_refusal, observe_app
 pub use arrival::{detect_suspensions, measure_request_age};
 pub use backlog::LISTEN_BACKLOG;
 pub use budget::ResponseBudget;
-pub use connection::create_connection_reset;
+pub use connection::{UnservedRequest, create_connection_reset};
 pub use drand::{RoundSource, build_drand_router};
 pub use guard::{check_bearer_token, require_control_token};
 pub use half_close::{HalfClose, check_delivery};

@@ -176,8 +176,11 @@ impl DrawTable {
     fn add_deferral(&mut self, fingerprint: u64, draw_count: u64, first_unix_ms: u64, unix_ms: u64) {
         let new_deferral = Deferral { draw_count, first_unix_ms, ..Deferral::default() };
         let deferral = self.find_deferral(fingerprint, unix_ms).unwrap_or(new_deferral);
-        *self.deferrals.get_or_default(fingerprint) =
-            Deferral { last_unix_ms: unix_ms, unsaved_count: deferral.unsaved_count + 1, ..deferral };
+        *self.deferrals.get_or_default(fingerprint) = Deferral {
+            last_unix_ms: unix_ms.max(deferral.last_unix_ms),
+            unsaved_count: deferral.unsaved_count + 1,
+            ..deferral
+        };
     }
 
     pub fn find_first_attempt_time(&self, fingerprints: &[u64], unix_ms: u64) -> Option<u64> {
@@ -244,7 +247,10 @@ impl DrawTable {
     }
 
     fn was_deferred_before(&self, fingerprint: u64, draw: &PendingDraw, unix_ms: u64) -> bool {
-        self.find_deferral(fingerprint, unix_ms).is_some_and(|deferral| deferral.draw_count <= draw.index)
+        self.find_deferral(fingerprint, unix_ms).is_some_and(|deferral| {
+            // An attempt that has waited in its connection is recorded after the draws of that wait.
+            deferral.draw_count <= draw.index || deferral.first_unix_ms < draw.saved.saved_unix_ms
+        })
     }
 
     fn is_pending(&self, draw: &SavedDraw, context: &impl DrawContext) -> bool {
@@ -355,6 +361,7 @@ impl DrawTable {
 
 impl NodeObserver {
     /// A fault has refused or held an attempt with these records, which the app may send again in any grouping.
+    /// `unix_ms` is its earliest possible arrival.
     pub fn observe_deferral(&self, idempotency_key: Option<&str>, records: &[Record], unix_ms: u64) {
         let filters = records.iter().take(MAX_EXPLAINING_RECORD_COUNT).flat_map(|record| {
             ReadFilter::list_matches(record.as_bytes(), record.get_draw_round().is_some())
