@@ -9,7 +9,7 @@ from harness.clocks import build_clock_environment, set_clock_offset
 from harness.conditions import require_setup, wait_until
 from harness.disks import Ext4Image
 from harness.draws import assert_timely_draw, block_writes
-from harness.processes import send_signal
+from harness.processes import send_signal, start_process
 from harness.records import build_draw
 
 pytestmark = pytest.mark.needs("root", "mkfs.ext4")
@@ -58,3 +58,18 @@ def test_power_loss_forgets_clock_reading(disk, start_network):
     time.sleep(10)
     network.start_nodes()
     assert_timely_draw(network, receipt)
+
+
+@pytest.mark.needs("root", "strace")
+def test_node_directories_are_not_synced(tmp_path, create_network):
+    trace_path, network = tmp_path / "trace", create_network()
+    tracer = ["strace", "--follow-forks", "--seccomp-bpf", "--decode-fds=path", "--trace=fsync", "-o", trace_path]
+    with start_process(*tracer, *network.build_command("up", "--validators", 4)):
+        require_setup(wait_until((network.directory / "network.json").exists, 60), "no launch")
+        network.read_descriptor()
+        network.save_draw("first")
+        paths = [network.directory / role for role in ("gateways", "operators")]
+        is_synced = wait_until(lambda: all(f"<{path}>" in trace_path.read_text() for path in paths), 20)
+        network.stop_nodes()
+    assert is_synced, "a role's directory has no fsync"
+    assert "</proc/" not in trace_path.read_text()

@@ -293,8 +293,9 @@ pub fn create_directories(path: &Path, mode: u32) -> io::Result<()> {
 
 /// Makes the entries of `path`, of its node's directory and of that role's directory durable.
 pub fn sync_parent_directories(path: &Path) -> io::Result<()> {
-    let directories = path.ancestors().skip(1).take(3).filter(|directory| !directory.as_os_str().is_empty());
-    directories.map(fs::File::open).try_for_each(|directory| directory?.sync_all())
+    // The kernel resolves `..` after a link, such as the one to a node's working directory.
+    let directories = [".", "..", "../.."].map(|name| path.with_file_name(name));
+    directories.iter().try_for_each(|directory| fs::File::open(directory)?.sync_all())
 }
 
 /// Creates a new inode at `path`, so that no link to an earlier file, and no descriptor of it, gets the contents.
