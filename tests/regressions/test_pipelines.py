@@ -10,7 +10,7 @@ import pytest
 
 from harness.conditions import require_setup, wait_until
 from harness.processes import BINARY, run_process, run_typescript, send_signal
-from wildgate import Network, WildgateError
+from wildgate import Network
 
 MOCK_NETWORK_TESTS = """
 import pytest
@@ -96,43 +96,79 @@ def test_attach_selects_cut_off_gateway(start_cluster):
     assert run_typescript(source, cluster.directory, *address) == [1, 1]
 
 
+def call_sdk(language, cluster, action, argument=None):
+    """`action` is "start" with a fault, "end" with an id, or "heal"."""
+    if language == "typescript":
+        method = {"start": "startFault", "end": "endFault", "heal": "healFaults"}[action]
+        source = f"return (await sdk.Network.attach(argv[0]).{method}({json.dumps(argument)})) ?? null;"
+        return run_typescript(source, cluster.directory)
+    network = Network.attach(cluster.directory)
+    if action == "start":
+        return network.start_fault(argument.pop("type"), **argument)
+    return network.end_fault(argument) if action == "end" else network.heal_faults()
+
+
 @pytest.mark.needs("root", "nft")
 def test_sdk_hides_unconfirmed_fault_end(start_cluster, language):
     cluster = start_machines(start_cluster, "gateways = 2")
     network = Network.attach(cluster.directory)
-    fault_id = network.start_fault("refuse_write", gateways=[1])
+    fault_id = network.start_fault("refuse_write")
     require_setup(cluster.write_records(index=1).status == 429, "the fault is not active")
     cluster.set_partition([cluster.machines[0]])
     time.sleep(8)
-    if language == "typescript":
-        source = "await sdk.Network.attach(argv[0]).endFault(Number(argv[1])); return null;"
-        run_typescript(source, cluster.directory, fault_id)
-    else:
-        network.end_fault(fault_id)
+    call_sdk(language, cluster, "end", fault_id)
     assert cluster.write_records(index=1).status != 429, "the fault is active after its end"
+    assert cluster.get_state()["faults"] == [], "the minority keeps the fault"
 
 
 @pytest.mark.needs("root", "nft")
 def test_sdk_changes_faults_without_majority(start_cluster, language):
-    cluster = start_machines(start_cluster)
-    network = Network.attach(cluster.directory)
-    network.start_fault("refuse_write")
+    cluster = start_machines(start_cluster, "gateways = 3")
+    Network.attach(cluster.directory).start_fault("refuse_read")
     cluster.set_partition(cluster.machines[:2])
-    if language == "typescript":
-        source = """
-            const network = sdk.Network.attach(argv[0]), describe = (call) => call.then(String, String);
-            const startResult = await describe(network.startFault({ type: "refuse_read" }));
-            return [startResult, await describe(network.healFaults())];"""
-        results = run_typescript(source, cluster.directory)
-    else:
-        results = []
-        for change_faults in lambda: network.start_fault("refuse_read"), network.heal_faults:
-            try:
-                results.append(str(change_faults()))
-            except WildgateError as error:
-                results.append(str(error))
-    assert all("at most half of the validators" in result for result in results), results
+    call_sdk(language, cluster, "start", {"type": "refuse_write"})
+    assert cluster.write_records().status == 429
+    call_sdk(language, cluster, "heal")
     assert cluster.get_state()["faults"] == []
+    assert json.loads(cluster.machines[3].require_command("status", "--json"))["faults"] == []
+
+
+@pytest.mark.needs("root", "nft")
+def test_sdk_fails_in_partial_partition(start_cluster):
+    """The coordinator reaches only the first machine, and all other links work."""
+    cluster = start_machines(start_cluster, "gateways = 3")
+    network = Network.attach(cluster.directory)
+    fault_id = network.start_fault("refuse_write")
+    *_, coordinator = cluster.machines
+    others = cluster.machines[1:-1]
+    coordinator.host.drop_packets([machine.host for machine in others])
+    for machine in others:
+        machine.host.drop_packets([coordinator.host])
+    time.sleep(15)
+    network.end_fault(fault_id)
+    assert cluster.write_records(index=1).status != 429
+    network.start_fault("refuse_write", duration="60s")
+    assert cluster.write_records(index=1).status == 429
+    network.heal_faults()
+    assert cluster.write_records(index=1).status != 429
+
+
+def test_timed_fault_beside_stopped_validator(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    network = Network.attach(cluster.directory)
+    send_signal([cluster.get_state()["validators"][0]["pid"]], signal.SIGSTOP)
+    output = cluster.require_command("fault", "delay", "--validators", "0", "--delay", "10ms")
+    assert f"have not confirmed it: {cluster.machines[0].name}." in output
+    time.sleep(12)
+    with network.inject_fault("refuse_write", duration="60s"):
+        assert cluster.write_records().status == 429, "the fault is not in force"
+
+
+def test_timed_fault_beside_stopped_gateway(start_cluster):
+    cluster = start_cluster(4, "gateways = 3", validator_count=4)
+    send_signal([cluster.get_state()["gateways"][2]["pid"]], signal.SIGSTOP)
+    with Network.attach(cluster.directory).inject_fault("refuse_write", duration="5s"):
+        assert cluster.write_records().status == 429, "the fault ended before its block"
 
 
 @pytest.mark.needs("root", "nft")

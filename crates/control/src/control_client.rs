@@ -17,7 +17,7 @@ use wildgate_findings::FindingList;
 use wildgate_node::data_dir::KeyFile;
 use wildgate_node::{ConfirmedBlock, INSTANCE_HEADER, build_http_client, resolve_host};
 
-use crate::descriptor::NetworkDescriptor;
+use crate::descriptor::{MachineDescriptor, NetworkDescriptor};
 use crate::fault::{Fault, FaultChange, FaultId};
 use crate::history::CONFIRMATIONS_PATH;
 use crate::state::NetworkState;
@@ -29,7 +29,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(60);
 const PROBE_DELAY: Duration = Duration::from_secs(1);
 /// Longer than a supervisor waits for a majority.
 const MAJORITY_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
-/// Makes a request fail unless machines with more than half of the validators answer the one that receives it.
+/// Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
 const MAJORITY_QUERY: &str = "?majority=true";
 /// Longer than a supervisor waits for its nodes to exit.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
@@ -73,6 +73,7 @@ pub struct ControlClient {
     http: reqwest::Client,
     /// The control URL of this machine, then those of the others.
     urls: Vec<String>,
+    machines: Vec<MachineDescriptor>,
     token: String,
     instance_id: Option<String>,
 }
@@ -83,7 +84,13 @@ impl ControlClient {
             descriptor.machines.iter().map(|machine| machine.control_url.clone()).collect();
         urls.sort_by_key(|url| *url != descriptor.control_url);
         let (token, instance_id) = (descriptor.control_token.clone(), descriptor.instance_id.clone());
-        Ok(Self { http: create_http_client()?, urls, token, instance_id })
+        Ok(Self {
+            http: create_http_client()?,
+            urls,
+            machines: descriptor.machines.clone(),
+            token,
+            instance_id,
+        })
     }
 
     /// Reaches a network without its directory.
@@ -92,7 +99,13 @@ impl ControlClient {
         let url =
             url.with_context(|| format!("the control URL is {control_url:?}; expected http://HOST:PORT"))?;
         let urls = vec![url.origin().ascii_serialization()];
-        let client = Self { http: create_http_client()?, urls, token: token.to_owned(), instance_id: None };
+        let client = Self {
+            http: create_http_client()?,
+            urls,
+            machines: Vec::new(),
+            token: token.to_owned(),
+            instance_id: None,
+        };
         let descriptor = client.request_json(Method::GET, "/v1/descriptor", None).await?;
         Ok((Self::new(&descriptor)?, descriptor))
     }
@@ -166,36 +179,44 @@ impl ControlClient {
         self.request_json(Method::GET, "/v1/findings?final=true", None).await
     }
 
-    /// Returns once the fault is in force. On several machines, this and the ends of faults need a majority.
+    /// Returns once the fault is in force. In a partition of machines, it prefers the majority.
     pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
-        self.change_faults(Method::POST, None, Some(json!(fault))).await?.get_id()
+        self.prefer_majority().await?.request_fault_start(fault).await?.get_id()
     }
 
     pub async fn end_fault(&self, id: FaultId) -> Result<()> {
-        self.change_faults(Method::DELETE, Some(id), None).await.map(drop)
+        self.end_faults(Some(id)).await
     }
 
     /// Ends all faults, cancels scheduled ones, and returns once every process runs again.
     pub async fn heal_network(&self) -> Result<()> {
-        self.change_faults(Method::DELETE, None, None).await.map(drop)
+        self.end_faults(None).await
     }
 
-    async fn change_faults(
-        &self,
-        method: Method,
-        id: Option<FaultId>,
-        body: Option<Value>,
-    ) -> Result<FaultChange> {
-        let client = self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client);
-        client.request_json(method, &(format_fault_path(id) + MAJORITY_QUERY), body).await
+    async fn prefer_majority(&self) -> Result<Self> {
+        Ok(self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client))
     }
 
-    /// As `start_fault`, but needs no majority, and names the machines that have not confirmed it.
+    /// Also ends them on the other sides of a partition, if those answer this client.
+    async fn end_faults(&self, id: Option<FaultId>) -> Result<()> {
+        let hosts = self.prefer_majority().await?.request_fault_end(id).await?.unreachable_machines;
+        let end_on_machine = async |url: String| {
+            let probe = self.send_request(&url, Method::GET, "/v1/descriptor", None);
+            tokio::time::timeout(CONNECT_TIMEOUT, probe).await.ok()?.ok()??;
+            self.send_request(&url, Method::DELETE, &format_fault_path(id), None).await.ok()
+        };
+        let machines = self.machines.iter().filter(|machine| hosts.contains(&machine.host));
+        let requests: Vec<_> = machines.map(|machine| end_on_machine(machine.control_url.clone())).collect();
+        join_all(requests).await;
+        Ok(())
+    }
+
+    /// As `start_fault`, but through any machine, and names the machines that have not confirmed it.
     pub async fn request_fault_start(&self, fault: &Fault) -> Result<FaultChange> {
         self.request_json(Method::POST, &format_fault_path(None), Some(json!(fault))).await
     }
 
-    /// As `end_fault`, or without an `id` as `heal_network`, but needs no majority, and names the machines that
+    /// As `end_fault`, or without an `id` as `heal_network`, but through one machine, and names the machines that
     /// have not confirmed it.
     pub async fn request_fault_end(&self, id: Option<FaultId>) -> Result<FaultChange> {
         self.request_json(Method::DELETE, &format_fault_path(id), None).await

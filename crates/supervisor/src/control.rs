@@ -37,9 +37,9 @@ const MAX_MACHINE_MESSAGE_BYTES: usize = 16 << 20;
 
 pub(crate) type SupervisorExtractor = State<Arc<Supervisor>>;
 
-#[derive(Clone, Copy, Deserialize)]
+#[derive(Deserialize)]
 struct MajorityQuery {
-    /// The request fails unless machines with more than half of the validators answer this one.
+    /// The request fails unless this machine and its coordinator reach machines with more than half of the validators.
     #[serde(default)]
     majority: bool,
 }
@@ -201,15 +201,8 @@ impl Supervisor {
 
     fn describe_change(&self, id: Option<FaultId>) -> FaultChange {
         let get_host = |machine: usize| self.get_settings().placement.hosts[machine].clone();
-        let unreachable_machines = self.state.lock().links.list_unreachable().map(get_host).collect();
+        let unreachable_machines = self.state.lock().links.list_unconfirmed().map(get_host).collect();
         FaultChange { id, unreachable_machines, ..FaultChange::default() }
-    }
-
-    async fn check_majority(&self, query: MajorityQuery, result: &str) -> Result<(), Problem> {
-        if query.majority && !self.can_reach_majority().await {
-            return Err(create_minority_problem(result));
-        }
-        Ok(())
     }
 
     /// Puts the new fault `id` in force, and returns it if its change of disks is still deferred.
@@ -245,17 +238,13 @@ impl Supervisor {
     /// Repeats the idempotent `change` if another plan has replaced this one meanwhile, as at the end of a partition.
     async fn repeat_if_replaced<Change: Future<Output = Result<(), Problem>>>(
         &self,
-        query: MajorityQuery,
         change: impl Fn() -> Change,
     ) -> Result<(), Problem> {
         const MAX_ATTEMPT_COUNT: usize = 4;
-        const UNCONFIRMED_END: &str = "faults may still be in force on other machines";
         self.refresh_statuses().await;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let replacement_count = self.count_replacements();
             let result = change().await;
-            // This error comes first, because a minority also does not know the majority's new ids.
-            let result = self.check_majority(query, UNCONFIRMED_END).await.and(result);
             if self.count_replacements() == replacement_count {
                 return result;
             }
@@ -301,7 +290,8 @@ async fn get_descriptor(
     headers: HeaderMap,
 ) -> Result<Json<NetworkDescriptor>, Problem> {
     // A new exchange, since the majority may have adopted a gateway after the last one.
-    if query.majority && !supervisor.replicate_to_majority().await {
+    let has_minority_coordinator = supervisor.state.lock().links.has_minority_coordinator();
+    if query.majority && (has_minority_coordinator || !supervisor.replicate_to_majority().await) {
         return Err(create_minority_problem("the gateways may have moved"));
     }
     let state = supervisor.state.lock();
@@ -327,7 +317,6 @@ fn parse_fault_fields(body: &[u8]) -> Result<FaultFields> {
 
 async fn start_fault(
     State(supervisor): SupervisorExtractor,
-    Query(query): Query<MajorityQuery>,
     body: Bytes,
 ) -> Result<Json<FaultChange>, Problem> {
     let fields =
@@ -339,7 +328,6 @@ async fn start_fault(
         // The timeout of a machine that has just stopped must not elapse within the duration.
         supervisor.replicate_to_responsive_machines().await;
     }
-    supervisor.check_majority(query, "no fault has started").await?;
     tokio::join!(supervisor.refresh_statuses(), supervisor.flush_timeline());
     let id = supervisor
         .start_faults(|plan, now| {
@@ -349,14 +337,11 @@ async fn start_fault(
         .map_err(create_server_problem)?
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
     let replacement_count = supervisor.count_replacements();
-    let apply_fault = async {
-        let deferred = supervisor.apply_new_fault(id, has_duration).await.map_err(create_server_problem)?;
-        supervisor.check_majority(query, &format!("fault {id} has ended again")).await.map(|()| deferred)
-    };
-    let deferred = apply_fault.await.inspect_err(|_| {
+    let deferred = supervisor.apply_new_fault(id, has_duration).await.map_err(|error| {
         // The caller gets no id with which to end the fault.
         supervisor.change_plan(|plan, _| plan.end_fault(id));
         supervisor.spawn_replication();
+        create_server_problem(error)
     })?;
     if supervisor.count_replacements() != replacement_count
         && supervisor.state.lock().plan.list_records().all(|record| record.id != id)
@@ -382,14 +367,19 @@ async fn start_fault(
 async fn end_fault(
     State(supervisor): SupervisorExtractor,
     Path(id): Path<FaultId>,
-    Query(query): Query<MajorityQuery>,
 ) -> Result<Json<FaultChange>, Problem> {
-    supervisor.repeat_if_replaced(query, || end_fault_once(&supervisor, id)).await?;
+    supervisor.repeat_if_replaced(|| end_fault_once(&supervisor, id)).await?;
     Ok(Json(supervisor.describe_change(Some(id))))
 }
 
 async fn end_fault_once(supervisor: &Supervisor, id: FaultId) -> Result<(), Problem> {
     if !supervisor.end_faults(|plan| plan.end_fault(id)).map_err(create_server_problem)? {
+        // The SDKs take 404 for a fault that has ended.
+        if !supervisor.replicate_to_majority().await {
+            return Err(create_minority_problem(&format!(
+                "fault {id} is unknown here, and may be in force elsewhere"
+            )));
+        }
         return Err(Problem::new(StatusCode::NOT_FOUND, format!("no fault has id {id}")));
     }
     let convert_error = |error| create_server_problem(anyhow!("fault {id} has ended, but {error:#}"));
@@ -405,11 +395,8 @@ async fn end_fault_once(supervisor: &Supervisor, id: FaultId) -> Result<(), Prob
     Ok(())
 }
 
-async fn heal_network(
-    State(supervisor): SupervisorExtractor,
-    Query(query): Query<MajorityQuery>,
-) -> Result<Json<FaultChange>, Problem> {
-    supervisor.repeat_if_replaced(query, || heal_network_once(&supervisor)).await?;
+async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<FaultChange>, Problem> {
+    supervisor.repeat_if_replaced(|| heal_network_once(&supervisor)).await?;
     Ok(Json(supervisor.describe_change(None)))
 }
 

@@ -59,6 +59,9 @@ pub(crate) struct PlanUpdate {
     catch_up_height: Height,
     /// Whether the response waits for the nodes' acknowledgements, and not only for the stored plan.
     waits_for_nodes: bool,
+    /// The sender and the machines that are not silent toward it hold at most half of the validators.
+    #[serde(default)]
+    is_in_minority: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -102,6 +105,8 @@ pub(crate) struct MachineLinks {
     pub replacement_count: u64,
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
+    /// From that coordinator's last update.
+    is_coordinator_in_minority: bool,
     remotes: BTreeMap<usize, RemoteMachine>,
     pub collected_counts: CollectedCounts,
 }
@@ -126,6 +131,7 @@ impl MachineLinks {
             deferral_time: Instant::now(),
             replacement_count: 0,
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
+            is_coordinator_in_minority: false,
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
         }
     }
@@ -144,16 +150,23 @@ impl MachineLinks {
         self.remotes.iter().filter(|(_, remote)| !remote.is_reachable).map(|(machine, _)| *machine)
     }
 
-    /// Whether this machine and those that answered their last exchange are a majority.
-    fn has_majority(
-        &self,
-        Settings { scenario, placement, machine, .. }: &Settings,
-        is_witness: bool,
-    ) -> bool {
+    /// The machines that are unreachable, or have a stopped process that has not acknowledged the plan.
+    pub fn list_unconfirmed(&self) -> impl Iterator<Item = usize> {
+        let is_confirmed = |remote: &RemoteMachine| {
+            remote.is_reachable && remote.statuses.values().all(|status| status.blocked_revision.is_none())
+        };
+        self.remotes.iter().filter(move |(_, remote)| !is_confirmed(remote)).map(|(machine, _)| *machine)
+    }
+
+    /// Whether this machine forwards requests to a coordinator that reaches no majority, as in a partial partition.
+    pub fn has_minority_coordinator(&self) -> bool {
+        self.get_coordinator().is_some() && self.is_coordinator_in_minority
+    }
+
+    fn is_in_minority(&self, Settings { scenario, placement, machine, .. }: &Settings) -> bool {
         let mut majority = MajorityCount::new(placement, scenario.get_node_count(Role::Validator));
-        let mut remotes = self.remotes.iter().filter(|(_, remote)| remote.is_reachable);
-        majority.add_machine(*machine, is_witness)
-            || remotes.any(|(machine, remote)| majority.add_machine(*machine, remote.witness_time.is_some()))
+        let others = self.remotes.iter().filter(|(_, remote)| !remote.is_silent).map(|(machine, _)| machine);
+        !others.chain([machine]).any(|machine| majority.add_machine(*machine, true))
     }
 
     /// Drops what an earlier supervisor of `machine` has reported.
@@ -206,6 +219,7 @@ impl State {
             confirmed_height: self.get_confirmed_height(),
             catch_up_height: self.links.catch_up_height,
             waits_for_nodes: true,
+            is_in_minority: false,
         }
     }
 
@@ -334,25 +348,18 @@ impl Supervisor {
         self.exchange_plan(update, AwaitedMachines::All, || {}).await;
     }
 
-    /// As `replicate_plan`, but does not wait again for a machine that has already left an exchange unanswered.
+    /// As `replicate_plan`, but waits only `REFRESH_TIMEOUT` for a machine that has already left an exchange unanswered.
     pub(crate) async fn replicate_to_responsive_machines(&self) {
         let update = self.state.lock().build_update();
         self.exchange_plan(update, AwaitedMachines::Responsive, || {}).await;
     }
 
     async fn wait_until_silent(&self, machine: usize) {
+        // The plan must still be sent, because the machine may have returned.
+        tokio::time::sleep(REFRESH_TIMEOUT).await;
         while !self.state.lock().links.remotes[&machine].is_silent {
             tokio::time::sleep(SILENCE_CHECK_INTERVAL).await;
         }
-    }
-
-    /// Whether a majority has answered the last exchanges, or else answers a new one.
-    pub(crate) async fn can_reach_majority(&self) -> bool {
-        let has_majority = {
-            let state = self.state.lock();
-            state.links.has_majority(self.get_settings(), state.history.is_witness())
-        };
-        has_majority || self.replicate_to_majority().await
     }
 
     /// Returns `true` as soon as machines with more than half of the validators have stored the plan.
@@ -410,7 +417,8 @@ impl Supervisor {
             }
             count_machine(state, machine, is_witness);
         };
-        let message = self.encode_message(update);
+        let is_in_minority = self.state.lock().links.is_in_minority(self.get_settings());
+        let message = self.encode_message(PlanUpdate { is_in_minority, ..update });
         let call_machine = async |machine| {
             tokio::select! {
                 response = self.call_machine(machine, PLAN_PATH, message.clone()) => handle_response(machine, response),
@@ -436,10 +444,16 @@ impl Supervisor {
                 && links.get_coordinator().is_none_or(|known| rank <= links.ranks[known]);
             if is_coordinator {
                 links.coordinator = Some((machine, Instant::now()));
+                links.is_coordinator_in_minority = update.is_in_minority;
             }
             state.merge_update(update, is_coordinator);
         }
-        if waits_for_nodes { self.apply_plan().await } else { self.send_directives() }?;
+        if waits_for_nodes {
+            // One stopped process must not make the whole machine unreachable.
+            self.apply_plan_until(NodeStatus::has_applied_or_is_blocked).await?;
+        } else {
+            self.send_directives()?;
+        }
         let state = self.state.lock();
         let update = (state.plan != plan).then(|| state.build_update());
         Ok(PlanResponse {

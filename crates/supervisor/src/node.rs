@@ -67,6 +67,8 @@ pub(crate) struct Directive {
 pub(crate) struct NodeStatus {
     /// The latest directive that is in force.
     pub revision: u64,
+    /// The latest directive, if the process has not acknowledged it and another program has stopped the process.
+    pub blocked_revision: Option<u64>,
     /// That of the latest directive whose crash has been taken up.
     pub crash_count: u64,
     pub pid: Option<u32>,
@@ -83,6 +85,16 @@ pub(crate) struct NodeStatus {
     pub confirmed: Option<ConfirmedBlock>,
     /// The same, of the last process that has ended.
     pub past_confirmed: Option<ConfirmedBlock>,
+}
+
+impl NodeStatus {
+    pub fn has_applied(&self, revision: u64) -> bool {
+        self.revision >= revision
+    }
+
+    pub fn has_applied_or_is_blocked(&self, revision: u64) -> bool {
+        self.has_applied(revision) || self.blocked_revision >= Some(revision)
+    }
 }
 
 pub(crate) struct NodeHandle {
@@ -298,7 +310,8 @@ impl NodeTask {
         let needs_signal = should_pause != process.is_paused || process.is_stopping;
         if let Some(pid) = process.child.id().filter(|_| needs_signal) {
             signal_process_and_group(pid, if should_pause { Signal::STOP } else { Signal::CONT });
-            (process.is_paused, process.is_stopping) = (should_pause, should_pause && !is_stopped(pid));
+            (process.is_paused, process.is_stopping) =
+                (should_pause, should_pause && poll_stop(pid) == Ok(false));
         }
         Ok(())
     }
@@ -429,12 +442,16 @@ impl NodeTask {
         let pid = self.process.as_ref().and_then(|process| process.child.id());
         let is_in_force =
             self.process.as_ref().is_none_or(|process| process.is_acknowledged && !process.is_stopping);
+        let is_blocked = self.process.as_ref().is_some_and(|process| !process.is_acknowledged)
+            && pid.is_some_and(|pid| poll_stop(pid) == Ok(true));
+        let blocked_revision = is_blocked.then_some(self.directive.revision);
         let is_changed = self.status.send_if_modified(|status| {
-            let previous = (status.revision, status.pid, status.process);
+            let previous = (status.revision, status.pid, status.process, status.blocked_revision);
             let revision = if is_in_force { self.directive.revision } else { status.revision };
             (status.revision, status.pid, status.process) = (revision, pid, state);
             status.catch_up_height = self.directive.faults.catch_up_height;
-            previous != (revision, pid, state)
+            status.blocked_revision = blocked_revision;
+            previous != (revision, pid, state, blocked_revision)
         });
         if is_changed {
             self.environment.status_changed.notify_one();
@@ -442,10 +459,11 @@ impl NodeTask {
     }
 }
 
-/// Also true for a child that has exited.
-fn is_stopped(pid: u32) -> bool {
+/// Whether all threads of the child `pid` have stopped. Fails if it has exited.
+fn poll_stop(pid: u32) -> rustix::io::Result<bool> {
     let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
-    Pid::from_raw(pid.cast_signed()).is_none_or(|pid| !matches!(waitid(WaitId::Pid(pid), options), Ok(None)))
+    let pid = Pid::from_raw(pid.cast_signed()).ok_or(rustix::io::Errno::CHILD)?;
+    Ok(waitid(WaitId::Pid(pid), options)?.is_some())
 }
 
 /// Without a process, this closes the node's incoming connections and never returns.

@@ -18,7 +18,7 @@ use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
 use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
 
 use crate::gateway_permit::GatewayPermit;
-use crate::node::{Directive, spawn_node};
+use crate::node::{Directive, NodeStatus, spawn_node};
 use crate::sockets::Listeners;
 use crate::{LifecyclePhase, LocalNode, State, Supervisor};
 
@@ -369,18 +369,23 @@ impl Supervisor {
 
     /// Returns once the plan is in force on this machine and `network.json` has the new pids.
     pub(crate) async fn apply_plan(&self) -> Result<()> {
+        self.apply_plan_until(NodeStatus::has_applied).await
+    }
+
+    /// As `apply_plan`, but waits for each node only until `is_done` holds for its status and its directive's revision.
+    pub(crate) async fn apply_plan_until(&self, is_done: fn(&NodeStatus, u64) -> bool) -> Result<()> {
         self.send_directives()?;
         self.environment.status_changed.notify_one();
-        self.wait_for_directives().await?;
+        self.wait_for_directives(is_done).await?;
         self.send_directives()
     }
 
-    async fn wait_for_directives(&self) -> Result<()> {
+    async fn wait_for_directives(&self, is_done: fn(&NodeStatus, u64) -> bool) -> Result<()> {
         let wait_for_node = |(&identity, node): (&Peer, &LocalNode)| {
             let (revision, mut status) =
                 (node.handle.directive.borrow().revision, node.handle.status.clone());
             async move {
-                let is_in_force = status.wait_for(|status| status.revision >= revision);
+                let is_in_force = status.wait_for(|status| is_done(status, revision));
                 tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, is_in_force).await.is_err().then_some(identity)
             }
         };
@@ -420,7 +425,7 @@ impl Supervisor {
                 directive.is_graceful_stop = !is_temporary;
             });
         }
-        let mut result = self.wait_for_directives().await;
+        let mut result = self.wait_for_directives(NodeStatus::has_applied).await;
         self.phase.send_replace(LifecyclePhase::Stopped);
         if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();

@@ -10,10 +10,10 @@ import { DEFAULT_TIMEOUT_MS } from "./retry.js";
 
 const PROBE_PATH = "/v1/descriptor";
 /** The second pass is for machines that accept connections but are overloaded. */
-const PROBE_TIMEOUTS_MS = [2000, 30_000];
+const PROBE_TIMEOUTS_MS = [2000, 30_000] as const;
 /** Longer than a supervisor waits for a majority. */
 const MAJORITY_PROBE_TIMEOUT_MS = 5000;
-/** Makes a request fail unless machines with more than half of the validators answer the one that receives it. */
+/** Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators. */
 const MAJORITY_QUERY = "?majority=true";
 /** Prints the first response with status 200 and exits with 0, or else prints each failure. */
 const PROBE_PROGRAM = `
@@ -61,7 +61,7 @@ export class ControlClient {
   fetchDescriptorSync(
     urls = this.#listUrls(),
     path = PROBE_PATH,
-    timeout = PROBE_TIMEOUTS_MS.at(-1),
+    timeout: number = PROBE_TIMEOUTS_MS[1],
   ): NetworkDescriptor {
     const { control_token: token, instance_id: instanceId } = this.#descriptor;
     const headers = {
@@ -120,10 +120,24 @@ export class ControlClient {
     return undefined;
   }
 
-  /** Fails unless a majority has the change. */
+  /** Prefers the majority, whose faults stay in force after a partition. */
   async changeFaults<T>(method: RequestOptions["method"], path: string, body?: object): Promise<T> {
     await this.selectMajority();
-    return this.requestJson(method, path + MAJORITY_QUERY, body);
+    return this.requestJson(method, path, body);
+  }
+
+  /** Also ends them on the other sides of a partition, if those answer this client. */
+  async endFaults(path: string): Promise<void> {
+    const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", path);
+    const machines = this.#descriptor.machines.filter(({ host }) =>
+      change.unreachable_machines?.includes(host),
+    );
+    await Promise.allSettled(
+      machines.map(async ({ control_url: url }) => {
+        await this.#sendRequest(url, PROBE_PATH, PROBE_TIMEOUTS_MS[0]);
+        await this.#sendRequest(url, path, DEFAULT_TIMEOUT_MS, { method: "DELETE" });
+      }),
+    );
   }
 
   /** Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere. */

@@ -152,7 +152,7 @@ export class Network {
   /** Does nothing if the fault has already ended. */
   async endFault(faultId: number): Promise<void> {
     try {
-      await this.#control.changeFaults("DELETE", `/v1/faults/${faultId}`);
+      await this.#control.endFaults(`/v1/faults/${faultId}`);
     } catch (error) {
       if (!(error instanceof ApiError && error.status === 404)) throw error;
     }
@@ -160,7 +160,7 @@ export class Network {
 
   /** Ends all faults and cancels the scheduled ones. */
   async healFaults(): Promise<void> {
-    await this.#control.changeFaults("DELETE", "/v1/faults");
+    await this.#control.endFaults("/v1/faults");
   }
 
   /** Keeps `fault` in force while `callback` runs. */

@@ -345,7 +345,7 @@ fn wipe_beside_a_missing_machine_runs_only_if_that_returns_with_its_disk() {
 }
 
 #[tokio::test]
-async fn the_rust_sdk_changes_faults_only_with_a_majority() {
+async fn the_rust_sdk_changes_faults_without_a_majority() {
     let cluster = Cluster::initialize("validators = 4");
     cluster.start_all();
     let fault = serde_json::from_value(json!({"type": "refuse_write"})).unwrap();
@@ -354,9 +354,9 @@ async fn the_rust_sdk_changes_faults_only_with_a_majority() {
     let fault_id = network.start_fault(&fault).await.unwrap();
 
     cluster.kill_machine(1);
-    for result in [network.start_fault(&fault).await.map(drop), network.end_fault(fault_id).await] {
-        let message = format!("{:#}", anyhow::Error::from(result.unwrap_err()));
-        assert!(message.contains("at most half of the validators"), "{message}");
-    }
+    network.end_fault(network.start_fault(&fault).await.unwrap()).await.unwrap();
+    network.end_fault(fault_id).await.unwrap();
+    let message = format!("{:#}", anyhow::Error::from(network.end_fault(fault_id + 1000).await.unwrap_err()));
+    assert!(message.contains("at most half of the validators"), "{message}");
     assert!(network.get_control().get_state().await.unwrap().faults.is_empty());
 }

@@ -16,7 +16,7 @@ from wildgate.errors import WildgateError
 PROBE_TIMEOUTS_S = (2.0, 30.0)
 # Longer than a supervisor waits for a majority.
 MAJORITY_PROBE_TIMEOUT_S = 5.0
-# Makes a request fail unless machines with more than half of the validators answer the one that receives it.
+# Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
 MAJORITY_QUERY = "?majority=true"
 
 
@@ -72,10 +72,23 @@ class ControlClient:
         return descriptor
 
     def change_faults(self, method: str, path: str, body: object = None) -> Any:
-        """Fails unless a majority has the change."""
+        """Prefers the majority, whose faults stay in force after a partition."""
         if len(self._descriptor["machines"]) > 1:
             self.select_majority()
-        return self.request_json(method, path + MAJORITY_QUERY, body)
+        return self.request_json(method, path, body)
+
+    def end_faults(self, path: str) -> None:
+        """Also ends them on the other sides of a partition, if those answer this client."""
+        hosts = self.change_faults("DELETE", path).get("unreachable_machines", [])
+
+        def end_on_machine(url: str) -> None:
+            with suppress(WildgateError, urllib3.exceptions.HTTPError):
+                self._send_request(url, "GET", "/v1/descriptor", PROBE_TIMEOUTS_S[0])
+                self._send_request(url, "DELETE", path, DEFAULT_TIMEOUT_S)
+
+        if urls := [machine["control_url"] for machine in self._descriptor["machines"] if machine["host"] in hosts]:
+            with ThreadPoolExecutor(len(urls)) as executor:
+                list(executor.map(end_on_machine, urls))
 
     def request_json(self, method: str, path: str, body: object = None) -> Any:
         """Not retried, because starting a fault is not idempotent."""
