@@ -96,6 +96,20 @@ def test_attach_selects_cut_off_gateway(start_cluster):
     assert run_typescript(source, cluster.directory, *address) == [1, 1]
 
 
+def test_typescript_attaches_to_random_machine(start_cluster):
+    cluster = start_cluster(4, validator_count=4)
+    source = """
+        const hosts = new Set(), channels = require("node:diagnostics_channel");
+        channels.subscribe("http.client.request.start", ({ request }) => hosts.add(request.host));
+        process.kill(Number(argv[1]), "SIGSTOP");
+        require("node:child_process").spawn("sh", ["-c", `sleep 0.5; kill -CONT ${argv[1]}`]);
+        await sdk.Network.attach(argv[0]).listFaults();
+        return [...hosts];"""
+    machine = cluster.machines[0]
+    supervisor_pid = json.loads((machine.directory / "network.json").read_text())["supervisor_pid"]
+    assert run_typescript(source, machine.directory, supervisor_pid) == [machine.name]
+
+
 def call_sdk(language, cluster, action, argument=None):
     """`action` is "start" with a fault, "end" with an id, or "heal"."""
     if language == "typescript":

@@ -80,15 +80,27 @@ export class ControlClient {
     return parseJson(stdout) as NetworkDescriptor;
   }
 
-  /** As `selectMajority`, but blocks. */
+  #tryFetchDescriptorSync(urls: string[], path: string, timeoutMs: number): NetworkDescriptor | undefined {
+    try {
+      return this.fetchDescriptorSync(urls, path, timeoutMs);
+    } catch (error) {
+      if (!(error instanceof WildgateError)) throw error;
+      return undefined;
+    }
+  }
+
+  /** As `selectMajority`, but blocks. `url` comes first, because the fastest machine may be on any side of a partition. */
   fetchMajorityDescriptorSync(): NetworkDescriptor {
-    const descriptor = this.fetchDescriptorSync();
+    const descriptor =
+      this.#tryFetchDescriptorSync([this.url], PROBE_PATH, PROBE_TIMEOUTS_MS[0]) ??
+      this.fetchDescriptorSync();
     for (const urls of this.#groupUrls(descriptor.control_url)) {
-      try {
-        return this.fetchDescriptorSync(urls, PROBE_PATH + MAJORITY_QUERY, MAJORITY_PROBE_TIMEOUT_MS);
-      } catch (error) {
-        if (!(error instanceof WildgateError)) throw error;
-      }
+      const selection = this.#tryFetchDescriptorSync(
+        urls,
+        PROBE_PATH + MAJORITY_QUERY,
+        MAJORITY_PROBE_TIMEOUT_MS,
+      );
+      if (selection) return selection;
     }
     return descriptor;
   }
