@@ -27,8 +27,22 @@ A wait for a draw ends at the FIN, through a callback. The probes take 0.8 s, an
   deschedules between its request and its `shutdown`, and simple clients read that line with one `recv`.
 
 **Cost.** A correct app can be inconclusive if it half-closes over 20 ms after a request and before the response. That is rarer than a timeout behind a proxy.
-A remote client's response now waits for the probes after such a FIN, not only after 250 ms. A timeout under 20 ms behind a proxy still counts as
-answered if the receipt follows within 1 s, and a page of draws always does.
+A remote client's response now waits for the probes after such a FIN, not only after 250 ms.
+
+**A timeout under 20 ms** behind a proxy counts as answered if the receipt follows within 1 s, because a correct app sends the same segments. These are captures at the gateway,
+of a client that half-closes 2 ms after its write and reads the receipt, and of one that closes after 2 ms behind the tests' proxy and behind Node's. `>` is to the gateway.
+
+    half-close   >SYN <SYN >ACK >175 bytes <ACK >FIN <157 bytes >ACK <FIN >ACK
+    test proxy   >SYN <SYN >ACK >175 bytes <ACK >FIN <157 bytes >ACK <FIN >ACK
+    Node         >SYN <SYN >ACK >175 bytes <ACK >FIN <157 bytes >ACK <FIN >ACK
+
+Probes would expose a proxy that resets, at the cost above, and no other. Only `duplicate_write` is missed: a direct client that leaves that soon has cancelled its write,
+and gets no `abandoned_write` either. `test_app_that_half_closes_with_equal_writes_passes` is the correct app.
+
+**A page of draws** at first counted as read after any FIN, since it also acquits a `redraw`. It is now unknown like other pages, and both findings count as unchecked
+(`test_discarded_page_of_draws_hides_abandoned_write`, `test_discarded_page_of_draws_hides_redraw`).
+
+The fix missed [large writes](large-write-hides-timeout.md) and [streams](closed-stream-hides-abandoned-write.md).
 
 **Tests.** `test_proxy_that_discards_the_receipt_hides_duplicate_write`, `test_proxy_that_discards_the_response_hides_abandoned_write`, `test_proxy_hides_redraw`,
 `test_short_timeout_behind_proxy_hides_duplicate_write`, `test_app_that_half_closes_with_each_request_passes`.

@@ -16,7 +16,7 @@ import pytest
 from harness.conditions import map_concurrently, require_setup, wait_until
 from harness.connections import build_write_head, format_headers, parse_address, run_server
 from harness.processes import send_signal
-from harness.records import BET, build_bet
+from harness.records import BET, build_bet, build_draw
 
 # hyper serves a request with the second one, and the plain decoder a small one without.
 HEADER_VARIANTS = ["", "Connection: close\r\n"]
@@ -47,10 +47,35 @@ def send_write(network, record=BET, headers="", url=None):
     return connection
 
 
+def encode_read(target):
+    return f"GET {target} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode()
+
+
 def send_read(url, target):
     connection = socket.create_connection(parse_address(url), 35)
-    connection.sendall(f"GET {target} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+    connection.sendall(encode_read(target))
     return connection
+
+
+def send_with_half_close(url, request):
+    connection = socket.create_connection(parse_address(url), 35)
+    # The FIN is in the request's last segment, so no scheduling delay separates them.
+    connection.sendall(request, socket.MSG_MORE)
+    connection.shutdown(socket.SHUT_WR)
+    return connection
+
+
+def send_half_closed_write(network, record, key):
+    body = encode_write(record)
+    head = build_write_head(body, f"Idempotency-Key: {key}\r\n{format_write_headers(network)}")
+    return send_with_half_close(network.get_url(), head + body)
+
+
+def read_event(connection):
+    """Returns the data of a stream's first event, and leaves `connection` open."""
+    with http.client.HTTPResponse(connection) as response:
+        response.begin()
+        return json.loads(next(line for line in response if line.startswith(b"data:")).removeprefix(b"data:"))
 
 
 def read_json(connection):
@@ -270,19 +295,19 @@ def test_proxy_hides_redraw(stack, network, is_reset):
         assert wait_until(lambda: count_unchecked_requests(network), 30), "the second draw passed as checked"
 
 
+def is_reported(network, name):
+    """The finding `name` is certain only if the gateway has probed the proxy, and that has reset in time."""
+    findings = network.call_control("/v1/findings").require_body()
+    return name in findings["finding_counts"] or findings["unchecked_request_count"]
+
+
 def test_short_timeout_behind_proxy_hides_duplicate_write(stack, network):
     network.inject_fault("pause", validators="all")
     with send_write(network, url=stack.enter_context(run_half_closing_proxy(network.get_url()))):
         time.sleep(0.1)
     time.sleep(1)
     repeat_write_after_outage(network)
-
-    def is_reported():
-        """If the proxy is late with the FIN, it gets probes, and the duplicate is certain."""
-        findings = network.call_control("/v1/findings").require_body()
-        return "duplicate_write" in findings["finding_counts"] or findings["unchecked_request_count"]
-
-    assert wait_until(is_reported, 30), "the duplicate passed as checked"
+    assert wait_until(lambda: is_reported(network, "duplicate_write"), 30), "the duplicate passed as checked"
 
 
 def test_expect_continue_hides_disconnect(stack, located_network):
@@ -310,24 +335,125 @@ def test_stale_retry_hides_abandoned_write(located_network, headers, record):
     assert wait_until(lambda: has_finding(located_network, "abandoned_write"), 40)
 
 
+def assert_run_passes(run):
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
+
+
 def test_app_that_half_closes_with_each_request_passes(run):
     """It retries a lost write, and waits for a held one."""
-
-    def send_half_closed_write(record, key):
-        body = encode_write(record)
-        head = build_write_head(body, f"Idempotency-Key: {key}\r\n{format_write_headers(run)}")
-        connection = socket.create_connection(parse_address(run.get_url()), 35)
-        # The FIN is in the request's segment, so no scheduling delay separates them.
-        connection.sendall(head + body, socket.MSG_MORE)
-        connection.shutdown(socket.SHUT_WR)
-        return connection
-
     run.lose_receipt(idempotency_key="bet")
     with pause_gateway(run):
-        connection = send_half_closed_write(BET, "bet")
+        connection = send_half_closed_write(run, BET, "bet")
         time.sleep(1.5)
     read_json(connection)
     run.inject_fault("hold_write", delay="2s")
-    read_json(send_half_closed_write(build_bet("held"), "held"))
-    report = run.finish_run()
-    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0)
+    read_json(send_half_closed_write(run, build_bet("held"), "held"))
+    assert_run_passes(run)
+
+
+@pytest.mark.parametrize("pause_s", [0.1, 2])
+@pytest.mark.parametrize("is_proxied", [False, True])
+def test_large_write_timeout_behind_proxy_hides_duplicate_write(stack, located_network, is_proxied, pause_s):
+    """Flow control holds the FIN and the end of the body. Without `is_proxied`, the proxy is one that never resets."""
+    network, record = located_network, build_bet("x" * 300_000)
+    network.save_records()
+    url = stack.enter_context(run_half_closing_proxy(network.get_url())) if is_proxied else network.get_url()
+    body = encode_write(record)
+    with pause_gateway(network):
+        connection = stack.enter_context(socket.create_connection(parse_address(url), 35))
+        connection.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 1 << 20)
+        connection.sendall(build_write_head(body, format_write_headers(network)) + body)
+        time.sleep(pause_s)
+        if is_proxied:
+            connection.close()
+        else:
+            connection.shutdown(socket.SHUT_WR)
+    require_setup(wait_until(lambda: network.get_status()["record_count"] == 2, 30), "the write was not saved")
+    time.sleep(2)
+    read_json(send_write(network, record))
+    assert wait_until(lambda: is_reported(network, "duplicate_write"), 30), "the duplicate passed as checked"
+
+
+def test_app_that_half_closes_with_a_large_write_passes(run):
+    with ThreadPoolExecutor(1) as executor, pause_gateway(run):
+        connection = executor.submit(send_half_closed_write, run, build_bet("x" * 300_000), "bet")
+        time.sleep(2)
+    read_json(connection.result())
+    assert_run_passes(run)
+
+
+@pytest.mark.parametrize("close_delay_s", [0, 0.1])
+@pytest.mark.parametrize("is_proxied", [False, True])
+def test_closed_stream_hides_abandoned_write(stack, network, is_proxied, close_delay_s):
+    """The app leaves after the first event. Without `is_proxied`, the proxy is one that never resets."""
+    network.save_records([build_bet("first")])
+    url = stack.enter_context(run_half_closing_proxy(network.get_url())) if is_proxied else network.get_url()
+    connection = stack.enter_context(send_read(url, "/v1/records/stream?from=0"))
+    read_event(connection)
+    time.sleep(close_delay_s)
+    if is_proxied:
+        connection.close()
+    else:
+        connection.shutdown(socket.SHUT_WR)
+    time.sleep(1)
+    network.lose_receipt()
+    time.sleep(5)
+    assert wait_until(lambda: is_reported(network, "abandoned_write"), 30), "the lost write passed as read"
+
+
+def test_cancelled_stream_hides_abandoned_write(stack, network):
+    """The app leaves before the response, so the proxy's FIN accompanies the request."""
+    network.lose_receipt()
+    url = stack.enter_context(run_half_closing_proxy(network.get_url()))
+    with pause_gateway(network):
+        send_with_half_close(url, encode_read("/v1/records/stream?from=0")).close()
+        time.sleep(1)
+    time.sleep(5)
+    assert wait_until(lambda: is_reported(network, "abandoned_write"), 30), "the lost write passed as read"
+
+
+@pytest.mark.parametrize("is_split", [False, True])
+def test_app_that_half_closes_with_its_stream_request_passes(run, is_split):
+    if is_split:
+        run.inject_fault("split_event")
+    run.lose_receipt()
+    with send_with_half_close(run.get_url(), encode_read("/v1/records/stream?from=0")) as connection:
+        assert read_event(connection)["data"] == BET["data"]
+    assert_run_passes(run)
+
+
+def test_app_that_half_closes_with_equal_writes_passes(run):
+    """A proxy sends the same segments for a client that gives up within 20 ms, and repeats its write."""
+    for amount in itertools.count():
+        record, start_time = BET | {"data": amount}, time.monotonic()
+        read_json(send_half_closed_write(run, record, f"bet-{amount}"))
+        # Equal records count as unchecked after a receipt that took 1 s.
+        if time.monotonic() - start_time < 0.9:
+            break
+    read_json(send_half_closed_write(run, record, "equal"))
+    assert_run_passes(run)
+
+
+def read_unconfirmed_draws(network):
+    with pause_gateway(network):
+        connection = send_read(network.get_url(), "/v1/draws?key=table")
+        time.sleep(0.5)
+        connection.shutdown(socket.SHUT_WR)
+    require_setup(read_json(connection)["draws"], "the page has no draw")
+    time.sleep(5)
+
+
+def test_discarded_page_of_draws_hides_abandoned_write(network):
+    network.lose_receipt([build_draw("spin-1", network.get_status()["next_draw_round"] + 100)])
+    read_unconfirmed_draws(network)
+    assert wait_until(lambda: count_unchecked_requests(network), 30), "the lost write passed as read"
+
+
+def test_discarded_page_of_draws_hides_redraw(network):
+    network.inject_fault("beacon_stall")
+    network.save_draw("spin-1")
+    time.sleep(8)
+    network.save_draw("spin-2")
+    read_unconfirmed_draws(network)
+    assert wait_until(lambda: count_unchecked_requests(network), 30), "the second draw passed as checked"

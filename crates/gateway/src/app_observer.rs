@@ -294,7 +294,7 @@ impl WriteWatch<'_> {
     fn end_attempt(&self) -> Attempt {
         let (end_unix_ms, end_height) = match self.half_close {
             // The height at the FIN is unknown, and the app's next write may be saved before this one.
-            Some(HalfClose { delay }) => {
+            Some(HalfClose { delay, .. }) => {
                 (get_unix_time_ms().min(self.start.unix_ms + delay.as_millis() as u64), self.start.height)
             }
             None => (get_unix_time_ms(), self.observer.chain_index.get_committed_height()),

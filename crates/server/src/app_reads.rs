@@ -6,12 +6,11 @@ use std::pin::pin;
 use std::sync::{Arc, LazyLock};
 
 use axum::Router;
-use axum::body::{Body, to_bytes};
+use axum::body::to_bytes;
 use axum::extract::{Request, State};
 use axum::http::Method;
 use axum::middleware::{Next, from_fn_with_state};
 use axum::response::Response;
-use futures::StreamExt;
 use tokio::runtime::Handle;
 use wildgate_api::Problem;
 use wildgate_findings::{
@@ -26,6 +25,7 @@ use crate::half_close::{
 };
 use crate::inquiries::build_inquiry_router;
 use crate::listener::get_connection_index;
+use crate::stream_delivery::observe_stream;
 use crate::{ChainIndex, LogSource};
 
 const LOG_PATH_PREFIXES: [&str; 4] = ["/v1/records", "/v1/heights", "/v1/draws", "/v1/proofs/"];
@@ -182,13 +182,9 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
     }
     let is_unconfirmed = is_content && check_delivery().await.is_some_and(HalfClose::may_be_timeout);
     match response.extensions_mut().remove::<ReadCursor>() {
-        Some(cursor @ ReadCursor::Stream { .. }) => {
+        Some(ReadCursor::Stream { filter, start, position }) => {
             let observer = state.recorder.observer.clone();
-            let observe_chunk = move |_: &_| {
-                observer
-                    .observe_read(cursor.clone(), Moment { unix_ms: get_unix_time_ms(), ..Moment::default() })
-            };
-            response = response.map(|body| Body::from_stream(body.into_data_stream().inspect(observe_chunk)));
+            response = response.map(|body| observe_stream(body, observer, filter, start, position));
         }
         Some(cursor) if is_unconfirmed => observer.observe_unconfirmed_read(cursor, state.get_moment()),
         Some(cursor) => observer.observe_read(cursor, state.get_moment()),

@@ -139,6 +139,8 @@ pub(crate) struct InputTimes {
     chunks: VecDeque<InputChunk>,
     end_offset: u64,
     backlog: Option<Backlog>,
+    /// From `prepare_read`: a time at which the socket's receive window may already have been closed.
+    closed_window_time: Option<Instant>,
 }
 
 impl InputTimes {
@@ -147,6 +149,15 @@ impl InputTimes {
         let earliest_arrival = find_earliest_arrival(time);
         self.backlog.take_if(|backlog| !backlog.may_hold_input(earliest_arrival));
         self.backlog.as_ref().map_or(earliest_arrival, |backlog| backlog.start_time)
+    }
+
+    /// Call it in the connection's task, before a read. That can open the receive window, and the bytes that then
+    /// arrive reset the kernel's time.
+    pub fn prepare_read(&mut self, socket: impl AsFd) {
+        let may_be_closed = self.backlog.is_none()
+            && ioctl_fionread(socket).is_ok_and(|count| count >= MIN_RECEIVE_WINDOW_BYTES as u64);
+        let delay = may_be_closed.then(read_min_queue_delay).filter(|delay| !delay.is_zero());
+        self.closed_window_time = delay.map(|delay| Instant::now() - delay);
     }
 
     /// Call it in the connection's task, after a read of `byte_count` bytes into a buffer of `capacity` bytes.
@@ -163,7 +174,8 @@ impl InputTimes {
         }
         if byte_count == capacity && self.backlog.is_none() {
             // A thread without `detect_suspensions` learns of a suspension only from the socket.
-            earliest_arrival = earliest_arrival.min(read_time - read_min_queue_delay());
+            let queued_time = self.closed_window_time.unwrap_or_else(|| read_time - read_min_queue_delay());
+            earliest_arrival = earliest_arrival.min(queued_time);
             self.backlog = (earliest_arrival < read_time).then(|| Backlog::new(earliest_arrival));
         }
         if let Some(backlog) = &mut self.backlog {

@@ -81,6 +81,8 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
     answer: impl Fn(Request<Body>) -> Answer,
     should_move: impl Fn() -> bool,
 ) -> Option<std::net::TcpStream> {
+    let mut input_times = InputTimes::default();
+    input_times.prepare_read(&stream);
     // The first request has usually arrived. Waiting for the poller to say so would queue it a second time.
     let input =
         READ_BUFFER.with_borrow_mut(|buffer| (&stream).read(buffer).map(|count| buffer[..count].to_vec()));
@@ -89,7 +91,7 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
     let mut connection = Connection {
         stream,
         input: input.unwrap_or_default(),
-        input_times: InputTimes::default(),
+        input_times,
         timer,
         is_configured: false,
         disconnect: DisconnectDetector::default(),
@@ -268,6 +270,9 @@ impl Connection<'_> {
     }
 
     fn poll_input(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionEnd>> {
+        if self.stream.poll_read_ready(context).is_ready() {
+            self.input_times.prepare_read(&self.stream);
+        }
         READ_BUFFER.with_borrow_mut(|buffer| {
             let mut buffer = ReadBuf::new(buffer);
             let Poll::Ready(result) = Pin::new(&mut self.stream).poll_read(context, &mut buffer) else {

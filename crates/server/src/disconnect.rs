@@ -13,8 +13,9 @@ use rustix::net::{SendFlags, send};
 use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 use tokio::time::{Sleep, sleep};
-use wildgate_transport::read_close_delay;
+use wildgate_transport::{read_close_delay, read_receive_idle_time};
 
+use crate::arrival::measure_request_age;
 use crate::client_socket::find_client_socket;
 use crate::connection::ConnectionEnd;
 use crate::half_close::{CLOSE_STATE, HalfClose, run_timeout_callback};
@@ -78,11 +79,10 @@ impl DisconnectDetector {
         stream: &TcpStream,
         stage: ResponseStage,
     ) -> Poll<Result<(), ConnectionEnd>> {
-        let read_half_close = || HalfClose { delay: read_close_delay(stream).unwrap_or_default() };
-        let half_close = *self.half_close.get_or_insert_with(read_half_close);
+        let half_close = *self.half_close.get_or_insert_with(|| read_half_close(stream));
         let needs_probes = match find_client_socket(stream) {
             Some(client) if !client.is_open => return Poll::Ready(Err(ConnectionEnd::Closed)),
-            client => half_close.delay > MIN_CLIENT_TIMEOUT || client.is_none(),
+            client => half_close.max_delay > MIN_CLIENT_TIMEOUT || client.is_none(),
         };
         if half_close.may_be_timeout() {
             run_timeout_callback();
@@ -95,7 +95,7 @@ impl DisconnectDetector {
         // `peer_addr` fails after a reset. A stream's next event would count as delivered before one could arrive.
         if stream.peer_addr().is_err() || (needs_probes && stage == ResponseStage::Streaming) {
             Poll::Ready(Err(ConnectionEnd::Closed))
-        } else if half_close.may_be_timeout() && is_probing && self.interval_count <= PROBE_BYTES.len() {
+        } else if half_close.may_be_late() && is_probing && self.interval_count <= PROBE_BYTES.len() {
             Poll::Pending
         } else {
             let _ = CLOSE_STATE.try_with(|state| state.half_close.set(Some(half_close)));
@@ -105,16 +105,28 @@ impl DisconnectDetector {
 
     /// Sends the next probe, if any is left, and returns the time until the next check.
     fn send_probe(&mut self, stream: &TcpStream) -> Duration {
-        let probe_index = self.interval_count;
         self.interval_count += 1;
-        if probe_index >= PROBE_BYTES.len() {
+        let Some(interval) = get_probe_interval(self.interval_count - 1) else {
             return HALF_CLOSE_CHECK_INTERVAL;
-        }
+        };
         // If the send buffer is full, the bytes of an earlier response have the same effect.
         let probe = [PROBE_BYTES[self.probe_byte_count]];
         self.probe_byte_count += send(stream, &probe, SendFlags::NOSIGNAL).unwrap_or(0);
-        HALF_CLOSE_CHECK_INTERVAL.min(FIRST_PROBE_INTERVAL * (1 << probe_index))
+        interval
     }
+}
+
+/// The wait for a reset after the probe `probe_index`; `None` beyond the last probe.
+pub(crate) fn get_probe_interval(probe_index: usize) -> Option<Duration> {
+    (probe_index < PROBE_BYTES.len())
+        .then(|| HALF_CLOSE_CHECK_INTERVAL.min(FIRST_PROBE_INTERVAL * (1 << probe_index)))
+}
+
+/// Call it in the connection's task, at the FIN.
+fn read_half_close(stream: &TcpStream) -> HalfClose {
+    let (delay, max_age) = (read_close_delay(stream).unwrap_or_default(), *measure_request_age(false).end());
+    let held_duration = max_age.saturating_sub(read_receive_idle_time(stream).unwrap_or(max_age));
+    HalfClose { delay, max_delay: delay + held_duration }
 }
 
 #[cfg(test)]

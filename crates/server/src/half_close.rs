@@ -19,6 +19,8 @@ const MIN_SILENT_TIMEOUT: Duration = Duration::from_secs(1);
 pub struct HalfClose {
     /// From the request's last byte to the FIN.
     pub delay: Duration,
+    /// The upper bound of that time at the client. Flow control holds the end of a large request together with the FIN.
+    pub(crate) max_delay: Duration,
 }
 
 impl HalfClose {
@@ -26,9 +28,14 @@ impl HalfClose {
         self.delay > MAX_IMMEDIATE_CLOSE_DELAY
     }
 
+    /// Like `may_be_timeout`, but also true for a client that half-closes with a request that flow control holds.
+    pub(crate) fn may_be_late(self) -> bool {
+        self.max_delay > MAX_IMMEDIATE_CLOSE_DELAY
+    }
+
     /// Whether the client may have given up by the time that its request is `request_age` old.
     fn may_discard_response(self, request_age: Duration) -> bool {
-        self.may_be_timeout() || request_age >= MIN_SILENT_TIMEOUT
+        self.may_be_late() || request_age >= MIN_SILENT_TIMEOUT
     }
 }
 
@@ -72,7 +79,12 @@ pub(crate) fn cancel_timeout_callback() -> bool {
 /// Await it before a response counts as delivered, which it must not if this returns a half-close. If the client
 /// has disconnected, the connection drops the handler instead.
 pub async fn check_delivery() -> Option<HalfClose> {
-    let half_close = poll_fn(|context| {
+    check_half_close().await.filter(|half_close| half_close.may_discard_response(read_queue_delay()))
+}
+
+/// Like `check_delivery`, but it returns any half-close.
+pub(crate) async fn check_half_close() -> Option<HalfClose> {
+    poll_fn(|context| {
         let half_close = get_half_close();
         if half_close.is_some() || !SOCKET_DESCRIPTOR.try_with(is_peer_closed).unwrap_or(false) {
             return Poll::Ready(half_close);
@@ -81,8 +93,8 @@ pub async fn check_delivery() -> Option<HalfClose> {
             context.waker().wake_by_ref();
         }
         Poll::Pending
-    });
-    half_close.await.filter(|half_close| half_close.may_discard_response(read_queue_delay()))
+    })
+    .await
 }
 
 #[cfg(test)]
@@ -94,7 +106,8 @@ mod tests {
         for (delay_ms, age_ms, expected) in
             [(0, 0, false), (20, 999, false), (21, 30, true), (0, 1_000, true), (2_000, 3_000, true)]
         {
-            let half_close = HalfClose { delay: Duration::from_millis(delay_ms) };
+            let delay = Duration::from_millis(delay_ms);
+            let half_close = HalfClose { delay, max_delay: delay };
             let may_discard = half_close.may_discard_response(Duration::from_millis(age_ms));
             assert_eq!(may_discard, expected, "delay_ms={delay_ms}, age_ms={age_ms}");
         }

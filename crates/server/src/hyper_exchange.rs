@@ -175,6 +175,7 @@ fn buffer_input(
 ) -> Result<(), ConnectionEnd> {
     while bytes.len() < MAX_CONNECTION_BUFFER_BYTES && stream.poll_read_ready(context).is_ready() {
         let mut buffer = [0; 1 << 12];
+        times.prepare_read(stream);
         match stream.try_read(&mut buffer) {
             Ok(byte_count @ 1..) => {
                 times.record_read(stream, byte_count, buffer.len());
@@ -374,8 +375,11 @@ impl AsyncRead for LentStream<'_, '_, '_> {
         let ExchangeInput { bytes, times, .. } = &mut *self.input.lock();
         if bytes.is_empty() {
             let (stream, capacity) = (self.stream, buffer.remaining());
-            let read_count =
-                ready!(poll_operation(|| stream.poll_read_ready(context), || stream.try_read_buf(buffer)))?;
+            let read_socket = || {
+                times.prepare_read(stream);
+                stream.try_read_buf(buffer)
+            };
+            let read_count = ready!(poll_operation(|| stream.poll_read_ready(context), read_socket))?;
             if read_count == 0 {
                 return Poll::Ready(Ok(()));
             }

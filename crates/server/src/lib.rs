@@ -34,6 +34,7 @@ mod shared_scan;
 mod signer_counts;
 mod source;
 mod stall;
+mod stream_delivery;
 #[cfg(test)]
 mod test_log;
 mod thread_pool;

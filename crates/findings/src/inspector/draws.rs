@@ -330,6 +330,7 @@ impl SuspectDraws {
                     suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final)
                 };
                 let is_ambiguous = self.half_closed_waits.get_value(&draw.position).is_some()
+                    || writes.has_unconfirmed_listing(first)
                     || suspicion.delivery == ReceiptDelivery::Unknown && judge_repetition(false).is_some();
                 match judge_repetition(suspicion.delivery != ReceiptDelivery::Probable) {
                     Some(Judgement::Correct) => return Judgement::Correct,

@@ -478,16 +478,23 @@ impl LostWrites {
         };
         let writes = self.by_position.values().filter(is_relevant);
         let judge_write = |write: &LostWrite| match write.judge_write(options) {
-            Judgement::Defect(_) if self.has_unconfirmed_read(&write.subject) => Judgement::Undecidable,
+            Judgement::Defect(_) if self.has_unconfirmed_read(&write.subject, |_| true) => {
+                Judgement::Undecidable
+            }
             judgement => judgement,
         };
         writes.map(move |write| (write.subject.list_keys(), judge_write(write)))
     }
 
-    fn has_unconfirmed_read(&self, subject: &Subject) -> bool {
+    /// Whether a page of draws with `draw` may not have reached its client.
+    pub fn has_unconfirmed_listing(&self, draw: &Subject) -> bool {
+        self.has_unconfirmed_read(draw, |filter| filter.is_for_draws())
+    }
+
+    fn has_unconfirmed_read(&self, subject: &Subject, is_selected: fn(&&ReadFilter) -> bool) -> bool {
         subject.create_probe().is_some_and(|probe| {
-            let mut reads =
-                probe.filters.iter().filter_map(|filter| self.unconfirmed_reads.get_value(filter));
+            let filters = probe.filters.iter().filter(is_selected);
+            let mut reads = filters.filter_map(|filter| self.unconfirmed_reads.get_value(filter));
             reads.any(|positions| positions.overlaps(&probe.positions))
         })
     }

@@ -73,7 +73,7 @@ impl ReadFilter {
         [Self(0), kind, key, Self(kind.0 ^ key.0)]
     }
 
-    fn is_for_draws(self) -> bool {
+    pub(crate) fn is_for_draws(self) -> bool {
         self.0 & 1 == 1
     }
 }
@@ -521,11 +521,8 @@ impl NodeObserver {
     /// Replaces `observe_read` for a response that follows a FIN that may be a timeout.
     pub fn observe_unconfirmed_read(&self, cursor: ReadCursor, now: Moment) {
         match cursor {
-            ReadCursor::Page { filter, positions, entry_end, .. }
-                if entry_end > positions.start && !filter.is_for_draws() =>
-            {
-                let positions = positions.start..entry_end;
-                self.record_observation(Observation::ReadUnconfirmed { filter, positions }, now.unix_ms);
+            ReadCursor::Page { filter, positions, entry_end, .. } if entry_end > positions.start => {
+                self.observe_unconfirmed_entries(filter, positions.start..entry_end, now.unix_ms);
             }
             cursor => self.observe_read(cursor, now),
         }
@@ -533,8 +530,14 @@ impl NodeObserver {
 
     /// The same, for `observe_lookup`.
     pub fn observe_unconfirmed_lookup(&self, position: u64, unix_ms: u64) {
-        let (filter, positions) = (ReadFilter::hash_labels([], false), position..position + 1);
-        self.record_observation(Observation::ReadUnconfirmed { filter, positions }, unix_ms);
+        self.observe_unconfirmed_entries(ReadFilter::hash_labels([], false), position..position + 1, unix_ms);
+    }
+
+    /// The entries at `positions` that pass `filter` were sent to a client that may have left.
+    pub fn observe_unconfirmed_entries(&self, filter: ReadFilter, positions: Range<u64>, unix_ms: u64) {
+        if !positions.is_empty() {
+            self.record_observation(Observation::ReadUnconfirmed { filter, positions }, unix_ms);
+        }
     }
 
     /// The app has asked for the draw or the proof at `position`, which is in the log.
