@@ -11,7 +11,7 @@ of its own. An end went to the majority alone.
 
 **Fix:** No change of faults demands a majority. The error remains only for an end with an id that a minority does not know, which would
 otherwise do nothing silently. The coordinator states in each exchange whether it is in a minority, and its followers then fail the probe, so
-the SDKs select a machine with another coordinator. The SDKs repeat an end on the machines that have not confirmed it.
+the SDKs select a machine with another coordinator. With a majority, the SDKs repeat an end on the machines that have not confirmed it.
 
 Handling the request on the first machine was rejected: two coordinators would change one plan, and that machine has no findings or timeline.
 

@@ -144,7 +144,17 @@ def test_sdk_changes_faults_without_majority(start_cluster, language):
     assert cluster.write_records().status == 429
     call_sdk(language, cluster, "heal")
     assert cluster.get_state()["faults"] == []
-    assert json.loads(cluster.machines[3].require_command("status", "--json"))["faults"] == []
+
+
+@pytest.mark.needs("root", "nft")
+def test_ended_fault_drops_next_fault(start_cluster, language):
+    cluster = start_cluster(2, validator_count=4, has_namespaces=True)
+    cluster.set_partition(cluster.machines[:1])
+    call_sdk(language, cluster, "end", call_sdk(language, cluster, "start", {"type": "refuse_read"}))
+    fault_id = call_sdk(language, cluster, "start", {"type": "refuse_write"})
+    cluster.set_partition([])
+    cluster.wait_for_ready()
+    assert [record["id"] for record in cluster.get_state()["faults"]] == [fault_id]
 
 
 @pytest.mark.needs("root", "nft")

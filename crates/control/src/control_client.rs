@@ -181,7 +181,8 @@ impl ControlClient {
 
     /// Returns once the fault is in force. In a partition of machines, it prefers the majority.
     pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
-        self.prefer_majority().await?.request_fault_start(fault).await?.get_id()
+        let client = self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client);
+        client.request_fault_start(fault).await?.get_id()
     }
 
     pub async fn end_fault(&self, id: FaultId) -> Result<()> {
@@ -193,13 +194,13 @@ impl ControlClient {
         self.end_faults(None).await
     }
 
-    async fn prefer_majority(&self) -> Result<Self> {
-        Ok(self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client))
-    }
-
-    /// Also ends them on the other sides of a partition, if those answer this client.
+    /// Ends them in the majority, and then on each minority that answers this client.
     async fn end_faults(&self, id: Option<FaultId>) -> Result<()> {
-        let hosts = self.prefer_majority().await?.request_fault_end(id).await?.unreachable_machines;
+        let Some((client, _)) = self.select_majority().await? else {
+            // Without a majority, a change on the other side could make its plan win.
+            return self.request_fault_end(id).await.map(drop);
+        };
+        let hosts = client.request_fault_end(id).await?.unreachable_machines;
         let end_on_machine = async |url: String| {
             let probe = self.send_request(&url, Method::GET, "/v1/descriptor", None);
             tokio::time::timeout(CONNECT_TIMEOUT, probe).await.ok()?.ok()??;

@@ -138,9 +138,12 @@ export class ControlClient {
     return this.requestJson(method, path, body);
   }
 
-  /** Also ends them on the other sides of a partition, if those answer this client. */
+  /** Ends them in the majority, and then on each minority that answers this client. */
   async endFaults(path: string): Promise<void> {
-    const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", path);
+    const majorityDescriptor = await this.selectMajority();
+    const change = await this.requestJson<{ unreachable_machines?: string[] }>("DELETE", path);
+    // Without a majority, a change there could make the other side's plan win.
+    if (!majorityDescriptor) return;
     const machines = this.#descriptor.machines.filter(({ host }) =>
       change.unreachable_machines?.includes(host),
     );
