@@ -5,4 +5,5 @@
 - **Cause:** Only `receipt.bin` shows such a rollback, and it was on the other machine. The audit took its absence for a height of 0.
 - **Fix:** Unless every gateway is local or every machine responds, the chain must reach each record for whose commit a quorum may have voted.
 - **Cost:** The audit of a validator host that stopped in the middle of a commit is inconclusive until the network resumes.
+  The model tester `ledgers` showed that a `down` under load suffices. A clean stop is not exempt: its logs equal those that lost the last proof afterwards, and an audit must not pass without a receipt.
 - **Test:** `test_short_rollback_beside_stopped_gateway_machine`.

@@ -26,6 +26,13 @@ def copy_backups(machines, directory):
         shutil.copytree(directory / "backups" / machine.name, machine.directory)
 
 
+def restart_machines(cluster, change_files):
+    for machine in cluster.machines:
+        machine.kill_processes()
+    change_files()
+    cluster.start_machines(cluster.machines)
+
+
 def start_single_validator_host(create_cluster, gateway_count=1):
     """Returns a cluster with all validators on its first machine, and a gateway on each other."""
     cluster = create_cluster(1 + gateway_count, has_namespaces=False)
@@ -142,17 +149,10 @@ def test_restored_host_overtakes_last_receipt(create_cluster, tmp_path):
     """Gateway 0 is restored with the validators. Gateway 1 is not, and its machine reboots."""
     cluster = start_single_validator_host(create_cluster, gateway_count=2)
     restored_machines = cluster.machines[:2]
-
-    def restart_machines(change_files):
-        for machine in cluster.machines:
-            machine.kill_processes()
-        change_files()
-        cluster.start_machines(cluster.machines)
-
-    restart_machines(lambda: save_backups(restored_machines, tmp_path))
+    restart_machines(cluster, lambda: save_backups(restored_machines, tmp_path))
     cluster.wait_for_ready()
     height = [cluster.save_records(index=1) for _ in range(5)][-1]["height"]
-    restart_machines(lambda: copy_backups(restored_machines, tmp_path))
+    restart_machines(cluster, lambda: copy_backups(restored_machines, tmp_path))
     require_setup(wait_until(lambda: cluster.retry_write().require_body()["height"] > height + 20, 60), "no commits")
     assert cluster.machines[0].run_command("audit").returncode == 1, "the audit passes without confirmed records"
 
@@ -179,6 +179,24 @@ def test_audit_of_backup_reports_loss(create_cluster, create_network):
     cluster.save_values(range(20))
     cluster.require_command("fault", "gateway_crash")
     assert backup.run_command("audit").returncode == 2
+
+
+def test_audit_of_later_backup_reports_loss(create_cluster, create_network, tmp_path):
+    """The network resumes an earlier backup, and confirms another block at a height of the later one."""
+    cluster, later_backup = start_single_validator_host(create_cluster), create_network()
+    restart_machines(cluster, lambda: save_backups(cluster.machines, tmp_path))
+    cluster.wait_for_ready()
+    height = [cluster.save_records() for _ in range(100)][-1]["height"]
+
+    def restore_earlier_backup():
+        shutil.copytree(cluster.machines[0].directory, later_backup.directory)
+        copy_backups(cluster.machines, tmp_path)
+
+    restart_machines(cluster, restore_earlier_backup)
+    cluster.wait_for_ready()
+    require_setup(cluster.save_records()["height"] <= height, "the chain has passed the later backup")
+    result = later_backup.run_command("audit")
+    assert result.returncode == 2 and "a different block" in result.stdout, result
 
 
 def test_late_machine_accepts_second_chain(create_cluster):

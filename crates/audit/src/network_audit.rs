@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
+use wildgate_control::lock::is_running;
 use wildgate_control::{ConfirmedBlock, DataDir, NetworkDescriptor};
 use wildgate_findings::LogInspector;
 use wildgate_payload::{DecodedBatch, decode_batch};
@@ -87,7 +88,8 @@ fn audit_network(
         report.network_id = network_id;
         let committee = verify_genesis(genesis)?;
         let hostile = list_hostile_validators(&descriptor, &mut report.notes);
-        let logs: Box<dyn NetworkLogs> = if descriptor.validators.iter().all(|node| node.data_dir.is_some()) {
+        let has_local_logs = descriptor.validators.iter().all(|node| node.data_dir.is_some());
+        let logs: Box<dyn NetworkLogs> = if has_local_logs {
             Box::new(LocalLogs::open_logs(
                 &committee,
                 &data_dir,
@@ -109,7 +111,13 @@ fn audit_network(
         chain.add_to_report(report, Some(&hostile));
         report.set_verdict(Promise::Agreement, Verdict::Passed, compare_heads(&chain, logs.get_heads())?);
         // A later block shows no loss: the directory may be an intact backup of a network that has continued.
-        confirmations.extend(remote_blocks.clone().filter(|block| chain.get_hash(block.height).is_some()));
+        // If the directory is stopped, nor does a different block: the network may have resumed an earlier backup.
+        let conflicting_block = remote_blocks
+            .clone()
+            .find(|block| chain.get_hash(block.height).is_some_and(|hash| hash != block.hash));
+        if conflicting_block.is_some() && (!has_local_logs || is_running(&data_dir)?) {
+            confirmations.extend(conflicting_block);
+        }
         check_confirmations(&confirmations, &chain, logs.as_ref())?;
 
         let mut inspector = LogInspector::new(read_finding_settings(&data_dir), start_height);
@@ -140,7 +148,13 @@ fn audit_network(
         let blocks = confirmations.into_iter().chain(remote_blocks);
         let uncovered = blocks.filter(|block| block.record_count > report.record_count);
         let receipt_height = uncovered.map(|block| block.height).fold(logs.get_receipt_height(), Height::max);
-        if receipt_height > report.committed_height {
+        if let Some(ConfirmedBlock { height, hash, .. }) = conflicting_block {
+            let detail = format!(
+                "another machine confirmed block {hash} at height {height}, where the logs of this stopped \
+                 directory have a different block; if it is a backup, audit it while the network is stopped"
+            );
+            report.set_verdict(Promise::Saved, Verdict::Inconclusive, detail);
+        } else if receipt_height > report.committed_height {
             let detail = format!(
                 "records up to height {receipt_height} may have receipts, but the logs prove only height {}; audit again \
                  once the network commits, after `wildgate up` or `wildgate heal`",

@@ -112,7 +112,7 @@ fn open_existing(path: &Path) -> Result<Option<File>> {
 }
 
 /// Whether a process of the network in `data_dir` exists.
-fn is_running(data_dir: &DataDir) -> Result<bool> {
+pub fn is_running(data_dir: &DataDir) -> Result<bool> {
     let Some(directory) = open_existing(data_dir.get_path())? else { return Ok(false) };
     let is_free = match open_existing(&data_dir.get_lock_path())? {
         Some(file) => {
