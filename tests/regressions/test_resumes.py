@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -51,6 +52,28 @@ def test_single_host_reports_ready_early(create_cluster):
         cluster.machines[0].kill_processes()
 
 
+def build_injection_prefix(clock_directory, path, system_call, effect):
+    """A command prefix that applies `effect` to each `system_call` on `path`, with clocks ten times as fast."""
+    (clock_path := clock_directory / "clock").write_text("+0 x10\n")
+    variables = build_clock_environment(clock_path) | {"FAKETIME_DONT_FAKE_MONOTONIC": "0"}
+    prefix = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-P", path]
+    prefix += ["-e", f"trace={system_call}", "-e", f"inject={system_call}:{effect}", "env"]
+    return [*prefix, *map("=".join, variables.items())]
+
+
+@pytest.mark.needs("strace")
+def test_index_retries_keep_launch_waiting(tmp_path, network, create_network):
+    network.save_records(key="bet-1")
+    network.stop_nodes()
+    path = network.directory / "gateways/0/idempotency.index"
+    failing = create_network(network.directory, prefix=build_injection_prefix(tmp_path, path, "pwrite64", "error=EIO"))
+    with start_process(*failing.build_command("up"), stderr=subprocess.PIPE) as launcher:
+        has_ended = wait_until(lambda: launcher.poll() is not None, 60)
+        network.stop_nodes()
+        assert has_ended, "`up` still waits after five times its timeout"
+        assert "cannot access the idempotency index" in launcher.stderr.read()
+
+
 @pytest.mark.needs("strace")
 def test_slow_replay_exceeds_ready_timeout(tmp_path, start_network, create_network):
     """About 40 reads of one log take 0.4 s each, and the clocks make the timeout of 120 s last 12 s."""
@@ -58,11 +81,8 @@ def test_slow_replay_exceeds_ready_timeout(tmp_path, start_network, create_netwo
     for _ in range(8):
         network.save_records([build_bet(os.urandom(500_000).hex())])
     network.stop_nodes()
-    (clock_path := tmp_path / "clock").write_text("+0 x10\n")
-    variables = build_clock_environment(clock_path) | {"FAKETIME_DONT_FAKE_MONOTONIC": "0"}
-    prefix = ["strace", "-f", "--seccomp-bpf", "-o", "/dev/null", "-P", network.directory / "validators/0/chain.log"]
-    prefix += ["-e", "trace=read", "-e", "inject=read:delay_enter=400ms", "env"]
-    slow = create_network(network.directory, prefix=[*prefix, *map("=".join, variables.items())])
+    prefix = build_injection_prefix(tmp_path, network.directory / "validators/0/chain.log", "read", "delay_enter=400ms")
+    slow = create_network(network.directory, prefix=prefix)
     with start_process(*slow.build_command("up", "--json")) as launcher:
         descriptor_line = launcher.stdout.readline()
         network.stop_nodes()

@@ -47,6 +47,25 @@ def test_running_copy_with_hostile_validator_never_starts(start_network, create_
     assert_copy_resumes(copy_under_load(network, create_network("copy")))
 
 
+@pytest.mark.parametrize(
+    "fault", ['type = "crash"', 'type = "hostile"\nbehaviors = ["silent"]'], ids=["crash", "silent"]
+)
+def test_running_copy_with_launch_fault_never_starts(network, create_network, fault):
+    """Only the fault's target has the shards of the last records."""
+    backup, copy = create_network("backup"), create_network("copy")
+    network.save_values(range(5))
+    copy_files(network, backup)
+    network.save_values(range(5, 25))
+    copy_files(network, backup, "validators/3/*")
+    network.stop_nodes()
+    options = copy.write_scenario(f"validators = 4\n[[faults]]\nvalidators = [3]\n{fault}")
+    copy.assert_launch("--from", backup.directory, *options)
+    assert wait_until(lambda: copy.get_state()["faults"], 30), "the fault stays suspended"
+    assert copy.read_values()[:5] == list(range(5))
+    copy.save_values(range(5))
+    copy.assert_command("audit")
+
+
 def test_running_copy_without_descriptor_does_not_start(start_network, create_network):
     copy = copy_under_load(start_network(validator_count=7), create_network("copy"))
     (copy.directory / "network.json").unlink()

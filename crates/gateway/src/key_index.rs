@@ -14,6 +14,7 @@ use std::io::{self, BufReader, Read as _};
 use std::os::unix::fs::FileExt as _;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
@@ -115,6 +116,8 @@ struct IndexSummary {
 impl IndexSummary {
     /// Covers the entries up to the last checkpoint before any damage.
     fn read_file(file: &File, directory: &Path) -> Result<Self, IndexError> {
+        /// The file is reopened after every error, and a repeated read is no progress.
+        static MAX_READ_INDEX: AtomicU64 = AtomicU64::new(0);
         let (mut summary, mut uncovered) = (Self::default(), Vec::new());
         let (mut reader, mut bytes) = (BufReader::with_capacity(READ_BUFFER_BYTES, file), [0; ENTRY_BYTES]);
         for entry_index in 0..file.metadata()?.len() / ENTRY_BYTES as u64 {
@@ -128,7 +131,9 @@ impl IndexSummary {
                 }
                 Some(entry @ KeyIndexEntry::Checkpoint(_)) => {
                     uncovered.drain(..).chain([entry]).for_each(|entry| summary.apply_entry(&entry));
-                    report_progress();
+                    if MAX_READ_INDEX.fetch_max(entry_index, Ordering::Relaxed) < entry_index {
+                        report_progress();
+                    }
                     while let Some(group) = summary.write_full_segment(directory)? {
                         summary.replace_full_segment(group);
                     }
