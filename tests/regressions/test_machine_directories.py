@@ -181,22 +181,40 @@ def test_audit_of_backup_reports_loss(create_cluster, create_network):
     assert backup.run_command("audit").returncode == 2
 
 
-def test_audit_of_later_backup_reports_loss(create_cluster, create_network, tmp_path):
-    """The network resumes an earlier backup, and confirms another block at a height of the later one."""
-    cluster, later_backup = start_single_validator_host(create_cluster), create_network()
-    restart_machines(cluster, lambda: save_backups(cluster.machines, tmp_path))
+def abandon_later_backup(cluster, later_backup, directory, record_count):
+    """Saves records in `later_backup`, and resumes an earlier backup. Returns the height of the last record."""
+    restart_machines(cluster, lambda: save_backups(cluster.machines, directory))
     cluster.wait_for_ready()
-    height = [cluster.save_records() for _ in range(100)][-1]["height"]
+    height = [cluster.save_records() for _ in range(record_count)][-1]["height"]
 
     def restore_earlier_backup():
         shutil.copytree(cluster.machines[0].directory, later_backup.directory)
-        copy_backups(cluster.machines, tmp_path)
+        copy_backups(cluster.machines, directory)
 
     restart_machines(cluster, restore_earlier_backup)
     cluster.wait_for_ready()
+    return height
+
+
+def test_audit_of_later_backup_reports_loss(create_cluster, create_network, tmp_path):
+    cluster, later_backup = start_single_validator_host(create_cluster), create_network()
+    height = abandon_later_backup(cluster, later_backup, tmp_path, record_count=100)
     require_setup(cluster.save_records()["height"] <= height, "the chain has passed the later backup")
     result = later_backup.run_command("audit")
-    assert result.returncode == 2 and "a different block" in result.stdout, result
+    assert result.returncode == 2, result.stdout
+    assert "a different block" in result.stdout
+
+
+def test_audit_passes_other_history_above_its_height(create_cluster, create_network, tmp_path):
+    cluster, later_backup = start_single_validator_host(create_cluster), create_network()
+    height = abandon_later_backup(cluster, later_backup, tmp_path, record_count=2)
+    has_passed = wait_until(
+        lambda: cluster.call_node("/v1/status").require_body()["committed_height"] > height + 15, 90
+    )
+    require_setup(has_passed, "the chain has not passed the later backup")
+    cluster.save_records()
+    cluster.require_command("fault", "gateway_crash")
+    assert later_backup.run_command("audit").returncode == 2, "the audit lacks the last receipt"
 
 
 def test_late_machine_accepts_second_chain(create_cluster):

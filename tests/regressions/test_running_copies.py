@@ -12,6 +12,7 @@ import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.log_frames import DATA_KIND, find_end_offset, find_timeout_epoch, list_frame_offsets
+from harness.processes import run_tool
 
 SECTOR_BYTES = 512
 
@@ -70,6 +71,27 @@ def test_running_copy_without_descriptor_does_not_start(start_network, create_ne
     copy = copy_under_load(start_network(validator_count=7), create_network("copy"))
     (copy.directory / "network.json").unlink()
     assert_copy_resumes(copy)
+
+
+@pytest.mark.needs("rsync")
+def test_second_rsync_skips_validator_logs(start_network, create_network):
+    """The first pass has the modification times that it would have read in the second of each log's last write."""
+    network, backup = start_network(validator_count=8), create_network("backup")
+    command = ["rsync", "--archive", "--delete", f"{network.directory}/", backup.directory]
+    network.save_values(range(5))
+    copy_files(network, backup)
+    network.save_values(range(5, 10))
+    network.require_command("fault", "pause", "--validators", "all")
+    for path in network.directory.glob("validators/*/chain.log"):
+        copy_path = backup.directory / path.relative_to(network.directory)
+        if copy_path.stat().st_size != path.stat().st_size:
+            pytest.skip("the logs are not preallocated on this file system")
+        shutil.copystat(path, copy_path)
+    network.stop_nodes()
+    run_tool(*command)
+    backup.assert_command("audit")
+    backup.assert_launch()
+    assert backup.read_values() == list(range(10))
 
 
 def copy_across_gateway_restart(network, copy):

@@ -146,7 +146,10 @@ fn audit_network(
         let detail = format!("{key_count} keys were each saved once");
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
         let blocks = confirmations.into_iter().chain(remote_blocks);
-        let uncovered = blocks.filter(|block| block.record_count > report.record_count);
+        // A later block with no more records than the chain can also belong to another history.
+        let uncovered = blocks.filter(|block| {
+            block.record_count > report.record_count || !logs.may_hold_uncommitted(block.height, block.hash)
+        });
         let receipt_height = uncovered.map(|block| block.height).fold(logs.get_receipt_height(), Height::max);
         if let Some(ConfirmedBlock { height, hash, .. }) = conflicting_block {
             let detail = format!(

@@ -18,6 +18,7 @@ mod limits;
 mod liveness_file;
 mod log_alignment;
 mod machines;
+mod modification_times;
 mod node;
 mod node_log;
 mod openapi;

@@ -18,6 +18,7 @@ use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
 use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
 
 use crate::gateway_permit::GatewayPermit;
+use crate::modification_times::advance_modification_times;
 use crate::node::{Directive, NodeStatus, spawn_node};
 use crate::sockets::Listeners;
 use crate::{LifecyclePhase, LocalNode, State, Supervisor};
@@ -429,6 +430,12 @@ impl Supervisor {
         self.phase.send_replace(LifecyclePhase::Stopped);
         if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();
+            for &node in state.nodes.keys().take_while(|_| self.environment.lock.check_held().is_ok()) {
+                if let Err(error) = advance_modification_times(&self.environment.data_dir.get_node_dir(node))
+                {
+                    tracing::warn!("cannot set the modification times of {node}'s files: {error}");
+                }
+            }
             let mut history = state.collect_history();
             history.lacks_clean_stop &= !has_descriptor;
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
