@@ -1,5 +1,6 @@
 """A power loss changes no draw's `late` flag."""
 
+import os
 import signal
 import time
 
@@ -73,3 +74,23 @@ def test_node_directories_are_not_synced(tmp_path, create_network):
         network.stop_nodes()
     assert is_synced, "a role's directory has no fsync"
     assert "</proc/" not in trace_path.read_text()
+
+
+@pytest.mark.needs("root", "setpriv")
+@pytest.mark.parametrize("role", ["operators", "gateways"])
+def test_unreadable_parent_fails_directory_sync(create_network, public_directory, role):
+    prefix = ("setpriv", "--reuid=61003", "--regid=61003", "--clear-groups")
+    network = create_network(public_directory / "network", binary=public_directory / "wildgate", prefix=prefix)
+    network.start_nodes("--validators", 4)
+    network.stop_nodes()
+    link, target = network.directory / role / "0", public_directory / "volume/node"
+    target.parent.mkdir()
+    target.parent.chmod(0o711)
+    link.rename(target)
+    link.symlink_to(target)
+    os.lchown(link, 61003, 61003)
+
+    network.start_nodes()
+    require_setup(network.get_draw(network.save_draw("first"), wait_s=30)["status"] == "ready", "the draw is pending")
+    logs = "".join(path.read_text() for path in network.directory.glob("logs/*.log"))
+    assert [line for line in logs.splitlines() if "Permission denied" in line] == []

@@ -292,10 +292,14 @@ pub fn create_directories(path: &Path, mode: u32) -> io::Result<()> {
 }
 
 /// Makes the entries of `path`, of its node's directory and of that role's directory durable.
+/// Skips a directory that this user cannot read, as above a symbolic link's target: Wildgate creates no such one.
 pub fn sync_parent_directories(path: &Path) -> io::Result<()> {
     // The kernel resolves `..` after a link, such as the one to a node's working directory.
     let directories = [".", "..", "../.."].map(|name| path.with_file_name(name));
-    directories.iter().try_for_each(|directory| fs::File::open(directory)?.sync_all())
+    directories.iter().try_for_each(|directory| match fs::File::open(directory) {
+        Err(error) if error.kind() == ErrorKind::PermissionDenied => Ok(()),
+        result => result?.sync_all(),
+    })
 }
 
 /// Creates a new inode at `path`, so that no link to an earlier file, and no descriptor of it, gets the contents.
