@@ -12,6 +12,11 @@ chosen for a known value without the flag. The embedded client's `enqueue_write`
 **Cost:** Such a write waits for the entry, and gets 503 after 10 s of a beacon outage. Other writes, and retries of queued or saved
 ones, do not wait.
 
+**Failed attempts:** Format 1 flags a draw if its round's entry is in the same block. So a prototype's leader added any entry that a gateway had previewed, without waiting for one.
+In a second prototype the gateway also previewed its draws' rounds at each connection. Each ran 12 times on real processes, with all validators down across the due time:
+crashed, paused, crashed with two rounds in the batch, and crashed with a stall of the operators. Each flagged the draws in 1 run. The leader would have to wait for the entry, which
+makes ordering wait on the beacon, and a block has room for only one leader's entry.
+
 **Why the rest is open:** A draw that is admitted in time can be committed after its round's due time. Its header is signed by then,
 and any block with that header is valid. Take the same blocks once before the due time and once after it, from a leader that states
 the same `proposer_time_ms`. The chains are equal, so no function of the chain flags only the second. A voting rule would have to

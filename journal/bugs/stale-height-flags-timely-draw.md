@@ -12,17 +12,22 @@ gateway's lists, and one report decides.
 a drift makes it sign. That lasts 5 s, in which every running writer reconnects, and until 2 s after the first writer has connected, but at most 30 s. Its peers repeat their requests.
 To the protocol this is message loss, and no height or rule for flags changed, so it cannot exempt a draw on a known value.
 
-**Cost:** A drift publishes no new early round during that wait. Due and leaked rounds do not wait.
+The operator also [requests each writer's height](drift-waits-for-idle-gateway.md), so a running gateway exempts the draws of one that is down.
+
+**Cost:** A drift publishes no new early round during that wait, which ends once all writers have replied. Due and leaked rounds do not wait.
 
 **Failed attempt:** The first version waited at a start only with `was_network_ready`, which the supervisor sets only for a node's first start. A resumed draw was late in 2 of 3 runs.
 
 **Rejected by analysis:** Storing the due round of each computation, and exempting the draws whose readings state an earlier one. After a clock step back a draw on a known value
 states an earlier round too, and the guard against such steps misses a round that falls due before the operators' answers arrive.
 
-**Why the rest is open:** An operator cannot wait for a gateway that may never return. If the draw's gateway sends its reading only after the wait, and the drift has
-reached the draw's round by then, the draw is late, which is the safe answer. Left to try: count the heights in `readings.json` at a start, once a writer has confirmed their anchors.
+**Why the rest is open:** An operator cannot wait for a gateway that may never return. If the draw's gateway sends its reading only after the wait, no other writer has reported the draw's height, and the drift has
+reached the draw's round by then, the draw is late, which is the safe answer.
+No height can be raised afterwards: the operator gets the same messages if the draw is committed just before or just after the computation, within one round.
+The heights in `readings.json` would exempt the draws whose readings preceded a restart, but only once a writer has confirmed their anchors, and so need a change to entries that are
+already public. That has not been tried.
 The wait also does not cover a round that is computed while the reading or the leak's selection is in transit. With one drifting operator, 1 of 100 selected draws is late in some runs,
 with and without the fix, probably because that operator gets a partial before the selection (no test).
 
-**Tests:** `test_stale_height_flags_timely_draw`, and `a_paused_operator_processes_the_readings_before_a_drift` with its variants for a restart and a partition.
+**Tests:** `test_stale_height_flags_timely_draw`, `test_absent_gateway_leaves_stale_height`, and `a_paused_operator_processes_the_readings_before_a_drift` with its variants for a restart and a partition.
 `a_reading_that_follows_the_wait_is_exempt_from_a_drift` is expected to fail.

@@ -179,3 +179,44 @@ def test_stale_height_flags_timely_draw(start_network, has_resume):
         send_signal(pids, signal.SIGCONT)
     for receipt in receipts:
         assert_timely_draw(network, receipt)
+
+
+@pytest.mark.parametrize("interruption", ["copy", "resume", "gateway_wipe", "pause"])
+def test_drift_waits_for_idle_gateway(start_network, create_network, interruption):
+    """No gateway has a reading to send, and the fault ends before the operators' wait times out."""
+    network = start_network('beacon_period = "1h"\ngateways = 2')
+    network.save_records()
+    if interruption == "pause":
+        pids = [network.get_pid("operators", index) for index in range(3)]
+        send_signal(pids, signal.SIGSTOP)
+        time.sleep(2.5)
+        send_signal(pids, signal.SIGCONT)
+    else:
+        network.stop_nodes()
+        options = ()
+        if interruption == "copy":
+            options, network = ("--from", network.directory), create_network("copy")
+        elif interruption == "gateway_wipe":
+            shutil.rmtree(network.directory / "gateways/0")
+        network.start_nodes(*options)
+    network.inject_fault("beacon_drift", offset="-10h", duration="3s")
+    is_published = wait_until(lambda: network.get_json("/public/latest", role="operators")["round"] > 10, 4)
+    assert is_published, "the drift has published no round"
+
+
+def test_absent_gateway_leaves_stale_height(start_network, create_network):
+    """Gateway 0 sends its reading only after the wait. Gateway 1 has the draw's block, and takes over much later."""
+    scenario = "gateways = 2\n"
+    network = start_network(scenario)
+    send_signal([network.get_pid("operators", index) for index in range(3)], signal.SIGSTOP)
+    round_number = network.get_status()["next_draw_round"] + 8
+    receipt = network.save_records([build_draw("timely", round_number)])
+    network.kill_nodes()
+    crash = '[[faults]]\ntype = "gateway_crash"\ngateways = [0]'
+    source_directory, network = network.directory, create_network("copy")
+    network.start_nodes("--from", source_directory, *network.write_scenario(f"validators = 4\n{scenario}{crash}"))
+    network.inject_fault("beacon_drift", offset="-1h")
+    wait_for_public_round(network, round_number)
+    network.heal_faults().require_body()
+    network.wait_for_gateway()
+    assert_timely_draw(network, receipt)

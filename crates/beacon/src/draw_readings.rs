@@ -63,6 +63,11 @@ impl DrawReadings {
         }
     }
 
+    /// See `ReadingAnchor::process_nonce`.
+    pub fn get_process_nonce(&self) -> u64 {
+        self.process_nonce
+    }
+
     /// Lets the next reading state `max_round`. Earlier readings keep their rounds.
     pub fn limit_round(&mut self, max_round: Round) {
         self.last_round = self.last_round.min(max_round);

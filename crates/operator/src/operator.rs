@@ -110,6 +110,11 @@ impl Operator {
         self.exchange.has_duplicate_share = has_duplicate_share;
     }
 
+    /// A `ReadingWait` ends before its timeout only if the writers below `gateway_count` have all replied.
+    pub fn set_gateway_count(&mut self, gateway_count: u16) {
+        self.reading_wait.gateway_count = gateway_count;
+    }
+
     /// For a start in a network that may have draws. See `ReadingWait`.
     pub fn wait_for_readings(&mut self, unix_ms: u64) {
         self.reading_wait.start_wait(unix_ms);
@@ -264,6 +269,13 @@ impl Operator {
             }
             (Peer::Operator(sender), Message::DriftEnd) => {
                 self.drift_steps[sender.to_usize()] = DriftSteps::default()
+            }
+            (Peer::Producer(_), &Message::HeightReply { request_id, height, anchor }) => {
+                self.saved_height = self.saved_height.max(height);
+                self.anchors.insert_anchor(anchor);
+                if self.reading_wait.record_reply(peer, request_id) && self.faults.stall.is_none() {
+                    self.repeat_requests(unix_ms);
+                }
             }
             (Peer::Producer(_), Message::RoundClosure(segment)) => self.handle_closure(unix_ms, segment),
             _ => {}
@@ -580,6 +592,7 @@ impl Operator {
     }
 
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
+        self.messages.extend(self.reading_wait.take_requests());
         std::mem::take(&mut self.messages)
     }
 

@@ -156,6 +156,7 @@ pub async fn run_operator(context: NodeContext) -> anyhow::Result<()> {
     start_blocking_thread(&Handle::current());
     let mut operator = Operator::new(committee.clone(), index, Box::new(keys), get_confirmed_time_ms());
     operator.set_duplicate_share(config.has_duplicate_share);
+    operator.set_gateway_count(config.gateway_count);
     if !config.is_first_start {
         operator.wait_for_readings(get_confirmed_time_ms());
     }

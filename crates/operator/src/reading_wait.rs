@@ -1,11 +1,12 @@
 //! Postpones a drift's rounds while an operator may have missed the writers' readings: after a restart, a pause or a partition.
 //!
-//! An early round flags the draws whose readings its operator had not processed when it computed the round. The wait only
-//! drops partial signatures, as a network may, and changes no height, so it cannot exempt a draw on a known value.
+//! An early round flags the draws above the height that its operator knew when it computed the round. The wait only
+//! drops partial signatures, as a network may, so it cannot exempt a draw on a known value. A writer without uncovered draws
+//! sends no reading, so the operator requests each writer's height. The timeouts apply only while a reply is missing.
 
 use std::collections::BTreeSet;
 
-use wildgate_types::Peer;
+use wildgate_types::{Message, Peer, ProducerId};
 
 /// Twice the longest time between timer inputs.
 const MIN_PAUSE_MS: u64 = 2_000;
@@ -19,11 +20,16 @@ const MAX_WAIT_MS: u64 = 30_000;
 struct ActiveWait {
     start_ms: u64,
     duration_ms: u64,
+    /// The writers that have replied on their current connections.
+    replied_writers: BTreeSet<Peer>,
 }
 
 pub(crate) struct ReadingWait {
+    pub gateway_count: u16,
     last_input_ms: u64,
     connected_writers: BTreeSet<Peer>,
+    /// The recipients of the next `take_requests`.
+    request_recipients: BTreeSet<Peer>,
     /// False until the first writer of a new network connects, since no draw precedes that.
     may_have_draws: bool,
     active: Option<ActiveWait>,
@@ -32,8 +38,10 @@ pub(crate) struct ReadingWait {
 impl ReadingWait {
     pub fn new(unix_ms: u64) -> Self {
         Self {
+            gateway_count: 0,
             last_input_ms: unix_ms,
             connected_writers: BTreeSet::new(),
+            request_recipients: BTreeSet::new(),
             may_have_draws: false,
             active: None,
         }
@@ -41,7 +49,30 @@ impl ReadingWait {
 
     pub fn start_wait(&mut self, unix_ms: u64) {
         self.may_have_draws = true;
-        self.active = Some(ActiveWait { start_ms: unix_ms, duration_ms: MIN_WAIT_MS });
+        self.active = Some(ActiveWait {
+            start_ms: unix_ms,
+            duration_ms: MIN_WAIT_MS,
+            replied_writers: BTreeSet::new(),
+        });
+        self.request_recipients.extend(&self.connected_writers);
+    }
+
+    /// `request_id` is the wait's `start_ms`, so a reply that was queued before a pause does not end the wait after it.
+    pub fn take_requests(&mut self) -> impl Iterator<Item = (Peer, Message)> {
+        let request_id = self.active.as_ref().map_or(0, |wait| wait.start_ms);
+        let recipients = std::mem::take(&mut self.request_recipients);
+        recipients.into_iter().map(move |writer| (writer, Message::HeightRequest { request_id }))
+    }
+
+    /// Returns whether the reply ends the wait. The gateways' heights cover the draws of a disconnected embedded client.
+    pub fn record_reply(&mut self, writer: Peer, request_id: u64) -> bool {
+        let Some(wait) = self.active.as_mut().filter(|wait| wait.start_ms == request_id) else {
+            return false;
+        };
+        wait.replied_writers.insert(writer);
+        let gateways = (0..self.gateway_count).map(ProducerId).map(Peer::Producer);
+        let mut writers = gateways.chain(self.connected_writers.iter().copied());
+        self.active.take_if(|wait| writers.all(|peer| wait.replied_writers.contains(&peer))).is_some()
     }
 
     /// Starts a wait if a pause preceded the input at `unix_ms`, and ends one that is over.
@@ -62,6 +93,7 @@ impl ReadingWait {
         match (peer, &mut self.active) {
             (Peer::Producer(_), active) => {
                 self.connected_writers.insert(peer);
+                self.request_recipients.insert(peer);
                 self.may_have_draws = true;
                 if let Some(wait) = active {
                     let duration_ms = unix_ms.abs_diff(wait.start_ms) + READING_TIMEOUT_MS;

@@ -3,7 +3,7 @@
 mod handover;
 mod reports;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use wildgate_consensus::{Envelope, LightClient, Now};
 use wildgate_payload::SealedPayload;
 use wildgate_types::{
     BatchHeader, Committee, CoveringClock, Digest, ForcedOutcome, Height, Message, OperatorIndex, Peer,
-    ProducerId, Progress, ReadingList, Round, StoredPayload, Timeout, ValidatorIndex,
+    ProducerId, Progress, ReadingAnchor, ReadingList, Round, StoredPayload, Timeout, ValidatorIndex,
 };
 
 use crate::batcher::{Batcher, SealConditions};
@@ -89,6 +89,8 @@ pub struct Producer<Reply> {
     poller: ProgressPoller,
     beacon: BeaconDuties,
     return_detector: ClockReturnDetector,
+    /// The `request_id` of each operator's last unanswered `HeightRequest`.
+    height_requests: BTreeMap<OperatorIndex, u64>,
     last_commit_time: Duration,
     counters: ClientCounters,
     output: ProducerOutput<Reply>,
@@ -109,6 +111,7 @@ impl<Reply> Producer<Reply> {
             monitor: LeaderMonitor::new(committee.clone(), block_interval, spacing),
             beacon: BeaconDuties::new(committee.clone(), producer, nonce, covering_clocks),
             return_detector: ClockReturnDetector::default(),
+            height_requests: BTreeMap::new(),
             committee,
             producer,
             light_client,
@@ -151,6 +154,7 @@ impl<Reply> Producer<Reply> {
         self.advance_monitor(now);
         self.update_transfer_notice(now);
         self.update_standby(now);
+        self.answer_height_requests();
         let conditions = self.stream.is_window_open().then(|| SealConditions {
             now: now.elapsed,
             block_interval: self.monitor.get_block_interval(),
@@ -162,6 +166,20 @@ impl<Reply> Producer<Reply> {
         self.beacon.update_gate(now, self.light_client.get_chain().get_ledger(), &mut queue.gate);
         self.output.covering_clocks = self.beacon.readings.take_covering_clocks();
         std::mem::take(&mut self.output)
+    }
+
+    /// Before the fence is committed, the chain may lack draws of this writer's earlier process.
+    fn answer_height_requests(&mut self) {
+        if self.stream.get_phase() != ProducerPhase::Active {
+            return;
+        }
+        let (chain, process_nonce) =
+            (self.light_client.get_chain(), self.beacon.readings.get_process_nonce());
+        while let Some((operator, request_id)) = self.height_requests.pop_first() {
+            let anchor = ReadingAnchor { block_hash: chain.get_hash(), process_nonce };
+            let message = Message::HeightReply { request_id, height: chain.get_height(), anchor };
+            self.output.messages.push(Envelope { recipients: vec![Peer::Operator(operator)], message });
+        }
     }
 
     /// Reopens the rounds of a clock step beyond `confirmed_ms`, once the clock has returned and the operators have
@@ -300,6 +318,9 @@ impl<Reply> Producer<Reply> {
                 if attestation.signer.operator == sender =>
             {
                 self.beacon.insert_attestation(now, attestation);
+            }
+            (Peer::Operator(sender), Message::HeightRequest { request_id }) => {
+                self.height_requests.insert(sender, request_id);
             }
             (Peer::Operator(sender), Message::Readings(list)) => {
                 let ledger = self.light_client.get_chain().get_ledger();

@@ -8,8 +8,8 @@ use crate::encoding::decode_bounded_list;
 use crate::limits::{MAX_BATCH_BEACON_ENTRY_COUNT, MAX_BLOCK_BATCH_COUNT, MAX_SHARD_REQUEST_HEIGHT_COUNT};
 use crate::{
     Batch, BeaconAttestation, BeaconEntry, Blob, Block, BlsSignature, CommittedSegment, Committee,
-    EarlyRound, Height, QuorumCertificate, Rank, ReadingList, Round, Shard, TimeoutCertificate, View,
-    VoteData,
+    EarlyRound, Height, QuorumCertificate, Rank, ReadingAnchor, ReadingList, Round, Shard,
+    TimeoutCertificate, View, VoteData,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, strum::IntoStaticStr)]
@@ -128,6 +128,16 @@ pub enum Message {
     },
     /// Between operators: the sender withdraws each earlier `is_clock_ahead`.
     DriftEnd,
+    /// From an operator to a producer, which replies once its fence is committed.
+    HeightRequest {
+        request_id: u64,
+    },
+    /// The last block whose commit the producer has verified.
+    HeightReply {
+        request_id: u64,
+        height: Height,
+        anchor: ReadingAnchor,
+    },
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

@@ -37,6 +37,8 @@ pub struct Cluster {
     pub operators: Vec<Operator>,
     pub unix_ms: u64,
     pub deliveries: Vec<Delivery>,
+    /// The operator's index, the writer and the `request_id` of each unanswered `HeightRequest`.
+    pub height_requests: Vec<(usize, Peer, u64)>,
     /// This operator's partial signatures are sent under the next round's number.
     pub corrupt_operator: Option<usize>,
 }
@@ -60,7 +62,14 @@ impl Cluster {
         });
         let unix_ms = get_due_time_ms(committee.get_parameters(), Round(1)) - 1;
         let operators = (0..3).map(|index| create_operator(&committee, index, unix_ms)).collect();
-        Self { committee, operators, unix_ms, deliveries: Vec::new(), corrupt_operator: None }
+        Self {
+            committee,
+            operators,
+            unix_ms,
+            deliveries: Vec::new(),
+            height_requests: Vec::new(),
+            corrupt_operator: None,
+        }
     }
 
     /// Operators 0 and 2 hold the same share.
@@ -145,6 +154,9 @@ impl Cluster {
             }
             (_, Message::Attestation(attestation)) => {
                 self.deliveries.push(Delivery { unix_ms: self.unix_ms, recipient, attestation });
+            }
+            (_, Message::HeightRequest { request_id }) => {
+                self.height_requests.push((sender, recipient, request_id))
             }
             (_, message) => panic!("{recipient} received {message:?}"),
         }

@@ -1,7 +1,7 @@
 //! Each operator lists the early rounds that the other two have computed.
 
 use wildgate_operator::{EARLY_ROUND_MERGE_THRESHOLD, EarlyRoundSnapshot, Recipient};
-use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, Round};
+use wildgate_types::{EarlyRound, Height, Message, OperatorIndex, Peer, ProducerId, Round};
 
 use crate::cluster::{Cluster, PRODUCER, get_validator};
 use crate::faults::{build_drift, build_leak_fault, build_list, run_with_faults};
@@ -203,6 +203,10 @@ fn restart_after_leak(has_reading: bool) -> Cluster {
     if has_reading {
         cluster.operators[0].record_readings(&build_list(7));
     }
+    leak_round_and_restart(cluster)
+}
+
+fn leak_round_and_restart(mut cluster: Cluster) -> Cluster {
     leak_round(&mut cluster, &[0, 1], 10, 7);
     let snapshot = cluster.operators[0].take_unsaved_early_rounds().unwrap();
     [0, 2].into_iter().for_each(|index| cluster.restart_operator(index));
@@ -295,6 +299,92 @@ fn only_a_drift_waits_for_readings_and_at_most_thirty_seconds() {
     assert_eq!(cluster.operators[0].read_round(cluster.unix_ms, Round(100)), None);
     cluster.run_for(3_000);
     assert!(cluster.operators[0].read_round(cluster.unix_ms, Round(100)).is_some());
+}
+
+const SECOND_WRITER: Peer = Peer::Producer(ProducerId(1));
+
+fn connect_writer(cluster: &mut Cluster, writer: Peer) {
+    cluster.operators.iter_mut().for_each(|operator| operator.handle_connection(cluster.unix_ms, writer));
+    cluster.run_for(1);
+}
+
+fn answer_height_requests(cluster: &mut Cluster, writer: Peer, height: u64) {
+    let anchor = build_list(height).readings[0].anchor.unwrap();
+    for (index, _, request_id) in cluster.height_requests.extract_if(.., |(_, peer, _)| *peer == writer) {
+        let reply = Message::HeightReply { request_id, height: Height(height), anchor };
+        cluster.operators[index].handle_message(cluster.unix_ms, writer, &reply);
+    }
+    cluster.run_for(1);
+}
+
+/// Gateway 0 is connected, and the drift has reached `DRIFT_ROUND`.
+fn resume_with_drift(gateway_count: u16) -> Cluster {
+    let mut cluster = Cluster::new();
+    resume_operators(&mut cluster);
+    cluster.operators.iter_mut().for_each(|operator| operator.set_gateway_count(gateway_count));
+    connect_writer(&mut cluster, PRODUCER);
+    cluster.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
+    cluster
+}
+
+const DRIFT_ROUND: u64 = 1_201;
+
+fn get_drift_height(cluster: &Cluster) -> Option<u64> {
+    find_early_round(cluster, 0, DRIFT_ROUND).map(|early| early.saved_height.0)
+}
+
+#[test]
+fn a_drift_starts_once_every_gateway_has_reported_its_height() {
+    let mut cluster = resume_with_drift(2);
+    answer_height_requests(&mut cluster, PRODUCER, 5);
+    assert_eq!(get_drift_height(&cluster), None);
+    connect_writer(&mut cluster, SECOND_WRITER);
+    answer_height_requests(&mut cluster, SECOND_WRITER, 7);
+    assert_eq!(get_drift_height(&cluster), Some(7));
+    assert!(cluster.operators[0].read_round(cluster.unix_ms, Round(DRIFT_ROUND)).is_some());
+
+    connect_writer(&mut cluster, PRODUCER);
+    answer_height_requests(&mut cluster, PRODUCER, 9);
+    assert_eq!(get_drift_height(&cluster), Some(7), "a later reply has raised the height of a public round");
+}
+
+#[test]
+fn a_drift_waits_for_a_connected_embedded_client() {
+    let mut cluster = resume_with_drift(1);
+    connect_writer(&mut cluster, SECOND_WRITER);
+    answer_height_requests(&mut cluster, PRODUCER, 5);
+    answer_height_requests(&mut cluster, SECOND_WRITER, 7);
+    assert_eq!(get_drift_height(&cluster), Some(7));
+}
+
+#[test]
+fn a_reply_from_before_a_pause_does_not_end_the_wait() {
+    let mut cluster = resume_with_drift(1);
+    cluster.unix_ms += 2_500;
+    answer_height_requests(&mut cluster, PRODUCER, 5);
+    answer_height_requests(&mut cluster, PRODUCER, 7);
+    assert_eq!(get_drift_height(&cluster), Some(7));
+}
+
+#[test]
+fn a_running_gateway_exempts_the_draws_of_an_absent_one() {
+    let mut cluster = resume_with_drift(2);
+    answer_height_requests(&mut cluster, PRODUCER, 7);
+    cluster.run_for(8_000);
+    assert_eq!(get_drift_height(&cluster), Some(7));
+}
+
+#[test]
+fn the_anchor_of_a_height_reply_confirms_a_stored_leak_height() {
+    for (process_nonce, expected) in [(1, 7), (2, 0)] {
+        let mut cluster = Cluster::new();
+        connect_writer(&mut cluster, PRODUCER);
+        answer_height_requests(&mut cluster, PRODUCER, 1);
+        let (mut cluster, mut list) = (leak_round_and_restart(cluster), build_list(7));
+        list.readings[0].anchor.as_mut().unwrap().process_nonce = process_nonce;
+        cluster.operators[0].record_readings(&list);
+        assert_eq!(find_early_round(&cluster, 0, 10).unwrap().saved_height, Height(expected));
+    }
 }
 
 /// A known issue: see `journal/bugs/stale-height-flags-timely-draw.md`.

@@ -327,6 +327,27 @@ fn an_idle_writer_states_each_round_once_and_never_a_lower_one() {
 }
 
 #[test]
+fn a_height_request_is_answered_once_the_fence_is_committed() {
+    let list_replies = |output: ProducerOutput<()>| {
+        Vec::from_iter(output.messages.into_iter().filter_map(|envelope| match envelope.message {
+            Message::HeightReply { request_id, height, anchor } => {
+                Some((envelope.recipients, request_id, height, anchor.block_hash))
+            }
+            _ => None,
+        }))
+    };
+    let (mut fixture, fence) = Fixture::start_fencing(ProducerId(0));
+    let operator = Peer::Operator(OperatorIndex(1));
+    fixture.producer.handle_message(fixture.now, operator, Message::HeightRequest { request_id: 9 });
+    assert_eq!(list_replies(fixture.poll_output()), []);
+    fixture.append_block(vec![fence]);
+    fixture.append_block(Vec::new());
+    let output = fixture.deliver_progress(0, fixture.build_progress(1));
+    assert_eq!(list_replies(output), [(vec![operator], 9, Height(1), fixture.blocks[0].compute_hash())]);
+    assert_eq!(list_replies(fixture.poll_output()), []);
+}
+
+#[test]
 fn a_draw_is_covered_once_the_operators_reply_and_its_lag_blocks_get_a_deadline() {
     let mut fixture = Fixture::start_active();
     fixture.queue_draw(2);
