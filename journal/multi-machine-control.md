@@ -15,7 +15,7 @@ validators vote twice. Treating a first launch as a replacement deadlocks, becau
 Each machine durably keeps the first incarnation that it hears for every other. A machine is new only if
 machines with `n - f` validators, itself included, know no earlier one. Two such sets share more than `f`
 validators, so a wrong answer needs more than `f` validators lost at once. A replacement copies the others'
-records when it registers, so machines can be replaced one after another.
+records [from a majority](bugs/replacement-is-taken-for-first-launch.md), so machines can be replaced one after another.
 
 ### Registration of hundreds of machines
 

@@ -23,6 +23,8 @@ pub const CONFIRMATIONS_PATH: &str = "/v1/machine/confirmations";
 
 /// A random number that distinguishes a machine from a replacement with a fresh copy of its directory.
 pub type Incarnation = u64;
+/// Stands for the first incarnation of a machine if others disagree about it. Every fresh copy is then a replacement.
+const CONFLICTING_INCARNATION: Incarnation = 0;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MachineHistory {
@@ -34,7 +36,8 @@ pub struct MachineHistory {
     pub incarnation: Incarnation,
     /// Whether an earlier incarnation of this machine may have run; `None` until that is known.
     pub is_replacement: Option<bool>,
-    /// Whether this is a replacement that has not yet learned what its predecessor had in `lasting`.
+    /// Whether this is a replacement that has not yet learned what its predecessor had in `lasting` and
+    /// `first_incarnations`.
     #[serde(default)]
     pub lacks_lasting_state: bool,
     /// The first incarnation of each other machine that this one has heard of.
@@ -77,6 +80,29 @@ impl MachineHistory {
         self.is_replacement.is_some() && !self.lacks_lasting_state
     }
 
+    pub fn get_first_incarnation(&self, own_machine: usize) -> Incarnation {
+        self.first_incarnations.get(&own_machine).copied().unwrap_or(self.incarnation)
+    }
+
+    /// `first_incarnations`, with an entry for `own_machine`.
+    pub fn list_first_incarnations(&self, own_machine: usize) -> BTreeMap<usize, Incarnation> {
+        let mut incarnations = self.first_incarnations.clone();
+        incarnations.insert(own_machine, self.get_first_incarnation(own_machine));
+        incarnations
+    }
+
+    /// Adds the `first_incarnations` of another machine, and returns whether that changed this one's.
+    pub fn merge_incarnations(&mut self, incarnations: &BTreeMap<usize, Incarnation>) -> bool {
+        let mut is_changed = false;
+        for (&machine, &incarnation) in incarnations {
+            let has_conflict =
+                self.first_incarnations.get(&machine).is_some_and(|known| *known != incarnation);
+            let merged = if has_conflict { CONFLICTING_INCARNATION } else { incarnation };
+            is_changed |= self.first_incarnations.insert(machine, merged) != Some(merged);
+        }
+        is_changed
+    }
+
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {
         const MAX_CONFIRMED_BLOCK_COUNT: usize = 256;
         self.confirmed_blocks.insert(block);
@@ -110,5 +136,19 @@ impl MachineHistory {
 
     pub fn write_to(&self, data_dir: &DataDir) -> Result<()> {
         write_json_durably(&data_dir.get_history_path(), self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn neither_of_two_conflicting_incarnations_counts_as_first() {
+        let mut history = MachineHistory::new();
+        let changes =
+            [7, 7, 8, 7, 8].map(|incarnation| history.merge_incarnations(&[(3, incarnation)].into()));
+        assert_eq!(changes, [true, false, true, false, false]);
+        assert_eq!(history.first_incarnations, [(3, CONFLICTING_INCARNATION)].into());
     }
 }

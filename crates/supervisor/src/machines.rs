@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
-use wildgate_control::history::MachineHistory;
+use wildgate_control::history::{Incarnation, MachineHistory};
 use wildgate_control::plan::{Adoption, FaultPlan, MajorityCount};
 use wildgate_control::settings::Settings;
 use wildgate_control::state::ProcessState;
@@ -62,6 +62,8 @@ pub(crate) struct PlanUpdate {
     /// The sender and the machines that are not silent toward it hold at most half of the validators.
     #[serde(default)]
     is_in_minority: bool,
+    /// From a replacement that asks for the first incarnations: the hash of those that it knows.
+    incarnations_hash: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +73,8 @@ pub(crate) struct PlanResponse {
     statuses: Vec<(Peer, NodeStatus)>,
     collected_counts: CollectedCounts,
     is_witness: bool,
+    /// Present if they differ from the update's `incarnations_hash`.
+    first_incarnations: Option<BTreeMap<usize, Incarnation>>,
 }
 
 enum AwaitedMachines {
@@ -220,6 +224,7 @@ impl State {
             catch_up_height: self.links.catch_up_height,
             waits_for_nodes: true,
             is_in_minority: false,
+            incarnations_hash: self.compute_incarnations_hash(),
         }
     }
 
@@ -406,12 +411,17 @@ impl Supervisor {
             }
             remote.is_silent =
                 !remote.is_reachable && (remote.is_silent || remote.last_response_time < Some(start_time));
-            let Some(PlanResponse { update, statuses, collected_counts, is_witness }) = response else {
+            let Some(PlanResponse { update, statuses, collected_counts, is_witness, first_incarnations }) =
+                response
+            else {
                 return;
             };
             remote.statuses = statuses.into_iter().collect();
             remote.witness_time = remote.witness_time.max(Some(start_time)).filter(|_| is_witness);
             state.links.collected_counts.merge_counts(collected_counts);
+            if let Some(incarnations) = first_incarnations {
+                state.is_history_stored &= !state.history.merge_incarnations(&incarnations);
+            }
             if let Some(update) = update {
                 state.merge_update(update, false);
             }
@@ -435,7 +445,8 @@ impl Supervisor {
     ) -> Result<PlanResponse> {
         self.check_sender(&message)?;
         let MachineMessage { machine, body: update, .. } = message;
-        let (plan, waits_for_nodes) = (update.plan.clone(), update.waits_for_nodes);
+        let PlanUpdate { waits_for_nodes, incarnations_hash, .. } = update;
+        let plan = update.plan.clone();
         {
             let state = &mut *self.state.lock();
             let links = &mut state.links;
@@ -461,6 +472,8 @@ impl Supervisor {
             statuses: self.list_local_statuses(&state),
             collected_counts: state.links.collected_counts.clone(),
             is_witness: state.history.is_witness(),
+            first_incarnations: incarnations_hash
+                .and_then(|hash| state.find_differing_incarnations(self.get_settings().machine, hash)),
         })
     }
 

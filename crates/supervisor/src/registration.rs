@@ -6,9 +6,13 @@
 //! with a quorum of validators, itself included, know no earlier one. Two quorums share more than `f`
 //! validators, so a replacement is detected unless more than `f` validators are lost at once. A machine that alone
 //! has a quorum needs the response of gateway 0's machine instead.
+//!
+//! A replacement has lost what its predecessor heard. It relearns that with the plan, from a majority, which shares a
+//! machine with every quorum. Until then its validators do not count toward another machine's quorum.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -17,8 +21,8 @@ use serde::{Deserialize, Serialize};
 use wildgate_control::history::{Incarnation, MachineHistory};
 use wildgate_node::role::Role;
 
-use crate::Supervisor;
 use crate::machines::MachineMessage;
+use crate::{State, Supervisor};
 
 pub(crate) const REGISTRATION_PATH: &str = "/v1/machine/registration";
 /// Every machine calls every other, so this also bounds the mean count of calls that wait at one machine.
@@ -34,6 +38,30 @@ pub(crate) struct RegistrationResponse {
     /// responder knows.
     first_incarnations: BTreeMap<usize, Incarnation>,
     was_ready: bool,
+    #[serde(default)]
+    lacks_lasting_state: bool,
+}
+
+/// Another release may compute another hash, which only makes its responses longer.
+fn hash_incarnations(incarnations: &BTreeMap<usize, Incarnation>) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(incarnations)
+}
+
+impl State {
+    /// `None` unless this machine has yet to relearn its predecessor's first incarnations.
+    pub(crate) fn compute_incarnations_hash(&self) -> Option<u64> {
+        self.history.lacks_lasting_state.then(|| hash_incarnations(&self.history.first_incarnations))
+    }
+
+    /// The first incarnations that this machine knows, unless they have `sender_hash`.
+    pub(crate) fn find_differing_incarnations(
+        &self,
+        own_machine: usize,
+        sender_hash: u64,
+    ) -> Option<BTreeMap<usize, Incarnation>> {
+        Some(self.history.list_first_incarnations(own_machine))
+            .filter(|known| hash_incarnations(known) != sender_hash)
+    }
 }
 
 impl Supervisor {
@@ -81,7 +109,8 @@ impl Supervisor {
         remaining_machines.retain(|machine| !responses.contains_key(machine));
         responses.extend(self.send_registration(incarnation, remaining_machines).await);
         let validator_count = settings.scenario.get_node_count(Role::Validator);
-        let machines = responses.keys().chain([&settings.machine]);
+        let witnesses = responses.iter().filter(|(_, known)| !known.lacks_lasting_state);
+        let machines = witnesses.map(|(machine, _)| machine).chain([&settings.machine]);
         let witness_count: usize =
             machines.map(|machine| settings.placement.count_validators(*machine, validator_count)).sum();
         let is_replacement = responses
@@ -90,8 +119,8 @@ impl Supervisor {
         let state = &mut *self.state.lock();
         let mut history = state.history.clone();
         history.was_ready |= responses.values().any(|known| known.was_ready);
-        for (machine, incarnation) in responses.values().flat_map(|known| &known.first_incarnations) {
-            history.first_incarnations.entry(*machine).or_insert(*incarnation);
+        for known in responses.values() {
+            history.merge_incarnations(&known.first_incarnations);
         }
         let gateway_machine = settings.placement.get_machine(Role::Gateway.to_identity(0));
         let lacks_witness = settings.placement.count_validators(settings.machine, validator_count)
@@ -104,6 +133,8 @@ impl Supervisor {
             responses.clear();
             self.environment.status_changed.notify_one();
         }
+        // The next attempt calls these machines again.
+        responses.retain(|_, known| !known.lacks_lasting_state);
         self.store_history(state, history)
     }
 
@@ -125,12 +156,17 @@ impl Supervisor {
         if !state.is_history_stored {
             self.store_history(state, state.history.clone())?;
         }
-        let (known, was_ready) = (&state.history.first_incarnations, state.history.was_ready);
-        let is_first_launch = !was_ready && known.get(&message.machine) == Some(&message.body);
-        let mut first_incarnations =
-            if is_first_launch { BTreeMap::from([(message.machine, message.body)]) } else { known.clone() };
-        // This machine may have completed its own registration before the caller started.
-        first_incarnations.entry(self.get_settings().machine).or_insert(state.history.incarnation);
-        Ok(RegistrationResponse { first_incarnations, was_ready })
+        let MachineHistory { was_ready, lacks_lasting_state, .. } = state.history;
+        let own_machine = self.get_settings().machine;
+        let is_first_launch =
+            !was_ready && state.history.first_incarnations.get(&message.machine) == Some(&message.body);
+        let first_incarnations = if is_first_launch {
+            // This machine may have completed its own registration before the caller started.
+            [(message.machine, message.body), (own_machine, state.history.get_first_incarnation(own_machine))]
+                .into()
+        } else {
+            state.history.list_first_incarnations(own_machine)
+        };
+        Ok(RegistrationResponse { first_incarnations, was_ready, lacks_lasting_state })
     }
 }
