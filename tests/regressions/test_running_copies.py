@@ -49,22 +49,24 @@ def test_running_copy_with_hostile_validator_never_starts(start_network, create_
 
 
 @pytest.mark.parametrize(
-    "fault", ['type = "crash"', 'type = "hostile"\nbehaviors = ["silent"]'], ids=["crash", "silent"]
+    "fault",
+    ['type = "crash"', 'type = "hostile"\nbehaviors = ["silent"]', 'type = "crash"\ndisk = "wipe"'],
+    ids=["crash", "silent", "wipe"],
 )
-def test_running_copy_with_launch_fault_never_starts(network, create_network, fault):
-    """Only the fault's target has the shards of the last records."""
-    backup, copy = create_network("backup"), create_network("copy")
+def test_running_copy_depends_on_last_copied_logs(start_network, create_network, fault):
+    """In the backup, only the fault's targets have shards of the last records."""
+    network, backup, copy = start_network(validator_count=8), create_network("backup"), create_network("copy")
     network.save_values(range(5))
     copy_files(network, backup)
     network.save_values(range(5, 25))
-    copy_files(network, backup, "validators/3/*")
+    copy_files(network, backup, "validators/[67]/*")
     network.stop_nodes()
-    options = copy.write_scenario(f"validators = 4\n[[faults]]\nvalidators = [3]\n{fault}")
-    copy.assert_launch("--from", backup.directory, *options)
-    assert wait_until(lambda: copy.get_state()["faults"], 30), "the fault stays suspended"
-    assert copy.read_values()[:5] == list(range(5))
-    copy.save_values(range(5))
+    gateway_wipe = 'type = "gateway_crash"\ndisk = "wipe"\nat = "0s"\nduration = "200ms"'
+    scenario = f"validators = 8\n[[faults]]\nvalidators = [6, 7]\n{fault}\n[[faults]]\n{gateway_wipe}"
+    copy.assert_launch("--from", backup.directory, *copy.write_scenario(scenario))
     copy.assert_command("audit")
+    assert copy.retry_write().status == 200
+    assert copy.read_values()[:5] == list(range(5))
 
 
 def test_running_copy_without_descriptor_does_not_start(start_network, create_network):

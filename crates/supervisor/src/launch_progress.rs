@@ -34,7 +34,6 @@ impl SyncProgress {
 
 impl Supervisor {
     /// Returns `false` if the network is not ready, and no node has made progress for `READY_TIMEOUT`.
-    /// Before that, it suspends the faults that may block a resume.
     pub(crate) async fn wait_while_progressing(&self) -> bool {
         let (mut sync, mut progress_time) = (SyncProgress::default(), Instant::now());
         while progress_time.elapsed() < READY_TIMEOUT {
@@ -47,9 +46,6 @@ impl Supervisor {
                 if sync.record_height(identity, node.handle.status.borrow().report.committed_height) {
                     progress_time = Instant::now();
                 }
-            }
-            if self.state.lock().plan.is_resume_blocked(progress_time.elapsed()) {
-                self.change_plan(|plan, _| plan.suspend_launch_faults());
             }
         }
         false

@@ -23,7 +23,7 @@ use wildgate_types::{
 };
 
 use crate::liveness_file::{RunningCopy, detect_running_copy};
-use crate::node_log::NodeLog;
+use crate::node_log::{NodeLog, rebuild_shards};
 
 const THREAD_COUNT: usize = 4;
 
@@ -292,7 +292,7 @@ impl LogAlignment<'_> {
     }
 
     /// Gives the chain up to `certificate` to each validator with an earlier voting state, and with `replaces_lost` also
-    /// to those without one. Each also gets its shards of those `blocks` that only a gateway can restore.
+    /// to those without one. Each also gets its shards of `blocks`, which could otherwise be lost with a single validator.
     fn complete_logs(
         &self,
         logs: &[NodeLog],
@@ -305,21 +305,26 @@ impl LogAlignment<'_> {
         tracing::warn!("the logs may be from different moments; all are completed up to height {height}");
         let (validator_logs, gateway_logs) =
             logs.split_at(logs.partition_point(|log| matches!(log.owner, Peer::Validator(_))));
-        let lacks_shards =
-            |block: &&Block| !has_records(&self.committee, validator_logs, &self.hostile, block);
-        let blocks: Vec<_> = blocks.iter().filter(lacks_shards).collect();
         self.history.started_nodes.par_iter().try_for_each(|&owner| {
             let Peer::Validator(index) = owner else { return Ok(()) };
             let directory = self.data_dir.get_node_dir(owner);
-            match logs.iter().find(|log| log.owner == owner).and_then(NodeLog::get_intact_state) {
+            let own_log = logs.iter().find(|log| log.owner == owner);
+            match own_log.and_then(NodeLog::get_intact_state) {
                 Some(state) if state.last_voted < rank => {}
                 None if replaces_lost => remove_file(&directory.join(OWNER_FILE_NAME))?,
                 _ => return Ok(()),
             }
             let encoder = SingleShardEncoder::new(&self.committee, index);
-            let data_records = blocks
-                .iter()
-                .filter_map(|block| gateway_logs.iter().find_map(|log| log.encode_shards(&encoder, block)));
+            let lacks_shards = |block: &&Block| {
+                !block.batches.is_empty()
+                    && own_log.is_none_or(|log| {
+                        !log.reader.has_block_data(block.get_height(), block.compute_hash())
+                    })
+            };
+            let data_records = blocks.iter().filter(lacks_shards).filter_map(|block| {
+                (gateway_logs.iter().find_map(|log| log.encode_shards(&encoder, block)))
+                    .or_else(|| rebuild_shards(&self.committee, validator_logs, block, index))
+            });
             source.copy_chain(&self.committee, &directory, certificate, data_records)
         })
     }

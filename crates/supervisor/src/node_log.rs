@@ -7,11 +7,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail};
 use wildgate_node::data_dir::DataDir;
 use wildgate_node::role::Role;
-use wildgate_payload::SingleShardEncoder;
+use wildgate_payload::{SingleShardEncoder, rebuild_shard, restore_payload};
 use wildgate_storage::{Log, LogReader, StorageError};
 use wildgate_types::{
     Block, BlockData, Committee, Digest, Height, History, LogRecord, Peer, QuorumCertificate, Recovery,
-    VotingState,
+    ValidatorIndex, VotingState,
 };
 
 pub(crate) struct NodeLog {
@@ -127,4 +127,30 @@ impl NodeLog {
         log.append(&Vec::from_iter(commit.into_iter().chain([LogRecord::VotingState(state)])))?;
         Ok(log.fsync_file()?)
     }
+}
+
+/// The shards of `owner` for `block`. `None` if too few of `logs` have valid shards.
+pub(crate) fn rebuild_shards(
+    committee: &Committee,
+    logs: &[NodeLog],
+    block: &Block,
+    owner: ValidatorIndex,
+) -> Option<LogRecord> {
+    let (height, hash) = (block.get_height(), block.compute_hash());
+    let read_shards = |log: &NodeLog| match (log.owner, log.read_block_data(height, hash)?) {
+        (Peer::Validator(index), BlockData::Shards(shards)) => {
+            let valid_shards = (block.list_headers().zip(&shards))
+                .filter(|(header, shard)| shard.verify_path(committee, header, index).is_ok());
+            (valid_shards.count() == block.batches.len()).then_some((index, shards))
+        }
+        _ => None,
+    };
+    let sources: Vec<_> =
+        logs.iter().filter_map(read_shards).take(committee.get_parameters().data_shards.into()).collect();
+    let shards = block.list_headers().enumerate().map(|(batch_index, header)| {
+        let shards: Vec<_> =
+            sources.iter().map(|(index, shards)| (*index, shards[batch_index].data.clone())).collect();
+        Some(rebuild_shard(committee, header, &restore_payload(committee, header, &shards).ok()?, owner))
+    });
+    Some(LogRecord::Data { height, block: hash, data: BlockData::Shards(shards.collect::<Option<_>>()?) })
 }

@@ -85,22 +85,10 @@ impl FaultPlan {
         &self.lasting.list_lost() - &crashes.flat_map(|record| record.targets.iter().copied()).collect()
     }
 
-    fn can_suspend_launch_faults(&self) -> bool {
-        self.ready_clock_ms.is_none() && self.active.iter().any(ActiveFault::is_suspendable)
-    }
-
-    /// Whether the launch's faults may be why a resume has made no progress for `stall_duration`. Even with a quorum it
-    /// can need any validator, because only the logs that a backup read last have the shards of the last blocks.
-    pub fn is_resume_blocked(&self, stall_duration: Duration) -> bool {
-        let has_delay = self.list_records().any(|record| record.fault.get_type() == FaultType::Delay);
-        let timeout = if has_delay { DELAYED_LAUNCH_TIMEOUT } else { HOSTILE_LAUNCH_TIMEOUT };
-        self.is_resumed && stall_duration >= timeout && self.can_suspend_launch_faults()
-    }
-
     /// Whether the launch's faults, with the lost validators, leave no quorum of honest and prompt validators, and
     /// may thus keep the network from becoming ready. It would then never take a `heal`.
     pub fn is_recovery_blocked(&self, scenario: &Scenario, clock_ms: u64) -> bool {
-        if !self.can_suspend_launch_faults() {
+        if self.ready_clock_ms.is_some() || !self.active.iter().any(ActiveFault::is_suspendable) {
             return false;
         }
         let mut excluded = self.list_recovering();
