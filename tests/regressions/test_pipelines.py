@@ -158,6 +158,37 @@ def test_ended_fault_drops_next_fault(start_cluster, language):
 
 
 @pytest.mark.needs("root", "nft")
+def test_ended_fault_returns_after_even_partition(start_cluster):
+    cluster = start_cluster(2, validator_count=4, has_namespaces=True)
+    first, second = (Network.attach(machine.directory) for machine in cluster.machines)
+    with first.inject_fault("refuse_write", key="a"), second.inject_fault("refuse_write", key="b"):
+        cluster.set_partition(cluster.machines[:1])
+        time.sleep(6)
+    cluster.set_partition([])
+    cluster.wait_for_ready()
+    assert wait_until(lambda: not first.list_faults() and not second.list_faults(), 10), "an ended fault is in force"
+    for key in "ab":
+        assert cluster.write_records([{"kind": "bet", "key": key, "data": 1}]).status != 429
+
+
+@pytest.mark.needs("root", "nft")
+def test_end_fault_skips_minority_after_404(start_cluster, language):
+    cluster = start_cluster(3, validator_count=6, has_namespaces=True)
+    assert cluster.call_control("/v1/faults/1000", method="DELETE").status == 404
+    for machine in cluster.machines:
+        machine.host.drop_packets(peer.host for peer in cluster.machines if peer is not machine)
+    fault_id = call_sdk(language, cluster, "start", {"type": "refuse_read"})
+    require_setup(cluster.call_node("/v1/records").status == 503, "the fault is not in force")
+    cluster.set_partition(cluster.machines[:1])
+    has_majority = wait_until(
+        lambda: cluster.machines[1].call_control("/v1/descriptor?majority=true").status == 200, 60
+    )
+    require_setup(has_majority, "the other machines did not reconnect")
+    call_sdk(language, cluster, "end", fault_id)
+    assert cluster.call_node("/v1/records").status != 503, "the minority keeps the fault"
+
+
+@pytest.mark.needs("root", "nft")
 def test_sdk_fails_in_partial_partition(start_cluster):
     """The coordinator reaches only the first machine, and all other links work."""
     cluster = start_machines(start_cluster, "gateways = 3")

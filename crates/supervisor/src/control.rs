@@ -380,6 +380,12 @@ async fn end_fault_once(supervisor: &Supervisor, id: FaultId) -> Result<(), Prob
                 "fault {id} is unknown here, and may be in force elsewhere"
             )));
         }
+        // Only all machines together know every id. This plan outranks that of a minority which has issued `id`.
+        supervisor.replicate_plan().await;
+        let state = supervisor.state.lock();
+        if state.plan.is_known_id(id) || state.links.list_unreachable().next().is_some() {
+            return Ok(());
+        }
         return Err(Problem::new(StatusCode::NOT_FOUND, format!("no fault has id {id}")));
     }
     let convert_error = |error| create_server_problem(anyhow!("fault {id} has ended, but {error:#}"));

@@ -6,6 +6,7 @@
 mod app_activity;
 mod deferred_losses;
 pub mod effects;
+mod fault_ends;
 mod lasting;
 mod launch_faults;
 mod majority;
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_types::ValidatorIndex;
 
 pub use self::app_activity::AppCounters;
+use self::fault_ends::FaultEnds;
 pub use self::lasting::{Adoption, LastingState};
 pub use self::launch_faults::READY_TIMEOUT;
 pub use self::majority::MajorityCount;
@@ -122,7 +124,10 @@ pub struct FaultPlan {
     pub lasting: LastingState,
     /// The scenario's `hostile` faults that a command has ended early.
     pub healed_hostility: Vec<FaultRecord>,
+    ends: FaultEnds,
     last_id: FaultId,
+    /// The highest id of a fault that started at launch.
+    last_launch_id: FaultId,
     /// The count of faults from the control API, which seeds their choices.
     request_count: u64,
     schedule: Vec<ScheduledFault>,
@@ -212,7 +217,7 @@ impl FaultPlan {
                 plan.fire_entry(scenario, index, None, Moment::default());
             }
         }
-        plan
+        Self { last_launch_id: plan.last_id, ..plan }
     }
 
     /// Fails if a fault that starts at launch was refused. A postponed one starts later.
@@ -222,7 +227,7 @@ impl FaultPlan {
     }
 
     /// Takes over `other` if it is newer, and returns whether it was. The plan of a machine that has just started
-    /// is newer than one that a majority has replaced.
+    /// is newer than one that a majority has replaced. A fault that a command has ended in either plan ends.
     pub fn merge_from(&mut self, mut other: Self) -> bool {
         let majority_version = self.lasting.majority_version.max(other.lasting.majority_version);
         let rank_plan = |Self { version, is_provisional, .. }: &Self| {
@@ -235,8 +240,11 @@ impl FaultPlan {
         if other.is_provisional && !self.is_provisional {
             other.lasting.past_behaviors.clear();
             other.lasting.hostile_targets.clear();
+            // A fresh copy may have issued the ids of its predecessor again.
+            other.ends = FaultEnds::default();
         }
         self.lasting.merge_from(&other.lasting);
+        self.merge_ends(other);
         is_newer
     }
 
@@ -358,10 +366,20 @@ impl FaultPlan {
         Ok(id)
     }
 
-    /// Returns `false` if `id` is outside the range of the ids so far. Ending a fault twice is not an error.
-    pub fn end_fault(&mut self, id: FaultId) -> bool {
-        self.end_early(|record| record.id == id);
+    /// Whether `id` is in the range of the ids so far.
+    pub fn is_known_id(&self, id: FaultId) -> bool {
         (1..=self.last_id.max(self.lasting.last_fault_id)).contains(&id)
+    }
+
+    /// Returns `false` if `id` is unknown. Ending a fault twice is not an error.
+    pub fn end_fault(&mut self, id: FaultId) -> bool {
+        if !self.is_known_id(id) {
+            return false;
+        }
+        self.end_early(|record| record.id == id);
+        // The fault may be in force only on another side of a partition.
+        self.ends.record_ends([id]);
+        true
     }
 
     pub fn heal_all(&mut self) {
@@ -375,7 +393,9 @@ impl FaultPlan {
     }
 
     fn end_early(&mut self, is_selected: impl Fn(&FaultRecord) -> bool) {
-        for ended in self.active.extract_if(.., |active| is_selected(&active.record)) {
+        let ended_faults: Vec<_> = self.active.extract_if(.., |active| is_selected(&active.record)).collect();
+        self.ends.record_ends(ended_faults.iter().map(|ended| ended.record.id));
+        for ended in ended_faults {
             let is_known = self.healed_hostility.iter().any(|record| record.fault == ended.record.fault);
             if ended.record.is_from_scenario
                 && ended.record.fault.get_type() == FaultType::Hostile

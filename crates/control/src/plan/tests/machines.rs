@@ -230,6 +230,107 @@ fn fault_that_the_majority_healed_before_its_restart_does_not_return() {
     }
 }
 
+fn start_stall(plan: &mut FaultPlan, scenario: &Scenario, machine: usize) -> FaultId {
+    let fault = serde_json::from_value(json!({"type": "beacon_stall"})).unwrap();
+    plan.version.record_change(machine, 0);
+    plan.start_requested(scenario, fault, Moment { machine, machine_count: 2, ..Moment::default() }).unwrap()
+}
+
+/// The plan has the fault 1 from the launch, and the fault 2 from a request.
+fn create_plan_with_launch_fault() -> (Scenario, FaultPlan) {
+    let scenario = parse_scenario(json!({"validators": 7, "faults": [{"type": "refuse_read"}]}));
+    let mut plan = create_ready_plan(&scenario);
+    plan.record_majority(plan.version, Some(0));
+    assert_eq!(start_stall(&mut plan, &scenario, 0), 2);
+    plan.record_majority(plan.version, Some(0));
+    (scenario, plan)
+}
+
+/// Merges in both directions, and then into a copy of `winner` that never receives `loser`.
+#[track_caller]
+fn assert_merged_ids(winner: &FaultPlan, loser: &FaultPlan, expected_ids: &[FaultId]) {
+    let [mut coordinator, mut follower, mut replaced] = [winner, winner, loser].map(FaultPlan::clone);
+    assert!(!coordinator.merge_from(loser.clone()) && replaced.merge_from(winner.clone()));
+    follower.merge_from(coordinator.clone());
+    assert_eq!(Vec::from_iter(follower.list_records().map(|record| record.id)), expected_ids);
+    coordinator.merge_from(follower.clone());
+    assert!(coordinator == follower && replaced.active == follower.active);
+}
+
+#[test]
+fn faults_that_either_side_of_a_partition_has_ended_stay_ended() {
+    let (scenario, shared) = create_plan_with_launch_fault();
+    for (winner_id, loser_id) in [(1, Some(2)), (2, Some(1)), (1, None), (2, None)] {
+        let (mut winner, mut loser) = (shared.clone(), shared.clone());
+        assert!(winner.end_fault(winner_id));
+        let new_id = start_stall(&mut winner, &scenario, 0);
+        match loser_id {
+            Some(id) => assert!(loser.end_fault(id)),
+            None => loser.heal_all(),
+        }
+        assert_merged_ids(&winner, &loser, &[new_id]);
+    }
+}
+
+#[test]
+fn end_applies_to_a_fault_of_the_other_side_unless_its_id_was_refused() {
+    let (scenario, mut winner) = create_plan_with_launch_fault();
+    let mut loser = winner.clone();
+    let ids = [(); 2].map(|()| start_stall(&mut winner, &scenario, 0));
+    assert!(!loser.end_fault(ids[0]));
+    assert_merged_ids(&winner, &loser, &[1, 2, ids[0], ids[1]]);
+    start_stall(&mut loser, &scenario, 1);
+    assert!(loser.end_fault(ids[0]));
+    assert_merged_ids(&winner, &loser, &[1, 2, ids[1]]);
+}
+
+#[test]
+fn ends_on_a_restarted_machine_apply_to_the_running_plan() {
+    let (scenario, running) = create_plan_with_launch_fault();
+    let mut restarted = resume_plan(&scenario, running.lasting.clone());
+    assert!(restarted.end_fault(1) && restarted.end_fault(2));
+    assert_merged_ids(&running, &restarted, &[]);
+}
+
+#[test]
+fn end_does_not_apply_to_another_launch_fault_with_the_same_id() {
+    let (scenario, mut earlier) = create_plan_with_launch_fault();
+    earlier.heal_all();
+    let mut next = resume_plan(&scenario, earlier.lasting.clone());
+    next.record_majority(next.version, Some(0));
+    assert_merged_ids(&next, &earlier, &[1]);
+
+    // A restarted machine postpones the wipe, so its fault 1 is `refuse_read`.
+    let wipe = json!({"type": "crash", "disk": "wipe", "validators": [0]});
+    let scenario = parse_scenario(json!({"validators": 7, "faults": [wipe, {"type": "refuse_read"}]}));
+    let mut running = create_ready_plan(&scenario);
+    running.record_majority(running.version, Some(0));
+    let mut restarted = resume_plan(&scenario, running.lasting.clone());
+    assert!(restarted.end_fault(1));
+    assert_merged_ids(&running, &restarted, &[1, 2]);
+}
+
+#[test]
+fn end_on_a_fresh_copy_does_not_apply_to_a_fault_of_its_predecessor() {
+    let (scenario, running) = create_plan_with_launch_fault();
+    let mut fresh = FaultPlan::from_history(&scenario, &MachineHistory::new());
+    assert!(start_stall(&mut fresh, &scenario, 0) == 2 && fresh.end_fault(2));
+    assert_merged_ids(&running, &fresh, &[1, 2]);
+}
+
+#[test]
+fn end_applies_although_the_other_side_has_evicted_older_ends() {
+    let (scenario, mut winner) = create_plan_with_launch_fault();
+    let mut loser = winner.clone();
+    loser.end_fault(2);
+    for _ in 0..MAX_ACTIVE_FAULT_COUNT + 10 {
+        let id = start_stall(&mut winner, &scenario, 0);
+        winner.end_fault(id);
+    }
+    assert_eq!(json!(winner.ends).as_object().unwrap().len(), MAX_ACTIVE_FAULT_COUNT);
+    assert_merged_ids(&winner, &loser, &[1]);
+}
+
 #[test]
 fn replacement_counts_toward_a_majority_only_with_all_other_machines() {
     let placement = Placement { hosts: vec![String::new(); 3], ..Placement::create_local() };
