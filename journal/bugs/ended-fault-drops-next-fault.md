@@ -6,8 +6,9 @@
 
 **Cause:** The SDK repeated the end on the other side. That counts as a change there, and the former coordinator's later `majority_clock_ms` made its plan win.
 
-**Fix:** The SDKs repeat an end only after a majority has made it, whose plan then outranks every minority's.
+**Fix:** A repeated end has `?repeated=true`, and [counts as no change](ended-fault-returns-after-even-partition.md). The first attempt repeated an end only after a
+majority had made it, which left the fault in force on the other side of an even partition.
 
-**Cost:** Without a majority, an end acts on one side only, as in 0.3.0.
+**Cost:** One query parameter.
 
 **Test:** `test_ended_fault_drops_next_fault`.

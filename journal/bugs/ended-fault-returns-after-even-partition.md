@@ -10,11 +10,11 @@ in force again, and stays.
 **Fix:** A plan has the ids of the last 2,000 faults that commands have ended, and a merge applies those of the losing plan. The ids of faults that start at
 launch repeat, so their ends apply neither to a later launch nor to a plan with another number of such faults. Those of a fresh copy that has met no other plan are dropped.
 
-The SDKs still repeat an end on the minorities, since a merge acts only after the partition. They still do not
-[without a majority](ended-fault-drops-next-fault.md), since an end still counts as a change: the stored version of that change keeps a fault
-ended when the whole majority restarts.
+A merge also applies a `heal`'s cancellation of the schedule. It acts only after the partition, so the SDKs repeat an end on every side that they
+reach, now also [without a majority](ended-fault-drops-next-fault.md). A repeated end changes no version, and spreads by merges alone. The first end still counts as a
+change, whose stored version keeps the fault ended when the whole majority restarts.
 
 **Cost:** Up to about 25 kB per exchange, after 2,000 ends. An end in a minority now also ends that fault in a majority that has made changes. No stored format changes, so the
-ends are lost if all machines of the losing side restart. A `heal` on the losing side does not cancel the winning side's schedule.
+ends are lost if all machines of the losing side restart. If that side has had more heals, the merge restarts failed and stopped processes, as a `heal` does.
 
-**Tests:** `test_ended_fault_returns_after_even_partition`, and `faults_that_either_side_of_a_partition_has_ended_stay_ended` with the five tests after it.
+**Tests:** `test_ended_fault_returns_after_even_partition`, and `faults_that_either_side_of_a_partition_has_ended_stay_ended` with the six tests after it.

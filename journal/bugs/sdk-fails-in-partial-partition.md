@@ -11,12 +11,12 @@ of its own. An end went to the majority alone.
 
 **Fix:** No change of faults demands a majority. The error remains only for an end with an id that a minority does not know, which would
 otherwise do nothing silently. The coordinator states in each exchange whether it is in a minority, and its followers then fail the probe, so
-the SDKs select a machine with another coordinator. With a majority, the SDKs repeat an end on the machines that have not confirmed it.
+the SDKs select a machine with another coordinator. The SDKs repeat an end on the machines that have not confirmed it.
 
 Handling the request on the first machine was rejected: two coordinators would change one plan, and that machine has no findings or timeline.
 
-**Cost:** In a partition, an end waits for two exchanges in turn, of up to 10 s each, and for a probe of up to 2 s. A fault that only a minority has ended returns with the
-majority's plan if that has changed, as in 0.3.0. A fault starts on one side only. Until an exchange has failed, a start can still go to the
+**Cost:** In a partition, an end waits for two exchanges in turn, of up to 10 s each, and for a probe of up to 2 s.
+A fault starts on one side only. Until an exchange has failed, a start can still go to the
 coordinator of the minority, and reaches the others through the periodic exchanges.
 
 **Tests:** `test_sdk_fails_in_partial_partition` and `test_sdk_hides_unconfirmed_fault_end`. `test_sdk_changes_faults_without_majority` and

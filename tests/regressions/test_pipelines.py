@@ -3,12 +3,14 @@
 import json
 import signal
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from harness.conditions import require_setup, wait_until
+from harness.connections import open_connection
 from harness.processes import BINARY, run_process, run_typescript, send_signal
 from wildgate import Network
 
@@ -144,13 +146,19 @@ def test_sdk_changes_faults_without_majority(start_cluster, language):
     assert cluster.write_records().status == 429
     call_sdk(language, cluster, "heal")
     assert cluster.get_state()["faults"] == []
+    assert json.loads(cluster.machines[3].require_command("status", "--json"))["faults"] == []
+    assert [cluster.call_node("/v1/records", index=index).status for index in range(3)] == [200] * 3
+    cluster.set_partition([])
+    cluster.wait_for_ready()
+    assert cluster.get_state()["faults"] == []
 
 
 @pytest.mark.needs("root", "nft")
-def test_ended_fault_drops_next_fault(start_cluster, language):
+@pytest.mark.parametrize("action", ["end", "heal"])
+def test_ended_fault_drops_next_fault(start_cluster, language, action):
     cluster = start_cluster(2, validator_count=4, has_namespaces=True)
     cluster.set_partition(cluster.machines[:1])
-    call_sdk(language, cluster, "end", call_sdk(language, cluster, "start", {"type": "refuse_read"}))
+    call_sdk(language, cluster, action, call_sdk(language, cluster, "start", {"type": "refuse_read"}))
     fault_id = call_sdk(language, cluster, "start", {"type": "refuse_write"})
     cluster.set_partition([])
     cluster.wait_for_ready()
@@ -217,6 +225,39 @@ def test_timed_fault_beside_stopped_validator(start_cluster):
     time.sleep(12)
     with network.inject_fault("refuse_write", duration="60s"):
         assert cluster.write_records().status == 429, "the fault is not in force"
+
+
+OPEN_LONG_STOP = pytest.mark.open_bug("a write preceded the change", is_intermittent=True)
+
+
+@pytest.mark.parametrize(
+    ("stop_s", "options"), [(2, {}), (2, {"duration": "60s"}), pytest.param(12, {}, marks=OPEN_LONG_STOP)]
+)
+def test_fault_start_precedes_stopped_gateway(start_cluster, stack, stop_s, options):
+    cluster = start_cluster(4, validator_count=4)
+    network, pid = Network.attach(cluster.directory), cluster.get_state()["gateways"][0]["pid"]
+    connection = stack.enter_context(open_connection(cluster.get_url()))
+
+    def send_write():
+        body = json.dumps({"records": [{"kind": "bet", "data": 1}]}).encode()
+        connection.request("POST", "/v1/records", body, cluster.build_headers("write_token"))
+        response = connection.getresponse()
+        response.read()
+        return response.status
+
+    def stop_gateway():
+        send_signal([pid], signal.SIGSTOP)
+        threading.Timer(stop_s, send_signal, ([pid], signal.SIGCONT)).start()
+        time.sleep(0.1)
+
+    require_setup(send_write() == 200, "the first write failed")
+    for _ in range(3):
+        stop_gateway()
+        fault_id = network.start_fault("refuse_write", **options)
+        assert send_write() == 429, "a write preceded the change"
+        stop_gateway()
+        network.end_fault(fault_id)
+        assert send_write() == 200, "a write preceded the change"
 
 
 def test_timed_fault_beside_stopped_gateway(start_cluster):

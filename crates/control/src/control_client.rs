@@ -31,6 +31,8 @@ const PROBE_DELAY: Duration = Duration::from_secs(1);
 const MAJORITY_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
 const MAJORITY_QUERY: &str = "?majority=true";
+/// Keeps an end from counting as a change, which could make that side's faults replace those of the first.
+const REPEATED_QUERY: &str = "?repeated=true";
 /// Longer than a supervisor waits for its nodes to exit.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
@@ -181,8 +183,7 @@ impl ControlClient {
 
     /// Returns once the fault is in force. In a partition of machines, it prefers the majority.
     pub async fn start_fault(&self, fault: &Fault) -> Result<FaultId> {
-        let client = self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client);
-        client.request_fault_start(fault).await?.get_id()
+        self.prefer_majority().await?.request_fault_start(fault).await?.get_id()
     }
 
     pub async fn end_fault(&self, id: FaultId) -> Result<()> {
@@ -194,17 +195,19 @@ impl ControlClient {
         self.end_faults(None).await
     }
 
-    /// Ends them in the majority, and then on each minority that answers this client.
+    async fn prefer_majority(&self) -> Result<Self> {
+        Ok(self.select_majority().await?.map_or_else(|| self.clone(), |(client, _)| client))
+    }
+
+    /// Also ends them on the other sides of a partition, if those answer this client.
     async fn end_faults(&self, id: Option<FaultId>) -> Result<()> {
-        let Some((client, _)) = self.select_majority().await? else {
-            // Without a majority, a change on the other side could make its plan win.
-            return self.request_fault_end(id).await.map(drop);
-        };
-        let hosts = client.request_fault_end(id).await?.unreachable_machines;
+        let hosts = self.prefer_majority().await?.request_fault_end(id).await?.unreachable_machines;
         let end_on_machine = async |url: String| {
             let probe = self.send_request(&url, Method::GET, "/v1/descriptor", None);
             tokio::time::timeout(CONNECT_TIMEOUT, probe).await.ok()?.ok()??;
-            self.send_request(&url, Method::DELETE, &format_fault_path(id), None).await.ok()
+            self.send_request(&url, Method::DELETE, &(format_fault_path(id) + REPEATED_QUERY), None)
+                .await
+                .ok()
         };
         let machines = self.machines.iter().filter(|machine| hosts.contains(&machine.host));
         let requests: Vec<_> = machines.map(|machine| end_on_machine(machine.control_url.clone())).collect();

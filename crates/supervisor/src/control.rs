@@ -1,5 +1,7 @@
 //! The control API and the dashboard. Every route but the schema and the dashboard's static files needs the token.
 
+mod stopped_processes;
+
 use std::net::TcpListener;
 use std::sync::Arc;
 
@@ -13,6 +15,7 @@ use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 use wildgate_api::{FORCED_DRAWS_PATH, MAX_FORCED_DRAW_BODY_BYTES, Problem};
 use wildgate_control::descriptor::NetworkDescriptor;
 use wildgate_control::fault::{Fault, FaultChange, FaultFields, FaultId, FaultRecord, FaultType};
@@ -42,6 +45,13 @@ struct MajorityQuery {
     /// The request fails unless this machine and its coordinator reach machines with more than half of the validators.
     #[serde(default)]
     majority: bool,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+struct EndQuery {
+    /// Another side of a partition has made this end, so it does not count as a change that can make this side's plan win.
+    #[serde(default)]
+    repeated: bool,
 }
 
 pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpListener) -> Result<()> {
@@ -241,10 +251,14 @@ impl Supervisor {
         change: impl Fn() -> Change,
     ) -> Result<(), Problem> {
         const MAX_ATTEMPT_COUNT: usize = 4;
+        let command_time = Instant::now();
         self.refresh_statuses().await;
         for _ in 0..MAX_ATTEMPT_COUNT {
             let replacement_count = self.count_replacements();
             let result = change().await;
+            if result.is_ok() {
+                self.wait_for_blocked_processes(command_time).await;
+            }
             if self.count_replacements() == replacement_count {
                 return result;
             }
@@ -253,10 +267,15 @@ impl Supervisor {
     }
 
     /// As `change_plan`, for a change that ends faults. The plan stays as it is if the local nodes cannot follow it.
-    fn end_faults<T>(&self, change: impl FnOnce(&mut FaultPlan) -> T) -> Result<T> {
+    fn end_faults<T>(&self, query: EndQuery, change: impl FnOnce(&mut FaultPlan) -> T) -> Result<T> {
         let fault_log = self.state.lock().fault_log.clone();
         let plan = self.state.lock().plan.clone();
-        let result = self.change_plan(|plan, _| change(plan));
+        let result = self.change_plan(|changed, _| {
+            if query.repeated {
+                changed.version = plan.version;
+            }
+            change(changed)
+        });
         let state = &mut *self.state.lock();
         if let Err(error) = self.update_directives(state) {
             (state.plan, state.fault_log) = (plan, fault_log);
@@ -323,10 +342,11 @@ async fn start_fault(
         parse_fault_fields(&body).map_err(|error| create_problem(StatusCode::BAD_REQUEST, &error))?;
     let fault =
         Fault::try_from(fields).map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
-    let has_duration = fault.duration.is_some();
+    let (has_duration, command_time) = (fault.duration.is_some(), Instant::now());
     if has_duration {
-        // The timeout of a machine that has just stopped must not elapse within the duration.
+        // The timeout of a machine or process that has just stopped must not elapse within the duration.
         supervisor.replicate_to_responsive_machines().await;
+        supervisor.wait_for_stopped_processes(fault.get_target_role(), command_time).await;
     }
     tokio::join!(supervisor.refresh_statuses(), supervisor.flush_timeline());
     let id = supervisor
@@ -343,6 +363,9 @@ async fn start_fault(
         supervisor.spawn_replication();
         create_server_problem(error)
     })?;
+    if !has_duration {
+        supervisor.wait_for_blocked_processes(command_time).await;
+    }
     if supervisor.count_replacements() != replacement_count
         && supervisor.state.lock().plan.list_records().all(|record| record.id != id)
     {
@@ -367,13 +390,14 @@ async fn start_fault(
 async fn end_fault(
     State(supervisor): SupervisorExtractor,
     Path(id): Path<FaultId>,
+    Query(query): Query<EndQuery>,
 ) -> Result<Json<FaultChange>, Problem> {
-    supervisor.repeat_if_replaced(|| end_fault_once(&supervisor, id)).await?;
+    supervisor.repeat_if_replaced(|| end_fault_once(&supervisor, id, query)).await?;
     Ok(Json(supervisor.describe_change(Some(id))))
 }
 
-async fn end_fault_once(supervisor: &Supervisor, id: FaultId) -> Result<(), Problem> {
-    if !supervisor.end_faults(|plan| plan.end_fault(id)).map_err(create_server_problem)? {
+async fn end_fault_once(supervisor: &Supervisor, id: FaultId, query: EndQuery) -> Result<(), Problem> {
+    if !supervisor.end_faults(query, |plan| plan.end_fault(id)).map_err(create_server_problem)? {
         // The SDKs take 404 for a fault that has ended.
         if !supervisor.replicate_to_majority().await {
             return Err(create_minority_problem(&format!(
@@ -401,13 +425,16 @@ async fn end_fault_once(supervisor: &Supervisor, id: FaultId) -> Result<(), Prob
     Ok(())
 }
 
-async fn heal_network(State(supervisor): SupervisorExtractor) -> Result<Json<FaultChange>, Problem> {
-    supervisor.repeat_if_replaced(|| heal_network_once(&supervisor)).await?;
+async fn heal_network(
+    State(supervisor): SupervisorExtractor,
+    Query(query): Query<EndQuery>,
+) -> Result<Json<FaultChange>, Problem> {
+    supervisor.repeat_if_replaced(|| heal_network_once(&supervisor, query)).await?;
     Ok(Json(supervisor.describe_change(None)))
 }
 
-async fn heal_network_once(supervisor: &Supervisor) -> Result<(), Problem> {
-    supervisor.end_faults(FaultPlan::heal_all).map_err(create_server_problem)?;
+async fn heal_network_once(supervisor: &Supervisor, query: EndQuery) -> Result<(), Problem> {
+    supervisor.end_faults(query, FaultPlan::heal_all).map_err(create_server_problem)?;
     let convert_error = |error| create_server_problem(anyhow!("all faults have ended, but {error:#}"));
     supervisor.apply_plan_everywhere().await.map_err(convert_error)?;
     supervisor.wait_for_gateway_starts(|_| true).await.map_err(convert_error)?;

@@ -69,6 +69,8 @@ pub(crate) struct NodeStatus {
     pub revision: u64,
     /// The latest directive, if the process has not acknowledged it and another program has stopped the process.
     pub blocked_revision: Option<u64>,
+    /// Whether a signal has stopped the process. Set only in the statuses for another machine.
+    pub is_stopped: bool,
     /// That of the latest directive whose crash has been taken up.
     pub crash_count: u64,
     pub pid: Option<u32>,
@@ -460,7 +462,7 @@ impl NodeTask {
 }
 
 /// Whether all threads of the child `pid` have stopped. Fails if it has exited.
-fn poll_stop(pid: u32) -> rustix::io::Result<bool> {
+pub(crate) fn poll_stop(pid: u32) -> rustix::io::Result<bool> {
     let options = WaitIdOptions::STOPPED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let pid = Pid::from_raw(pid.cast_signed()).ok_or(rustix::io::Errno::CHILD)?;
     Ok(waitid(WaitId::Pid(pid), options)?.is_some())

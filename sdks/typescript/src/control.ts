@@ -15,6 +15,8 @@ const PROBE_TIMEOUTS_MS = [2000, 30_000] as const;
 const MAJORITY_PROBE_TIMEOUT_MS = 5000;
 /** Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators. */
 const MAJORITY_QUERY = "?majority=true";
+/** Keeps an end from counting as a change, which could make that side's faults replace those of the first. */
+const REPEATED_QUERY = "?repeated=true";
 /** Prints the first response with status 200 and exits with 0, or else prints each failure. */
 const PROBE_PROGRAM = `
   const { urls, options } = JSON.parse(require("node:fs").readFileSync(0, "utf8"));
@@ -138,19 +140,16 @@ export class ControlClient {
     return this.requestJson(method, path, body);
   }
 
-  /** Ends them in the majority, and then on each minority that answers this client. */
+  /** Also ends them on the other sides of a partition, if those answer this client. */
   async endFaults(path: string): Promise<void> {
-    const majorityDescriptor = await this.selectMajority();
-    const change = await this.requestJson<{ unreachable_machines?: string[] }>("DELETE", path);
-    // Without a majority, a change there could make the other side's plan win.
-    if (!majorityDescriptor) return;
+    const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", path);
     const machines = this.#descriptor.machines.filter(({ host }) =>
       change.unreachable_machines?.includes(host),
     );
     await Promise.allSettled(
       machines.map(async ({ control_url: url }) => {
         await this.#sendRequest(url, PROBE_PATH, PROBE_TIMEOUTS_MS[0]);
-        await this.#sendRequest(url, path, DEFAULT_TIMEOUT_MS, { method: "DELETE" });
+        await this.#sendRequest(url, path + REPEATED_QUERY, DEFAULT_TIMEOUT_MS, { method: "DELETE" });
       }),
     );
   }

@@ -359,4 +359,8 @@ async fn the_rust_sdk_changes_faults_without_a_majority() {
     let message = format!("{:#}", anyhow::Error::from(network.end_fault(fault_id + 1000).await.unwrap_err()));
     assert!(message.contains("at most half of the validators"), "{message}");
     assert!(network.get_control().get_state().await.unwrap().faults.is_empty());
+
+    (0..2).for_each(|index| cluster.start_machine(index));
+    cluster.root.wait_until_settled();
+    assert!(cluster.machines.iter().all(|machine| machine.get_state().faults.is_empty()));
 }

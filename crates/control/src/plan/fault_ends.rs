@@ -32,7 +32,8 @@ impl FaultEnds {
 }
 
 impl FaultPlan {
-    /// Ends the faults that commands have ended in `discarded`. The version stays, because every machine does the same.
+    /// Ends the faults that commands have ended in `discarded`, and after a `heal` there the schedule. The version
+    /// stays, because every machine does the same.
     pub(super) fn merge_ends(&mut self, discarded: Self) {
         // Each launch numbers its initial faults from 1, and starts them again. All later ids are unique.
         let has_same_launch_faults = self.last_launch_id == discarded.last_launch_id
@@ -43,5 +44,10 @@ impl FaultPlan {
         self.ends.insert_ends(ends.clone());
         // This renews the sequence numbers, so an end is not evicted before it reaches the other copies of this plan.
         self.end_early(|record| ends.contains_key(&record.id));
+        if has_same_launch_faults && discarded.heal_count > self.heal_count {
+            self.heal_count = discarded.heal_count;
+            self.end_early(|record| record.is_from_scenario);
+            self.cancel_schedule();
+        }
     }
 }

@@ -385,6 +385,10 @@ impl FaultPlan {
     pub fn heal_all(&mut self) {
         self.end_early(|_| true);
         self.heal_count += 1;
+        self.cancel_schedule();
+    }
+
+    fn cancel_schedule(&mut self) {
         for entry in &mut self.schedule {
             if entry.next_start_ms.take().is_some() && entry.unfired_reason.is_some() {
                 entry.unfired_reason = Some("`heal` cancelled it".into());

@@ -18,6 +18,8 @@ PROBE_TIMEOUTS_S = (2.0, 30.0)
 MAJORITY_PROBE_TIMEOUT_S = 5.0
 # Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
 MAJORITY_QUERY = "?majority=true"
+# Keeps an end from counting as a change, which could make that side's faults replace those of the first.
+REPEATED_QUERY = "?repeated=true"
 
 
 class ControlClient:
@@ -50,8 +52,8 @@ class ControlClient:
         causes = "; ".join(f"{url}: {error}" for url, error in errors_by_url.items())
         raise WildgateError(f"the network is stopped or unreachable; start it with `wildgate up` ({causes})")
 
-    def select_majority(self) -> tuple[NetworkDescriptor, bool]:
-        """As `select_machine`, but prefers a machine of the majority, and returns whether it has found one."""
+    def select_majority(self) -> NetworkDescriptor:
+        """As `select_machine`, but prefers a machine that reaches those with more than half of the validators."""
         descriptor = self.select_machine()
 
         def probe_machine(url: str) -> NetworkDescriptor:
@@ -60,7 +62,7 @@ class ControlClient:
 
         # One machine first, because each probe causes a request to every machine.
         with suppress(WildgateError, urllib3.exceptions.HTTPError):
-            return probe_machine(self.url), True
+            return probe_machine(self.url)
         other_urls = self._list_urls()[1:]
         executor = ThreadPoolExecutor(len(other_urls))
         urls_by_probe = {executor.submit(probe_machine, url): url for url in other_urls}
@@ -68,8 +70,8 @@ class ControlClient:
         for probe in as_completed(urls_by_probe):
             if probe.exception() is None:
                 self.url = urls_by_probe[probe]
-                return probe.result(), True
-        return descriptor, False
+                return probe.result()
+        return descriptor
 
     def change_faults(self, method: str, path: str, body: object = None) -> Any:
         """Prefers the majority, whose faults stay in force after a partition."""
@@ -78,17 +80,13 @@ class ControlClient:
         return self.request_json(method, path, body)
 
     def end_faults(self, path: str) -> None:
-        """Ends them in the majority, and then on each minority that answers this client."""
-        has_majority = len(self._descriptor["machines"]) > 1 and self.select_majority()[1]
-        hosts = self.request_json("DELETE", path).get("unreachable_machines", [])
-        # Without a majority, a change there could make the other side's plan win.
-        if not has_majority:
-            return
+        """Also ends them on the other sides of a partition, if those answer this client."""
+        hosts = self.change_faults("DELETE", path).get("unreachable_machines", [])
 
         def end_on_machine(url: str) -> None:
             with suppress(WildgateError, urllib3.exceptions.HTTPError):
                 self._send_request(url, "GET", "/v1/descriptor", PROBE_TIMEOUTS_S[0])
-                self._send_request(url, "DELETE", path, DEFAULT_TIMEOUT_S)
+                self._send_request(url, "DELETE", path + REPEATED_QUERY, DEFAULT_TIMEOUT_S)
 
         if urls := [machine["control_url"] for machine in self._descriptor["machines"] if machine["host"] in hosts]:
             with ThreadPoolExecutor(len(urls)) as executor:

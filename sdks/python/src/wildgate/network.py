@@ -55,7 +55,7 @@ def has_enclosing_network() -> bool:
 def follow_majority(descriptor: NetworkDescriptor) -> None:
     """A machine that is cut off does not know that another has adopted the gateway."""
     control = ControlClient(descriptor)
-    descriptor["gateway_url"] = control.select_majority()[0]["gateway_url"]
+    descriptor["gateway_url"] = control.select_majority()["gateway_url"]
     descriptor["control_url"] = control.url
 
 

@@ -285,6 +285,20 @@ fn end_applies_to_a_fault_of_the_other_side_unless_its_id_was_refused() {
 }
 
 #[test]
+fn heal_on_the_losing_side_cancels_the_schedule_and_keeps_later_requests() {
+    let faults = json!([{"type": "refuse_read", "at": "1s"}, {"type": "refuse_write", "at": "9s"}]);
+    let scenario = parse_scenario(json!({"validators": 7, "faults": faults}));
+    let mut winner = create_running_plan(&scenario);
+    let mut loser = winner.clone();
+    loser.heal_all();
+    advance_clock(&mut winner, &scenario, 1_000);
+    let id = start_stall(&mut winner, &scenario, 0);
+    assert_merged_ids(&winner, &loser, &[id]);
+    winner.merge_from(loser);
+    assert_eq!((winner.heal_count, winner.get_next_start_ms()), (1, None));
+}
+
+#[test]
 fn ends_on_a_restarted_machine_apply_to_the_running_plan() {
     let (scenario, running) = create_plan_with_launch_fault();
     let mut restarted = resume_plan(&scenario, running.lasting.clone());
