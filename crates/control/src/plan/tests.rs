@@ -1,4 +1,5 @@
 mod machines;
+mod reservations;
 
 use proptest::prelude::*;
 use serde_json::{Value, json};
