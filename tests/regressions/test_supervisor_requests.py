@@ -68,10 +68,7 @@ def replace_first_machine(stack, tmp_path, cluster, host_index=4):
 
 
 @pytest.mark.needs("root")
-@pytest.mark.parametrize(
-    "was_replacement",
-    [False, pytest.param(True, marks=pytest.mark.open_bug("the replaced machine restarted its gateway"))],
-)
+@pytest.mark.parametrize("was_replacement", [False, True])
 def test_returning_machine_wins_after_heal(stack, tmp_path, named_cluster, was_replacement):
     cluster = named_cluster
     if was_replacement:
@@ -85,6 +82,38 @@ def test_returning_machine_wins_after_heal(stack, tmp_path, named_cluster, was_r
     cluster.retry_write().require_body()
     send_signal(pids, signal.SIGCONT)
     assert not wait_until(lambda: not is_running(gateway_pid), 10), "the replaced machine restarted its gateway"
+    assert cluster.retry_write(timeout_s=30).status == 200
+
+
+@pytest.mark.needs("root")
+def test_returning_machine_wins_after_missed_heal(stack, tmp_path, named_cluster):
+    """The replaced machine learns of its gateway's supersession first, and then of a heal during its absence."""
+    cluster, replaced = named_cluster, named_cluster.machines[0]
+    gateway_pid = cluster.get_state()["gateways"][0]["pid"]
+    pids = replaced.signal_processes(signal.SIGSTOP)
+    replace_first_machine(stack, tmp_path, cluster)
+    cluster.require_command("heal")
+    cluster.retry_write().require_body()
+    replaced_url = cluster.get_url().replace(replaced.name, replaced.host.address)
+    with cluster.pause_supervisors():
+        send_signal(pids, signal.SIGCONT)
+        require_setup(wait_until(lambda: send_request(replaced_url, "/readyz").status == 503, 40), "no supersession")
+        time.sleep(2)
+    assert not wait_until(lambda: not is_running(gateway_pid), 10), "the replaced machine restarted its gateway"
+    assert cluster.retry_write(timeout_s=30).status == 200
+
+
+@pytest.mark.needs("root")
+def test_heal_restarts_gateway_after_removed_replacement(stack, tmp_path, named_cluster):
+    cluster, original, hosts_path = named_cluster, named_cluster.machines[0], tmp_path / "hosts"
+    original_hosts = hosts_path.read_text()
+    replace_first_machine(stack, tmp_path, cluster)
+    original_url = cluster.get_url().replace(original.name, original.host.address)
+    require_setup(wait_until(lambda: send_request(original_url, "/readyz").status == 503, 40), "no supersession")
+    time.sleep(3)
+    cluster.machines[0].kill_processes()
+    hosts_path.write_text(original_hosts)
+    cluster.assert_command("heal")
     assert cluster.retry_write(timeout_s=30).status == 200
 
 

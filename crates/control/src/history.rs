@@ -42,6 +42,9 @@ pub struct MachineHistory {
     pub lacks_lasting_state: bool,
     /// The first incarnation of each other machine that this one has heard of.
     pub first_incarnations: BTreeMap<usize, Incarnation>,
+    /// The replacements of each other machine, in the order of their first exchanges of the plan with this one.
+    #[serde(default)]
+    pub replacements: BTreeMap<usize, Vec<Incarnation>>,
     /// Written before a node's process starts.
     pub started_nodes: BTreeSet<Peer>,
     pub lasting: LastingState,
@@ -103,6 +106,21 @@ impl MachineHistory {
         is_changed
     }
 
+    /// Returns whether `incarnation` is a new replacement of `machine`.
+    pub fn record_replacement(&mut self, machine: usize, incarnation: Incarnation) -> bool {
+        let replacements = self.replacements.entry(machine).or_default();
+        let is_new = !replacements.contains(&incarnation);
+        replacements.extend(is_new.then_some(incarnation));
+        is_new
+    }
+
+    /// Whether the `replacements` of this machine that another has recorded prove that this incarnation was replaced.
+    pub fn has_successor(&self, replacements: &[Incarnation]) -> bool {
+        replacements.split_last().is_some_and(|(_, earlier)| {
+            self.is_replacement == Some(false) || earlier.contains(&self.incarnation)
+        })
+    }
+
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {
         const MAX_CONFIRMED_BLOCK_COUNT: usize = 256;
         self.confirmed_blocks.insert(block);
@@ -150,5 +168,15 @@ mod tests {
             [7, 7, 8, 7, 8].map(|incarnation| history.merge_incarnations(&[(3, incarnation)].into()));
         assert_eq!(changes, [true, false, true, false, false]);
         assert_eq!(history.first_incarnations, [(3, CONFLICTING_INCARNATION)].into());
+    }
+
+    #[test]
+    fn machine_that_missed_a_replacement_proves_no_successor() {
+        let history = MachineHistory { incarnation: 7, is_replacement: Some(true), ..MachineHistory::new() };
+        let lists: [&[Incarnation]; 4] = [&[], &[5, 6], &[6, 7], &[7, 8]];
+        assert_eq!(
+            lists.map(|replacements| history.has_successor(replacements)),
+            [false, false, false, true]
+        );
     }
 }

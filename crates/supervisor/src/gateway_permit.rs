@@ -31,6 +31,8 @@ pub(crate) struct GatewayPermit {
     /// The adoption after which a superseded process has been restarted.
     restarted_adoption: Option<Adoption>,
     is_superseded: bool,
+    /// A majority has answered since the supersession, so this machine knows whether it was replaced.
+    is_successor_checked: bool,
     /// The plan's `heal_count` up to which no heal restarts the running process.
     start_heal_count: u64,
 }
@@ -39,7 +41,7 @@ impl GatewayPermit {
     /// Returns whether the process may run. After each `adoption` a superseded process is restarted once: a machine
     /// that was paused during its fence cannot notice the loss of its majority in time. So it is after each heal.
     /// A process can learn of its supersession only after that heal, so with `is_replacement` any heal since its start
-    /// counts. Otherwise the machine may be the replaced one, which must not take the writes back.
+    /// counts, unless `record_successor_check` finds that this machine was itself replaced.
     pub fn update_permit(
         &mut self,
         should_run: bool,
@@ -53,28 +55,39 @@ impl GatewayPermit {
         self.is_superseded |= is_new_supersession;
         let is_new_adoption =
             is_new_supersession && std::mem::replace(&mut self.restarted_adoption, adoption) != adoption;
-        let needs_restart = is_new_adoption || (self.is_superseded && self.start_heal_count != heal_count);
+        let needs_restart =
+            is_new_adoption || (self.is_successor_checked && self.start_heal_count != heal_count);
         let can_run = should_run && status.process != ProcessState::Failed;
         self.is_needed = can_run && !status.was_ready && status.confirmed.is_none();
         self.is_granted &= can_run && !needs_restart;
         if !self.is_granted || !(self.is_superseded || is_replacement) {
             (self.is_superseded, self.start_heal_count) = (false, heal_count);
+            self.is_successor_checked = false;
         }
         self.is_granted
     }
 
     pub fn is_requested(&self) -> bool {
-        self.is_needed && !self.is_granted
+        (self.is_needed && !self.is_granted) || self.needs_successor_check()
+    }
+
+    fn needs_successor_check(&self) -> bool {
+        self.is_superseded && !self.is_successor_checked
+    }
+
+    /// With `has_successor`, no heal up to `heal_count` restarts the process, which would take the writes back.
+    fn record_successor_check(&mut self, has_successor: bool, heal_count: u64) {
+        self.is_successor_checked = true;
+        if has_successor {
+            self.start_heal_count = heal_count;
+        }
     }
 }
 
 impl Supervisor {
-    fn list_starting_gateways(&self) -> Vec<Peer> {
+    fn list_gateways(&self, is_selected: fn(&GatewayPermit) -> bool) -> Vec<Peer> {
         let state = self.state.lock();
-        let nodes = state
-            .nodes
-            .iter()
-            .filter(|(_, node)| node.permit.as_ref().is_some_and(|permit| permit.is_needed));
+        let nodes = state.nodes.iter().filter(|(_, node)| node.permit.as_ref().is_some_and(is_selected));
         nodes.map(|(identity, _)| *identity).collect()
     }
 
@@ -110,16 +123,20 @@ impl Supervisor {
 
     pub(crate) async fn grant_permits(&self) {
         loop {
-            let identities = self.list_starting_gateways();
-            if !identities.is_empty() {
+            let starting = self.list_gateways(|permit| permit.is_needed);
+            let superseded = self.list_gateways(GatewayPermit::needs_successor_check);
+            if !starting.is_empty() || !superseded.is_empty() {
                 let has_majority = self.replicate_to_majority().await;
-                for (identity, node) in &mut self.state.lock().nodes {
-                    if let Some(permit) = node
-                        .permit
-                        .as_mut()
-                        .filter(|permit| permit.is_needed && identities.contains(identity))
-                    {
-                        permit.is_granted = has_majority;
+                {
+                    let state = &mut *self.state.lock();
+                    for (identity, node) in &mut state.nodes {
+                        let Some(permit) = &mut node.permit else { continue };
+                        if permit.is_needed && starting.contains(identity) {
+                            permit.is_granted = has_majority;
+                        }
+                        if has_majority && permit.needs_successor_check() && superseded.contains(identity) {
+                            permit.record_successor_check(state.links.has_successor, state.plan.heal_count);
+                        }
                     }
                 }
                 self.environment.status_changed.notify_one();

@@ -64,6 +64,8 @@ pub(crate) struct PlanUpdate {
     is_in_minority: bool,
     /// From a replacement that asks for the first incarnations: the hash of those that it knows.
     incarnations_hash: Option<u64>,
+    /// The sender's, if it is a replacement that has not yet reached a majority.
+    new_incarnation: Option<Incarnation>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +77,9 @@ pub(crate) struct PlanResponse {
     is_witness: bool,
     /// Present if they differ from the update's `incarnations_hash`.
     first_incarnations: Option<BTreeMap<usize, Incarnation>>,
+    /// The responder's `MachineHistory::replacements` of the sender's machine.
+    #[serde(default)]
+    replacements: Vec<Incarnation>,
 }
 
 enum AwaitedMachines {
@@ -107,6 +112,8 @@ pub(crate) struct MachineLinks {
     pub deferral_time: Instant,
     /// Counts the times that another machine's plan has replaced this one's.
     pub replacement_count: u64,
+    /// Another machine has reported a later replacement of this one.
+    pub has_successor: bool,
     /// The last coordinator that was heard from, and when.
     coordinator: Option<(usize, Instant)>,
     /// From that coordinator's last update.
@@ -134,6 +141,7 @@ impl MachineLinks {
             collected_counts: CollectedCounts::default(),
             deferral_time: Instant::now(),
             replacement_count: 0,
+            has_successor: false,
             coordinator: (own_rank > 0).then(|| (ranked_machines[0], Instant::now())),
             is_coordinator_in_minority: false,
             remotes: others.map(|machine| (machine, RemoteMachine::default())).collect(),
@@ -225,6 +233,7 @@ impl State {
             waits_for_nodes: true,
             is_in_minority: false,
             incarnations_hash: self.compute_incarnations_hash(),
+            new_incarnation: self.history.lacks_lasting_state.then_some(self.history.incarnation),
         }
     }
 
@@ -411,14 +420,21 @@ impl Supervisor {
             }
             remote.is_silent =
                 !remote.is_reachable && (remote.is_silent || remote.last_response_time < Some(start_time));
-            let Some(PlanResponse { update, statuses, collected_counts, is_witness, first_incarnations }) =
-                response
+            let Some(PlanResponse {
+                update,
+                statuses,
+                collected_counts,
+                is_witness,
+                first_incarnations,
+                replacements,
+            }) = response
             else {
                 return;
             };
             remote.statuses = statuses.into_iter().collect();
             remote.witness_time = remote.witness_time.max(Some(start_time)).filter(|_| is_witness);
             state.links.collected_counts.merge_counts(collected_counts);
+            state.links.has_successor |= state.history.has_successor(&replacements);
             if let Some(incarnations) = first_incarnations {
                 state.is_history_stored &= !state.history.merge_incarnations(&incarnations);
             }
@@ -457,6 +473,9 @@ impl Supervisor {
                 links.coordinator = Some((machine, Instant::now()));
                 links.is_coordinator_in_minority = update.is_in_minority;
             }
+            if let Some(incarnation) = update.new_incarnation {
+                state.is_history_stored &= !state.history.record_replacement(machine, incarnation);
+            }
             state.merge_update(update, is_coordinator);
         }
         if waits_for_nodes {
@@ -474,6 +493,7 @@ impl Supervisor {
             is_witness: state.history.is_witness(),
             first_incarnations: incarnations_hash
                 .and_then(|hash| state.find_differing_incarnations(self.get_settings().machine, hash)),
+            replacements: state.history.replacements.get(&machine).cloned().unwrap_or_default(),
         })
     }
 
