@@ -190,3 +190,12 @@ def test_audit_reports_read_error_as_loss(start_network, tmp_path):
         if "INJECTED" in trace_path.read_text():
             exit_codes.add(result.returncode)
     assert exit_codes == {2}
+
+
+def test_export_replaces_redirected_output(network, tmp_path):
+    (path := tmp_path / "output.log").write_text("earlier line\n")
+    with path.open("a") as output:
+        subprocess.run(list(map(str, network.build_command("export", "/dev/stdout"))), stdout=output, check=True)
+    first_line, header_line, *_ = path.read_text().splitlines()
+    assert first_line == "earlier line"
+    assert network.descriptor["network_id"] in header_line

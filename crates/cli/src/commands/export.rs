@@ -62,6 +62,13 @@ fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
     Ok(report)
 }
 
+/// Also true of a link such as `/dev/stdout` to a redirected file, whose earlier contents a replacement would destroy.
+fn is_standard_output(path: &Path) -> bool {
+    let output_path = Path::new("/proc/self/fd/1").canonicalize().ok().filter(|path| path.is_file());
+    path == Path::new("-")
+        || (path.is_symlink() && output_path.is_some() && path.canonicalize().ok() == output_path)
+}
+
 /// The report goes to standard error.
 fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
     let report = write_export(arguments.data_dir.get_path(), BlockingStream(io::stdout().lock()))?;
@@ -74,7 +81,7 @@ fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
 }
 
 pub fn run_export(arguments: &Arguments) -> ExitCode {
-    if arguments.file != Path::new("-") {
+    if !is_standard_output(&arguments.file) {
         return print_report(
             arguments.output,
             export_to_file(arguments.data_dir.get_path(), &arguments.file),
