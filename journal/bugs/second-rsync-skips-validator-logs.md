@@ -3,6 +3,8 @@
 - **Found by:** the model tester `vaults`.
 - **How it showed:** After `rsync -a`, `down` and `rsync -a` again, the backup failed its audit and did not start, in 15 of 21 attempts.
 - **Cause:** A validator writes into preallocated zeros. If the first pass read its log in the second of the last write, the size and the time that `rsync` compares were unchanged.
-- **Fix:** A stop advances the modification time of each node's files by 1 s. Truncating the zeros would cover only the logs, and waiting for the next second would slow every stop. After a SIGKILL no process is left to do either, so such a copy needs `--checksum`.
-- **Cost:** For up to 1 s after a stop, those times are in the future.
-- **Test:** `test_second_rsync_skips_validator_logs`.
+- **Fix:** A stop advances the modification time of each node's files by 1 s. Truncating the zeros would cover only the logs, and waiting for the next second would slow every stop.
+  In the first attempt, two stops within one second gave the same time, as `vaults` showed. A stop's time now also exceeds that of the previous stop.
+- **Still open:** A running or killed network has had no such stop. Its logs would have to grow with each write, which adds a journal commit to every vote's fsync; that was not built.
+- **Cost:** For about 1 s after a stop, those times are in the future.
+- **Test:** `test_second_rsync_skips_validator_logs`, which is expected to fail after a SIGKILL, and `test_rsync_after_short_run_skips_logs`.

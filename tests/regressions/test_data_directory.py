@@ -289,6 +289,38 @@ def test_bench_writes_nothing_to_another_network_on_its_port(stack, network, cre
     assert not wait_until(lambda: other.get_status()["record_count"], 5)
 
 
+@pytest.mark.parametrize("fault", [["gateway_crash"], ["crash", "--validators", 3]], ids=["gateway", "validator"])
+def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
+    network = start_network(validator_count=8)
+    network.save_values(range(10))
+    network.require_command("fault", *fault, "--disk", "wipe")
+    network.stop_nodes()
+    shutil.copytree(network.directory, tmp_path / "backup")
+    network.start_nodes()
+    network.require_command("status", "--wait", "60s")
+    network.save_values(range(10, 20))
+    network.stop_nodes()
+    shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    assert network.run_command("audit").returncode == 2
+    network.assert_launch()
+    assert network.read_values() == list(range(10))
+    network.assert_command("audit")
+
+
+def test_launch_keeps_earlier_log_of_wiped_node(network, tmp_path):
+    directory = network.directory / "gateways/0"
+    network.save_values(range(3))
+    network.stop_nodes()
+    shutil.copytree(directory, tmp_path / "backup")
+    network.start_nodes()
+    network.require_command("fault", "gateway_crash", "--disk", "wipe")
+    network.stop_nodes()
+    shutil.copytree(tmp_path / "backup", directory)
+    with (directory / "chain.log").open("rb") as log:
+        network.assert_launch()
+        assert os.fstat(log.fileno()).st_nlink == 1, "the launch removed the restored log"
+
+
 def test_restore_over_upgrade_keeps_stale_files(create_network):
     network, backup = create_network(), REPOSITORY / "crates/cli/tests/fixtures/release-0.3.0/data"
     shutil.copytree(backup, network.directory)

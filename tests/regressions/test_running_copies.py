@@ -76,24 +76,44 @@ def test_running_copy_without_descriptor_does_not_start(start_network, create_ne
 
 
 @pytest.mark.needs("rsync")
-def test_second_rsync_skips_validator_logs(start_network, create_network):
-    """The first pass has the modification times that it would have read in the second of each log's last write."""
+@pytest.mark.parametrize(
+    "is_killed", [False, pytest.param(True, marks=pytest.mark.open_bug("the backup lacks confirmed records"))]
+)
+def test_second_rsync_skips_validator_logs(start_network, create_network, is_killed):
+    """The first pass gets the preallocated size and the time that each log has in the second of its last write."""
     network, backup = start_network(validator_count=8), create_network("backup")
     command = ["rsync", "--archive", "--delete", f"{network.directory}/", backup.directory]
     network.save_values(range(5))
     copy_files(network, backup)
     network.save_values(range(5, 10))
+    network.require_command("fault", "gateway_crash", "--disk", "wipe")
     network.require_command("fault", "pause", "--validators", "all")
     for path in network.directory.glob("validators/*/chain.log"):
         copy_path = backup.directory / path.relative_to(network.directory)
-        if copy_path.stat().st_size != path.stat().st_size:
-            pytest.skip("the logs are not preallocated on this file system")
+        os.truncate(copy_path, path.stat().st_size)
         shutil.copystat(path, copy_path)
-    network.stop_nodes()
+    (network.kill_nodes if is_killed else network.stop_nodes)()
     run_tool(*command)
+    result = backup.launch_nodes()
+    assert result.returncode == 0, f"the backup lacks confirmed records: {result.stderr}"
+    assert backup.read_values() == list(range(10)), "the backup lacks confirmed records"
     backup.assert_command("audit")
-    backup.assert_launch()
-    assert backup.read_values() == list(range(10))
+
+
+def test_rsync_after_short_run_skips_logs(network):
+    """Both stops follow writes of the same second."""
+
+    def stop_after_write(write_time_s):
+        network.require_command("fault", "crash", "--validators", "all")
+        for path in network.directory.glob("validators/*/*"):
+            os.utime(path, (write_time_s, write_time_s))
+        network.stop_nodes()
+        return int((network.directory / "validators/0/chain.log").stat().st_mtime)
+
+    write_time_s = time.time()
+    first_time_s = stop_after_write(write_time_s)
+    network.start_nodes()
+    assert stop_after_write(write_time_s) > first_time_s
 
 
 def copy_across_gateway_restart(network, copy):

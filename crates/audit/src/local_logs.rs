@@ -93,6 +93,14 @@ impl LocalLogs {
         loop {
             let is_last_attempt = Instant::now() >= deadline;
             let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
+            if let Some(NodeLog { owner, .. }) =
+                logs.logs.iter().find(|log| history.empty_nodes.contains(&log.owner))
+            {
+                let cause = "as after a restore over the directory; audit it after `wildgate up`";
+                return Err(
+                    anyhow!("{owner} has a log that it lacked when the network stopped, {cause}").into()
+                );
+            }
             logs.receipt_height = *receipt_height.get_or_insert_with(|| {
                 // A gateway's last confirmations before a stop may be only in its directory.
                 let is_complete = gateways.is_complete

@@ -14,6 +14,7 @@ mod gateway_files;
 mod gateway_permit;
 mod launch;
 mod launch_progress;
+mod leftover_logs;
 mod limits;
 mod liveness_file;
 mod log_alignment;

@@ -22,6 +22,7 @@ use wildgate_types::{
     Block, BlockData, Committee, Height, History, LogRecord, Peer, ProducerId, QuorumCertificate, VoteData,
 };
 
+use crate::leftover_logs::remove_leftover_logs;
 use crate::liveness_file::{RunningCopy, detect_running_copy};
 use crate::node_log::{NodeLog, rebuild_shards};
 
@@ -102,10 +103,12 @@ pub(crate) fn prepare_logs(
     if history.started_nodes.is_empty() {
         return Ok(());
     }
+    let committee = Committee::new(data_dir.read_genesis()?)?;
+    remove_leftover_logs(&committee, data_dir, history)?;
     let alignment = LogAlignment {
         data_dir,
         history,
-        committee: Committee::new(data_dir.read_genesis()?)?,
+        committee,
         hostile: history.lasting.list_hostile(),
         running_copy: detect_running_copy(source_dir)?,
         was_stopped,

@@ -430,14 +430,22 @@ impl Supervisor {
         self.phase.send_replace(LifecyclePhase::Stopped);
         if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();
-            for &node in state.nodes.keys().take_while(|_| self.environment.lock.check_held().is_ok()) {
-                if let Err(error) = advance_modification_times(&self.environment.data_dir.get_node_dir(node))
+            for path in [Role::Validator, Role::Gateway, Role::Operator]
+                .map(|role| self.environment.data_dir.get_role_dir(role))
+            {
+                if let Err(error) =
+                    self.environment.lock.check_held().and_then(|()| advance_modification_times(&path))
                 {
-                    tracing::warn!("cannot set the modification times of {node}'s files: {error}");
+                    tracing::warn!("cannot set the modification times in {}: {error:#}", path.display());
                 }
             }
             let mut history = state.collect_history();
             history.lacks_clean_stop &= !has_descriptor;
+            if !self.get_settings().is_spread() {
+                let is_empty =
+                    |node: &Peer| matches!(self.environment.data_dir.has_node_data(*node), Ok(false));
+                history.empty_nodes = history.started_nodes.iter().copied().filter(is_empty).collect();
+            }
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
         }
         if let Err(error) = result {
