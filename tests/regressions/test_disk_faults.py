@@ -346,6 +346,100 @@ def test_full_disk_refuses_saved_retry(stack, network):
 
 
 @pytest.mark.needs("root")
+@pytest.mark.parametrize("deleted_pattern", [None, "chain.log", "idempotency.index", "*"])
+def test_restart_on_full_disk_refuses_reads(stack, network, deleted_pattern):
+    """The stored index has the first key, and lacks the second."""
+
+    def write_value(value):
+        return network.write_records([build_bet(value)], f"bet-{value}")
+
+    move_gateway_to_tmpfs(stack, network, "16m")
+    directory = network.directory / "gateways/0"
+    receipts = [write_value(0).require_body()]
+    time.sleep(1)
+    index_bytes = (directory / "idempotency.index").read_bytes()
+    receipts.append(write_value(1).require_body())
+    expected = [(200, receipt) for receipt in receipts]
+    fault_id = network.inject_fault("gateway_crash")
+    (directory / "idempotency.index").write_bytes(index_bytes)
+    if deleted_pattern:
+        for path in directory.glob(deleted_pattern):
+            path.unlink()
+    else:
+        # The rest of the last page could otherwise hold the fence.
+        os.truncate(directory / "chain.log", 1024)
+
+    with fill_disk(directory):
+        network.end_fault(fault_id)
+        assert wait_until(lambda: network.read_values() == [0, 1], 30), network.read_values()
+        assert wait_until(lambda: "No space left" in str(network.call_node("/readyz").body), 30)
+        for _ in range(30):
+            assert [write_value(0), write_value(1)] == expected
+            assert network.write_records([build_bet(9)], "bet-1").status == 422
+            assert write_value(2).status == 503
+            time.sleep(0.1)
+
+    assert wait_until(lambda: write_value(2).status == 200, 30), write_value(2)
+    assert [write_value(0), write_value(1)] == expected
+    network.restart_gateway()
+    network.wait_for_gateway()
+    assert [write_value(0), write_value(1)] == expected
+    assert network.read_values() == [0, 1, 2]
+
+
+@contextlib.contextmanager
+def start_gateway_without_directory_space(stack, network):
+    """A full ext4 refuses `mkdir`. A tmpfs does so only if it has no free inode."""
+    fault_id = network.inject_fault("gateway_crash", disk="wipe")
+    mount_point = mount_tmpfs(stack, network.directory / "gateways", "16m")
+    stack.callback(network.stop_nodes)
+    run_tool("mount", "-o", "remount,nr_inodes=1", mount_point)
+    network.call_control(f"/v1/faults/{fault_id}", method="DELETE")
+    require_setup(wait_until(lambda: "No space left" in str(network.get_state()["pending"]), 30), "mkdir did not fail")
+    yield
+    run_tool("mount", "-o", "remount,nr_inodes=1000", mount_point)
+
+
+@pytest.mark.needs("root")
+def test_gateway_without_directory_space_stays_failed(stack, network):
+    receipt = network.save_records(key="bet-1")
+    with start_gateway_without_directory_space(stack, network):
+        time.sleep(2)
+    assert wait_until(lambda: network.write_records(key="bet-1") == (200, receipt), 30), network.get_state()["pending"]
+
+
+@pytest.mark.needs("root")
+@pytest.mark.open_bug("the gateway answers no read")
+def test_gateway_without_directory_space_refuses_reads(stack, network):
+    network.save_values([0])
+    with start_gateway_without_directory_space(stack, network):
+        assert wait_until(lambda: network.read_values() == [0], 10), "the gateway answers no read"
+
+
+@pytest.mark.parametrize(("role", "fault_type"), [("gateways", "gateway_crash"), ("validators", "crash")])
+def test_directory_deleted_during_start_stays_failed(network, role, fault_type):
+    """A FIFO blocks the new process in its read of the genesis, before it enters its directory."""
+
+    def open_fifo():
+        with contextlib.suppress(OSError):
+            return os.open(genesis_path, os.O_WRONLY | os.O_NONBLOCK)
+
+    network.save_values([0])
+    genesis_path = network.directory / "genesis.json"
+    saved_path = genesis_path.rename(network.directory / "genesis.saved")
+    os.mkfifo(genesis_path)
+    network.inject_fault(fault_type, duration="1s", **{role: [0]})
+    descriptor = require_setup(wait_until(open_fifo, 30), "no process opened genesis.json")
+    os.set_blocking(descriptor, True)
+    with os.fdopen(descriptor, "wb") as fifo:
+        saved_path.rename(genesis_path)
+        shutil.rmtree(network.directory / role / "0")
+        fifo.write(genesis_path.read_bytes())
+
+    assert wait_until(lambda: network.read_values(role=role) == [0], 30), network.get_state()["pending"]
+
+
+@pytest.mark.needs("root")
 def test_full_disk_replays_log_per_read(stack, start_network):
     network = start_network("gateways = 2")
     move_gateway_to_tmpfs(stack, network, "260m")

@@ -4,19 +4,21 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use wildgate_client::ProducerPhase;
 use wildgate_node::progress::report_progress;
 use wildgate_payload::DecodedBatch;
 use wildgate_server::Store;
+use wildgate_storage::StorageError;
 use wildgate_types::Height;
 
 use crate::app_observer::observe_interrupted_writes;
 use crate::identity::IndexUpdate;
 use crate::key_index::{Checkpoint, IndexError, KeyIndex};
 use crate::state::Gateway;
+use crate::write_table::{MAX_UNINDEXED_WRITE_COUNT, SavedRequests};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(250);
 /// After a power loss, writes wait until the heights since the last fsync are indexed again: 20 ms per second of full load.
@@ -59,17 +61,15 @@ impl Indexer {
     }
 
     async fn serve_index(&mut self) -> anyhow::Result<std::convert::Infallible> {
-        let path = self.path.clone();
-        let index = spawn_blocking(move || KeyIndex::open(&path)).await??;
-        let mut status = self.gateway.client.watch_status();
-        if status.borrow().phase == ProducerPhase::Fencing {
-            self.set_pending("waiting for the validators to commit its fence".to_owned());
-        }
-        // Earlier processes saved nothing above the fence.
-        let mut height =
-            status.wait_for(|status| status.phase != ProducerPhase::Fencing).await?.committed_height;
+        let open_index = || {
+            let path = self.path.clone();
+            async { Ok(spawn_blocking(move || KeyIndex::open(&path)).await??) }
+        };
+        let index = self.retry_disk_operation(None, open_index).await?;
+        let mut height = self.wait_for_fence().await?;
         let index = self.discard_foreign_index(index).await?;
-        self.index_log(&index, height).await?;
+        self.set_pending(format!("indexing heights {} to {height}", index.get_height().get_next()));
+        self.retry_disk_operation(Some(&index), || self.index_log(&index, height)).await?;
         observe_interrupted_writes(&self.gateway, height).await?;
         self.gateway.writes.table.set_index(Some(index.clone()));
         self.gateway.set_store_error(Store::KeyIndex, None);
@@ -99,6 +99,76 @@ impl Indexer {
         }
     }
 
+    /// Returns a height above which earlier processes have saved nothing.
+    async fn wait_for_fence(&self) -> anyhow::Result<Height> {
+        let mut status = self.gateway.client.watch_status();
+        if status.borrow().phase == ProducerPhase::Fencing {
+            self.set_pending("waiting for the validators to commit its fence".to_owned());
+        }
+        Ok(status.wait_for(|status| status.phase != ProducerPhase::Fencing).await?.committed_height)
+    }
+
+    /// Repeats `operation` while the disk fails it, and answers reads and retries meanwhile.
+    async fn retry_disk_operation<T, F: Future<Output = anyhow::Result<T>>>(
+        &self,
+        index: Option<&KeyIndex>,
+        operation: impl Fn() -> F,
+    ) -> anyhow::Result<T> {
+        let mut is_read_only = false;
+        loop {
+            let cause = match operation().await {
+                Err(error) if is_disk_error(&error) => format!("{error:#}"),
+                result => return result,
+            };
+            tracing::warn!("new writes are refused: {cause}");
+            self.gateway.set_store_error(Store::KeyIndex, Some(cause));
+            if !is_read_only {
+                self.enter_read_only_mode(index).await?;
+                is_read_only = true;
+            }
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Reads the requests that `index` lacks into memory. The retry of one beyond the limit is refused like a new write.
+    async fn enter_read_only_mode(&self, index: Option<&KeyIndex>) -> anyhow::Result<()> {
+        let first_height = index.map_or(Height(0), KeyIndex::get_height).get_next();
+        let last_height = self.wait_for_fence().await?;
+        let (mut updates, mut requests) =
+            (self.stream_updates(first_height, last_height), SavedRequests::new());
+        while requests.len() < MAX_UNINDEXED_WRITE_COUNT
+            && let Some(result) = updates.next().await
+        {
+            for (identity, receipt) in result?.0.requests {
+                // As in `KeyIndex::find_request`, the first request with a key counts.
+                requests.entry(identity.key_hash).or_insert((identity.records_hash, receipt));
+            }
+        }
+        observe_interrupted_writes(&self.gateway, last_height).await?;
+        self.gateway.writes.table.set_partial_index(index.cloned(), requests);
+        self.gateway.chain_index.allow_reads();
+        Ok(())
+    }
+
+    /// The writer's requests in the order of the log. Each update comes with its last height.
+    fn stream_updates(
+        &self,
+        first_height: Height,
+        last_height: Height,
+    ) -> impl Stream<Item = anyhow::Result<(IndexUpdate, Height)>> {
+        let read_update = move |start: u64| {
+            let (gateway, end) = (self.gateway.clone(), last_height.0.min(start + HEIGHTS_PER_UPDATE - 1));
+            spawn_blocking(move || {
+                read_own_requests(&gateway, start..=end).map(|update| (update, Height(end)))
+            })
+        };
+        let starts = (first_height.0..=last_height.0).step_by(HEIGHTS_PER_UPDATE as usize);
+        stream::iter(starts)
+            .map(read_update)
+            .buffered(self.gateway.payloads.thread_count)
+            .map(|result| result?)
+    }
+
     /// A file from another network, writer or copy of this network would give receipts for unsaved records.
     async fn discard_foreign_index(&self, index: KeyIndex) -> anyhow::Result<KeyIndex> {
         let is_own = |stored: Checkpoint| {
@@ -115,21 +185,13 @@ impl Indexer {
     /// Completes `index` up to `last_height`, with whatever the gateway's writer has saved.
     async fn index_log(&self, index: &KeyIndex, last_height: Height) -> anyhow::Result<()> {
         let (gateway, first_height) = (&self.gateway, index.get_height().get_next());
-        self.set_pending(format!("indexing heights {first_height} to {last_height}"));
         let log = gateway.log.clone();
         spawn_blocking(move || log.write_records(&[])).await??;
         gateway.payloads.fetch_missing(first_height, |block| gateway.has_own_records(block)).await?;
 
-        let read_update = |start: u64| {
-            let (gateway, end) = (gateway.clone(), last_height.0.min(start + HEIGHTS_PER_UPDATE - 1));
-            spawn_blocking(move || {
-                read_own_requests(&gateway, start..=end).map(|update| (update, Height(end)))
-            })
-        };
-        let starts = (first_height.0..=last_height.0).step_by(HEIGHTS_PER_UPDATE as usize);
-        let mut updates = stream::iter(starts).map(read_update).buffered(gateway.payloads.thread_count);
+        let mut updates = self.stream_updates(first_height, last_height);
         while let Some(result) = updates.next().await {
-            let ((update, height), index) = (result??, index.clone());
+            let ((update, height), index) = (result?, index.clone());
             let checkpoint = build_checkpoint(gateway, height, height.max(index.get_anchor_height()))?;
             spawn_blocking(move || index.write_update(&update, checkpoint)).await??;
             report_progress();
@@ -168,6 +230,11 @@ impl Indexer {
         }
         Ok(height)
     }
+}
+
+fn is_disk_error(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(IndexError::Io(_)))
+        || matches!(error.downcast_ref(), Some(StorageError::Io { .. } | StorageError::Failed { .. }))
 }
 
 fn build_checkpoint(gateway: &Gateway, height: Height, anchor_height: Height) -> anyhow::Result<Checkpoint> {

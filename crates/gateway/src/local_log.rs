@@ -4,6 +4,7 @@
 //! disk, and reads stay current while the disk is full. Whatever a crash loses is fetched again.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -29,7 +30,8 @@ pub(crate) struct LocalLog {
     network_id: Digest,
     /// `None` after a failed write, which leaves the file's tail unknown until it is opened again.
     writer: Mutex<Option<Log>>,
-    reader: RwLock<LogReader>,
+    /// `None` until the disk has had space to create the file.
+    reader: RwLock<Option<LogReader>>,
     /// A commit leaves this queue only after `reader` has it.
     unwritten: Mutex<VecDeque<Arc<Commit>>>,
     /// The heights with a batch that this process has found undecodable. Any other stored placeholder is fetched
@@ -47,22 +49,32 @@ impl LocalLog {
         network_id: Digest,
         mut visit_block: impl FnMut(&Block),
     ) -> Result<Self, StorageError> {
-        let log = Log::open_and_visit(directory, network_id, |block| {
+        let mut is_empty = true;
+        let result = Log::open_and_visit(directory, network_id, |block| {
+            is_empty = false;
             visit_block(block);
             report_progress();
-        })?;
+        });
+        let log = match result {
+            Err(StorageError::Io { cause, .. })
+                if is_empty && matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+            {
+                None
+            }
+            result => Some(result?),
+        };
         Ok(Self {
             directory: directory.to_owned(),
             network_id,
-            reader: RwLock::new(log.get_reader()),
-            writer: Mutex::new(Some(log)),
+            reader: RwLock::new(log.as_ref().map(Log::get_reader)),
+            writer: Mutex::new(log),
             unwritten: Mutex::default(),
             placeholder_heights: Mutex::default(),
         })
     }
 
     /// Reads only what has been written.
-    pub fn get_reader(&self) -> LogReader {
+    pub fn get_reader(&self) -> Option<LogReader> {
         self.reader.read().clone()
     }
 
@@ -116,16 +128,20 @@ impl LocalLog {
     pub fn reopen_failed_writer(&self) -> anyhow::Result<()> {
         if self.writer.lock().is_none() {
             let log = Log::open(&self.directory, self.network_id)?;
+            let (height, reader) = (log.get_committed_height(), self.get_reader());
+            anyhow::ensure!(
+                reader.is_some() || height == Height(0),
+                StorageDamage(format!("another process created {LOG_FILE_NAME}, with height {height}"))
+            );
             // The commits that were written before are no longer in memory.
-            let (height, previous_height) =
-                (log.get_committed_height(), self.get_reader().get_committed_height());
+            let previous_height = reader.map_or(Height(0), |reader| reader.get_committed_height());
             anyhow::ensure!(
                 height >= previous_height,
                 StorageDamage(format!(
                     "the height of {LOG_FILE_NAME} fell from {previous_height} to {height}"
                 ))
             );
-            *self.reader.write() = log.get_reader();
+            *self.reader.write() = Some(log.get_reader());
             *self.writer.lock() = Some(log);
         }
         Ok(())
@@ -162,7 +178,8 @@ impl LocalLog {
         let has_payload = |commit: &Commit, index: usize| {
             commit.payloads[index].get(batch_index).is_some_and(Option::is_some)
         };
-        self.find_unwritten(height, has_payload) == Some(true) || self.get_reader().has_data(height)
+        self.find_unwritten(height, has_payload) == Some(true)
+            || self.get_reader().is_some_and(|reader| reader.has_data(height))
     }
 
     /// The payloads of all batches of a committed block; `None` if one has to be fetched.
@@ -173,7 +190,7 @@ impl LocalLog {
     }
 
     pub fn read_written_payloads(&self, height: Height) -> Option<Vec<StoredPayload>> {
-        self.get_reader().read_valid_data(height, |data| match data {
+        self.get_reader()?.read_valid_data(height, |data| match data {
             BlockData::Payloads(payloads) => (!has_placeholder(&payloads)
                 || self.placeholder_heights.lock().contains(&height))
             .then_some(payloads),
@@ -194,12 +211,12 @@ impl LocalLog {
 impl History for LocalLog {
     fn get_latest_proof(&self) -> Option<CommitProof> {
         let unwritten = self.unwritten.lock().back().map(|commit| commit.segment.proof.clone());
-        unwritten.or_else(|| self.get_reader().get_latest_proof())
+        unwritten.or_else(|| self.get_reader()?.get_latest_proof())
     }
 
     fn read_block(&self, height: Height) -> Option<Block> {
         let unwritten = self.find_unwritten(height, |commit, index| commit.segment.blocks[index].clone());
-        unwritten.or_else(|| self.get_reader().read_block(height))
+        unwritten.or_else(|| self.get_reader()?.read_block(height))
     }
 }
 

@@ -34,7 +34,7 @@ pub(crate) async fn write_log(gateway: Arc<Gateway>) -> anyhow::Result<()> {
     loop {
         let log = gateway.log.clone();
         let result = spawn_blocking(move || {
-            if let Some(damage) = log.get_reader().find_new_damage() {
+            if let Some(damage) = log.get_reader().and_then(|reader| reader.find_new_damage()) {
                 anyhow::bail!(StorageDamage(damage.to_string()));
             }
             log.reopen_failed_writer()?;

@@ -107,7 +107,10 @@ impl PayloadStore {
         first_height: Height,
         filter: impl Fn(&Block) -> bool,
     ) -> anyhow::Result<()> {
-        let heights = self.log.get_reader().list_missing_heights(first_height, usize::MAX);
+        let heights = self
+            .log
+            .get_reader()
+            .map_or_else(Vec::new, |reader| reader.list_missing_heights(first_height, usize::MAX));
         let read_error = Mutex::new(None);
         let read_block = |height| {
             self.log.read_committed_block(height).map_err(|error| *read_error.lock() = Some(error)).ok()

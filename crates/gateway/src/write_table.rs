@@ -16,7 +16,10 @@ use crate::identity::{IndexUpdate, RequestIdentity, ShortHash};
 use crate::key_index::{IndexError, KeyIndex};
 
 /// More than the client's queue holds at 400 bytes a record.
-const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
+pub(crate) const MAX_UNINDEXED_WRITE_COUNT: usize = 1 << 20;
+
+/// The records' hash and the receipt of saved requests, by the hash of their key.
+pub(crate) type SavedRequests = HashMap<ShortHash, (ShortHash, Receipt)>;
 
 #[derive(Clone)]
 pub(crate) enum Admission {
@@ -80,8 +83,10 @@ pub(crate) struct WriteTable(Mutex<TableState>);
 
 #[derive(Default)]
 struct TableState {
-    /// Complete, if present. Without it, no key is known to be new, and the gateway is not ready.
+    /// The gateway is ready only while this is present and complete. Otherwise no key is known to be new.
     index: Option<KeyIndex>,
+    /// The requests that follow an incomplete `index` in the log.
+    unstored_requests: SavedRequests,
     /// Changes whenever a key can have left `by_key` for `index`, which outdates a read that did not find it.
     index_version: u64,
     /// For the indexer, which then opens the index again.
@@ -107,8 +112,13 @@ enum Lookup<'a> {
 
 impl WriteTable {
     pub fn set_index(&self, index: Option<KeyIndex>) {
+        self.set_partial_index(index, SavedRequests::new());
+    }
+
+    /// Answers retries only: new writes must stay refused until `set_index` has supplied a complete index.
+    pub fn set_partial_index(&self, index: Option<KeyIndex>, unstored_requests: SavedRequests) {
         let mut state = self.0.lock();
-        (state.index, state.lookup_error) = (index, None);
+        (state.index, state.unstored_requests, state.lookup_error) = (index, unstored_requests, None);
         state.index_version += 1;
     }
 
@@ -150,7 +160,10 @@ impl WriteTable {
                 searched_version != Some(state.index_version) && index.may_contain_key(key_hash)
             };
             let Some(index) = state.index.as_ref().filter(needs_read).cloned() else {
-                return Ok(Lookup::New(state));
+                return Ok(match state.unstored_requests.get(&key_hash) {
+                    Some(&(records_hash, receipt)) => Lookup::Saved { records_hash, receipt },
+                    None => Lookup::New(state),
+                });
             };
             searched_version = Some(state.index_version);
             match MutexGuard::unlocked(&mut state, || index.find_request(key_hash)) {

@@ -9,7 +9,7 @@ pub mod counter_file;
 pub mod event_file;
 
 use std::io::{self, IoSlice, IoSliceMut, Write};
-use std::mem::MaybeUninit;
+use std::mem::{ManuallyDrop, MaybeUninit};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::sync::Arc;
@@ -179,7 +179,8 @@ async fn serve_role(
     let ([peer_listener, http_listener, lock], gateway_files) = receive_descriptors(socket)?;
     // The lock must be held until the process exits, because blocking tasks may still write.
     std::mem::forget(lock);
-    let mut channel = Channel::new(socket.try_clone()?)?;
+    // Dropping a channel shuts down the socket, which `report_failure` needs after an early return.
+    let mut channel = ManuallyDrop::new(Channel::new(socket.try_clone()?)?);
     let NodeLaunch { network_dir, mut config, faults, finding_settings } = channel.receive_message().await?;
     #[cfg(target_env = "gnu")]
     crate::heap::configure_heap(config.identity);
@@ -213,7 +214,7 @@ async fn serve_role(
     channel.send_message(&NodeEvent::Acknowledgement).await?;
     // A separate task, so that the relay is not polled whenever the role wakes.
     let relay = tokio::spawn(relay_messages(
-        channel,
+        ManuallyDrop::into_inner(channel),
         fault_sender,
         reports,
         relay_recorder,

@@ -127,6 +127,11 @@ impl ChainIndex {
         self.readiness.write().set_store_error(store, error);
     }
 
+    /// See [`Readiness::allow_reads`].
+    pub fn allow_reads(&self) {
+        self.readiness.write().allow_reads();
+    }
+
     pub fn read_readiness(&self) -> RwLockReadGuard<'_, Readiness> {
         self.readiness.read()
     }

@@ -41,6 +41,13 @@ impl Readiness {
         if matches!(self, Self::ReadOnly(_)) { Ok(()) } else { self.check_ready() }
     }
 
+    /// Ends the catch-up of a gateway whose key index cannot be stored. Writes stay refused until it is usable.
+    pub fn allow_reads(&mut self) {
+        if let Self::CatchingUp(cause) = self {
+            *self = Self::ReadOnly([(Store::KeyIndex, std::mem::take(cause))].into());
+        }
+    }
+
     /// Records why `store` is unusable, or with `None` that it is usable. A gateway has caught up once its key
     /// index is complete.
     pub fn set_store_error(&mut self, store: Store, error: Option<String>) {
@@ -87,6 +94,7 @@ mod tests {
     fn supersession_is_final() {
         let mut readiness = Readiness::Superseded("generation 2".to_owned());
         readiness.set_store_error(Store::KeyIndex, None);
+        readiness.allow_reads();
         assert!(readiness.check_readable().is_err());
     }
 }

@@ -18,7 +18,8 @@ use wildgate_control::lock::DirectoryLock;
 use wildgate_control::signals::signal_process_and_group;
 use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{
-    DataDir, PRIVATE_DIRECTORY_MODE, create_directories, describe_exit, open_log, remove_directory,
+    DataDir, PRIVATE_DIRECTORY_MODE, create_directories, describe_exit, ignore_not_found, open_log,
+    remove_directory,
 };
 use wildgate_node::heap::{TUNABLES_VARIABLE, build_heap_tunables};
 use wildgate_node::node_process::{Channel, NODE_COMMAND, NodeEvent, NodeLaunch, send_descriptors};
@@ -143,6 +144,8 @@ struct NodeTask {
     process: Option<Process>,
     has_started: bool,
     has_failed: bool,
+    /// The last start could not create the node's directory, as on a full disk.
+    is_directory_missing: bool,
     /// The counters of this node's earlier processes.
     past_counters: BTreeMap<String, u64>,
 }
@@ -164,6 +167,7 @@ pub(crate) fn spawn_node(
         process: None,
         has_started: false,
         has_failed: false,
+        is_directory_missing: false,
         past_counters: BTreeMap::new(),
     };
     tokio::spawn(task.follow_directives(directives));
@@ -255,7 +259,10 @@ impl NodeTask {
             Ok(NodeEvent::Failure(cause)) => process.reported_failure = Some(cause),
             Err(_) => {
                 if let Some(cause) = process.reported_failure.take() {
-                    anyhow::bail!(cause);
+                    // A starting process fails at the loss of its directory before the periodic check.
+                    self.check_directory().await?;
+                    anyhow::ensure!(self.process.is_none(), cause);
+                    return Ok(());
                 }
                 // This does not change the status of a process that is already exiting.
                 process.child.start_kill()?;
@@ -267,8 +274,24 @@ impl NodeTask {
         Ok(())
     }
 
+    /// Returns the inode, or 0 if another program has already removed the directory.
+    fn create_directory(&self) -> Result<u64> {
+        let path = &self.config.data_dir;
+        create_directories(path, PRIVATE_DIRECTORY_MODE)
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        Ok(ignore_not_found(path.metadata())?.map_or(0, |metadata| metadata.ino()))
+    }
+
     /// A process follows its directory when that is moved, and cannot tell.
     async fn check_directory(&mut self) -> Result<()> {
+        // Only a gateway resumes after a full disk without `heal`.
+        if self.is_directory_missing
+            && matches!(self.config.identity, Peer::Producer(_))
+            && self.environment.lock.check_held().is_ok()
+            && self.create_directory().is_ok()
+        {
+            (self.is_directory_missing, self.has_failed) = (false, false);
+        }
         let path = &self.config.data_dir;
         let is_moved = |process: &Process| match path.metadata() {
             Ok(metadata) => metadata.ino() != process.directory_inode,
@@ -326,9 +349,9 @@ impl NodeTask {
         let is_first_start = self.directive.is_first_start && !self.has_started;
         self.status.send_modify(|status| status.is_state_lost |= !has_data && !is_first_start);
         self.has_started = true;
-        create_directories(&self.config.data_dir, PRIVATE_DIRECTORY_MODE)
-            .with_context(|| format!("cannot create {}", self.config.data_dir.display()))?;
-        let directory_inode = self.config.data_dir.metadata()?.ino();
+        let result = self.create_directory();
+        self.is_directory_missing = result.is_err();
+        let directory_inode = result?;
         let (socket, child_socket) = UnixStream::pair()?;
         send_descriptors(
             &socket,

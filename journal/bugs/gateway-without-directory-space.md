@@ -1,0 +1,12 @@
+# A gateway without space for its directory does not start
+
+Partly open.
+
+- **Found by** a model, while fixing [a find](restart-on-full-disk-refuses-reads.md) of the model tester `annals`.
+- **Symptom.** After a wipe on a file system too full for `mkdir`, the gateway closed all connections, and stayed `failed` until `heal`.
+- **Cause.** The supervisor never repeated a failed start.
+- **Fix.** It tries to create a gateway's directory once per second, and then starts the process.
+- **Open.** Until then no read is answered. A process reaches all of its files through its working directory, so it cannot run without
+  one; changing that was not attempted. With an inode for the directory but none for its files, the process exits and needs `heal`.
+- **Cost.** None.
+- **Tests.** `test_gateway_without_directory_space_stays_failed`; `test_gateway_without_directory_space_refuses_reads` is expected to fail.
