@@ -8,7 +8,7 @@ directory, and after a pause of the operators.
 **Cause:** A writer without uncovered draws sends no reading. An operator could not tell that from a reading in transit, so only a timeout ended its wait.
 
 **Fix:** An operator sends `HeightRequest` to a writer at each connection and at the start of each wait. Once its fence is committed, the writer replies with its
-verified height, which the operator applies as a reading's. The wait ends when every gateway and every connected embedded client has replied.
+verified height, which the operator applies as a reading's, [if it is a gateway](stale-writer-exempts-known-draw.md). The wait ends when every gateway and every connected embedded client has replied.
 A height applies only to rounds that are listed afterwards, so it exempts no draw on a known value.
 
 **Cost:** Two small messages per connection, added to the unreleased wire version 6. The timeouts remain while a gateway is down or cannot commit its fence.

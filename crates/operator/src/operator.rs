@@ -270,9 +270,12 @@ impl Operator {
             (Peer::Operator(sender), Message::DriftEnd) => {
                 self.drift_steps[sender.to_usize()] = DriftSteps::default()
             }
-            (Peer::Producer(_), &Message::HeightReply { request_id, height, anchor }) => {
-                self.saved_height = self.saved_height.max(height);
-                self.anchors.insert_anchor(anchor);
+            (Peer::Producer(writer), &Message::HeightReply { request_id, height, anchor }) => {
+                // An embedded client can outlive a restore, and then has the height of an abandoned chain.
+                if writer.0 < self.reading_wait.gateway_count {
+                    self.saved_height = self.saved_height.max(height);
+                    self.anchors.insert_anchor(anchor);
+                }
                 if self.reading_wait.record_reply(peer, request_id) && self.faults.stall.is_none() {
                     self.repeat_requests(unix_ms);
                 }

@@ -353,8 +353,18 @@ fn a_drift_waits_for_a_connected_embedded_client() {
     let mut cluster = resume_with_drift(1);
     connect_writer(&mut cluster, SECOND_WRITER);
     answer_height_requests(&mut cluster, PRODUCER, 5);
+    cluster.operators.iter_mut().for_each(|operator| operator.record_readings(&build_list(7)));
     answer_height_requests(&mut cluster, SECOND_WRITER, 7);
     assert_eq!(get_drift_height(&cluster), Some(7));
+}
+
+#[test]
+fn the_height_reply_of_an_embedded_client_exempts_no_draw() {
+    let mut cluster = resume_with_drift(1);
+    connect_writer(&mut cluster, SECOND_WRITER);
+    answer_height_requests(&mut cluster, SECOND_WRITER, 216);
+    answer_height_requests(&mut cluster, PRODUCER, 5);
+    assert_eq!(get_drift_height(&cluster), Some(5));
 }
 
 #[test]
@@ -378,6 +388,7 @@ fn a_running_gateway_exempts_the_draws_of_an_absent_one() {
 fn the_anchor_of_a_height_reply_confirms_a_stored_leak_height() {
     for (process_nonce, expected) in [(1, 7), (2, 0)] {
         let mut cluster = Cluster::new();
+        cluster.operators.iter_mut().for_each(|operator| operator.set_gateway_count(1));
         connect_writer(&mut cluster, PRODUCER);
         answer_height_requests(&mut cluster, PRODUCER, 1);
         let (mut cluster, mut list) = (leak_round_and_restart(cluster), build_list(7));
