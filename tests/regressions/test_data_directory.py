@@ -289,22 +289,50 @@ def test_bench_writes_nothing_to_another_network_on_its_port(stack, network, cre
     assert not wait_until(lambda: other.get_status()["record_count"], 5)
 
 
-@pytest.mark.parametrize("fault", [["gateway_crash"], ["crash", "--validators", 3]], ids=["gateway", "validator"])
-def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
-    network = start_network(validator_count=8)
+def restore_backup_with_wipe(network, backup_path, fault, stop_network):
+    """The backup has 10 of the 20 records."""
     network.save_values(range(10))
     network.require_command("fault", *fault, "--disk", "wipe")
-    network.stop_nodes()
-    shutil.copytree(network.directory, tmp_path / "backup")
+    stop_network()
+    shutil.copytree(network.directory, backup_path)
     network.start_nodes()
     network.require_command("status", "--wait", "60s")
     network.save_values(range(10, 20))
     network.stop_nodes()
-    shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    shutil.copytree(backup_path, network.directory, dirs_exist_ok=True)
+
+
+@pytest.mark.open_bug("the launch has undone the restore")
+def test_restore_of_killed_network_keeps_log_of_wiped_node(network, tmp_path):
+    restore_backup_with_wipe(network, tmp_path / "backup", ["gateway_crash"], network.kill_nodes)
+    network.assert_launch()
+    assert network.read_values() == list(range(10)), "the launch has undone the restore"
+
+
+@pytest.mark.parametrize("fault", [["gateway_crash"], ["crash", "--validators", 3]], ids=["gateway", "validator"])
+def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
+    network = start_network(validator_count=8)
+    restore_backup_with_wipe(network, tmp_path / "backup", fault, network.stop_nodes)
     assert network.run_command("audit").returncode == 2
     network.assert_launch()
     assert network.read_values() == list(range(10))
     network.assert_command("audit")
+
+
+def test_launch_deletes_returned_validator_logs(network, tmp_path):
+    network.save_values(range(10))
+    network.require_command("fault", "gateway_crash")
+    height = network.get_state()["validators"][0]["report"]["committed_height"]
+    has_advanced = wait_until(
+        lambda: network.get_state()["validators"][0]["report"]["committed_height"] > height + 3, 60
+    )
+    require_setup(has_advanced, "the validators have not passed the gateway's height")
+    (network.directory / "validators").rename(tmp_path / "volume")
+    network.stop_nodes()
+    shutil.rmtree(network.directory / "validators", ignore_errors=True)
+    (tmp_path / "volume").rename(network.directory / "validators")
+    network.assert_launch()
+    assert network.read_values() == list(range(10))
 
 
 def test_launch_keeps_earlier_log_of_wiped_node(network, tmp_path):
@@ -316,6 +344,7 @@ def test_launch_keeps_earlier_log_of_wiped_node(network, tmp_path):
     network.require_command("fault", "gateway_crash", "--disk", "wipe")
     network.stop_nodes()
     shutil.copytree(tmp_path / "backup", directory)
+    network.assert_command("audit")
     with (directory / "chain.log").open("rb") as log:
         network.assert_launch()
         assert os.fstat(log.fileno()).st_nlink == 1, "the launch removed the restored log"

@@ -93,13 +93,15 @@ impl LocalLogs {
         loop {
             let is_last_attempt = Instant::now() >= deadline;
             let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
-            if let Some(NodeLog { owner, .. }) =
-                logs.logs.iter().find(|log| history.empty_nodes.contains(&log.owner))
+            let is_wiped = |head: &&Head| history.empty_nodes.contains(&head.owner);
+            if let Some(Head { owner, .. }) =
+                logs.heads.iter().max_by_key(|head| (head.height, !is_wiped(head))).filter(is_wiped)
             {
                 let cause = "as after a restore over the directory; audit it after `wildgate up`";
-                return Err(
-                    anyhow!("{owner} has a log that it lacked when the network stopped, {cause}").into()
-                );
+                return Err(anyhow!(
+                    "{owner} was wiped when the network stopped, but has the longest log, {cause}"
+                )
+                .into());
             }
             logs.receipt_height = *receipt_height.get_or_insert_with(|| {
                 // A gateway's last confirmations before a stop may be only in its directory.

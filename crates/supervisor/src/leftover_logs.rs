@@ -5,8 +5,9 @@
 use anyhow::Result;
 use wildgate_control::history::MachineHistory;
 use wildgate_node::data_dir::{DataDir, remove_directory};
-use wildgate_types::{Committee, Height, Peer};
+use wildgate_types::{Committee, Peer};
 
+use crate::log_alignment::count_intact_logs;
 use crate::node_log::NodeLog;
 
 /// Empties `history.empty_nodes`, and wipes each of them again whose log is ahead of all others. An earlier log stays,
@@ -16,22 +17,26 @@ pub(crate) fn remove_leftover_logs(
     data_dir: &DataDir,
     history: &mut MachineHistory,
 ) -> Result<()> {
-    let read_height = |&node: &Peer| -> Result<Option<Height>> {
-        Ok(NodeLog::open_log(committee, data_dir, node)?.and_then(|log| Some(log.certificate?.vote.height)))
-    };
+    let open_log = |&node: &Peer| NodeLog::open_log(committee, data_dir, node).transpose();
+    let get_height = |log: &NodeLog| log.certificate.as_ref().map(|certificate| certificate.vote.height);
     let empty_nodes = std::mem::take(&mut history.empty_nodes);
-    let heights: Vec<_> = empty_nodes.iter().map(read_height).collect::<Result<_>>()?;
-    if heights.iter().all(Option::is_none) {
+    let logs: Vec<_> = empty_nodes.iter().filter_map(open_log).collect::<Result<_>>()?;
+    if logs.is_empty() {
         return Ok(());
     }
-    let other_heights: Vec<_> =
-        history.started_nodes.difference(&empty_nodes).map(read_height).collect::<Result<_>>()?;
-    let max_height = other_heights.into_iter().max().flatten();
-    // Otherwise the other logs are not those of the last stop, and a later log may be the only copy of a record.
-    if max_height >= Some(history.get_confirmed_height()) {
-        for (node, _) in empty_nodes.into_iter().zip(heights).filter(|(_, height)| *height > max_height) {
-            tracing::warn!("{node} had no files when the network stopped; those of a later run are removed");
-            remove_directory(&data_dir.get_node_dir(node))?;
+    let other_logs: Vec<_> =
+        history.started_nodes.difference(&empty_nodes).filter_map(open_log).collect::<Result<_>>()?;
+    let max_height = other_logs.iter().filter_map(get_height).max();
+    // Otherwise the other logs cannot resume the last stop, and a later log may be the only copy of a record.
+    if count_intact_logs(&other_logs) >= committee.get_quorum()
+        && max_height >= Some(history.get_confirmed_height())
+    {
+        for log in logs.iter().filter(|log| get_height(log) > max_height) {
+            tracing::warn!(
+                "{} was wiped when the network stopped; its files of a later run are removed",
+                log.owner
+            );
+            remove_directory(&log.directory)?;
         }
     }
     Ok(())

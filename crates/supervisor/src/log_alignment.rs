@@ -47,7 +47,7 @@ fn count_outdated_logs(logs: &[NodeLog], source: &NodeLog, hostile: &BTreeSet<u1
     honest_count - current_logs.len()
 }
 
-fn count_intact_logs(logs: &[NodeLog]) -> usize {
+pub(crate) fn count_intact_logs(logs: &[NodeLog]) -> usize {
     logs.iter().filter(|log| log.get_intact_state().is_some()).count()
 }
 

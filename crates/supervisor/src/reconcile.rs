@@ -444,7 +444,10 @@ impl Supervisor {
             if !self.get_settings().is_spread() {
                 let is_empty =
                     |node: &Peer| matches!(self.environment.data_dir.has_node_data(*node), Ok(false));
-                history.empty_nodes = history.started_nodes.iter().copied().filter(is_empty).collect();
+                // Files can also be absent because their volume is unreachable.
+                let wiped =
+                    state.nodes.iter().filter(|(_, node)| node.handle.directive.borrow().disk == Disk::Wipe);
+                history.empty_nodes = wiped.map(|(identity, _)| *identity).filter(is_empty).collect();
             }
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
         }
