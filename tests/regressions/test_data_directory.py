@@ -321,6 +321,8 @@ def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
 
 def test_launch_deletes_returned_validator_logs(network, tmp_path):
     network.save_values(range(10))
+    # The gateway's log must reach its last receipt.
+    time.sleep(1.5)
     network.require_command("fault", "gateway_crash")
     height = network.get_state()["validators"][0]["report"]["committed_height"]
     has_advanced = wait_until(
