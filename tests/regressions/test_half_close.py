@@ -402,6 +402,20 @@ def test_closed_stream_hides_abandoned_write(stack, network, is_proxied, close_d
     assert wait_until(lambda: is_reported(network, "abandoned_write"), 30), "the lost write passed as read"
 
 
+def test_half_closed_stream_hides_duplicate_write(stack, run):
+    run.save_records([build_bet("first")])
+    spectator = stack.enter_context(send_read(run.get_url(), "/v1/records/stream?from=0"))
+    events = (line for line in stack.enter_context(spectator.makefile("rb")) if line.startswith(b"data:"))
+    next(events)
+    spectator.shutdown(socket.SHUT_WR)
+    run.lose_receipt()
+    run.save_records(key="second")
+    # The gateway ends the stream instead if the FIN is over 250 ms after the request.
+    next(events, None)
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({"duplicate_write": 1}, 0)
+
+
 def test_cancelled_stream_hides_abandoned_write(stack, network):
     """The app leaves before the response, so the proxy's FIN accompanies the request."""
     network.lose_receipt()

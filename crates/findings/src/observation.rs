@@ -54,6 +54,8 @@ pub enum Observation {
     ReadUnconfirmed {
         filter: ReadFilter,
         positions: Range<u64>,
+        /// The height of the log at the response; `None` for a stream, which is no lookup.
+        lookup_height: Option<Height>,
     },
     /// An operator's copy of an observation of `gateway`, which is on another machine.
     Replicated {

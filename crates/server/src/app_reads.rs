@@ -191,7 +191,7 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         None => {}
     }
     match position {
-        Some(position) if is_unconfirmed => observer.observe_unconfirmed_lookup(position, get_unix_time_ms()),
+        Some(position) if is_unconfirmed => observer.observe_unconfirmed_lookup(position, state.get_moment()),
         Some(position) => observer.observe_lookup(position, state.get_moment().height),
         None => {}
     }

@@ -88,7 +88,7 @@ impl ObservedStream {
         let positions = self.sent_position..self.position.load(Ordering::Relaxed).max(self.sent_position);
         self.sent_position = positions.end;
         if is_unconfirmed {
-            self.observer.observe_unconfirmed_entries(filter, positions, unix_ms);
+            self.observer.observe_unconfirmed_entries(filter, positions, None, unix_ms);
         } else {
             let cursor = ReadCursor::Stream { filter, start, position: self.position.clone() };
             self.observer.observe_read(cursor, Moment { unix_ms, ..Moment::default() });

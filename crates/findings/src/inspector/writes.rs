@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
-use rangemap::{RangeMap, RangeSet};
+use rangemap::RangeMap;
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position};
 
@@ -22,6 +22,8 @@ const MIN_DELAYED_WAIT_MS: u64 = 400;
 const MIN_RETRY_WAIT_MS: u64 = 1_200;
 /// Equal records that are saved later than this after the last attempt are no retry.
 const COPY_PERIOD_MS: u64 = 60_000;
+/// Replaces the `lookup_height` of a stream. No copy is above it.
+const NO_LOOKUP_HEIGHT: Height = Height(u64::MAX);
 
 /// By position, the gateway and the `crash_height` of each `Observation::BatchInterrupted`.
 type InterruptedBatches = RangeMap<u64, (Peer, Height)>;
@@ -282,8 +284,8 @@ pub(super) struct LostWrites {
     /// The retries of other keys. One can end before the first attempt does.
     early_retries: RecentMap<(Peer, u64), Retries, { 1 << 17 }>,
     interrupted_batches: InterruptedBatches,
-    /// The positions of each `Observation::ReadUnconfirmed`.
-    unconfirmed_reads: RecentMap<ReadFilter, RangeSet<u64>, { 1 << 16 }>,
+    /// By position, the lowest `lookup_height` of an `Observation::ReadUnconfirmed`.
+    unconfirmed_reads: RecentMap<ReadFilter, RangeMap<u64, Height>, { 1 << 16 }>,
 }
 
 impl LostWrites {
@@ -361,8 +363,14 @@ impl LostWrites {
                     write.subject.reads.entry(gateway).or_default().is_served = true;
                 }
             }
-            Observation::ReadUnconfirmed { filter, ref positions } => {
-                self.unconfirmed_reads.get_or_default(filter).insert(positions.clone())
+            Observation::ReadUnconfirmed { filter, ref positions, lookup_height } => {
+                let height = lookup_height.unwrap_or(NO_LOOKUP_HEIGHT);
+                let reads = self.unconfirmed_reads.get_or_default(filter);
+                let earlier_reads = reads.overlapping(positions).filter(|(_, other)| **other < height);
+                let earlier_reads =
+                    Vec::from_iter(earlier_reads.map(|(range, other)| (range.clone(), *other)));
+                reads.insert(positions.clone(), height);
+                reads.extend(earlier_reads);
             }
             Observation::BatchInterrupted { ref positions, crash_height } => {
                 self.interrupted_batches.insert(positions.clone(), (gateway, crash_height));
@@ -478,25 +486,34 @@ impl LostWrites {
         };
         let writes = self.by_position.values().filter(is_relevant);
         let judge_write = |write: &LostWrite| match write.judge_write(options) {
-            Judgement::Defect(_) if self.has_unconfirmed_read(&write.subject, |_| true) => {
-                Judgement::Undecidable
-            }
+            Judgement::Defect(_) if self.may_be_resolved_by_read(write) => Judgement::Undecidable,
             judgement => judgement,
         };
         writes.map(move |write| (write.subject.list_keys(), judge_write(write)))
     }
 
-    /// Whether a page of draws with `draw` may not have reached its client.
-    pub fn has_unconfirmed_listing(&self, draw: &Subject) -> bool {
-        self.has_unconfirmed_read(draw, |filter| filter.is_for_draws())
+    /// Whether `write` has no finding if an unconfirmed read has reached its client.
+    fn may_be_resolved_by_read(&self, write: &LostWrite) -> bool {
+        self.find_unconfirmed_height(&write.subject, |_| true).is_some_and(|height| {
+            !write.is_duplicated() || write.copies.values().any(|copy| height < copy.height)
+        })
     }
 
-    fn has_unconfirmed_read(&self, subject: &Subject, is_selected: fn(&&ReadFilter) -> bool) -> bool {
-        subject.create_probe().is_some_and(|probe| {
-            let filters = probe.filters.iter().filter(is_selected);
-            let mut reads = filters.filter_map(|filter| self.unconfirmed_reads.get_value(filter));
-            reads.any(|positions| positions.overlaps(&probe.positions))
-        })
+    /// Whether a page of draws with `draw` may not have reached its client.
+    pub fn has_unconfirmed_listing(&self, draw: &Subject) -> bool {
+        self.find_unconfirmed_height(draw, |filter| filter.is_for_draws())
+            .is_some_and(|height| height != NO_LOOKUP_HEIGHT)
+    }
+
+    fn find_unconfirmed_height(
+        &self,
+        subject: &Subject,
+        is_selected: fn(&&ReadFilter) -> bool,
+    ) -> Option<Height> {
+        let probe = subject.create_probe()?;
+        let filters = probe.filters.iter().filter(is_selected);
+        let reads = filters.filter_map(|filter| self.unconfirmed_reads.get_value(filter));
+        reads.flat_map(|heights| heights.overlapping(&probe.positions)).map(|(_, height)| *height).min()
     }
 
     fn find_write(&self, position: Position) -> Option<&LostWrite> {

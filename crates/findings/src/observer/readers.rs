@@ -522,21 +522,36 @@ impl NodeObserver {
     pub fn observe_unconfirmed_read(&self, cursor: ReadCursor, now: Moment) {
         match cursor {
             ReadCursor::Page { filter, positions, entry_end, .. } if entry_end > positions.start => {
-                self.observe_unconfirmed_entries(filter, positions.start..entry_end, now.unix_ms);
+                self.observe_unconfirmed_entries(
+                    filter,
+                    positions.start..entry_end,
+                    Some(now.height),
+                    now.unix_ms,
+                );
             }
             cursor => self.observe_read(cursor, now),
         }
     }
 
     /// The same, for `observe_lookup`.
-    pub fn observe_unconfirmed_lookup(&self, position: u64, unix_ms: u64) {
-        self.observe_unconfirmed_entries(ReadFilter::hash_labels([], false), position..position + 1, unix_ms);
+    pub fn observe_unconfirmed_lookup(&self, position: u64, now: Moment) {
+        let filter = ReadFilter::hash_labels([], false);
+        self.observe_unconfirmed_entries(filter, position..position + 1, Some(now.height), now.unix_ms);
     }
 
     /// The entries at `positions` that pass `filter` were sent to a client that may have left.
-    pub fn observe_unconfirmed_entries(&self, filter: ReadFilter, positions: Range<u64>, unix_ms: u64) {
+    pub fn observe_unconfirmed_entries(
+        &self,
+        filter: ReadFilter,
+        positions: Range<u64>,
+        lookup_height: Option<Height>,
+        unix_ms: u64,
+    ) {
         if !positions.is_empty() {
-            self.record_observation(Observation::ReadUnconfirmed { filter, positions }, unix_ms);
+            self.record_observation(
+                Observation::ReadUnconfirmed { filter, positions, lookup_height },
+                unix_ms,
+            );
         }
     }
 

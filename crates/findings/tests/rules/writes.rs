@@ -5,7 +5,7 @@ use wildgate_findings::{
     FaultEffect, FaultSpan, LossCause, Observation, ReadCursor, ReadFilter, Refusal, RefusedRequest,
 };
 use wildgate_payload::LabelFilter;
-use wildgate_types::{Peer, ValidatorIndex};
+use wildgate_types::{Height, Peer, ValidatorIndex};
 
 use crate::network::*;
 
@@ -482,5 +482,26 @@ fn short_attempt_is_no_cancellation_after_retries_or_under_a_delaying_fault() {
         network.advance_time(100_000);
         let expected = Vec::from_iter(is_abandoned.then(|| (AbandonedWrite, vec![0])));
         assert_eq!(network.exit_app(), expected, "wait_ms={wait_ms} has_fault={has_fault}");
+    }
+}
+
+#[test]
+fn unconfirmed_read_makes_a_duplicate_unchecked_only_if_it_is_a_lookup_before_the_copy() {
+    for (lookup_heights, expected_counts) in [
+        (vec![None], (1, 0)),
+        (vec![Some(2)], (1, 0)),
+        (vec![Some(1)], (0, 1)),
+        (vec![None, Some(1), Some(2), None], (0, 1)),
+    ] {
+        let mut network = lose_first_bets(&[1]);
+        network.save_record(create_bet("t", 1));
+        let filter = ReadFilter::new(&LabelFilter::new(None, None), false);
+        for height in &lookup_heights {
+            network.get_observer(GATEWAY).observe_unconfirmed_entries(filter, 0..1, height.map(Height), 20);
+        }
+        network.advance_time(5_000);
+        let (list, _) = network.list_findings(None, true);
+        let counts = (list.findings.len(), list.unchecked_request_count);
+        assert_eq!(counts, expected_counts, "lookup_heights={lookup_heights:?}");
     }
 }
