@@ -86,6 +86,12 @@ impl NodeClocks {
         get_width_ms(source).saturating_add(get_width_ms(target))
     }
 
+    /// The lower bound of `convert_time`.
+    pub(crate) fn compute_earliest_time(&self, unix_ms: u64, source: Peer, target: Peer) -> u64 {
+        self.compute_latest_time(unix_ms, source, target)
+            .saturating_sub(self.compute_error_ms(source, target))
+    }
+
     /// The upper bound of `convert_time`.
     pub(crate) fn compute_latest_time(&self, unix_ms: u64, source: Peer, target: Peer) -> u64 {
         if self.machine_indexes.get(&source) == self.machine_indexes.get(&target) {

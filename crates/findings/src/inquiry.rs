@@ -51,11 +51,13 @@ pub struct InquiryAnswer {
     pub dropped_count: u64,
     /// For each probe.
     pub reads: Vec<ReadSummary>,
-    /// The positions of the inquiry's bets whose first attempt this gateway got before their draw, or at
-    /// whose arrival the draw was ready on this gateway, or scheduled and not due.
+    /// The positions of the inquiry's bets at whose arrival the draw was ready on this gateway, or at one of whose
+    /// attempts it was scheduled and not due.
     pub deferred_bets: BTreeSet<Position>,
-    /// The positions of those at whose arrival this gateway had committed their draw.
-    pub preceded_bets: BTreeSet<Position>,
+    /// By the position of a bet, when this gateway committed its draw.
+    pub commit_times: BTreeMap<Position, u64>,
+    /// By the position of a bet, the earliest arrival at this gateway of an attempt that may have preceded its draw.
+    pub attempt_times: BTreeMap<Position, u64>,
     /// The positions of those that it can decide only once it has read the other gateways' batches, or with `may_claim`.
     pub undecided_bets: BTreeSet<Position>,
     /// The positions of those that it would explain with `may_claim`.

@@ -15,7 +15,8 @@ use wildgate_findings::{
 use wildgate_node::{AppRecorder, NodeConfig, get_unix_time_ms};
 use wildgate_payload::Record;
 use wildgate_server::{
-    ChainIndex, HalfClose, Readiness, check_delivery, describe_refusal, measure_request_age,
+    ChainIndex, HalfClose, Readiness, check_delivery, describe_refusal, measure_earliest_arrival,
+    measure_request_age,
 };
 use wildgate_types::{Height, History, Peer, Position, TokenBucket};
 
@@ -168,9 +169,15 @@ impl AppObserver {
 
     /// A fault has refused or held an attempt with these `records`, or its connection has ended before its turn.
     pub fn observe_deferral(&self, key: Option<&str>, records: &[Record]) {
-        let unix_ms = get_unix_time_ms();
-        let age_ms = measure_request_age(false).end().as_millis() as u64;
-        self.recorder.observer.observe_deferral(key, records, unix_ms.saturating_sub(age_ms));
+        self.recorder.observer.observe_deferral(key, records, measure_earliest_arrival());
+    }
+
+    pub fn observe_refused_records(&self, write: &ArrivedWrite, problem: &Problem) {
+        // In a stale log, a ready draw is still pending.
+        if problem.fault_id.is_some() && self.chain_index.read_readiness().check_readable().is_ok() {
+            let is_keyed = write.key_hash.is_some();
+            self.recorder.observer.observe_refused_records(&write.notable, is_keyed, write.start.unix_ms);
+        }
     }
 
     /// Returns `problem`, with a longer `Retry-After` for a retry loop.

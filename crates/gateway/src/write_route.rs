@@ -69,7 +69,9 @@ pub(crate) async fn post_records(
     let reports_commit = !remote_nodes.is_empty() && write.as_ref().is_ok_and(has_draw);
     let admit_write = |write: ParsedWrite| {
         let arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
-        let (admission, faults) = gateway.request_faults.admit_write(&gateway.writes, write, &body)?;
+        let result = gateway.request_faults.admit_write(&gateway.writes, write, &body);
+        let (admission, faults) =
+            result.inspect_err(|problem| gateway.app_observer.observe_refused_records(&arrival, problem))?;
         let hold = faults.as_ref().and_then(|faults| faults.hold);
         Ok((gateway.app_observer.watch_admission(arrival, &admission, hold), admission, faults))
     };

@@ -20,6 +20,7 @@ use wildgate_findings::{
 use wildgate_node::{AppRecorder, HttpAccess, get_unix_time_ms};
 use wildgate_types::{Height, Position, Round};
 
+use crate::arrival::measure_earliest_arrival;
 use crate::half_close::{
     HalfClose, cancel_timeout_callback, check_delivery, get_half_close, set_timeout_callback,
 };
@@ -96,6 +97,7 @@ pub fn describe_refusal(problem: &Problem, is_from_sdk: bool) -> Option<Refusal>
         retry_after_s: problem.get_retry_after_s().map(|seconds| if is_from_sdk { 0 } else { seconds })?,
         fault_id: problem.fault_id,
         connection_id: get_connection_id()?,
+        arrival_unix_ms: measure_earliest_arrival(),
         unix_ms: get_unix_time_ms(),
     })
 }

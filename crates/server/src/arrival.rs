@@ -8,6 +8,7 @@ use std::os::fd::AsFd;
 use std::time::{Duration, Instant};
 
 use rustix::io::ioctl_fionread;
+use wildgate_node::get_unix_time_ms;
 use wildgate_transport::read_connection_age;
 
 use crate::connection::MAX_CONNECTION_BUFFER_BYTES;
@@ -235,6 +236,11 @@ pub fn measure_request_age(includes_tick: bool) -> RangeInclusive<Duration> {
     let (earliest_arrival, read_time) = times.unwrap_or((now, now));
     let min_age = (now - read_time).max(socket_wait.saturating_sub(MAX_TICK_DURATION));
     min_age..=earliest_arrival.elapsed().max(if includes_tick { socket_wait } else { min_age })
+}
+
+/// The earliest Unix time, in milliseconds, at which the calling handler's request can have arrived.
+pub fn measure_earliest_arrival() -> u64 {
+    get_unix_time_ms().saturating_sub(measure_request_age(true).end().as_millis() as u64)
 }
 
 #[cfg(test)]

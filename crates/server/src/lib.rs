@@ -41,7 +41,7 @@ mod thread_pool;
 mod view_history;
 
 pub use app_reads::{ObservedNode, describe_answer, describe_refusal, observe_app_reads};
-pub use arrival::{detect_suspensions, measure_request_age};
+pub use arrival::{detect_suspensions, measure_earliest_arrival, measure_request_age};
 pub use backlog::LISTEN_BACKLOG;
 pub use budget::ResponseBudget;
 pub use connection::{UnservedRequest, create_connection_reset};

@@ -31,7 +31,7 @@ struct LateBet {
     /// The gateway that saved it, on whose clock the times of `probe` are.
     source: Peer,
     observed_unix_ms: u64,
-    /// The gateways that have not seen an attempt of it before the draw.
+    /// The gateways that have given their final answer.
     gateways: BTreeSet<Peer>,
     /// Whether one of them may have been down at such an attempt.
     is_unchecked: bool,
@@ -39,6 +39,28 @@ struct LateBet {
     is_confirmed: bool,
     /// The gateway whose probe has `may_claim`.
     claimant: Option<Peer>,
+    /// Of each gateway that has answered or gets no probe, when it is known to have committed the draw.
+    commit_times: BTreeMap<Peer, Option<u64>>,
+    /// The gateway and the earliest arrival of each attempt that none of `commit_times` precedes.
+    timely_attempts: Vec<(Peer, u64)>,
+}
+
+impl LateBet {
+    fn add_times(&mut self, gateway: Peer, answer: &InquiryAnswer, clocks: &NodeClocks) {
+        let position = &self.probe.position;
+        self.commit_times.insert(gateway, answer.commit_times.get(position).copied());
+        self.timely_attempts.extend(answer.attempt_times.get(position).map(|unix_ms| (gateway, *unix_ms)));
+        self.timely_attempts.retain(|&(source, attempt_ms)| {
+            self.commit_times.iter().all(|(target, commit_ms)| {
+                commit_ms
+                    .is_none_or(|unix_ms| clocks.compute_earliest_time(attempt_ms, source, *target) < unix_ms)
+            })
+        });
+    }
+
+    fn may_be_timely(&self) -> bool {
+        !self.timely_attempts.is_empty()
+    }
 }
 
 /// A draw, and the first later record that may be a defect.
@@ -141,6 +163,8 @@ impl SuspectDraws {
             Observation::BetAfterDraw { draw, bet: probe, is_overdue } => {
                 let key = (draw.position, FindingName::BetAfterDraw);
                 let gateways = BTreeSet::from_iter((!probe.is_provisional).then_some(gateway));
+                let commit_times = gateways.iter().map(|gateway| (*gateway, None)).collect();
+                let attempt = probe.is_draw_unseen.then_some((gateway, probe.get_earliest_arrival()));
                 let bet = (
                     probe.position,
                     LateBet {
@@ -151,6 +175,8 @@ impl SuspectDraws {
                         is_unchecked: false,
                         is_confirmed: false,
                         claimant: None,
+                        commit_times,
+                        timely_attempts: Vec::from_iter(attempt),
                     },
                 );
                 if let Some(SuspicionKind::LateBets { bets }) =
@@ -192,8 +218,8 @@ impl SuspectDraws {
             SuspicionKind::LateBets { bets } => Some(bets.values()),
             _ => None,
         });
-        let convert_probe = |&LateBet { probe, source, claimant, .. }: &LateBet| BetProbe {
-            may_claim: claimant == Some(gateway),
+        let convert_probe = |bet @ &LateBet { probe, source, claimant, .. }: &LateBet| BetProbe {
+            may_claim: claimant == Some(gateway) && !bet.may_be_timely(),
             draw_saved_unix_ms: clocks.compute_latest_time(probe.draw_saved_unix_ms, source, gateway),
             arrival_unix_ms: clocks.compute_latest_time(probe.arrival_unix_ms, source, gateway),
             clock_error_ms: probe.clock_error_ms.saturating_add(clocks.compute_error_ms(source, gateway)),
@@ -208,24 +234,28 @@ impl SuspectDraws {
         gateway: Peer,
         probes: &[BetProbe],
         answer: &InquiryAnswer,
+        clocks: &NodeClocks,
         gateway_count: usize,
     ) {
-        let probed = &BTreeSet::from_iter(probes.iter().map(|probe| probe.position)) - &answer.undecided_bets;
+        let probed = BTreeSet::from_iter(probes.iter().map(|probe| probe.position));
         self.excess_bet_count = 0;
         self.suspicions.retain(|_, Suspicion { kind, second, .. }| {
             let SuspicionKind::LateBets { bets } = kind else { return true };
             let (mut confirmed_count, mut unchecked_count) = (0, 0);
             bets.retain(|position, bet| {
-                bet.gateways.extend(probed.contains(position).then_some(gateway));
+                if probed.contains(position) {
+                    bet.add_times(gateway, answer, clocks);
+                    bet.gateways.extend((!answer.undecided_bets.contains(position)).then_some(gateway));
+                }
                 if answer.claimable_bets.contains(position)
                     && bet.claimant.is_none_or(|claimant| bet.gateways.contains(&claimant))
                 {
                     bet.claimant = Some(gateway);
                 }
                 bet.is_unchecked |= answer.unchecked_bets.contains(position);
-                bet.probe.is_draw_unseen &= !answer.preceded_bets.contains(position);
+                let is_timely = bet.may_be_timely() && bet.commit_times.len() >= gateway_count;
                 let is_probed = bet.gateways.len() >= gateway_count;
-                if bet.probe.is_draw_unseen && is_probed || answer.deferred_bets.contains(position) {
+                if is_timely || answer.deferred_bets.contains(position) {
                     return false;
                 }
                 bet.is_confirmed = is_probed && !bet.is_unchecked;
@@ -342,7 +372,7 @@ impl SuspectDraws {
                 create_redraw_finding((draw.position, draw.round), (second.position, second.round))
             }
             SuspicionKind::LateBets { bets } => {
-                let bets = bets.iter().filter(|(_, bet)| !bet.probe.is_draw_unseen);
+                let bets = bets.iter().filter(|(_, bet)| !bet.may_be_timely());
                 if bets.clone().next().is_none() {
                     return Judgement::Correct;
                 }

@@ -385,7 +385,7 @@ impl Inspector {
         }
         let inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
-        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer, self.gateway_count);
+        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer, &self.clocks, self.gateway_count);
         self.selection_counts.insert(node, answer.selection_counts);
         for (unix_ms, observation) in answer.observations {
             self.add_observation(node, observation, unix_ms);

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Position};
 
-use super::draws::{NotableRecord, NotableRecords, PendingDraw};
+use super::draws::{DrawTable, NotableRecord, NotableRecords, PendingDraw};
 use super::events::Event;
 use super::{DrawContext, NodeObserver};
 use crate::draw::Scope;
@@ -45,9 +45,11 @@ pub(super) struct ArrivedBet {
     pub index: u64,
     pub scope: Scope,
     pub fingerprints: [u64; 2],
-    /// `DrawTable::draw_count` at the arrival.
+    /// It is not late for a draw with a lower `PendingDraw::index`.
     pub draw_count: u64,
     pub arrival: ArrivalBounds,
+    /// Of the deferral that it ends.
+    pub first_unix_ms: Option<u64>,
 }
 
 /// How far this gateway has read the batches of the others.
@@ -90,33 +92,32 @@ impl NodeObserver {
             let positions = (batch.first_position.0 + request.records.start as u64..).map(Position);
             let records = positions.zip(batch.records.list_range(request.records.clone()));
             for (position, text) in records.filter(|(_, text)| self.is_bet(text)) {
-                self.claim_deferrals(position, [key_hash, compute_fingerprint(text)], u64::MAX, unix_ms);
+                self.claim_deferrals(position, [key_hash, compute_fingerprint(text)], |_, _| true, unix_ms);
             }
         }
     }
 
-    /// Whether the bet at `position` retries an attempt that arrived by `max_unix_ms`. The first such call ends its deferrals.
+    /// The arrival of the attempt that the bet at `position` retries, if it passes `is_selected`. The first such call ends
+    /// its deferrals.
     fn claim_deferrals(
         &self,
         position: Position,
         fingerprints: [u64; 2],
-        max_unix_ms: u64,
+        is_selected: impl Fn(&DrawTable, u64) -> bool,
         unix_ms: u64,
-    ) -> bool {
+    ) -> Option<u64> {
         // A probe and `observe_foreign_requests` can claim one bet concurrently.
         let _batches = self.foreign_batches.get().map(|batches| batches.lock());
         let table = self.draws.lock();
         if let Some(first_unix_ms) = table.explained_bets.get_value(&position) {
-            return *first_unix_ms <= max_unix_ms;
+            return is_selected(&table, *first_unix_ms).then_some(*first_unix_ms);
         }
         let first_unix_ms = table.find_first_attempt_time(&fingerprints, unix_ms);
+        let first_unix_ms = first_unix_ms.filter(|first_ms| is_selected(&table, *first_ms))?;
         drop(table);
-        let Some(first_unix_ms) = first_unix_ms.filter(|first_ms| *first_ms <= max_unix_ms) else {
-            return false;
-        };
         self.record_event(Event::BetExplained { position, first_unix_ms });
         self.end_deferrals(fingerprints.to_vec(), unix_ms);
-        true
+        Some(first_unix_ms)
     }
 
     /// `observe_saved` has got the draw with `text` and `position`, which another writer has saved.
@@ -162,10 +163,12 @@ impl NodeObserver {
         &self,
         batches: &ForeignBatches,
         receipt: &Receipt,
-        bet: ArrivedBet,
+        mut bet: ArrivedBet,
         context: &impl DrawContext,
         unix_ms: u64,
     ) {
+        bet.arrival.earliest_unix_ms =
+            bet.arrival.earliest_unix_ms.min(bet.first_unix_ms.unwrap_or(u64::MAX));
         let may_close_bets = |draw: &&PendingDraw| {
             draw.index >= bet.draw_count
                 && draw.saved.height < receipt.height
@@ -189,7 +192,8 @@ impl NodeObserver {
         is_overdue: bool,
         unix_ms: u64,
     ) {
-        if was_queued && self.draws.lock().precedes_scheduled_round(&bet) {
+        if was_queued && self.draws.lock().precedes_scheduled_round(draw.position, bet.get_earliest_arrival())
+        {
             return;
         }
         let bet = if !was_queued || draw.saved_unix_ms <= bet.get_earliest_arrival() {
@@ -210,7 +214,8 @@ impl NodeObserver {
         read_delay_ms: impl FnOnce() -> RangeInclusive<u64>,
     ) {
         let is_bet = |(_, record): &(u64, NotableRecord)| matches!(record, NotableRecord::LateBet { .. });
-        if !notable.other_bets.is_empty() || notable.records.iter().any(is_bet) {
+        let has_bet = !notable.other_bets.is_empty() || notable.records.iter().any(is_bet);
+        if has_bet && notable.refused_hashes.is_empty() {
             (notable.min_queue_delay_ms, notable.queue_delay_ms) = read_delay_ms().into_inner();
             let arrival = notable.get_arrival_bounds();
             notable.other_bets.iter_mut().for_each(|bet| bet.arrival = arrival);
@@ -222,23 +227,22 @@ impl NodeObserver {
             self.foreign_batches.get().is_some_and(|batches| batches.lock().observed_height < bet.height);
         let (table, arrival_unix_ms) = (self.draws.lock(), bet.get_earliest_arrival());
         let ready_unix_ms = bet.ready_height.and_then(|height| table.commit_times.find_commit_time(height));
-        if table
-            .commit_times
-            .find_commit_time(bet.draw_height)
-            .is_some_and(|unix_ms| unix_ms <= arrival_unix_ms)
-        {
-            answer.preceded_bets.insert(bet.position);
+        if let Some(unix_ms) = table.commit_times.find_commit_time(bet.draw_height) {
+            answer.commit_times.insert(bet.position, unix_ms);
         }
         if table.may_have_missed_attempt(bet) {
             answer.unchecked_bets.insert(bet.position);
         }
         let [is_key_deferred, is_record_deferred] =
             bet.fingerprints.map(|hash| table.find_first_attempt_time(&[hash], arrival_unix_ms).is_some());
+        let may_be_timely = |table: &DrawTable, unix_ms| {
+            unix_ms <= bet.draw_saved_unix_ms || table.precedes_scheduled_round(bet.draw_position, unix_ms)
+        };
         let is_claimable = !is_key_deferred
             && table.explained_bets.get_value(&bet.position).is_none()
             && (table.find_first_attempt_time(&bet.fingerprints, arrival_unix_ms))
-                .is_some_and(|unix_ms| unix_ms <= bet.draw_saved_unix_ms);
-        let precedes_round = table.precedes_scheduled_round(bet);
+                .is_some_and(|unix_ms| may_be_timely(&table, unix_ms));
+        let precedes_round = table.precedes_scheduled_round(bet.draw_position, arrival_unix_ms);
         drop(table);
         if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= bet.arrival_unix_ms) {
             answer.deferred_bets.insert(bet.position);
@@ -247,13 +251,13 @@ impl NodeObserver {
         } else if is_claimable && !bet.may_claim {
             answer.undecided_bets.insert(bet.position);
             answer.claimable_bets.insert(bet.position);
-        } else if self.claim_deferrals(
-            bet.position,
-            bet.fingerprints,
-            bet.draw_saved_unix_ms,
-            arrival_unix_ms,
-        ) {
-            answer.deferred_bets.insert(bet.position);
+        } else if let Some(unix_ms) =
+            self.claim_deferrals(bet.position, bet.fingerprints, may_be_timely, arrival_unix_ms)
+        {
+            if self.draws.lock().precedes_scheduled_round(bet.draw_position, unix_ms) {
+                answer.deferred_bets.insert(bet.position);
+            }
+            answer.attempt_times.insert(bet.position, unix_ms);
         }
     }
 }

@@ -13,6 +13,7 @@ use super::bet_probes::{ArrivedBet, CommitTimes};
 use super::draw_gaps::DrawGaps;
 use super::draw_slots::{DrawSlots, SlotFile};
 use super::events::Event;
+use super::refused_records::{RefusedRecord, RefusedRecords, hash_refused_record};
 use super::{NodeObserver, ReadFilter};
 use crate::draw::{DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope, parse_key};
 use crate::inquiry::ArrivalBounds;
@@ -26,7 +27,7 @@ const MIN_SWEEP_SCOPE_COUNT: usize = 1 << 10;
 /// A draw that is still pending this long after its round fell due is overdue. Half of it is enough once the next round is due.
 const OVERDUE_AGE_MS: u64 = 2_000;
 /// A write within this time of a refused or held attempt may be its retry.
-const RETRY_PERIOD_MS: u64 = 60_000;
+pub(super) const RETRY_PERIOD_MS: u64 = 60_000;
 /// After a restart, a write may be the retry of an attempt that found the gateway down.
 const UNSEEN_RETRY_PERIOD_MS: u64 = 30_000;
 /// The first records of a refused write whose filters explain a poll.
@@ -95,11 +96,13 @@ pub(super) struct DrawTable {
     first_draws: RecentMap<u64, SavedDraw, { 1 << 13 }>,
     /// By the fingerprint of an idempotency key, of a body without one, or of a record.
     deferrals: RecentMap<u64, Deferral, { 1 << 15 }>,
+    #[serde(default)]
+    pub refused_records: RefusedRecords,
     /// The rounds whose value the app got from the drand routes. Their draws count as ready.
     served_rounds: RecentMap<Round, (), { 1 << 10 }>,
     /// When a fault last refused or held a bet with an idempotency key.
     keyed_bet_unix_ms: Option<u64>,
-    /// The probed or foreign bets that have ended a deferral, each with the time of its first attempt.
+    /// On one of several gateways, the bets that have ended a deferral, each with the time of its first attempt.
     pub explained_bets: RecentMap<Position, u64, { 1 << 13 }>,
     pub commit_times: CommitTimes,
     /// By position, when each scheduled draw falls due. Only the gateway of its first attempt may know it as scheduled.
@@ -150,6 +153,12 @@ pub struct NotableRecords {
     /// Only one of several gateways has any.
     #[serde(skip)]
     pub(super) other_bets: Vec<ArrivedBet>,
+    /// Likewise. The index of each bet that ends a deferral, and the time of its first attempt.
+    #[serde(skip)]
+    pub(super) first_attempt_times: Vec<(u64, u64)>,
+    /// The `RefusedRecords` that the write retries. If there is one, the write has the arrival of that attempt.
+    #[serde(skip)]
+    pub(super) refused_hashes: Vec<u64>,
     /// `DrawTable::draw_count` at the arrival.
     pub(super) draw_count: u64,
     pub(super) attempt_hash: u64,
@@ -177,6 +186,7 @@ impl DrawTable {
         let new_deferral = Deferral { draw_count, first_unix_ms, ..Deferral::default() };
         let deferral = self.find_deferral(fingerprint, unix_ms).unwrap_or(new_deferral);
         *self.deferrals.get_or_default(fingerprint) = Deferral {
+            first_unix_ms: first_unix_ms.min(deferral.first_unix_ms),
             last_unix_ms: unix_ms.max(deferral.last_unix_ms),
             unsaved_count: deferral.unsaved_count + 1,
             ..deferral
@@ -236,10 +246,8 @@ impl DrawTable {
         }
     }
 
-    pub fn precedes_scheduled_round(&self, bet: &BetProbe) -> bool {
-        self.scheduled_times
-            .get_value(&bet.draw_position)
-            .is_some_and(|due_ms| bet.get_earliest_arrival() < *due_ms)
+    pub fn precedes_scheduled_round(&self, draw_position: Position, unix_ms: u64) -> bool {
+        self.scheduled_times.get_value(&draw_position).is_some_and(|due_ms| unix_ms < *due_ms)
     }
 
     pub fn add_served_round(&mut self, round: Round) {
@@ -249,7 +257,9 @@ impl DrawTable {
     fn was_deferred_before(&self, fingerprint: u64, draw: &PendingDraw, unix_ms: u64) -> bool {
         self.find_deferral(fingerprint, unix_ms).is_some_and(|deferral| {
             // An attempt that has waited in its connection is recorded after the draws of that wait.
-            deferral.draw_count <= draw.index || deferral.first_unix_ms < draw.saved.saved_unix_ms
+            deferral.draw_count <= draw.index
+                || deferral.first_unix_ms < draw.saved.saved_unix_ms
+                || !draw.closes_bets(deferral.first_unix_ms)
         })
     }
 
@@ -412,46 +422,52 @@ impl NodeObserver {
         unix_ms: u64,
     ) -> NotableRecords {
         let table = self.draws.lock();
-        let is_retry = is_keyed && table.find_deferral(attempt_hash, unix_ms).is_some();
-        let (draw_count, mut fingerprints, mut other_bets) = (table.draw_count, Vec::new(), Vec::new());
+        let is_deferred = table.find_deferral(attempt_hash, unix_ms).is_some();
+        let (draw_count, is_retry) = (table.draw_count, is_keyed && is_deferred);
         drop(table);
-        let inspect_record = |(index, (text, is_draw))| {
+        let mut notable =
+            NotableRecords { draw_count, attempt_hash, arrival_unix_ms: unix_ms, ..Default::default() };
+        let restore_attempt = |notable: &mut NotableRecords, record_hash| {
+            let hash = is_deferred.then(|| hash_refused_record([attempt_hash, record_hash]))?;
+            self.find_refused_record(hash, unix_ms).inspect(|refused| notable.restore_arrival(hash, refused))
+        };
+        for (index, (text, is_draw)) in (0..).zip(records) {
             // A bet that is itself a draw has its own outcome, which no earlier draw reveals.
-            let record = if is_draw {
-                self.inspect_draw(text, context, unix_ms)
-            } else {
-                let fingerprint = self.is_bet(text).then(|| compute_fingerprint(text))?;
-                let (scope, hashes) =
+            if is_draw {
+                let Some(mut record) = self.inspect_draw(text, context, unix_ms) else { continue };
+                if let NotableRecord::Draw { summary, earlier_draws, .. } = &mut record
+                    && let Some(refused) = restore_attempt(&mut notable, summary.id_hash)
+                    && let Some(NotableRecord::Draw { earlier_draws: repeated_draws, .. }) = refused.record
+                {
+                    *earlier_draws = repeated_draws;
+                }
+                notable.records.push((index, record));
+            } else if self.is_bet(text) {
+                let fingerprint = compute_fingerprint(text);
+                let (scope, fingerprints) =
                     (Scope::identify_record(text, &self.settings), [attempt_hash, fingerprint]);
-                let (record, is_explained) = self.inspect_bet(text, scope, hashes, context, unix_ms);
-                if self.has_other_gateways() && record.is_none() && !is_retry && !is_explained {
-                    let create_bet = |scope| ArrivedBet {
-                        index,
-                        scope,
-                        fingerprints: hashes,
-                        draw_count,
-                        arrival: ArrivalBounds { earliest_unix_ms: unix_ms, latest_unix_ms: unix_ms },
-                    };
-                    other_bets.extend(scope.map(create_bet));
+                let (mut record, explained_index) =
+                    self.inspect_bet(text, scope, fingerprints, context, unix_ms);
+                let (mut draw_count, mut first_unix_ms) = (explained_index.unwrap_or(draw_count), None);
+                if let Some(refused) = restore_attempt(&mut notable, fingerprint) {
+                    (record, draw_count) = (refused.record, refused.draw_count);
                 }
                 // Any other equal bet may be a second stake, beside a deferred one whose retry is still to come.
-                fingerprints.extend((is_retry || is_explained).then_some(fingerprint));
-                record
-            };
-            Some((index, record?))
-        };
-        let records = (0..).zip(records).filter_map(inspect_record).collect();
-        fingerprints.extend((!fingerprints.is_empty()).then_some(attempt_hash));
-        NotableRecords {
-            records,
-            fingerprints,
-            other_bets,
-            draw_count,
-            attempt_hash,
-            arrival_unix_ms: unix_ms,
-            queue_delay_ms: 0,
-            min_queue_delay_ms: 0,
+                if is_retry || explained_index.is_some() {
+                    notable.fingerprints.push(fingerprint);
+                    first_unix_ms = self.draws.lock().find_first_attempt_time(&fingerprints, unix_ms);
+                }
+                if let Some(scope) = scope.filter(|_| self.has_other_gateways()) {
+                    notable.first_attempt_times.extend(first_unix_ms.map(|first_ms| (index, first_ms)));
+                    let arrival = notable.get_arrival_bounds();
+                    let bet = ArrivedBet { index, scope, fingerprints, draw_count, arrival, first_unix_ms };
+                    notable.other_bets.extend(record.is_none().then_some(bet));
+                }
+                notable.records.extend(record.map(|record| (index, record)));
+            }
         }
+        notable.fingerprints.extend((!notable.fingerprints.is_empty()).then_some(attempt_hash));
+        notable
     }
 
     fn inspect_draw(&self, text: &[u8], context: &impl DrawContext, unix_ms: u64) -> Option<NotableRecord> {
@@ -486,7 +502,7 @@ impl NodeObserver {
         Some(NotableRecord::Draw { summary, id, earlier_draws, unchecked_keys, is_scheduled })
     }
 
-    /// Also returns whether the bet would be late for a draw without a deferral.
+    /// Also returns the `index` of the first draw that the bet would be late for without a deferral.
     fn inspect_bet(
         &self,
         text: &[u8],
@@ -494,12 +510,12 @@ impl NodeObserver {
         fingerprints: [u64; 2],
         context: &impl DrawContext,
         unix_ms: u64,
-    ) -> (Option<NotableRecord>, bool) {
+    ) -> (Option<NotableRecord>, Option<u64>) {
         let (table, mut explained_draw) = (self.draws.lock(), None);
         let draw = table.list_pending_draws(scope, context, |draw| draw.closes_bets(unix_ms)).find(|draw| {
             let was_deferred =
                 fingerprints.iter().any(|fingerprint| table.was_deferred_before(*fingerprint, draw, unix_ms));
-            explained_draw = explained_draw.or(was_deferred.then_some(draw.saved));
+            explained_draw = explained_draw.or(was_deferred.then_some(*draw));
             !was_deferred
         });
         // Another gateway may have saved the retry of the deferred bet, in a batch that this one has not read yet.
@@ -508,7 +524,10 @@ impl NodeObserver {
             && table.has_keyed_bet_deferral(unix_ms)
             && table.find_deferral(fingerprints[0], unix_ms).is_none()
         {
-            return (Some(NotableRecord::LateBet { draw, fingerprints, is_provisional: true }), false);
+            return (
+                Some(NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: true }),
+                None,
+            );
         }
         let record = draw.map(|draw| match table.find_restart(unix_ms) {
             Some(restart) if restart.draw_count <= draw.index => {
@@ -516,7 +535,7 @@ impl NodeObserver {
             }
             _ => NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: false },
         });
-        (record, explained_draw.is_some())
+        (record, explained_draw.map(|draw| draw.index))
     }
 
     /// Call when the attempt that had `notable` has saved its write.
@@ -529,7 +548,13 @@ impl NodeObserver {
     ) {
         let (policy, arrival_unix_ms) = (context.get_policy(), notable.arrival_unix_ms);
         let (height, mut draws, arrival) = (receipt.height, Vec::new(), notable.get_arrival_bounds());
+        // A probe of one of these bets must not end a second deferral.
+        for (index, first_unix_ms) in notable.first_attempt_times {
+            let position = Position(receipt.first_position.0 + index);
+            self.record_event(Event::BetExplained { position, first_unix_ms });
+        }
         self.end_deferrals(notable.fingerprints, arrival_unix_ms);
+        self.update_refused_records(notable.refused_hashes.into_iter().map(|hash| (hash, None)).collect());
         self.add_saved_bets(notable.other_bets, receipt, context, unix_ms);
         for (index, record) in notable.records {
             let position = Position(receipt.first_position.0 + index);
@@ -614,6 +639,12 @@ impl NodeObserver {
 }
 
 impl NotableRecords {
+    fn restore_arrival(&mut self, hash: u64, refused: &RefusedRecord) {
+        self.refused_hashes.push(hash);
+        self.arrival_unix_ms = refused.arrival_unix_ms;
+        (self.min_queue_delay_ms, self.queue_delay_ms) = (refused.min_queue_delay_ms, refused.queue_delay_ms);
+    }
+
     pub(super) fn get_arrival_bounds(&self) -> ArrivalBounds {
         ArrivalBounds {
             earliest_unix_ms: self.arrival_unix_ms.saturating_sub(self.queue_delay_ms),

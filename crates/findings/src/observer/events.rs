@@ -11,6 +11,7 @@ use super::draw_gaps::GapEvent;
 use super::draws::{DrawTable, NotableRecord};
 use super::open_writes::OpenWriteTable;
 use super::readers::ReaderTable;
+use super::refused_records::RefusedRecord;
 use super::{Moment, NodeObserver, NotableRecords, ObservationQueue, ReadFilter, SlotFile};
 use crate::{Attempt, FaultId, FindingSettings, LossCause, Observation, SavedDraw};
 
@@ -76,13 +77,23 @@ pub(super) enum Event {
     DeferralsEnded {
         fingerprints: Vec<u64>,
     },
+    RefusedRecordsChanged {
+        entries: Vec<(u64, Option<RefusedRecord>)>,
+    },
     BetExplained {
         position: Position,
         first_unix_ms: u64,
     },
     /// Every write has this event and `WriteEnded`, so they have no field names. The fields are the request's hash, its
-    /// time and height, its `attempt_hash`, `draw_count` and notable records, and the filters of its kind and key.
-    WriteStarted(u64, (u64, Height), (u64, u64, Vec<(u64, NotableRecord)>), [ReadFilter; 2]),
+    /// time and height, its `attempt_hash`, `draw_count` and notable records, the filters of its kind and key, and its
+    /// `queue_delay_ms`.
+    WriteStarted(
+        u64,
+        (u64, Height),
+        (u64, u64, Vec<(u64, NotableRecord)>),
+        [ReadFilter; 2],
+        #[serde(default)] u64,
+    ),
     /// The request's hash, the log's height, and whether `AttemptLost` preceded it.
     WriteEnded(u64, Height, bool),
     BlockCommitted {
@@ -218,6 +229,7 @@ impl NodeObserver {
                 (unix_ms, height),
                 (attempt_hash, draw_count, records),
                 filters,
+                queue_delay_ms,
             ) => {
                 self.readers.lock().count_write(filters);
                 let notable = NotableRecords {
@@ -225,6 +237,7 @@ impl NodeObserver {
                     draw_count,
                     attempt_hash,
                     arrival_unix_ms: unix_ms,
+                    queue_delay_ms,
                     ..Default::default()
                 };
                 self.open_writes.lock().start_write(request_hash, Moment { unix_ms, height }, notable);
@@ -240,6 +253,10 @@ impl NodeObserver {
             }
             Event::CommitReported { height, unix_ms } => {
                 self.draws.lock().commit_times.add_commit(height, unix_ms)
+            }
+            Event::RefusedRecordsChanged { entries } => {
+                let records = &mut self.draws.lock().refused_records;
+                entries.into_iter().for_each(|(hash, record)| *records.get_or_default(hash) = record);
             }
             Event::BetExplained { position, first_unix_ms } => {
                 *self.draws.lock().explained_bets.get_or_default(position) = first_unix_ms

@@ -9,6 +9,7 @@ mod events;
 mod open_writes;
 pub(crate) mod readers;
 mod refusals;
+mod refused_records;
 mod replication;
 mod retry_periods;
 

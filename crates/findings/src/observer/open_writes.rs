@@ -93,10 +93,15 @@ impl OpenWriteTable {
         }
     }
 
-    /// Returns the `attempt_hash` of each write, with the number of draws that preceded it and the time of its arrival.
+    /// Returns the `attempt_hash` of each write, with the number of draws that preceded it and its earliest arrival.
     pub fn interrupt_writes(&mut self) -> Vec<(u64, u64, u64)> {
-        let describe_attempt =
-            |write: &OpenWrite| (write.notable.attempt_hash, write.notable.draw_count, write.start.unix_ms);
+        let describe_attempt = |write: &OpenWrite| {
+            (
+                write.notable.attempt_hash,
+                write.notable.draw_count,
+                write.notable.get_arrival_bounds().earliest_unix_ms,
+            )
+        };
         let attempts = self.open.values().map(describe_attempt).collect();
         if self.interrupted.is_empty() {
             self.crash_height = self.last_height;
@@ -114,8 +119,14 @@ impl NodeObserver {
     /// The gateway has admitted an attempt that may save a write. `end_write` must follow.
     pub fn start_write(&self, identity: WriteIdentity, notable: &NotableRecords, start: Moment) {
         let WriteIdentity { request_hash, filters } = identity;
-        let notable = (notable.attempt_hash, notable.draw_count, notable.records.clone());
-        self.record_event(Event::WriteStarted(request_hash, (start.unix_ms, start.height), notable, filters));
+        let fields = (notable.attempt_hash, notable.draw_count, notable.records.clone());
+        self.record_event(Event::WriteStarted(
+            request_hash,
+            (start.unix_ms, start.height),
+            fields,
+            filters,
+            notable.queue_delay_ms,
+        ));
     }
 
     /// Call before the block at `height` is readable. After a later crash, its records are no retries of the open writes.

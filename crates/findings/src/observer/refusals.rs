@@ -48,6 +48,8 @@ pub struct Refusal {
     /// The fault that caused it.
     pub fault_id: Option<FaultId>,
     pub connection_id: u64,
+    /// The request's earliest possible arrival.
+    pub arrival_unix_ms: u64,
     pub unix_ms: u64,
 }
 
@@ -119,7 +121,7 @@ impl NodeObserver {
     pub fn observe_refusal(&self, request: RefusedRequest, refusal: Refusal) -> u32 {
         let content_hash = request.hash_content();
         if let RefusedRequest::Write { .. } = request {
-            let (fingerprints, filters, unix_ms) = (vec![content_hash], Vec::new(), refusal.unix_ms);
+            let (fingerprints, filters, unix_ms) = (vec![content_hash], Vec::new(), refusal.arrival_unix_ms);
             self.record_event(Event::WriteDeferred { fingerprints, filters, has_keyed_bet: false, unix_ms });
         }
         let is_keyed = matches!(request, RefusedRequest::Write { idempotency_key: Some(_), .. });

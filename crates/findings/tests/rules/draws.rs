@@ -141,7 +141,8 @@ fn bet_is_late_only_if_it_was_first_sent_after_the_draw_was_saved() {
     let mut network = Network::new();
     let (regrouped, late) = (create_bet("t", 1), create_bet("t", 3));
     network.get_observer(GATEWAY).observe_deferral(None, &[parse_record(&regrouped)], 0);
-    let refusal = Refusal { retry_after_s: 1, fault_id: None, connection_id: 0, unix_ms: 0 };
+    let refusal =
+        Refusal { retry_after_s: 1, fault_id: None, connection_id: 0, arrival_unix_ms: 0, unix_ms: 0 };
     network
         .get_observer(GATEWAY)
         .observe_refusal(RefusedRequest::Write { idempotency_key: Some("refused"), body: b"" }, refusal);

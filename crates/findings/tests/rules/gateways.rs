@@ -216,3 +216,15 @@ fn equal_refused_bets_of_two_gateways_explain_one_bet_each() {
         assert_eq!(network.finish_app(), expected);
     }
 }
+
+#[test]
+fn finding_does_not_describe_a_bet_that_another_gateway_has_explained() {
+    let (mut network, bet) = (create_network(), create_bet("t", 1));
+    network.get_observer(OTHER_GATEWAY).observe_deferral(Some("timely"), &[parse_record(&bet)], 0);
+    network.save_record(create_draw("a", 2));
+    network.save_records("timely", &[bet]);
+    network.save_records("late", &[create_bet("t", 2)]);
+    network.advance_time(2_000);
+    let (list, _) = network.list_findings(None, true);
+    assert_eq!(list.findings[0].idempotency_key.as_deref(), Some("late"));
+}

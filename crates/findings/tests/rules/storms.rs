@@ -58,7 +58,13 @@ fn send_attempts(
 
 /// Returns the `Retry-After` in milliseconds.
 fn refuse_request(network: &Network, request: RefusedRequest, unix_ms: u64) -> u64 {
-    let refusal = Refusal { retry_after_s: 1, fault_id: Some(FAULT_ID), connection_id: 0, unix_ms };
+    let refusal = Refusal {
+        retry_after_s: 1,
+        fault_id: Some(FAULT_ID),
+        connection_id: 0,
+        arrival_unix_ms: unix_ms,
+        unix_ms,
+    };
     1_000 * u64::from(network.get_observer(GATEWAY).observe_refusal(request, refusal))
 }
 

@@ -318,7 +318,13 @@ fn list_storms(
         let key = index.checked_rem(key_count).map(|key| key.to_string());
         let request = RefusedRequest::Write { idempotency_key: key.as_deref(), body: body.as_bytes() };
         let (connection_id, unix_ms) = (index % connection_count, index * interval_ms);
-        let refusal = Refusal { retry_after_s, fault_id: Some(FAULT_ID), connection_id, unix_ms };
+        let refusal = Refusal {
+            retry_after_s,
+            fault_id: Some(FAULT_ID),
+            connection_id,
+            arrival_unix_ms: unix_ms,
+            unix_ms,
+        };
         network.get_observer(GATEWAY).observe_refusal(request, refusal);
     }
     let findings = network.list_findings(Some("t"), false).0.findings;

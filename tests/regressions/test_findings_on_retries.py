@@ -1,0 +1,131 @@
+"""A bet or a draw that a fault refuses or holds is judged as of its first attempt."""
+
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.conditions import require_setup
+from harness.processes import send_signal
+from harness.records import BET, build_draw
+
+
+def assert_findings(run, expected_counts):
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == (expected_counts, 0)
+
+
+def send_refused_write(run, record, key, index=0):
+    run.inject_fault("refuse_write", kind=record["kind"], count=1)
+    status = run.write_records([record], key, index=index).status
+    require_setup(status == 429, f"the first attempt has {status=}; expected 429")
+
+
+def wait_until_ready(run, position, wait_s=30):
+    require_setup(run.get_draw(position, wait_s)["status"] == "ready", f"the draw at {position=} is not ready")
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(
+    ("fault_type", "retry_index", "is_keyed"),
+    [("hold_write", 1, True), ("refuse_write", 1, True), ("refuse_write", 1, False), ("refuse_write", 2, True)],
+)
+def test_refusal_hides_late_bet_on_other_gateway(start_run, fault_type, retry_index, is_keyed, is_late):
+    """Gateways 1 and 2 read the draws only after the first attempts have arrived."""
+    run = start_run("gateways = 3")
+    run.inject_fault("beacon_stall")
+    fields = {"delay": "150ms"} if fault_type == "hold_write" else {}
+    run.inject_fault(fault_type, kind="bet", count=1, per_key=True, gateways=[1], **fields)
+    keys, pids = ["a", "b", "c"], [run.get_pid(index=index) for index in (1, 2)]
+
+    def save_bet(key):
+        arguments = [BET | {"key": key}], key if is_keyed else None
+        if run.write_records(*arguments, index=1).status != 200:
+            time.sleep(1.1)
+            run.save_records(*arguments, index=retry_index)
+
+    def save_draws():
+        for key in keys:
+            run.save_draw("spin", key=key)
+
+    with ThreadPoolExecutor(len(keys)) as executor:
+        send_signal(pids, signal.SIGSTOP)
+        try:
+            time.sleep(0.3)
+            if is_late:
+                save_draws()
+                time.sleep(0.3)
+            results = executor.map(save_bet, keys)
+            time.sleep(1)
+            if not is_late:
+                save_draws()
+        finally:
+            send_signal(pids, signal.SIGCONT)
+        list(results)
+    assert_findings(run, {"bet_after_draw": len(keys)} if is_late else {})
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(("gateway_count", "key"), [(1, "bet"), (1, None), (2, "bet")])
+def test_refusal_outlasts_draw_and_hides_late_bet(start_run, gateway_count, key, is_late):
+    run = start_run(f"gateways = {gateway_count}")
+    stall_id = run.inject_fault("beacon_stall")
+    position = run.save_draw("spin")
+    if is_late:
+        time.sleep(0.3)
+        send_refused_write(run, BET, key, gateway_count - 1)
+    run.end_fault(stall_id)
+    wait_until_ready(run, position)
+    if not is_late:
+        send_refused_write(run, BET, key, gateway_count - 1)
+    time.sleep(1.1)
+    run.save_records([BET], key, index=gateway_count - 1)
+    assert_findings(run, {"bet_after_draw": 1} if is_late else {})
+
+
+@pytest.mark.open_bug("the late bet has no finding")
+def test_retry_on_other_gateway_hides_late_bet(start_run):
+    run = start_run("gateways = 2")
+    stall_id = run.inject_fault("beacon_stall")
+    position = run.save_draw("spin")
+    send_refused_write(run, BET, "bet")
+    run.end_fault(stall_id)
+    wait_until_ready(run, position)
+    time.sleep(1.1)
+    run.save_records([BET], "bet", index=1)
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}, "the late bet has no finding"
+
+
+def test_refusal_outlasts_draw_and_hides_redraw(run):
+    stall_id = run.inject_fault("beacon_stall")
+    position = run.save_draw("first")
+    other_position = run.save_draw("other", key="other")
+    require_setup(run.get_draw(position, 10)["status"] == "pending", "the first draw is not pending")
+    send_refused_write(run, build_draw("second", run.get_json("/v1/status")["next_draw_round"]), "second")
+    run.end_fault(stall_id)
+    wait_until_ready(run, other_position)
+    time.sleep(1.1)
+    run.save_records([build_draw("second", run.get_json("/v1/status")["next_draw_round"] + 3)], "second")
+    assert_findings(run, {"redraw": 1})
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_false_bet_after_scheduled_draw(start_run, gateway_count, is_late):
+    run = start_run(f"gateways = {gateway_count}")
+    run.inject_fault("beacon_stall")
+    info = run.get_json("/drand/info")
+    round_number = run.get_json("/v1/status")["next_draw_round"] + 2 + 6 // info["period"]
+    due_time = info["genesis_time"] + (round_number - 1) * info["period"]
+    run.save_records([build_draw("lottery", round_number)])
+    time.sleep(0.3)
+    if not is_late:
+        send_refused_write(run, BET, "bet", gateway_count - 1)
+        require_setup(time.time() < due_time, f"the first attempt followed {due_time=}")
+    time.sleep(max(0, due_time + 0.3 - time.time()))
+    if is_late:
+        send_refused_write(run, BET, "bet", gateway_count - 1)
+    time.sleep(1.1)
+    run.save_records([BET], "bet")
+    assert_findings(run, {"bet_after_draw": 1} if is_late else {})
