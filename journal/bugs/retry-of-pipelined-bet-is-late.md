@@ -6,6 +6,5 @@
 - **Cause:** A connection that ended dropped its unparsed requests, so the retry looked like a first attempt. A refusal was dated to its turn, not to the bet's arrival.
 - **Fix:** A connection that ends passes its buffered writes to the write handler, marked as unserved. After the usual checks of access, each counts as a refused attempt, and none is saved. A refused or held attempt has the time of its earliest arrival.
 - **Cost:** Up to 64 KiB of requests are parsed when such a connection ends. The 60 s in which an attempt explains a retry run from its arrival.
-- **Open:** The retry is still reported if it arrives before the gateway has seen the end of the first connection, or if the bet is or follows a read, a chunked write or one of over 32 KiB that was not served.
-  Recording every waiting write at once was rejected without a trial: it parses all pipelined writes twice, and each would count as a retry at its turn, which is not compared with the draws that another gateway has just saved.
-- **Tests:** `test_false_bet_after_draw_on_retry_of_pipelined_bet` in `tests/regressions`, and `test_retry_overtakes_pipelined_bet`, which is expected to fail.
+- **Open:** See [the cases that this fix missed](crash-flags-pipelined-bet.md).
+- **Test:** `test_false_bet_after_draw_on_retry_of_pipelined_bet` in `tests/regressions`.

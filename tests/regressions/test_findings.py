@@ -770,7 +770,53 @@ def test_false_bet_after_draw_on_retry_of_pipelined_bet(run, outcome, is_chunked
     )
 
 
-@pytest.mark.open_bug("the timely bet has a finding")
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(("is_chunked", "retry_index"), [(False, 0), (True, 0), (False, 1)])
+def test_false_bet_after_draw_on_pipelined_bet_after_crash(start_run, is_chunked, retry_index, is_late):
+    run = start_run(f"gateways = {retry_index + 1}")
+    run.inject_fault("beacon_stall")
+    hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
+    with open_connection(run.get_url()) as connection:
+        send_bet_behind_held_write(run, connection, is_chunked, is_late)
+        run.restart_gateway()
+        run.wait_for_gateway()
+    run.end_fault(hold_id)
+    run.save_records([BET | {"key": "other"}], "first")
+    run.save_records(key="second", index=retry_index)
+    report = run.finish_run()
+    assert report["finding_counts"] == ({"bet_after_draw": 1} if is_late else {})
+    assert report["unchecked_request_count"] == 0
+
+
+@pytest.mark.parametrize(
+    ("variant", "key"),
+    [
+        ("close", "second"),
+        ("close", None),
+        ("read", "second"),
+        pytest.param("chunked", "second", marks=pytest.mark.open_bug("the timely bet has a finding")),
+    ],
+)
+def test_false_bet_after_draw_on_other_forms_of_pipelined_bet(run, variant, key):
+    run.inject_fault("beacon_stall")
+    hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
+    request = encode_write_request(run, [BET], is_chunked=variant == "chunked", idempotency_key=key)
+    if variant == "close":
+        request = request.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
+    if variant == "read":
+        request = b"GET /v1/status HTTP/1.1\r\nHost: localhost\r\n\r\n" + request
+    with open_connection(run.get_url()) as connection:
+        connection.send(encode_write_request(run, [BET | {"key": "other"}], idempotency_key="first") + request)
+        time.sleep(1)
+        run.save_draw("spin")
+    time.sleep(3)
+    run.end_fault(hold_id)
+    run.save_records([BET | {"key": "other"}], "first")
+    run.save_records(key=key)
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 0), "the timely bet has a finding"
+
+
 def test_retry_overtakes_pipelined_bet(run):
     run.inject_fault("beacon_stall")
     hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")

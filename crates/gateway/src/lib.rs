@@ -55,8 +55,8 @@ use wildgate_node::{
 };
 use wildgate_payload::seal_batch;
 use wildgate_server::{
-    ChainIndex, ObservedNode, ReadLimits, Readiness, WriteRoute, build_read_router, observe_app_reads,
-    serve_with_writes,
+    ChainIndex, ObservedNode, ReadLimits, Readiness, WaitingRequest, WriteRoute, build_read_router,
+    observe_app_reads, serve_with_writes,
 };
 use wildgate_storage::PageFile;
 use wildgate_types::{Block, Committee, Height, PageStore, Peer, ProducerId};
@@ -291,7 +291,11 @@ async fn run_tasks(
     let mut tasks = JoinSet::new();
 
     let write_gateway = gateway.clone();
-    let answer_write = move |request| {
+    let answer_write = move |request: axum::extract::Request| {
+        if request.extensions().get::<WaitingRequest>().is_some() {
+            write_route::observe_waiting_write(&write_gateway, request.headers());
+            return futures::future::lazy(|_| Default::default()).left_future();
+        }
         let answer = write_route::post_records(State(write_gateway.clone()), request);
         let observer = write_gateway.app_observer.recorder.observer.clone();
         // `post_records` delays the response to a saved write itself, before that counts as delivered.
@@ -300,7 +304,7 @@ async fn run_tasks(
             Result::is_err,
             observer,
         );
-        write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response))
+        write_gateway.activity.clone().record_write(answer.map(IntoResponse::into_response)).right_future()
     };
     let write_route = WriteRoute { path: RECORDS_PATH, handler: answer_write };
     tasks.spawn(async move {

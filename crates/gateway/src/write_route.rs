@@ -15,7 +15,9 @@ use wildgate_api::Problem;
 use wildgate_client::MAX_IDEMPOTENCY_KEY_BYTES;
 use wildgate_findings::RefusedRequest;
 use wildgate_node::{RECEIPT_TIMEOUT, get_unix_time_ms};
-use wildgate_server::{QueryParameters, UnservedRequest, check_delivery, describe_answer};
+use wildgate_server::{
+    QueryParameters, UnservedRequest, check_delivery, describe_answer, measure_earliest_arrival,
+};
 use wildgate_types::limits::MAX_REQUEST_BYTES;
 
 use crate::admission::ParsedWrite;
@@ -117,6 +119,13 @@ pub(crate) async fn post_records(
         Box::pin(trusted.wait_for_height(saved.receipt.height)).await;
     }
     Ok(Json(saved.receipt).into_response())
+}
+
+/// Call it in the handler of a `WaitingRequest`.
+pub(crate) fn observe_waiting_write(gateway: &Gateway, headers: &HeaderMap) {
+    if let Ok(Some(key)) = parse_idempotency_key(headers) {
+        gateway.app_observer.recorder.observer.observe_waiting_write(key, measure_earliest_arrival());
+    }
 }
 
 async fn wait_for_commit(admission: Admission) -> Result<SavedWrite, Problem> {

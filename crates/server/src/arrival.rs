@@ -139,6 +139,8 @@ impl Backlog {
 pub(crate) struct InputTimes {
     chunks: VecDeque<InputChunk>,
     end_offset: u64,
+    /// The end of the requests that `report_waiting_writes` has read.
+    reported_offset: u64,
     backlog: Option<Backlog>,
     /// From `prepare_read`: a time at which the socket's receive window may already have been closed.
     closed_window_time: Option<Instant>,
@@ -220,11 +222,33 @@ impl InputTimes {
     pub fn consume_input(&mut self, unconsumed_count: usize) {
         let offset = self.end_offset - unconsumed_count as u64;
         self.chunks.drain(..self.chunks.partition_point(|chunk| chunk.end_offset < offset));
-        let time = self.chunks.front().map(|chunk| match chunk.end_offset == offset {
-            true => (chunk.last_byte_arrival, chunk.read_time),
-            false => (chunk.earliest_arrival, chunk.read_time),
-        });
-        let _ = REQUEST_READ_TIME.try_with(|cell| cell.set(time));
+        let _ = REQUEST_READ_TIME.try_with(|cell| cell.set(self.find_read_time(offset)));
+    }
+
+    /// Runs `action` with the `REQUEST_READ_TIME` of such a request, which stays unconsumed.
+    pub fn run_with_arrival<Output>(
+        &self,
+        unconsumed_count: usize,
+        action: impl FnOnce() -> Output,
+    ) -> Output {
+        let time = self.find_read_time(self.end_offset - unconsumed_count as u64);
+        REQUEST_READ_TIME.sync_scope(time.into(), action)
+    }
+
+    fn find_read_time(&self, offset: u64) -> Option<(Instant, Instant)> {
+        let chunk = self.chunks.iter().find(|chunk| chunk.end_offset >= offset)?;
+        let arrival =
+            if chunk.end_offset == offset { chunk.last_byte_arrival } else { chunk.earliest_arrival };
+        Some((arrival, chunk.read_time))
+    }
+
+    /// `input` must end with the last byte that was read.
+    pub fn skip_reported_input<'a>(&self, input: &'a [u8]) -> &'a [u8] {
+        &input[input.len().saturating_sub((self.end_offset - self.reported_offset) as usize)..]
+    }
+
+    pub fn mark_input_reported(&mut self, unreported_count: usize) {
+        self.reported_offset = self.end_offset - unreported_count as u64;
     }
 }
 

@@ -23,9 +23,12 @@ use tokio::time::{Instant, Sleep, sleep};
 use crate::arrival::InputTimes;
 use crate::budget::ResponseBudget;
 use crate::disconnect::{DisconnectDetector, ResponseStage};
-use crate::hyper_exchange::{ExchangeInput, has_unsent_bytes, serve_exchange, wait_for_transmission};
+use crate::hyper_exchange::{
+    ExchangeInput, ReportInput, has_unsent_bytes, serve_exchange, wait_for_transmission,
+};
 use crate::plain_request::{PlainRequest, encode_response, parse_plain_request};
 use crate::stall::StallDetector;
+use crate::waiting_writes::{report_unserved_writes, report_waiting_writes};
 
 /// Bounds a request's headers, a plain request, and the read buffer of an exchange.
 pub(crate) const MAX_CONNECTION_BUFFER_BYTES: usize = 32 << 10;
@@ -64,10 +67,6 @@ pub fn create_connection_reset() -> Response {
     (StatusCode::GATEWAY_TIMEOUT, Extension(ConnectionEnd::Reset)).into_response()
 }
 
-/// The extension of a pipelined write whose connection has ended before its turn. Its handler must not apply it.
-#[derive(Clone, Copy)]
-pub struct UnservedRequest;
-
 pub(crate) fn check_reset(response: Response) -> Result<Response, ConnectionEnd> {
     response.extensions().get().copied().map_or(Ok(response), Err)
 }
@@ -78,7 +77,7 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
     stream: std::net::TcpStream,
     admission: ConnectionAdmission,
     plain_path: Option<&str>,
-    answer: impl Fn(Request<Body>) -> Answer,
+    answer: impl Fn(Request<Body>) -> Answer + Sync,
     should_move: impl Fn() -> bool,
 ) -> Option<std::net::TcpStream> {
     let mut input_times = InputTimes::default();
@@ -119,7 +118,13 @@ pub(crate) async fn serve_connection<Answer: Future<Output = Response>>(
                     let _ = SockRef::from(&connection.stream).set_linger(Some(Duration::ZERO));
                 }
                 if let Some(path) = plain_path.filter(|_| !connection.input.is_empty()) {
-                    Box::pin(connection.report_unserved_writes(path, &answer)).await;
+                    Box::pin(report_unserved_writes(
+                        &connection.input,
+                        &mut connection.input_times,
+                        path,
+                        &answer,
+                    ))
+                    .await;
                 }
                 return None;
             }
@@ -152,12 +157,17 @@ impl Connection<'_> {
         &mut self,
         admission: ConnectionAdmission,
         plain_path: Option<&str>,
-        answer: &impl Fn(Request<Body>) -> Answer,
+        answer: &(impl Fn(Request<Body>) -> Answer + Sync),
     ) -> Result<(), ConnectionEnd> {
         let header_deadline = Instant::now() + IDLE_TIMEOUT;
         if self.input.is_empty() && !self.read_until(1, IDLE_TIMEOUT).await? {
             return Err(ConnectionEnd::Closed);
         }
+        let report_input = |input: &[u8], times: &mut InputTimes| {
+            if let Some(path) = plain_path {
+                report_waiting_writes(input, times, path, answer);
+            }
+        };
         while let Some(path) = plain_path {
             let response = match parse_plain_request(&mut self.input, path) {
                 PlainRequest::Complete(request) => {
@@ -172,7 +182,7 @@ impl Connection<'_> {
                 }
                 PlainRequest::Other => break,
             };
-            let response = check_reset(self.wait_for_response(pin!(response)).await?)?;
+            let response = check_reset(self.wait_for_response(pin!(response), &report_input).await?)?;
             let bytes = encode_response(response).ok_or(ConnectionEnd::Closed)?;
             let bytes = &bytes[self.disconnect.take_probe_byte_count()..];
             // `write_all` alone would wait for the poller to report a new stream as writable.
@@ -196,6 +206,7 @@ impl Connection<'_> {
             bytes: std::mem::take(&mut self.input).into(),
             times: &mut self.input_times,
             remainder: &mut self.input,
+            report_input: &report_input,
         };
         // Boxed, because every connection reserves space for this function's future.
         Box::pin(serve_exchange(
@@ -208,19 +219,6 @@ impl Connection<'_> {
             answer,
         ))
         .await
-    }
-
-    /// Passes the plain writes at the start of `input` to `answer`, each as an `UnservedRequest`.
-    async fn report_unserved_writes<Answer: Future<Output = Response>>(
-        &mut self,
-        path: &str,
-        answer: &impl Fn(Request<Body>) -> Answer,
-    ) {
-        while let PlainRequest::Complete(mut request) = parse_plain_request(&mut self.input, path) {
-            self.input_times.consume_input(self.input.len());
-            request.extensions_mut().insert(UnservedRequest);
-            answer(*request).await;
-        }
     }
 
     /// Reads until `input` has `byte_count` bytes. Returns false if `timeout` passes first.
@@ -241,24 +239,29 @@ impl Connection<'_> {
     async fn wait_for_response(
         &mut self,
         mut response: Pin<&mut impl Future<Output = Response>>,
+        report_input: &ReportInput<'_>,
     ) -> Result<Response, ConnectionEnd> {
         let mut is_started = false;
         poll_fn(|context| {
             // A write goes on after its client has left, but its receipt must not count as delivered.
             if std::mem::replace(&mut is_started, true) {
-                ready!(self.poll_disconnect(context))?;
+                ready!(self.poll_disconnect(context, report_input))?;
                 return response.as_mut().poll(context).map(Ok);
             }
             let result = response.as_mut().poll(context);
             if result.is_pending() {
-                ready!(self.poll_disconnect(context))?;
+                ready!(self.poll_disconnect(context, report_input))?;
             }
             result.map(Ok)
         })
         .await
     }
 
-    fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Poll<Result<(), ConnectionEnd>> {
+    fn poll_disconnect(
+        &mut self,
+        context: &mut Context<'_>,
+        report_input: &ReportInput<'_>,
+    ) -> Poll<Result<(), ConnectionEnd>> {
         // The bytes of a pipelined request would hide a FIN.
         while self.input.len() < MAX_CONNECTION_BUFFER_BYTES
             && matches!(self.poll_input(context), Poll::Ready(Ok(())))
@@ -266,6 +269,7 @@ impl Connection<'_> {
         if self.input.len() >= MAX_CONNECTION_BUFFER_BYTES {
             self.input_times.record_full_buffer();
         }
+        report_input(&self.input, &mut self.input_times);
         self.disconnect.poll_disconnect(context, &self.stream, ResponseStage::Unsent)
     }
 

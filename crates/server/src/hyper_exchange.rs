@@ -57,12 +57,16 @@ struct ExchangeProgress {
 
 type SharedProgress = Arc<Mutex<ExchangeProgress>>;
 
+/// Gets the buffered input that waits for the current response.
+pub(crate) type ReportInput<'a> = dyn Fn(&[u8], &mut InputTimes) + Sync + 'a;
+
 /// The bytes that were read from the socket, and that hyper has not got.
 pub(crate) struct ExchangeInput<'a> {
     pub bytes: Bytes,
     pub times: &'a mut InputTimes,
     /// Gets the input after the last request that hyper has read completely, also if the connection ends.
     pub remainder: &'a mut Vec<u8>,
+    pub report_input: &'a ReportInput<'a>,
 }
 
 /// If a handler leaves a request's body unread, hyper keeps the connection for the next request too, or closes it.
@@ -171,7 +175,7 @@ pub(crate) async fn serve_exchange<Answer: Future<Output = Response>>(
 fn buffer_input(
     context: &mut Context<'_>,
     stream: &TcpStream,
-    ExchangeInput { bytes, times, .. }: &mut ExchangeInput<'_>,
+    ExchangeInput { bytes, times, report_input, .. }: &mut ExchangeInput<'_>,
 ) -> Result<(), ConnectionEnd> {
     while bytes.len() < MAX_CONNECTION_BUFFER_BYTES && stream.poll_read_ready(context).is_ready() {
         let mut buffer = [0; 1 << 12];
@@ -188,6 +192,7 @@ fn buffer_input(
     if bytes.len() >= MAX_CONNECTION_BUFFER_BYTES {
         times.record_full_buffer();
     }
+    report_input(bytes, times);
     Ok(())
 }
 

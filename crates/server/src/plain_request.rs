@@ -67,12 +67,13 @@ fn decode_request(input: &Bytes, path: &str) -> (PlainRequest, usize) {
     }
 }
 
-/// The size of the body, if the request is plain.
-fn measure_body(head: &httparse::Request<'_, '_>, path: &str) -> Option<usize> {
-    let query = head.path?.strip_prefix(path)?;
-    if head.method? != "POST" || head.version? != 1 || !(query.is_empty() || query.starts_with('?')) {
-        return None;
-    }
+pub(crate) fn is_write(head: &httparse::Request<'_, '_>, path: &str) -> bool {
+    let query = head.path.and_then(|target| target.strip_prefix(path));
+    head.method == Some("POST") && query.is_some_and(|query| query.is_empty() || query.starts_with('?'))
+}
+
+/// `None` if the request has a `Transfer-Encoding`, or an invalid or repeated `Content-Length`.
+pub(crate) fn read_body_length(head: &httparse::Request<'_, '_>) -> Option<usize> {
     let mut body_bytes = None;
     for httparse::Header { name, value } in head.headers.iter() {
         let is_named = |expected: HeaderName| name.eq_ignore_ascii_case(expected.as_str());
@@ -81,18 +82,30 @@ fn measure_body(head: &httparse::Request<'_, '_>, path: &str) -> Option<usize> {
                 return None;
             }
             body_bytes = Some(str::from_utf8(value).ok()?.parse().ok()?);
-        } else if is_named(header::TRANSFER_ENCODING)
-            || is_named(header::EXPECT)
+        } else if is_named(header::TRANSFER_ENCODING) {
+            return None;
+        }
+    }
+    body_bytes.or(Some(0))
+}
+
+/// The size of the body, if the request is plain.
+fn measure_body(head: &httparse::Request<'_, '_>, path: &str) -> Option<usize> {
+    let mut has_length = false;
+    for httparse::Header { name, value } in head.headers.iter() {
+        let is_named = |expected: HeaderName| name.eq_ignore_ascii_case(expected.as_str());
+        has_length |= is_named(header::CONTENT_LENGTH);
+        if is_named(header::EXPECT)
             || is_named(header::UPGRADE)
             || (is_named(header::CONNECTION) && !is_keep_alive(value))
         {
             return None;
         }
     }
-    body_bytes
+    read_body_length(head).filter(|_| has_length && head.version == Some(1) && is_write(head, path))
 }
 
-fn build_request(
+pub(crate) fn build_request(
     head: &httparse::Request<'_, '_>,
     body: Bytes,
     share_bytes: impl Fn(&[u8]) -> Bytes,

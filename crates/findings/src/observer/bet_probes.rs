@@ -217,6 +217,10 @@ impl NodeObserver {
         let has_bet = !notable.other_bets.is_empty() || notable.records.iter().any(is_bet);
         if has_bet && notable.refused_hashes.is_empty() {
             (notable.min_queue_delay_ms, notable.queue_delay_ms) = read_delay_ms().into_inner();
+            if let Some(unix_ms) = self.draws.lock().waiting_times.get_value(&notable.attempt_hash) {
+                notable.queue_delay_ms =
+                    notable.queue_delay_ms.max(notable.arrival_unix_ms.saturating_sub(*unix_ms));
+            }
             let arrival = notable.get_arrival_bounds();
             notable.other_bets.iter_mut().for_each(|bet| bet.arrival = arrival);
         }
@@ -230,6 +234,7 @@ impl NodeObserver {
         if let Some(unix_ms) = table.commit_times.find_commit_time(bet.draw_height) {
             answer.commit_times.insert(bet.position, unix_ms);
         }
+        let waiting_unix_ms = table.waiting_times.get_value(&bet.fingerprints[0]).copied();
         if table.may_have_missed_attempt(bet) {
             answer.unchecked_bets.insert(bet.position);
         }
@@ -242,7 +247,13 @@ impl NodeObserver {
             && table.explained_bets.get_value(&bet.position).is_none()
             && (table.find_first_attempt_time(&bet.fingerprints, arrival_unix_ms))
                 .is_some_and(|unix_ms| may_be_timely(&table, unix_ms));
-        let precedes_round = table.precedes_scheduled_round(bet.draw_position, arrival_unix_ms);
+        let first_unix_ms = arrival_unix_ms.min(waiting_unix_ms.unwrap_or(u64::MAX));
+        let precedes_round = table.precedes_scheduled_round(bet.draw_position, first_unix_ms);
+        answer.attempt_times.extend(
+            waiting_unix_ms
+                .filter(|unix_ms| may_be_timely(&table, *unix_ms))
+                .map(|unix_ms| (bet.position, unix_ms)),
+        );
         drop(table);
         if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= bet.arrival_unix_ms) {
             answer.deferred_bets.insert(bet.position);
@@ -257,7 +268,7 @@ impl NodeObserver {
             if self.draws.lock().precedes_scheduled_round(bet.draw_position, unix_ms) {
                 answer.deferred_bets.insert(bet.position);
             }
-            answer.attempt_times.insert(bet.position, unix_ms);
+            answer.attempt_times.insert(bet.position, unix_ms.min(waiting_unix_ms.unwrap_or(u64::MAX)));
         }
     }
 }

@@ -98,6 +98,9 @@ pub(super) struct DrawTable {
     deferrals: RecentMap<u64, Deferral, { 1 << 15 }>,
     #[serde(default)]
     pub refused_records: RefusedRecords,
+    /// By the fingerprint of an idempotency key, the earliest arrival of a write that has waited in its connection.
+    #[serde(default)]
+    pub waiting_times: RecentMap<u64, u64, { 1 << 13 }>,
     /// The rounds whose value the app got from the drand routes. Their draws count as ready.
     served_rounds: RecentMap<Round, (), { 1 << 10 }>,
     /// When a fault last refused or held a bet with an idempotency key.
@@ -392,6 +395,14 @@ impl NodeObserver {
             // This attempt replaces the earlier one.
             self.end_deferrals(fingerprints, unix_ms);
         }
+    }
+
+    /// A write waits behind another request, and may never get its turn. `unix_ms` is its earliest possible arrival.
+    pub fn observe_waiting_write(&self, idempotency_key: &str, unix_ms: u64) {
+        self.record_event(Event::WriteQueued {
+            key_hash: compute_fingerprint(idempotency_key.as_bytes()),
+            unix_ms,
+        });
     }
 
     pub(super) fn end_deferrals(&self, mut fingerprints: Vec<u64>, unix_ms: u64) {

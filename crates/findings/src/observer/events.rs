@@ -74,6 +74,10 @@ pub(super) enum Event {
         has_keyed_bet: bool,
         unix_ms: u64,
     },
+    WriteQueued {
+        key_hash: u64,
+        unix_ms: u64,
+    },
     DeferralsEnded {
         fingerprints: Vec<u64>,
     },
@@ -222,6 +226,11 @@ impl NodeObserver {
             Event::WriteDeferred { fingerprints, filters, has_keyed_bet, unix_ms } => {
                 self.readers.lock().explain_next_polls(&filters);
                 self.draws.lock().add_deferrals(&fingerprints, has_keyed_bet, unix_ms);
+            }
+            Event::WriteQueued { key_hash, unix_ms } => {
+                let mut table = self.draws.lock();
+                let first_unix_ms = table.waiting_times.get_or_insert(key_hash, || unix_ms);
+                *first_unix_ms = unix_ms.min(*first_unix_ms);
             }
             Event::DeferralsEnded { fingerprints } => self.draws.lock().end_deferrals(&fingerprints),
             Event::WriteStarted(

@@ -1,0 +1,12 @@
+# The retry of a pipelined bet got `bet_after_draw` after a crash (partly open)
+
+- **Found by:** the model tester `arcades`, in the fix for [such retries](retry-of-pipelined-bet-is-late.md).
+- **Symptom:** A timely bet waited behind a held write. Its retry was reported if `gateway_crash` ended the connection, or if the bet had `Connection: close`.
+- **Cause:** A waiting write was recorded only when the gateway ended its connection, and only if the plain decoder accepted it and every request before it.
+- **Fix:** The gateway stores the idempotency key and the arrival of a waiting write at once, and a bet with that key has that arrival on any gateway. This is no deferral, so it explains no equal bet.
+  It also covers a retry that overtakes the bet. The decoder of waiting requests needs only their length, and skips reads.
+- **Cost:** The headers of a pipelined write are parsed twice, and one with a key adds a stored event.
+- **Open:** The retry is still reported in these cases. No fix was tried.
+  - The bet is or follows a waiting chunked request, or ends beyond the 32 KiB that a connection buffers. These need a decoder of chunks beside hyper's, and a larger buffer.
+  - After a crash, or while the connection is open: the bet has no key, or hyper has read it together with the open request, since its buffer is private until the exchange ends.
+- **Tests:** `test_false_bet_after_draw_on_pipelined_bet_after_crash`, `test_retry_overtakes_pipelined_bet`, and `test_false_bet_after_draw_on_other_forms_of_pipelined_bet`, whose chunked case is expected to fail.
