@@ -828,6 +828,34 @@ def test_retry_overtakes_pipelined_bet(run):
     assert run.finish_run()["finding_counts"] == {}, "the timely bet has a finding"
 
 
+def test_false_bet_after_draw_on_retry_to_paused_gateway(stack, start_run):
+    """A first byte makes each retry's socket ready before that of the first attempt, so the gateway reads it first."""
+    run = start_run("gateways = 2")
+    run.inject_fault("beacon_stall")
+    requests = {key: encode_write_request(run, [BET | {"key": key}], idempotency_key=key) for key in "abcdefgh"}
+    retries = {key: stack.enter_context(open_connection(run.get_url(index=1))) for key in requests}
+    pid = run.get_pid(index=1)
+    send_signal([pid], signal.SIGSTOP)
+    try:
+        time.sleep(0.3)
+        for key, request in requests.items():
+            retries[key].send(request[:1])
+        for request in requests.values():
+            stack.enter_context(open_connection(run.get_url(index=1))).send(request)
+        time.sleep(0.3)
+        for key in requests:
+            run.save_draw("spin", key=key)
+        time.sleep(0.3)
+        for key, request in requests.items():
+            retries[key].send(request[1:])
+    finally:
+        send_signal([pid], signal.SIGCONT)
+    for connection in retries.values():
+        read_receipts(connection, 1)
+    time.sleep(1)
+    assert_no_finding(run)
+
+
 def test_timely_bets_hide_late_bet(start_run):
     run = start_run("gateways = 2")
     run.inject_fault("beacon_stall")

@@ -216,6 +216,9 @@ impl AppObserver {
         hold: Option<HoldFault>,
     ) -> WriteWatch<'_> {
         let (progress, cause) = (AttemptProgress::Admitted(admission.clone()), LossCause::Disconnect);
+        if !matches!(admission, Admission::New(_)) && key_hash.is_some() {
+            self.recorder.observer.observe_repeated_attempt(&notable);
+        }
         let open_write = matches!(admission, Admission::New(_) | Admission::Deferred(_)).then(|| {
             self.recorder.observer.start_write(identity, &notable, start);
             OpenWrite { observer: self.clone(), request_hash: identity.request_hash, is_lost: false }

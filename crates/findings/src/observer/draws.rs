@@ -405,6 +405,14 @@ impl NodeObserver {
         });
     }
 
+    /// Another attempt with the idempotency key of `notable` may have been admitted first, although it arrived later.
+    pub fn observe_repeated_attempt(&self, notable: &NotableRecords) {
+        if notable.queue_delay_ms > 0 {
+            let unix_ms = notable.get_arrival_bounds().earliest_unix_ms;
+            self.record_event(Event::WriteQueued { key_hash: notable.attempt_hash, unix_ms });
+        }
+    }
+
     pub(super) fn end_deferrals(&self, mut fingerprints: Vec<u64>, unix_ms: u64) {
         let table = self.draws.lock();
         fingerprints.retain(|fingerprint| table.find_deferral(*fingerprint, unix_ms).is_some());
