@@ -64,8 +64,14 @@ pub(super) struct PendingDraw {
 }
 
 impl PendingDraw {
+    /// Whether it closes the bets only at `due_unix_ms`. If its round is due already, or on demand, that is merely the time
+    /// at which this gateway read it.
+    fn keeps_bets_open(&self) -> bool {
+        self.is_scheduled && self.saved.saved_unix_ms < self.saved.due_unix_ms
+    }
+
     pub fn closes_bets(&self, unix_ms: u64) -> bool {
-        !self.is_scheduled || unix_ms >= self.saved.due_unix_ms
+        !self.keeps_bets_open() || unix_ms >= self.saved.due_unix_ms
     }
 }
 
@@ -244,7 +250,7 @@ impl DrawTable {
     }
 
     fn record_schedule(&mut self, draw: &PendingDraw) {
-        if draw.is_scheduled && !draw.is_restored && draw.saved.saved_unix_ms < draw.saved.due_unix_ms {
+        if draw.keeps_bets_open() && !draw.is_restored {
             self.scheduled_times.get_or_insert(draw.saved.position, || draw.saved.due_unix_ms);
         }
     }

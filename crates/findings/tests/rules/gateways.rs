@@ -228,3 +228,18 @@ fn finding_does_not_describe_a_bet_that_another_gateway_has_explained() {
     let (list, _) = network.list_findings(None, true);
     assert_eq!(list.findings[0].idempotency_key.as_deref(), Some("late"));
 }
+
+#[test]
+fn draw_on_demand_closes_bets_before_another_gateway_reads_it() {
+    let (mut network, draw) = (create_network(), create_draw("a", 9));
+    network.policy = Network::with_on_demand_rounds().policy;
+    let receipt = network.save_record(draw.clone());
+    network.get_observer(GATEWAY).observe_commit(receipt.height, network.unix_ms);
+    let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+    commit_bet(&mut network, notable);
+    let observer = network.get_observer(OTHER_GATEWAY);
+    observer.observe_saved(inspect_record(&network, &draw, "draw"), &receipt, &network, network.unix_ms);
+    observer.observe_foreign_draw(parse_record(&draw).as_bytes(), receipt.first_position);
+    observer.observe_foreign_height(BET_RECEIPT.height, &network, network.unix_ms);
+    assert_eq!(network.exit_app(), build_summary(true, 0));
+}
