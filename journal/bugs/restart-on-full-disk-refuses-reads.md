@@ -7,6 +7,5 @@
 - **Fix.** When the disk fails the opening or completion of the index, the indexer waits for the fence, reads the missing keys
   into memory and allows reads. Those keys only answer retries: a new write still needs the complete stored index.
   `LocalLog` starts without a file if there is no space for an empty one, and its writer task creates that later.
-- **Cost.** Up to about 1,048,576 keys in memory (120 MB) until there is space; retries of later keys get 503. A launch without space
-  for a gateway's new log now waits with that cause, as with an existing log, instead of failing at once.
+- **Cost.** Up to about 1,048,576 keys in memory (120 MB) until there is space; retries of later keys get 503.
 - **Tests.** `test_restart_on_full_disk_refuses_reads`.

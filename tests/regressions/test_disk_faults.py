@@ -387,6 +387,16 @@ def test_restart_on_full_disk_refuses_reads(stack, network, deleted_pattern):
     assert network.read_values() == [0, 1, 2]
 
 
+@pytest.mark.needs("root")
+def test_launch_waits_on_full_gateway_disk(stack, network):
+    network.stop_nodes()
+    directory = mount_tmpfs(stack, network.directory / "gateways/0", "1m")
+    with fill_disk(directory):
+        error = network.launch_nodes().stderr
+    assert "gateway 0 failed at start-up" in error
+    assert "No space left" in error
+
+
 @contextlib.contextmanager
 def start_gateway_without_directory_space(stack, network):
     """A full ext4 refuses `mkdir`. A tmpfs does so only if it has no free inode."""

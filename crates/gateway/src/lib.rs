@@ -169,7 +169,7 @@ fn start_gateway(
     let store: Arc<dyn PageStore> = Arc::new(PageFile::new(&data_dir));
     let chain_index = Arc::new(ChainIndex::with_store(committee.clone(), Some(store.clone())));
     let mut light_client = LightClient::with_store(committee.clone(), Some(store));
-    let log = Arc::new(LocalLog::open(&data_dir, committee.get_network_id(), |block| {
+    let log = Arc::new(LocalLog::open(&data_dir, committee.get_network_id(), is_launch_complete, |block| {
         light_client.apply_trusted_block(block).expect("the log commits only blocks that extend its chain");
         chain_index.append_block(block);
     })?);

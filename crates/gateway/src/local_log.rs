@@ -44,9 +44,11 @@ fn has_placeholder(payloads: &[StoredPayload]) -> bool {
 }
 
 impl LocalLog {
+    /// Unless `is_launch_complete`, a file that cannot be created is an error, so that the launch fails at once.
     pub fn open(
         directory: &Path,
         network_id: Digest,
+        is_launch_complete: bool,
         mut visit_block: impl FnMut(&Block),
     ) -> Result<Self, StorageError> {
         let mut is_empty = true;
@@ -57,7 +59,9 @@ impl LocalLog {
         });
         let log = match result {
             Err(StorageError::Io { cause, .. })
-                if is_empty && matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
+                if is_launch_complete
+                    && is_empty
+                    && matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded) =>
             {
                 None
             }
