@@ -6,5 +6,6 @@
 - **Fix:** A stop advances the modification time of each node's files by 1 s. Truncating the zeros would cover only the logs, and waiting for the next second would slow every stop.
   In the first attempt, two stops within one second gave the same time, as `vaults` showed. A stop's time now also exceeds that of the previous stop.
 - **Still open:** A running or killed network has had no such stop. Its logs would have to grow with each write, which adds a journal commit to every vote's fsync; that was not built.
+  The model tester `mirrors` showed that a restore or wipe between two stops of one second discards the first stop's time.
 - **Cost:** For about 1 s after a stop, those times are in the future.
 - **Test:** `test_second_rsync_skips_validator_logs`, which is expected to fail after a SIGKILL, and `test_rsync_after_short_run_skips_logs`.

@@ -293,6 +293,7 @@ def restore_backup_with_wipe(network, backup_path, fault, stop_network):
     """The backup has 10 of the 20 records."""
     network.save_values(range(10))
     network.require_command("fault", *fault, "--disk", "wipe")
+    network.require_command("fault", *fault, "--disk", "keep")
     stop_network()
     shutil.copytree(network.directory, backup_path)
     network.start_nodes()
@@ -316,6 +317,36 @@ def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
     assert network.run_command("audit").returncode == 2
     network.assert_launch()
     assert network.read_values() == list(range(10))
+    network.assert_command("audit")
+
+
+def test_restore_keeps_log_of_read_only_gateway(network, tmp_path):
+    def stop_without_log():
+        """On a full disk, a wiped gateway creates only empty files."""
+        (network.directory / "gateways/0").mkdir()
+        (network.directory / "gateways/0/idempotency.index").touch()
+        network.stop_nodes()
+
+    restore_backup_with_wipe(network, tmp_path / "backup", ["gateway_crash"], stop_without_log)
+    network.assert_launch()
+    assert network.read_values() == list(range(10))
+
+
+def test_restore_keeps_log_of_unstarted_node(start_network, tmp_path):
+    def run_healed(values):
+        network.assert_launch()
+        network.assert_command("heal")
+        network.assert_command("status", "--wait", "60s")
+        network.save_values(values)
+
+    network = start_network('[[faults]]\ntype = "crash"\nvalidators = [3]')
+    network.stop_nodes()
+    shutil.copytree(network.directory, tmp_path / "backup")
+    run_healed(range(60))
+    network.stop_nodes()
+    shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    run_healed(range(3))
+    assert network.read_values() == list(range(3))
     network.assert_command("audit")
 
 

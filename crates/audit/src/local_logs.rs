@@ -93,13 +93,14 @@ impl LocalLogs {
         loop {
             let is_last_attempt = Instant::now() >= deadline;
             let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
-            let is_wiped = |head: &&Head| history.empty_nodes.contains(&head.owner);
+            let was_empty =
+                |head: &&Head| descriptor.supervisor_pid.is_none() && history.was_node_empty(head.owner);
             if let Some(Head { owner, .. }) =
-                logs.heads.iter().max_by_key(|head| (head.height, !is_wiped(head))).filter(is_wiped)
+                logs.heads.iter().max_by_key(|head| (head.height, !was_empty(head))).filter(was_empty)
             {
                 let cause = "as after a restore over the directory; audit it after `wildgate up`";
                 return Err(anyhow!(
-                    "{owner} was wiped when the network stopped, but has the longest log, {cause}"
+                    "{owner} had no log when the network stopped, but now has the longest, {cause}"
                 )
                 .into());
             }

@@ -58,7 +58,7 @@ pub struct MachineHistory {
     /// Set from a launch on one machine until the clean stop of a network that has become ready.
     #[serde(default)]
     pub lacks_clean_stop: bool,
-    /// The wiped nodes that had no files when a network on one machine stopped, until its next launch.
+    /// The wiped nodes that had no log when a network on one machine stopped, until its next launch.
     #[serde(default)]
     pub empty_nodes: BTreeSet<Peer>,
 }
@@ -122,6 +122,11 @@ impl MachineHistory {
         replacements.split_last().is_some_and(|(_, earlier)| {
             self.is_replacement == Some(false) || earlier.contains(&self.incarnation)
         })
+    }
+
+    /// Whether a backup of the stopped network has no log of `node`, because it was wiped or has never run.
+    pub fn was_node_empty(&self, node: Peer) -> bool {
+        self.empty_nodes.contains(&node) || (self.has_committed && !self.started_nodes.contains(&node))
     }
 
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {

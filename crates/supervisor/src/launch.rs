@@ -194,7 +194,12 @@ async fn prepare_supervisor(request: &LaunchRequest) -> Result<(Arc<Supervisor>,
         settings.scenario.get_node_count(Role::Validator),
     )?;
     if !settings.is_spread() {
-        prepare_logs(data_dir, request.from_dir.as_ref().unwrap_or(data_dir), &mut history)?;
+        prepare_logs(
+            data_dir,
+            request.from_dir.as_ref().unwrap_or(data_dir),
+            &settings.scenario,
+            &mut history,
+        )?;
     }
     check_stored_validators(data_dir, &settings, &history)?;
     if !settings.is_spread() {

@@ -100,6 +100,7 @@ struct LocalNode {
     loss_number: u64,
     /// `NodeEffects::can_lag` of the directive.
     can_lag: bool,
+    was_wiped: bool,
     /// Only for a gateway on one of several machines.
     permit: Option<gateway_permit::GatewayPermit>,
 }

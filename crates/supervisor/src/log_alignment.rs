@@ -11,8 +11,8 @@ use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use rayon::prelude::*;
-use wildgate_control::NetworkDescriptor;
 use wildgate_control::history::MachineHistory;
+use wildgate_control::{NetworkDescriptor, Scenario};
 use wildgate_node::data_dir::{DataDir, OWNER_FILE_NAME, remove_file};
 use wildgate_node::owner_file::OwnerFile;
 use wildgate_node::receipt_file::{RECEIPT_FILE_NAME, read_receipt_height};
@@ -94,6 +94,7 @@ fn check_common_history(committee: &Committee, logs: &[NodeLog], source: &NodeLo
 pub(crate) fn prepare_logs(
     data_dir: &DataDir,
     source_dir: &DataDir,
+    scenario: &Scenario,
     history: &mut MachineHistory,
 ) -> Result<()> {
     let previous = NetworkDescriptor::read_from(source_dir.get_path()).ok();
@@ -104,7 +105,7 @@ pub(crate) fn prepare_logs(
         return Ok(());
     }
     let committee = Committee::new(data_dir.read_genesis()?)?;
-    remove_leftover_logs(&committee, data_dir, history)?;
+    remove_leftover_logs(&committee, data_dir, scenario, history)?;
     let alignment = LogAlignment {
         data_dir,
         history,

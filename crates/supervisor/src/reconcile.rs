@@ -15,6 +15,7 @@ use wildgate_control::state::ProcessState;
 use wildgate_node::data_dir::{remove_file, write_json_durably};
 use wildgate_node::role::Role;
 use wildgate_node::{AddressBook, NodeConfig, get_unix_time_ms};
+use wildgate_storage::LOG_FILE_NAME;
 use wildgate_types::{Height, Hostility, NodeKeys, Peer, ValidatorIndex};
 
 use crate::gateway_permit::GatewayPermit;
@@ -58,6 +59,7 @@ impl LocalNode {
             let is_previous_applied = self.handle.status.borrow().crash_count == next.crash_count;
             next.disk = if is_previous_applied { disk } else { disk.max(next.disk) };
             next.crash_count += 1;
+            self.was_wiped |= disk == Disk::Wipe;
         }
         self.crash_ids = effects.crashes.iter().map(|(id, _)| *id).collect();
         self.loss_number = losses.iter().map(|(number, _)| *number).fold(self.loss_number, u64::max);
@@ -164,7 +166,14 @@ impl Supervisor {
         let permit = needs_permit.then(GatewayPermit::default);
         self.state.lock().nodes.insert(
             identity,
-            LocalNode { handle, crash_ids: Vec::new(), loss_number: 0, can_lag: false, permit },
+            LocalNode {
+                handle,
+                crash_ids: Vec::new(),
+                loss_number: 0,
+                can_lag: false,
+                was_wiped: false,
+                permit,
+            },
         );
     }
 
@@ -442,11 +451,14 @@ impl Supervisor {
             let mut history = state.collect_history();
             history.lacks_clean_stop &= !has_descriptor;
             if !self.get_settings().is_spread() {
-                let is_empty =
-                    |node: &Peer| matches!(self.environment.data_dir.has_node_data(*node), Ok(false));
+                let is_empty = |node: &Peer| {
+                    matches!(
+                        self.environment.data_dir.get_node_dir(*node).join(LOG_FILE_NAME).try_exists(),
+                        Ok(false)
+                    )
+                };
                 // Files can also be absent because their volume is unreachable.
-                let wiped =
-                    state.nodes.iter().filter(|(_, node)| node.handle.directive.borrow().disk == Disk::Wipe);
+                let wiped = state.nodes.iter().filter(|(_, node)| node.was_wiped);
                 history.empty_nodes = wiped.map(|(identity, _)| *identity).filter(is_empty).collect();
             }
             result = result.and(self.store_descriptor(state)).and(self.store_history(state, history));
