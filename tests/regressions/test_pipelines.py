@@ -12,7 +12,7 @@ import pytest
 from harness.conditions import require_setup, wait_until
 from harness.connections import open_connection
 from harness.processes import BINARY, run_process, run_typescript, send_signal
-from wildgate import Network
+from wildgate import ApiError, Network
 
 MOCK_NETWORK_TESTS = """
 import pytest
@@ -196,6 +196,123 @@ def test_end_fault_skips_minority_after_404(start_cluster, language):
     assert cluster.call_node("/v1/records").status != 503, "the minority keeps the fault"
 
 
+def list_fault_ids(machine):
+    return [record["id"] for record in machine.get_state()["faults"]]
+
+
+def find_coordinator(cluster):
+    """The residue of a fault's id is the index of the machine that has issued it."""
+    fault_id = cluster.inject_fault("refuse_read")
+    cluster.end_fault(fault_id)
+    return cluster.machines[fault_id % len(cluster.machines)]
+
+
+def end_partition(cluster):
+    cluster.set_partition([])
+    is_connected = wait_until(
+        lambda: all(node["process"] != "unreachable" for node in cluster.get_state()["validators"]), 60
+    )
+    require_setup(is_connected, "the machines did not reconnect")
+    time.sleep(5)
+
+
+@pytest.mark.needs("root", "nft")
+def test_end_fault_skips_other_side_after_503(start_cluster, language):
+    cluster = start_cluster(2, validator_count=4, has_namespaces=True)
+    network = Network.attach(cluster.directory)
+    cluster.set_partition(cluster.machines[:1])
+    time.sleep(6)
+    call_sdk(language, cluster, "end", cluster.machines[1].inject_fault("refuse_write"))
+    assert list_fault_ids(cluster.machines[1]) == []
+    with pytest.raises(ApiError, match="may be in force elsewhere"):
+        network.end_fault(1000)
+    end_partition(cluster)
+    assert list_fault_ids(cluster) == []
+
+
+@pytest.mark.needs("root", "nft")
+def test_repeated_heal_counts_twice(start_cluster, language):
+    cluster = start_cluster(5, validator_count=5, has_namespaces=True)
+    cluster.set_partition(cluster.machines[3:])
+    time.sleep(12)
+    call_sdk(language, cluster, "heal")
+
+    def get_validator():
+        return cluster.get_state()["validators"][1]
+
+    send_signal([get_validator()["pid"]], signal.SIGKILL)
+    require_setup(wait_until(lambda: get_validator()["process"] == "failed", 10), "validator 1 has not failed")
+    end_partition(cluster)
+    assert get_validator()["process"] == "failed", "validator 1 restarted without a heal"
+
+
+OPEN_REUSED_ID = pytest.mark.open_bug("the fault ended without a command", is_intermittent=True)
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.parametrize("options", [{}, pytest.param({"duration": "1ms"}, marks=OPEN_REUSED_ID)])
+def test_replacement_reuses_ended_id(start_cluster, options):
+    """The ids differ if another machine coordinates the majority."""
+    cluster = start_cluster(5, validator_count=5, has_namespaces=True)
+    coordinator = find_coordinator(cluster)
+    cluster.set_partition([coordinator, cluster.machines[4]])
+    time.sleep(6)
+    coordinator.end_fault(coordinator.inject_fault("refuse_read", **options))
+    coordinator.kill_processes()
+    cluster.install_fresh_copy(coordinator)
+    cluster.set_partition(cluster.machines[4:])
+    cluster.start_machines([coordinator])
+    time.sleep(12)
+    fault_id = cluster.inject_fault("refuse_write")
+    end_partition(cluster)
+    assert list_fault_ids(cluster) == [fault_id], "the fault ended without a command"
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the healed fault is in force")
+def test_end_lost_via_rebooted_machine(start_cluster):
+    cluster = start_cluster(5, '[[faults]]\ntype = "refuse_write"\nkey = "a"', validator_count=5, has_namespaces=True)
+    machines = cluster.machines
+    cluster.set_partition(machines[:1])
+    time.sleep(8)
+    fault_id = machines[3].inject_fault("refuse_write", key="b")
+    time.sleep(3)
+    machines[0].heal_faults().require_body()
+    machines[1].kill_processes()
+    cluster.set_partition(machines[:2])
+    cluster.start_machines([machines[1]])
+    time.sleep(12)
+    end_partition(cluster)
+    assert list_fault_ids(cluster) == [fault_id], "the healed fault is in force"
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the side with fewer changes won")
+def test_fewer_changes_win_even_partition(start_cluster):
+    cluster = start_cluster(2, validator_count=4, has_namespaces=True)
+    coordinator = find_coordinator(cluster)
+    (follower,) = (machine for machine in cluster.machines if machine is not coordinator)
+    time.sleep(3)
+    cluster.set_partition([follower])
+    time.sleep(6)
+    expected_ids = [follower.inject_fault("refuse_write", key=key, duration="600s") for key in "abcde"]
+    coordinator.inject_fault("refuse_write", key="z", duration="600s")
+    end_partition(cluster)
+    assert list_fault_ids(cluster) == expected_ids, "the side with fewer changes won"
+
+
+@pytest.mark.needs("root", "nft")
+@pytest.mark.open_bug("the scheduled fault is in force")
+def test_scheduled_fault_has_two_ids(start_cluster):
+    cluster = start_cluster(3, '[[faults]]\ntype = "refuse_write"\nat = "12s"', validator_count=6, has_namespaces=True)
+    cluster.set_partition(cluster.machines[:1])
+    time.sleep(12)
+    require_setup(wait_until(lambda: all(map(list_fault_ids, cluster.machines)), 30), "a side lacks the fault")
+    Network.attach(cluster.directory).end_fault(list_fault_ids(cluster.machines[0])[0])
+    end_partition(cluster)
+    assert list_fault_ids(cluster) == [], "the scheduled fault is in force"
+
+
 @pytest.mark.needs("root", "nft")
 def test_sdk_fails_in_partial_partition(start_cluster):
     """The coordinator reaches only the first machine, and all other links work."""
@@ -258,6 +375,16 @@ def test_fault_start_precedes_stopped_gateway(start_cluster, stack, stop_s, opti
         stop_gateway()
         network.end_fault(fault_id)
         assert send_write() == 200, "a write preceded the change"
+
+
+@pytest.mark.parametrize("stop_s", [6, pytest.param(20, marks=pytest.mark.open_bug("the fault has expired"))])
+def test_stopped_local_process_expires_timed_fault(start_network, stop_s):
+    local = start_network("gateways = 2")
+    network, pid = Network.attach(local.directory), local.get_pid(index=1)
+    send_signal([pid], signal.SIGSTOP)
+    threading.Timer(stop_s, send_signal, ([pid], signal.SIGCONT)).start()
+    with network.inject_fault("refuse_write", duration="3s"):
+        assert local.write_records().status == 429, "the fault has expired"
 
 
 def test_timed_fault_beside_stopped_gateway(start_cluster):

@@ -32,7 +32,8 @@ const MAJORITY_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
 const MAJORITY_QUERY: &str = "?majority=true";
 /// Keeps an end from counting as a change, which could make that side's faults replace those of the first.
-const REPEATED_QUERY: &str = "?repeated=true";
+/// The machines of one side count the heals with one `request_id` once.
+const REPEATED_QUERY: &str = "?repeated=true&request_id=";
 /// Longer than a supervisor waits for its nodes to exit.
 const STOP_TIMEOUT: Duration = Duration::from_secs(25);
 
@@ -68,6 +69,17 @@ fn is_connection_refused(error: &reqwest::Error) -> bool {
 
 fn format_fault_path(id: Option<FaultId>) -> String {
     id.map_or("/v1/faults".into(), |id| format!("/v1/faults/{id}"))
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{detail}")]
+struct ResponseError {
+    status: StatusCode,
+    detail: String,
+}
+
+fn is_service_unavailable(error: &anyhow::Error) -> bool {
+    error.downcast_ref::<ResponseError>().is_some_and(|error| error.status == StatusCode::SERVICE_UNAVAILABLE)
 }
 
 #[derive(Clone)]
@@ -201,18 +213,30 @@ impl ControlClient {
 
     /// Also ends them on the other sides of a partition, if those answer this client.
     async fn end_faults(&self, id: Option<FaultId>) -> Result<()> {
-        let hosts = self.prefer_majority().await?.request_fault_end(id).await?.unreachable_machines;
+        match self.prefer_majority().await?.request_fault_end(id).await {
+            Ok(change) => _ = self.repeat_end(id, &change.unreachable_machines).await,
+            Err(error) => {
+                // A side without a majority answers 503 for an id that another side has issued.
+                let hosts: Vec<_> = self.machines.iter().map(|machine| machine.host.clone()).collect();
+                if !(is_service_unavailable(&error) && self.repeat_end(id, &hosts).await) {
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether one of `hosts` has confirmed the end.
+    async fn repeat_end(&self, id: Option<FaultId>, hosts: &[String]) -> bool {
+        let path = format!("{}{REPEATED_QUERY}{}", format_fault_path(id), rand::random::<u32>());
         let end_on_machine = async |url: String| {
             let probe = self.send_request(&url, Method::GET, "/v1/descriptor", None);
             tokio::time::timeout(CONNECT_TIMEOUT, probe).await.ok()?.ok()??;
-            self.send_request(&url, Method::DELETE, &(format_fault_path(id) + REPEATED_QUERY), None)
-                .await
-                .ok()
+            self.send_request(&url, Method::DELETE, &path, None).await.ok()?
         };
         let machines = self.machines.iter().filter(|machine| hosts.contains(&machine.host));
         let requests: Vec<_> = machines.map(|machine| end_on_machine(machine.control_url.clone())).collect();
-        join_all(requests).await;
-        Ok(())
+        join_all(requests).await.iter().any(Option::is_some)
     }
 
     /// As `start_fault`, but through any machine, and names the machines that have not confirmed it.
@@ -307,7 +331,7 @@ impl ControlClient {
         }
         let problem: Value = response.json().await.unwrap_or_default();
         match problem["detail"].as_str() {
-            Some(detail) => bail!("{detail}"),
+            Some(detail) => bail!(ResponseError { status, detail: detail.into() }),
             None => bail!("{method} {url}{path} returned status {status}"),
         }
     }

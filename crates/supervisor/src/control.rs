@@ -52,6 +52,8 @@ struct EndQuery {
     /// Another side of a partition has made this end, so it does not count as a change that can make this side's plan win.
     #[serde(default)]
     repeated: bool,
+    /// The same on every machine on which a client repeats one command.
+    request_id: Option<u32>,
 }
 
 pub(crate) async fn serve_control(supervisor: Arc<Supervisor>, listener: TcpListener) -> Result<()> {
@@ -434,7 +436,9 @@ async fn heal_network(
 }
 
 async fn heal_network_once(supervisor: &Supervisor, query: EndQuery) -> Result<(), Problem> {
-    supervisor.end_faults(query, FaultPlan::heal_all).map_err(create_server_problem)?;
+    supervisor
+        .end_faults(query, |plan| plan.heal_request(query.request_id))
+        .map_err(create_server_problem)?;
     let convert_error = |error| create_server_problem(anyhow!("all faults have ended, but {error:#}"));
     supervisor.apply_plan_everywhere().await.map_err(convert_error)?;
     supervisor.wait_for_gateway_starts(|_| true).await.map_err(convert_error)?;

@@ -70,7 +70,7 @@ pub(crate) struct NodeStatus {
     pub revision: u64,
     /// The latest directive, if the process has not acknowledged it and another program has stopped the process.
     pub blocked_revision: Option<u64>,
-    /// Whether a signal has stopped the process. Set only in the statuses for another machine.
+    /// Whether a signal has stopped the process. Set only by `list_local_statuses`.
     pub is_stopped: bool,
     /// That of the latest directive whose crash has been taken up.
     pub crash_count: u64,

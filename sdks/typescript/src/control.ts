@@ -1,9 +1,10 @@
 /** Requests to the control API, through any machine that answers. */
 
 import { spawnSync } from "node:child_process";
+import { randomInt } from "node:crypto";
 
 import type { NetworkDescriptor } from "./descriptor.js";
-import { ConnectionError, TimeoutError, WildgateError } from "./errors.js";
+import { ApiError, ConnectionError, TimeoutError, WildgateError } from "./errors.js";
 import { Endpoint, type RequestOptions } from "./http.js";
 import { encodeJson, parseJson } from "./json.js";
 import { DEFAULT_TIMEOUT_MS } from "./retry.js";
@@ -15,8 +16,11 @@ const PROBE_TIMEOUTS_MS = [2000, 30_000] as const;
 const MAJORITY_PROBE_TIMEOUT_MS = 5000;
 /** Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators. */
 const MAJORITY_QUERY = "?majority=true";
-/** Keeps an end from counting as a change, which could make that side's faults replace those of the first. */
-const REPEATED_QUERY = "?repeated=true";
+/**
+ * Keeps an end from counting as a change, which could make that side's faults replace those of the first.
+ * The machines of one side count the heals with one `request_id` once.
+ */
+const REPEATED_QUERY = "?repeated=true&request_id=";
 /** Prints the first response with status 200 and exits with 0, or else prints each failure. */
 const PROBE_PROGRAM = `
   const { urls, options } = JSON.parse(require("node:fs").readFileSync(0, "utf8"));
@@ -142,16 +146,28 @@ export class ControlClient {
 
   /** Also ends them on the other sides of a partition, if those answer this client. */
   async endFaults(path: string): Promise<void> {
-    const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", path);
-    const machines = this.#descriptor.machines.filter(({ host }) =>
-      change.unreachable_machines?.includes(host),
-    );
-    await Promise.allSettled(
+    try {
+      const change = await this.changeFaults<{ unreachable_machines?: string[] }>("DELETE", path);
+      await this.#repeatEnd(path, change.unreachable_machines ?? []);
+    } catch (error) {
+      // A side without a majority answers 503 for an id that another side has issued.
+      const isUnavailable = error instanceof ApiError && error.status === 503;
+      const hosts = this.#descriptor.machines.map(({ host }) => host);
+      if (!(isUnavailable && (await this.#repeatEnd(path, hosts)))) throw error;
+    }
+  }
+
+  /** Returns whether one of `hosts` has confirmed the end. */
+  async #repeatEnd(path: string, hosts: string[]): Promise<boolean> {
+    const repeatedPath = path + REPEATED_QUERY + String(randomInt(2 ** 32));
+    const machines = this.#descriptor.machines.filter(({ host }) => hosts.includes(host));
+    const results = await Promise.allSettled(
       machines.map(async ({ control_url: url }) => {
         await this.#sendRequest(url, PROBE_PATH, PROBE_TIMEOUTS_MS[0]);
-        await this.#sendRequest(url, path + REPEATED_QUERY, DEFAULT_TIMEOUT_MS, { method: "DELETE" });
+        await this.#sendRequest(url, repeatedPath, DEFAULT_TIMEOUT_MS, { method: "DELETE" });
       }),
     );
+    return results.some(({ status }) => status === "fulfilled");
   }
 
   /** Returns the URL of a supervisor that answers. Unlike a probe, a request cannot be repeated elsewhere. */

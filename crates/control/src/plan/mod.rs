@@ -121,6 +121,8 @@ pub struct FaultPlan {
     /// The losses of expired faults stay due until recovery, because a fault can expire before its target's machine gets it.
     expired_losses: Vec<DiskLoss>,
     pub heal_count: u64,
+    /// The repeated heals that `heal_count` includes, newest first.
+    heal_request_ids: Vec<u32>,
     pub lasting: LastingState,
     /// The scenario's `hostile` faults that a command has ended early.
     pub healed_hostility: Vec<FaultRecord>,
@@ -378,7 +380,7 @@ impl FaultPlan {
         }
         self.end_early(|record| record.id == id);
         // The fault may be in force only on another side of a partition.
-        self.ends.record_ends([id]);
+        self.ends.record_id_end(id);
         true
     }
 
@@ -398,7 +400,7 @@ impl FaultPlan {
 
     fn end_early(&mut self, is_selected: impl Fn(&FaultRecord) -> bool) {
         let ended_faults: Vec<_> = self.active.extract_if(.., |active| is_selected(&active.record)).collect();
-        self.ends.record_ends(ended_faults.iter().map(|ended| ended.record.id));
+        self.ends.record_ends(ended_faults.iter().map(|ended| &ended.record));
         for ended in ended_faults {
             let is_known = self.healed_hostility.iter().any(|record| record.fault == ended.record.fault);
             if ended.record.is_from_scenario

@@ -1,12 +1,15 @@
-//! Delays a command while another machine has a process that a signal has stopped.
+//! Delays a command while a signal has stopped a process.
 //!
-//! Such a machine answers exchanges at once, and the process may serve requests before it reads its directive.
+//! Its machine answers exchanges at once, and the process may serve requests before it reads its directive.
 
+use std::fs;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use tokio::time::Instant;
 use wildgate_control::ProcessState;
 use wildgate_node::role::Role;
+use wildgate_types::Peer;
 
 use crate::Supervisor;
 use crate::node::NodeStatus;
@@ -16,37 +19,63 @@ const STOPPED_PROCESS_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Supervisor {
-    /// Waits for the stopped processes that a fault on `target_role` may affect.
+    /// Waits for the stopped processes that a fault on `target_role` may affect. `apply_plan` awaits the local ones
+    /// too, but within the fault's duration.
     pub(super) async fn wait_for_stopped_processes(&self, target_role: Role, command_time: Instant) {
         // Operators apply the gateways' faults about rounds.
         let is_affected =
             |role| role == target_role || (target_role, role) == (Role::Gateway, Role::Operator);
-        self.wait_for_remote_processes(command_time, |role, status| status.is_stopped && is_affected(role))
-            .await
+        let is_candidate = |identity, status: &NodeStatus| {
+            status.process == ProcessState::Running && is_affected(Role::split_identity(identity).0)
+        };
+        while command_time.elapsed() < STOPPED_PROCESS_TIMEOUT {
+            let mut local_statuses = self.list_local_statuses(&self.state.lock());
+            local_statuses.retain(|(identity, status)| is_candidate(*identity, status));
+            let has_stopped_process = local_statuses.iter().any(|(_, status)| status.is_stopped)
+                || self.has_remote_process(|identity, status| {
+                    is_candidate(identity, status) && status.is_stopped
+                });
+            let has_stopping_process =
+                move || local_statuses.iter().filter_map(|(_, status)| status.pid).any(is_stopping);
+            if !has_stopped_process
+                && !tokio::task::spawn_blocking(has_stopping_process).await.unwrap_or(false)
+            {
+                return;
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Waits for the stopped processes that have not acknowledged their directives.
     pub(super) async fn wait_for_blocked_processes(&self, command_time: Instant) {
-        self.wait_for_remote_processes(command_time, |_, status| status.blocked_revision.is_some()).await
-    }
-
-    /// The periodic exchanges update the statuses.
-    async fn wait_for_remote_processes(
-        &self,
-        command_time: Instant,
-        is_awaited: impl Fn(Role, &NodeStatus) -> bool,
-    ) {
-        let has_awaited_process = || {
-            let state = self.state.lock();
-            self.get_settings().scenario.list_processes().any(|identity| {
-                let machine = self.addresses.get_machine(identity, &state.plan.lasting);
-                let status = state.links.get_node_status(machine, identity);
-                status.process == ProcessState::Running
-                    && is_awaited(Role::split_identity(identity).0, &status)
-            })
+        let is_blocked = |_, status: &NodeStatus| {
+            status.process == ProcessState::Running && status.blocked_revision.is_some()
         };
-        while command_time.elapsed() < STOPPED_PROCESS_TIMEOUT && has_awaited_process() {
+        while command_time.elapsed() < STOPPED_PROCESS_TIMEOUT && self.has_remote_process(is_blocked) {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
     }
+
+    /// The periodic exchanges update the statuses.
+    fn has_remote_process(&self, is_selected: impl Fn(Peer, &NodeStatus) -> bool) -> bool {
+        let state = self.state.lock();
+        self.get_settings().scenario.list_processes().any(|identity| {
+            let machine = self.addresses.get_machine(identity, &state.plan.lasting);
+            is_selected(identity, &state.links.get_node_status(machine, identity))
+        })
+    }
+}
+
+/// Whether a SIGSTOP is pending for `pid` or has stopped one of its threads. `poll_stop` reports a stop only once
+/// every thread has been scheduled. The signal is read first, because the thread that dequeues it stops at once.
+fn is_stopping(pid: u32) -> bool {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+    let pending_mask =
+        status.lines().find_map(|line| u64::from_str_radix(line.strip_prefix("ShdPnd:\t")?, 16).ok());
+    let is_thread_stopped = |thread: fs::DirEntry| {
+        fs::read_to_string(thread.path().join("stat")).is_ok_and(|stat| stat.contains(") T "))
+    };
+    pending_mask.is_some_and(|mask| mask & (1 << (Signal::STOP.as_raw() - 1)) != 0)
+        || fs::read_dir(format!("/proc/{pid}/task"))
+            .is_ok_and(|threads| threads.flatten().any(is_thread_stopped))
 }

@@ -1,7 +1,9 @@
 """Requests to the control API, through any machine that answers."""
 
+import secrets
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import closing, suppress
+from http import HTTPStatus
 from typing import Any, cast
 
 import urllib3
@@ -10,7 +12,7 @@ from wildgate._http import Endpoint
 from wildgate._json import encode_json
 from wildgate._retry import DEFAULT_TIMEOUT_S, is_attempt_timeout
 from wildgate.descriptor import NetworkDescriptor
-from wildgate.errors import WildgateError
+from wildgate.errors import ApiError, WildgateError
 
 # The second pass is for machines that accept connections but are overloaded.
 PROBE_TIMEOUTS_S = (2.0, 30.0)
@@ -19,7 +21,8 @@ MAJORITY_PROBE_TIMEOUT_S = 5.0
 # Makes a probe fail unless the machine and its coordinator reach machines with more than half of the validators.
 MAJORITY_QUERY = "?majority=true"
 # Keeps an end from counting as a change, which could make that side's faults replace those of the first.
-REPEATED_QUERY = "?repeated=true"
+# The machines of one side count the heals with one `request_id` once.
+REPEATED_QUERY = "?repeated=true&request_id="
 
 
 class ControlClient:
@@ -81,16 +84,31 @@ class ControlClient:
 
     def end_faults(self, path: str) -> None:
         """Also ends them on the other sides of a partition, if those answer this client."""
-        hosts = self.change_faults("DELETE", path).get("unreachable_machines", [])
+        try:
+            change = self.change_faults("DELETE", path)
+        except ApiError as error:
+            # A side without a majority answers 503 for an id that another side has issued.
+            hosts = [machine["host"] for machine in self._descriptor["machines"]]
+            if not (error.status == HTTPStatus.SERVICE_UNAVAILABLE and self._repeat_end(path, hosts)):
+                raise
+        else:
+            self._repeat_end(path, change.get("unreachable_machines", []))
 
-        def end_on_machine(url: str) -> None:
+    def _repeat_end(self, path: str, hosts: list[str]) -> bool:
+        """Returns whether one of `hosts` has confirmed the end."""
+        repeated_path = f"{path}{REPEATED_QUERY}{secrets.randbits(32)}"
+
+        def end_on_machine(url: str) -> bool:
             with suppress(WildgateError, urllib3.exceptions.HTTPError):
                 self._send_request(url, "GET", "/v1/descriptor", PROBE_TIMEOUTS_S[0])
-                self._send_request(url, "DELETE", path + REPEATED_QUERY, DEFAULT_TIMEOUT_S)
+                self._send_request(url, "DELETE", repeated_path, DEFAULT_TIMEOUT_S)
+                return True
+            return False
 
         if urls := [machine["control_url"] for machine in self._descriptor["machines"] if machine["host"] in hosts]:
             with ThreadPoolExecutor(len(urls)) as executor:
-                list(executor.map(end_on_machine, urls))
+                return sum(executor.map(end_on_machine, urls)) > 0
+        return False
 
     def request_json(self, method: str, path: str, body: object = None) -> Any:
         """Not retried, because starting a fault is not idempotent."""

@@ -333,6 +333,51 @@ fn end_on_a_fresh_copy_does_not_apply_to_a_fault_of_its_predecessor() {
 }
 
 #[test]
+fn end_in_a_minority_does_not_apply_to_a_replacements_fault_with_the_same_id() {
+    let (scenario, mut majority) = create_plan_with_launch_fault();
+    let mut minority = majority.clone();
+    let id = start_stall(&mut minority, &scenario, 0);
+    assert!(minority.end_fault(id) && minority.end_fault(id));
+    let fault = serde_json::from_value(json!({"type": "beacon_stall"})).unwrap();
+    let now = Moment { unix_ms: 9_000, machine_count: 2, ..Moment::default() };
+    assert_eq!(majority.start_requested(&scenario, fault, now).unwrap(), id);
+    majority.version.record_change(0, 9_000);
+    assert_merged_ids(&majority, &minority, &[1, 2, id]);
+
+    majority.merge_from(minority);
+    let mut ended = majority.clone();
+    assert!(ended.end_fault(id));
+    majority.version.record_change(0, 10_000);
+    assert_merged_ids(&majority, &ended, &[1, 2]);
+}
+
+#[test]
+fn restarted_majority_starts_the_launch_faults_that_an_outdated_minority_has_healed() {
+    let (scenario, mut minority) = create_plan_with_launch_fault();
+    minority.heal_all();
+    let mut majority = minority.clone();
+    start_stall(&mut majority, &scenario, 0);
+    majority.record_majority(majority.version, Some(0));
+    assert_merged_ids(&resume_plan(&scenario, majority.lasting), &minority, &[1]);
+}
+
+#[test]
+fn heals_that_are_repeated_in_a_random_order_count_once() {
+    for seed in 0..100 {
+        let mut generator = StdRng::seed_from_u64(seed);
+        let mut plans = [(); 2].map(|()| create_plan_with_launch_fault().1);
+        let mut request_ids = BTreeSet::new();
+        for _ in 0..20 {
+            let (machine, request_id) = (generator.random_range(0..2), generator.random_range(0..8));
+            plans[machine].merge_from(plans[1 - machine].clone());
+            plans[machine].heal_request(Some(request_id));
+            request_ids.insert(request_id);
+            assert_eq!(plans[machine].heal_count, request_ids.len() as u64, "seed {seed}");
+        }
+    }
+}
+
+#[test]
 fn end_applies_although_the_other_side_has_evicted_older_ends() {
     let (scenario, mut winner) = create_plan_with_launch_fault();
     let mut loser = winner.clone();
