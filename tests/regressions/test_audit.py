@@ -199,3 +199,10 @@ def test_export_replaces_redirected_output(network, tmp_path):
     first_line, header_line, *_ = path.read_text().splitlines()
     assert first_line == "earlier line"
     assert network.descriptor["network_id"] in header_line
+
+
+def test_export_to_empty_output_includes_report(network, tmp_path):
+    command = list(map(str, network.build_command("export", "/dev/stdout")))
+    with (path := tmp_path / "log.jsonl").open("w") as output:
+        subprocess.run(command, stdout=output, stderr=output, check=True)
+    assert run_process(BINARY, "audit", path).returncode == 0

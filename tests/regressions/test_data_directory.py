@@ -342,6 +342,9 @@ def test_restore_keeps_log_of_unstarted_node(start_network, tmp_path):
     network = start_network('[[faults]]\ntype = "crash"\nvalidators = [3]')
     network.stop_nodes()
     shutil.copytree(network.directory, tmp_path / "backup")
+    # As in a backup of 0.2.0, which lacks the field.
+    history_path = tmp_path / "backup/history.json"
+    history_path.write_text(json.dumps(json.loads(history_path.read_text()) | {"has_committed": False}))
     run_healed(range(60))
     network.stop_nodes()
     shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)

@@ -126,7 +126,8 @@ impl MachineHistory {
 
     /// Whether a backup of the stopped network has no log of `node`, because it was wiped or has never run.
     pub fn was_node_empty(&self, node: Peer) -> bool {
-        self.empty_nodes.contains(&node) || (self.has_committed && !self.started_nodes.contains(&node))
+        let has_run = (self.was_ready || self.has_committed) && !self.started_nodes.is_empty();
+        self.empty_nodes.contains(&node) || (has_run && !self.started_nodes.contains(&node))
     }
 
     pub fn record_confirmation(&mut self, block: ConfirmedBlock) {

@@ -64,7 +64,8 @@ fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
 
 /// Also true of a link such as `/dev/stdout` to a redirected file, whose earlier contents a replacement would destroy.
 fn is_standard_output(path: &Path) -> bool {
-    let output_path = Path::new("/proc/self/fd/1").canonicalize().ok().filter(|path| path.is_file());
+    let has_contents = |path: &PathBuf| path.metadata().is_ok_and(|file| file.is_file() && file.len() > 0);
+    let output_path = Path::new("/proc/self/fd/1").canonicalize().ok().filter(has_contents);
     path == Path::new("-")
         || (path.is_symlink() && output_path.is_some() && path.canonicalize().ok() == output_path)
 }
