@@ -12,7 +12,7 @@ from pathlib import Path
 import pytest
 
 from harness.conditions import SetupError, repeat_in_background, require_setup, wait_until
-from harness.disks import Ext4Image, fill_disk, mount_tmpfs
+from harness.disks import Ext4Image, fill_disk, mount_file_system, mount_tmpfs
 from harness.processes import run_process, run_tool, start_process
 from harness.records import build_bet
 
@@ -395,6 +395,41 @@ def test_launch_waits_on_full_gateway_disk(stack, network):
         error = network.launch_nodes().stderr
     assert "gateway 0 failed at start-up" in error
     assert "No space left" in error
+
+
+@pytest.mark.needs("root")
+def test_brief_full_disk_delays_resume(stack, network):
+    """Each fetch takes 0.5 s or more, so fetching the 1,500 blocks one by one exceeds the timeout."""
+    move_gateway_to_tmpfs(stack, network, "64m")
+    directory, log_path = network.directory / "gateways/0", network.directory / "logs/gateway-0.log"
+    receipts = {f"bet-{index}": network.save_records(key=f"bet-{index}") for index in range(1500)}
+    fault_id = network.inject_fault("gateway_crash")
+    os.truncate(directory / "chain.log", 4096)
+    os.truncate(directory / "idempotency.index", 64)
+    delay_fault_id = network.inject_fault("delay", validators="all", delay="500ms")
+    with fill_disk(directory):
+        network.end_fault(fault_id)
+        require_setup(wait_until(lambda: "new writes are refused" in log_path.read_text(), 60), "indexing did not fail")
+
+    assert wait_until(lambda: network.call_node("/readyz").status == 200, 30), network.call_node("/readyz")
+    network.end_fault(delay_fault_id)
+    assert {key: network.save_records(key=key) for key in receipts} == receipts
+
+
+@pytest.mark.needs("root")
+@pytest.mark.parametrize(("role", "fault_type"), [("gateways", "gateway_crash"), ("validators", "crash")])
+def test_wipe_of_mount_point_fails_node(stack, network, role, fault_type):
+    network.save_values([0])
+    network.stop_nodes()
+    directory = network.directory / role / "0"
+    mount_file_system(stack, directory, "--bind", directory)
+    stack.callback(network.stop_nodes)
+    network.start_nodes()
+
+    fault_id = network.inject_fault(fault_type, disk="wipe", **{role: [0]})
+    assert list(directory.iterdir()) == []
+    network.call_control(f"/v1/faults/{fault_id}", method="DELETE")
+    assert wait_until(lambda: network.read_values(role=role) == [0], 30), network.get_state()["pending"]
 
 
 @contextlib.contextmanager

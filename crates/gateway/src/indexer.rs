@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{Stream, StreamExt, stream};
+use futures::{FutureExt, Stream, StreamExt, stream};
 use tokio::runtime::Handle;
 use tokio::task::spawn_blocking;
 use wildgate_client::ProducerPhase;
@@ -114,7 +114,8 @@ impl Indexer {
         index: Option<&KeyIndex>,
         operation: impl Fn() -> F,
     ) -> anyhow::Result<T> {
-        let mut is_read_only = false;
+        // Not polled during `operation`, so it must hold no lock across an await. Its blocking tasks continue.
+        let mut log_scan = std::pin::pin!(self.read_unstored_requests(index).fuse());
         loop {
             let cause = match operation().await {
                 Err(error) if is_disk_error(&error) => format!("{error:#}"),
@@ -122,16 +123,22 @@ impl Indexer {
             };
             tracing::warn!("new writes are refused: {cause}");
             self.gateway.set_store_error(Store::KeyIndex, Some(cause));
-            if !is_read_only {
-                self.enter_read_only_mode(index).await?;
-                is_read_only = true;
+            // The scan fetches missing blocks one by one, so `operation` is much faster once there is space.
+            if let Ok(result) = tokio::time::timeout(RETRY_DELAY, &mut log_scan).await {
+                let (requests, last_height) = result?;
+                observe_interrupted_writes(&self.gateway, last_height).await?;
+                self.gateway.writes.table.set_partial_index(index.cloned(), requests);
+                self.gateway.chain_index.allow_reads();
             }
-            tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
-    /// Reads the requests that `index` lacks into memory. The retry of one beyond the limit is refused like a new write.
-    async fn enter_read_only_mode(&self, index: Option<&KeyIndex>) -> anyhow::Result<()> {
+    /// Returns the requests that `index` lacks, and the result of `wait_for_fence`. The retry of a request beyond
+    /// `MAX_UNINDEXED_WRITE_COUNT` is refused like a new write.
+    async fn read_unstored_requests(
+        &self,
+        index: Option<&KeyIndex>,
+    ) -> anyhow::Result<(SavedRequests, Height)> {
         let first_height = index.map_or(Height(0), KeyIndex::get_height).get_next();
         let last_height = self.wait_for_fence().await?;
         let (mut updates, mut requests) =
@@ -144,10 +151,7 @@ impl Indexer {
                 requests.entry(identity.key_hash).or_insert((identity.records_hash, receipt));
             }
         }
-        observe_interrupted_writes(&self.gateway, last_height).await?;
-        self.gateway.writes.table.set_partial_index(index.cloned(), requests);
-        self.gateway.chain_index.allow_reads();
-        Ok(())
+        Ok((requests, last_height))
     }
 
     /// The writer's requests in the order of the log. Each update comes with its last height.

@@ -109,7 +109,7 @@ struct IndexSummary {
     /// The first `stored_segment_count` segments. All groups but the last are full.
     groups: Arc<[Arc<SegmentGroup>]>,
     stored_segment_count: usize,
-    /// The further segments: one, except during an update.
+    /// The further segments: one, except during an update and after a failed `write_full_segment`.
     segments: VecDeque<SegmentBuckets>,
 }
 
@@ -120,6 +120,7 @@ impl IndexSummary {
         static MAX_READ_INDEX: AtomicU64 = AtomicU64::new(0);
         let (mut summary, mut uncovered) = (Self::default(), Vec::new());
         let (mut reader, mut bytes) = (BufReader::with_capacity(READ_BUFFER_BYTES, file), [0; ENTRY_BYTES]);
+        let mut is_writable = true;
         for entry_index in 0..file.metadata()?.len() / ENTRY_BYTES as u64 {
             reader.read_exact(&mut bytes)?;
             match KeyIndexEntry::decode_entry(entry_index, &bytes) {
@@ -134,8 +135,13 @@ impl IndexSummary {
                     if MAX_READ_INDEX.fetch_max(entry_index, Ordering::Relaxed) < entry_index {
                         report_progress();
                     }
-                    while let Some(group) = summary.write_full_segment(directory)? {
-                        summary.replace_full_segment(group);
+                    while is_writable && let Some(result) = summary.write_full_segment(directory).transpose()
+                    {
+                        match result {
+                            Ok(group) => _ = summary.replace_full_segment(group),
+                            // Lookups use the segments in memory. The next update writes them, or returns the error.
+                            Err(_) => is_writable = false,
+                        }
                     }
                 }
                 Some(entry) => uncovered.push(entry),
@@ -412,6 +418,29 @@ pub(crate) mod tests {
                 check_index(&KeyIndex::open(file.path()).unwrap());
             }
         }
+    }
+
+    #[test]
+    fn finds_every_key_while_segment_files_cannot_be_written() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, segment_directory) = (root.path().join("index"), root.path().join("segments"));
+        complete_index(&path);
+        let file = File::options().read(true).write(true).open(&path).unwrap();
+        let summary = IndexSummary::read_file(&file, &segment_directory).unwrap();
+        assert!(summary.segments.len() > GROUP_SEGMENT_COUNT + 1);
+        let index = KeyIndex::resume_file(file, segment_directory.clone(), summary).unwrap();
+        check_index(&index);
+
+        let write_checkpoint =
+            || index.write_update(&IndexUpdate::default(), create_checkpoint(Height(LAST_HEIGHT)));
+        assert!(matches!(write_checkpoint(), Err(IndexError::Io(_))));
+        check_index(&index);
+
+        std::fs::create_dir(segment_directory).unwrap();
+        write_checkpoint().unwrap();
+        assert_eq!(index.0.summary.read().segments.len(), 1);
+        check_index(&index);
+        check_index(&KeyIndex::open(&path).unwrap());
     }
 
     #[test]

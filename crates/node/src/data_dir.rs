@@ -312,8 +312,12 @@ pub fn remove_file(path: &Path) -> Result<()> {
     check_removal(path, fs::remove_file(path))
 }
 
+/// If `path` is a mount point, removes only its entries.
 pub fn remove_directory(path: &Path) -> Result<()> {
-    check_removal(path, fs::remove_dir_all(path))
+    match fs::remove_dir_all(path) {
+        Err(error) if error.kind() == ErrorKind::ResourceBusy && list_directory(path)?.is_empty() => Ok(()),
+        result => check_removal(path, result),
+    }
 }
 
 /// Keeps `path` if it has an entry, or is a symbolic link or a mount point.
