@@ -145,7 +145,10 @@ fn audit_network(
         })?;
         let detail = format!("{key_count} keys were each saved once");
         report.set_verdict(Promise::Idempotency, Verdict::Passed, detail);
-        let blocks = confirmations.into_iter().chain(remote_blocks);
+        let blocks = confirmations
+            .into_iter()
+            .chain(remote_blocks)
+            .filter(|block| block.height > report.committed_height);
         // A later block with no more records than the chain can also belong to another history.
         let uncovered = blocks.filter(|block| {
             block.record_count > report.record_count || !logs.may_hold_uncommitted(block.height, block.hash)
