@@ -856,6 +856,22 @@ def test_false_bet_after_draw_on_retry_to_paused_gateway(stack, start_run):
     assert_no_finding(run)
 
 
+def test_refused_retry_overtakes_pipelined_bet(run):
+    run.inject_fault("beacon_stall")
+    position = run.save_draw("other", key="other")
+    headers = format_headers(run.build_headers("write_token") | {"Host": "localhost"})
+    with open_connection(run.get_url()) as connection:
+        read_request = f"GET /v1/draws/{position}?wait=5s HTTP/1.1\r\n{headers}\r\n".encode()
+        connection.send(read_request + encode_write_request(run, [BET], idempotency_key="bet"))
+        time.sleep(0.3)
+        run.save_draw("spin")
+        time.sleep(0.3)
+        run.inject_fault("refuse_write", kind="bet", count=1)
+        require_setup(run.write_records(key="bet").status == 429, "the retry was not refused")
+        read_receipts(connection, 1)
+    assert_no_finding(run)
+
+
 def test_timely_bets_hide_late_bet(start_run):
     run = start_run("gateways = 2")
     run.inject_fault("beacon_stall")

@@ -215,15 +215,28 @@ impl NodeObserver {
     ) {
         let is_bet = |(_, record): &(u64, NotableRecord)| matches!(record, NotableRecord::LateBet { .. });
         let has_bet = !notable.other_bets.is_empty() || notable.records.iter().any(is_bet);
-        if has_bet && notable.refused_hashes.is_empty() {
-            (notable.min_queue_delay_ms, notable.queue_delay_ms) = read_delay_ms().into_inner();
-            if let Some(unix_ms) = self.draws.lock().waiting_times.get_value(&notable.attempt_hash) {
-                notable.queue_delay_ms =
-                    notable.queue_delay_ms.max(notable.arrival_unix_ms.saturating_sub(*unix_ms));
-            }
-            let arrival = notable.get_arrival_bounds();
-            notable.other_bets.iter_mut().for_each(|bet| bet.arrival = arrival);
+        if !has_bet {
+            return;
         }
+        // A gateway reads the attempts in any order, so this one may precede the refused one whose arrival `notable` has.
+        let offset_ms = notable.inspection_unix_ms.saturating_sub(notable.arrival_unix_ms);
+        let (min_delay_ms, max_delay_ms) = read_delay_ms().into_inner();
+        notable.min_queue_delay_ms = notable.min_queue_delay_ms.max(min_delay_ms.saturating_sub(offset_ms));
+        notable.queue_delay_ms = notable.queue_delay_ms.max(max_delay_ms.saturating_sub(offset_ms));
+        let table = self.draws.lock();
+        // Of concurrent refusals, `RefusedRecords` has only one.
+        let deferral_unix_ms = (table
+            .find_first_attempt_time(&[notable.attempt_hash], notable.inspection_unix_ms))
+        .filter(|_| self.has_other_gateways() && !notable.refused_hashes.is_empty());
+        for unix_ms in
+            table.waiting_times.get_value(&notable.attempt_hash).into_iter().chain(&deferral_unix_ms)
+        {
+            notable.queue_delay_ms =
+                notable.queue_delay_ms.max(notable.arrival_unix_ms.saturating_sub(*unix_ms));
+        }
+        drop(table);
+        let arrival = notable.get_arrival_bounds();
+        notable.other_bets.iter_mut().for_each(|bet| bet.arrival = arrival);
     }
 
     pub(super) fn answer_bet_probe(&self, bet: &BetProbe, answer: &mut InquiryAnswer) {

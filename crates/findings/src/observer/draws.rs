@@ -172,6 +172,9 @@ pub struct NotableRecords {
     pub(super) draw_count: u64,
     pub(super) attempt_hash: u64,
     pub(super) arrival_unix_ms: u64,
+    /// The `arrival_unix_ms` of this attempt itself.
+    #[serde(skip)]
+    pub(super) inspection_unix_ms: u64,
     /// How long before `arrival_unix_ms` the socket may have had the request.
     pub(super) queue_delay_ms: u64,
     #[serde(skip)]
@@ -450,8 +453,13 @@ impl NodeObserver {
         let is_deferred = table.find_deferral(attempt_hash, unix_ms).is_some();
         let (draw_count, is_retry) = (table.draw_count, is_keyed && is_deferred);
         drop(table);
-        let mut notable =
-            NotableRecords { draw_count, attempt_hash, arrival_unix_ms: unix_ms, ..Default::default() };
+        let mut notable = NotableRecords {
+            draw_count,
+            attempt_hash,
+            arrival_unix_ms: unix_ms,
+            inspection_unix_ms: unix_ms,
+            ..Default::default()
+        };
         let restore_attempt = |notable: &mut NotableRecords, record_hash| {
             let hash = is_deferred.then(|| hash_refused_record([attempt_hash, record_hash]))?;
             self.find_refused_record(hash, unix_ms).inspect(|refused| notable.restore_arrival(hash, refused))
