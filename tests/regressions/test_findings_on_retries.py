@@ -129,3 +129,23 @@ def test_false_bet_after_scheduled_draw(start_run, gateway_count, is_late):
     time.sleep(1.1)
     run.save_records([BET], "bet")
     assert_findings(run, {"bet_after_draw": 1} if is_late else {})
+
+
+@pytest.mark.parametrize("is_awaited", [False, True])
+def test_refused_draw_gives_false_redraw(run, is_awaited):
+    """The app reads the first draw after a pause, between the refusal of the second and its retry."""
+    stall_id = run.inject_fault("beacon_stall")
+    position = run.save_draw("first")
+    other_position = run.save_draw("other", key="other")
+    require_setup(run.get_draw(position, 10)["status"] == "pending", "the first draw is not pending")
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(wait_until_ready, run, position if is_awaited else other_position)
+        time.sleep(0.3)
+        send_refused_write(run, build_draw("second", run.get_status()["next_draw_round"]), "second")
+        time.sleep(0.3)
+        run.end_fault(stall_id)
+        result.result()
+    time.sleep(2.5)
+    wait_until_ready(run, position)
+    run.save_records([build_draw("second", run.get_status()["next_draw_round"] + 3)], "second")
+    assert_findings(run, {} if is_awaited else {"redraw": 1})

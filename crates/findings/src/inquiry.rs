@@ -147,7 +147,7 @@ pub struct ReadProbe {
     pub start_unix_ms: u64,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadSummary {
     /// Whether any response had a record of the write.
     pub is_served: bool,
@@ -159,6 +159,9 @@ pub struct ReadSummary {
     pub listed_unix_ms: Option<u64>,
     /// The requests for the draw at the first position.
     pub wait: Option<DrawWait>,
+    /// The sequences of those requests that precede `DrawWait::resumed_unix_ms`, in Unix milliseconds.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_waits: Vec<Range<u64>>,
 }
 
 /// The app's requests for one draw by its position.

@@ -86,6 +86,10 @@ impl Suspicion {
         is_final: bool,
     ) -> Option<Judgement> {
         let (arrival_ms, reads) = (self.second.start_unix_ms, self.first.reads.values());
+        // The first probe of a refused or held draw follows its arrival by any time.
+        if reads.clone().flat_map(|summary| &summary.earlier_waits).any(|wait| wait.contains(&arrival_ms)) {
+            return Some(Judgement::Correct);
+        }
         let waits = reads.clone().filter_map(|summary| summary.wait);
         let list_times = reads.filter_map(|summary| summary.listed_unix_ms);
         let first_wait_ms = waits.clone().map(|wait| wait.first_unix_ms).min();

@@ -123,12 +123,12 @@ impl Subject {
     }
 
     /// The times of `summary` and `unix_ms` are on the clock of `node`.
-    fn add_reads(&mut self, node: Peer, summary: ReadSummary, unix_ms: u64, clocks: &NodeClocks) {
+    fn add_reads(&mut self, node: Peer, summary: &ReadSummary, unix_ms: u64, clocks: &NodeClocks) {
         let convert_time = |unix_ms| clocks.convert_time(unix_ms, node, self.gateway);
         if node == self.gateway {
             self.probed_unix_ms = Some(unix_ms);
         }
-        if summary == ReadSummary::default() {
+        if *summary == ReadSummary::default() {
             return;
         }
         let known = self.reads.entry(node).or_default();
@@ -149,6 +149,11 @@ impl Subject {
             ..wait
         };
         known.wait = summary.wait.map(convert_wait).or(known.wait);
+        if !summary.earlier_waits.is_empty() {
+            let waits = summary.earlier_waits.iter();
+            known.earlier_waits =
+                waits.map(|wait| convert_time(wait.start)..convert_time(wait.end)).collect();
+        }
     }
 
     /// The first records, each with its position and height.
@@ -424,7 +429,7 @@ impl Inspector {
         for subject in subjects {
             let range = get_range(&subject.receipt);
             if let Some(summary) = reads.get(&range) {
-                subject.add_reads(node, **summary, answer.unix_ms, clocks);
+                subject.add_reads(node, summary, answer.unix_ms, clocks);
             }
             if let Some(description) = descriptions.get(&range) {
                 subject.description = Some((*description).clone());

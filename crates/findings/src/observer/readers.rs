@@ -343,6 +343,9 @@ pub(super) struct ReaderTable {
     lookups: RecentMap<u64, Height, { 1 << 15 }>,
     /// By position, with the number of open requests.
     draw_waits: RecentMap<u64, (DrawWait, u32), { 1 << 15 }>,
+    /// By position, `ReadSummary::earlier_waits`. A list stays short, since each entry doubles `DrawWait::max_pause_ms`.
+    #[serde(default)]
+    earlier_waits: RecentMap<u64, Vec<Range<u64>>, { 1 << 15 }>,
     /// Of the last inquiry.
     retained_unix_ms: Option<u64>,
 }
@@ -422,6 +425,7 @@ impl ReaderTable {
         let (wait, open_count) = self.draw_waits.get_or_insert(position, || (new_wait, 0));
         let pause_ms = if *open_count > 0 { 0 } else { unix_ms.saturating_sub(wait.last_unix_ms) };
         if pause_ms > wait.max_pause_ms {
+            self.earlier_waits.get_or_default(position).push(wait.resumed_unix_ms..wait.last_unix_ms);
             wait.resumed_unix_ms = unix_ms;
         }
         wait.max_pause_ms = wait.max_pause_ms.max(2 * pause_ms);
@@ -482,8 +486,14 @@ impl ReaderTable {
             is_open: open_count > 0,
             ..wait
         });
-        let mut summary =
-            ReadSummary { is_served: lookup_height.is_some(), lookup_height, wait, ..ReadSummary::default() };
+        let earlier_waits = self.earlier_waits.get_value(&probe.positions.start).cloned().unwrap_or_default();
+        let mut summary = ReadSummary {
+            is_served: lookup_height.is_some(),
+            lookup_height,
+            wait,
+            earlier_waits,
+            ..ReadSummary::default()
+        };
         for filter in &probe.filters {
             if let Some(readers) = self.by_filter.get(filter) {
                 readers.add_reads(probe, filter.is_for_draws(), &mut summary);
