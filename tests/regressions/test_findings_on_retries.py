@@ -149,3 +149,18 @@ def test_refused_draw_gives_false_redraw(run, is_awaited):
     wait_until_ready(run, position)
     run.save_records([build_draw("second", run.get_status()["next_draw_round"] + 3)], "second")
     assert_findings(run, {} if is_awaited else {"redraw": 1})
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+@pytest.mark.parametrize(("gateway_count", "is_keyed"), [(1, True), (1, False), (2, True)])
+def test_saved_held_bet_hides_equal_late_bet(start_run, gateway_count, is_keyed, is_late):
+    run = start_run(f"gateways = {gateway_count}")
+    run.inject_fault("beacon_stall")
+    if not is_late:
+        send_refused_write(run, BET, "refused" if is_keyed else None)
+    run.inject_fault("hold_write", kind="bet", count=1, delay="150ms")
+    run.save_records([BET], "held" if is_keyed else None)
+    run.save_draw("spin")
+    time.sleep(1.1)
+    run.save_records([BET], "last" if is_keyed else None)
+    assert_findings(run, {"bet_after_draw": 1} if is_late else {})

@@ -84,12 +84,12 @@ impl WriteAdmitter {
         key_hash.map_or(Ok(false), |key_hash| self.table.contains_key(key_hash))
     }
 
-    /// A fault has refused or held an attempt with these `records`.
-    pub fn record_deferral(&self, idempotency_key: Option<&str>, records: &[Record]) {
-        self.app_observer.observe_deferral(idempotency_key, records);
+    /// A fault has refused or held an attempt with these `records`. Returns the result of `NodeObserver::observe_deferral`.
+    pub fn record_deferral(&self, idempotency_key: Option<&str>, records: &[Record]) -> Vec<u64> {
         for round in records.iter().filter_map(Record::get_draw_round) {
             self.deferred_rounds.lock().get_or_default(round);
         }
+        self.app_observer.observe_deferral(idempotency_key, records)
     }
 
     /// Refuses a deferred draw whose round has closed meanwhile. On demand, the client would take its delay for that

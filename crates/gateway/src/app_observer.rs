@@ -89,6 +89,12 @@ pub(crate) struct ArrivedWrite {
     notable: NotableRecords,
 }
 
+impl ArrivedWrite {
+    pub fn set_held_fingerprints(&mut self, fingerprints: Vec<u64>) {
+        self.notable.held_fingerprints = fingerprints;
+    }
+}
+
 fn hash_key(idempotency_key: &str) -> u64 {
     compute_fingerprint(idempotency_key.as_bytes())
 }
@@ -168,8 +174,8 @@ impl AppObserver {
     }
 
     /// A fault has refused or held an attempt with these `records`, or its connection has ended before its turn.
-    pub fn observe_deferral(&self, key: Option<&str>, records: &[Record]) {
-        self.recorder.observer.observe_deferral(key, records, measure_earliest_arrival());
+    pub fn observe_deferral(&self, key: Option<&str>, records: &[Record]) -> Vec<u64> {
+        self.recorder.observer.observe_deferral(key, records, measure_earliest_arrival())
     }
 
     pub fn observe_refused_records(&self, write: &ArrivedWrite, problem: &Problem) {

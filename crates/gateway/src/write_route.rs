@@ -70,10 +70,13 @@ pub(crate) async fn post_records(
         |write: &ParsedWrite| write.request.records.iter().any(|record| record.get_draw_round().is_some());
     let reports_commit = !remote_nodes.is_empty() && write.as_ref().is_ok_and(has_draw);
     let admit_write = |write: ParsedWrite| {
-        let arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
+        let mut arrival = gateway.app_observer.observe_arrival(key, &body, &write.request.records);
         let result = gateway.request_faults.admit_write(&gateway.writes, write, &body);
-        let (admission, faults) =
+        let (admission, mut faults) =
             result.inspect_err(|problem| gateway.app_observer.observe_refused_records(&arrival, problem))?;
+        if let Some(faults) = &mut faults {
+            arrival.set_held_fingerprints(std::mem::take(&mut faults.held_fingerprints));
+        }
         let hold = faults.as_ref().and_then(|faults| faults.hold);
         Ok((gateway.app_observer.watch_admission(arrival, &admission, hold), admission, faults))
     };

@@ -159,6 +159,9 @@ pub struct NotableRecords {
     /// The deferrals that the write ends: of its request and of its bets.
     #[serde(skip)]
     pub(super) fingerprints: Vec<u64>,
+    /// If a fault holds this attempt, the result of its `observe_deferral`.
+    #[serde(skip)]
+    pub held_fingerprints: Vec<u64>,
     /// Only one of several gateways has any.
     #[serde(skip)]
     pub(super) other_bets: Vec<ArrivedBet>,
@@ -383,8 +386,13 @@ impl DrawTable {
 
 impl NodeObserver {
     /// A fault has refused or held an attempt with these records, which the app may send again in any grouping.
-    /// `unix_ms` is its earliest possible arrival.
-    pub fn observe_deferral(&self, idempotency_key: Option<&str>, records: &[Record], unix_ms: u64) {
+    /// `unix_ms` is its earliest possible arrival. Returns the fingerprints of the deferrals that it adds.
+    pub fn observe_deferral(
+        &self,
+        idempotency_key: Option<&str>,
+        records: &[Record],
+        unix_ms: u64,
+    ) -> Vec<u64> {
         let filters = records.iter().take(MAX_EXPLAINING_RECORD_COUNT).flat_map(|record| {
             ReadFilter::list_matches(record.as_bytes(), record.get_draw_round().is_some())
         });
@@ -402,8 +410,9 @@ impl NodeObserver {
         self.record_event(event);
         if is_retry {
             // This attempt replaces the earlier one.
-            self.end_deferrals(fingerprints, unix_ms);
+            self.end_deferrals(std::mem::take(&mut fingerprints), unix_ms);
         }
+        fingerprints
     }
 
     /// A write waits behind another request, and may never get its turn. `unix_ms` is its earliest possible arrival.
@@ -428,6 +437,15 @@ impl NodeObserver {
         drop(table);
         if !fingerprints.is_empty() {
             self.record_event(Event::DeferralsEnded { fingerprints });
+        }
+    }
+
+    /// If the hold's deferrals have expired, or a retry on another gateway has ended them, the remaining ones are other bets'.
+    fn end_hold(&self, fingerprints: Vec<u64>, start_unix_ms: u64, unix_ms: u64) {
+        if unix_ms <= start_unix_ms + RETRY_PERIOD_MS
+            && fingerprints.iter().all(|hash| self.draws.lock().find_deferral(*hash, unix_ms).is_some())
+        {
+            self.end_deferrals(fingerprints, unix_ms);
         }
     }
 
@@ -586,6 +604,7 @@ impl NodeObserver {
             let position = Position(receipt.first_position.0 + index);
             self.record_event(Event::BetExplained { position, first_unix_ms });
         }
+        self.end_hold(notable.held_fingerprints, notable.inspection_unix_ms, unix_ms);
         self.end_deferrals(notable.fingerprints, arrival_unix_ms);
         self.update_refused_records(notable.refused_hashes.into_iter().map(|hash| (hash, None)).collect());
         self.add_saved_bets(notable.other_bets, receipt, context, unix_ms);
@@ -686,6 +705,9 @@ impl NotableRecords {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.fingerprints.is_empty() && self.other_bets.is_empty()
+        self.records.is_empty()
+            && self.fingerprints.is_empty()
+            && self.held_fingerprints.is_empty()
+            && self.other_bets.is_empty()
     }
 }

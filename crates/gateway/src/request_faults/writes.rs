@@ -63,6 +63,8 @@ impl Selections {
 /// What decides whether an attempt's answer is lost. It exists only while a fault selects writes.
 pub(crate) struct AttemptFaults {
     pub hold: Option<HoldFault>,
+    /// Of the deferrals that `hold` has added.
+    pub held_fingerprints: Vec<u64>,
     key_hash: Option<ShortHash>,
     loss: Option<LossWindow>,
 }
@@ -80,13 +82,14 @@ impl RequestFaults {
         }
         let key_hash = write.get_key_hash();
         let release = key_hash.and_then(|key_hash| self.holds.lock().get(&key_hash).cloned());
+        let mut held_fingerprints = Vec::new();
         let (selections, draw_subjects) = if release.is_some() || admitter.is_retry(key_hash)? {
             (Selections { release, ..Selections::default() }, Vec::new())
         } else {
             let request = RequestSummary::from_write(write.request.idempotency_key.as_deref(), body);
             let selections = self.select_faults(&write, &request);
             if selections.as_ref().map_or(true, |selections| selections.hold.is_some()) {
-                admitter.record_deferral(request.idempotency_key, &write.request.records);
+                held_fingerprints = admitter.record_deferral(request.idempotency_key, &write.request.records);
             }
             (selections?, request.list_draw_subjects())
         };
@@ -104,7 +107,7 @@ impl RequestFaults {
             let result = task.map(|result| result.expect("the runtime outlives its requests"));
             Admission::Deferred(result.boxed().shared())
         };
-        Ok((admission, Some(AttemptFaults { hold, key_hash, loss })))
+        Ok((admission, Some(AttemptFaults { hold, held_fingerprints, key_hash, loss })))
     }
 
     /// Fails if a fault refuses the attempt.
