@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from harness.conditions import require_setup
+from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.processes import send_signal
 from harness.records import BET, build_draw
 
@@ -164,3 +164,14 @@ def test_saved_held_bet_hides_equal_late_bet(start_run, gateway_count, is_keyed,
     time.sleep(1.1)
     run.save_records([BET], "last" if is_keyed else None)
     assert_findings(run, {"bet_after_draw": 1} if is_late else {})
+
+
+def test_refused_retry_is_abandoned_write(run):
+    run.lose_receipt(idempotency_key="lost")
+    run.inject_fault("pause", validators=[0, 1])
+    run.restart_gateway()
+    require_setup(wait_until(lambda: run.write_records(key="lost").status == 503, 30), "no retry got 503")
+    with repeat_in_background(lambda: run.write_records(key="lost"), 1.02):
+        time.sleep(8)
+        assert "abandoned_write" not in run.run_command("findings").stdout
+    assert wait_until(lambda: "abandoned_write" in run.run_command("findings").stdout, 60)

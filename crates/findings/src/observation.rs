@@ -26,6 +26,10 @@ pub enum Observation {
         attempt: Attempt,
         was_withheld: bool,
     },
+    /// A write got 503, which the gateway can send without knowing whether its idempotency key is saved.
+    WriteRefused {
+        attempt: Attempt,
+    },
     /// A later request with this idempotency key learned that the key's write is saved.
     RetryAnswered {
         key_hash: u64,

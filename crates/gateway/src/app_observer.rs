@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Context as _;
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use tokio::sync::mpsc;
 use wildgate_api::{Problem, ProblemCode, Receipt};
 use wildgate_beacon::RoundPolicy;
@@ -195,6 +195,17 @@ impl AppObserver {
         problem: Problem,
     ) -> Problem {
         self.observe_key_conflict(key.map(hash_key), &problem).await;
+        // No fault refuses the retry of a saved write.
+        if key.is_some() && problem.status == StatusCode::SERVICE_UNAVAILABLE && problem.fault_id.is_none() {
+            let (unix_ms, end_height) = (get_unix_time_ms(), self.chain_index.get_committed_height());
+            let attempt = Attempt {
+                key_hash: key.map(hash_key),
+                start_unix_ms: unix_ms,
+                end_unix_ms: unix_ms,
+                end_height,
+            };
+            self.record_observation(Observation::WriteRefused { attempt });
+        }
         let Some(refusal) = describe_refusal(&problem, is_sdk_request(headers)) else { return problem };
         let request = RefusedRequest::Write { idempotency_key: key, body };
         let retry_after_s = self.recorder.observer.observe_refusal(request, refusal);

@@ -446,6 +446,7 @@ impl Inspector {
             Observation::ReceiptLost { .. }
             | Observation::RetryWithheld { .. }
             | Observation::RetryLost { .. }
+            | Observation::WriteRefused { .. }
             | Observation::RetryUnconfirmed { .. }
             | Observation::AnswerPrepared { .. }
             | Observation::AnswerCancelled { .. }

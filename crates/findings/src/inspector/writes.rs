@@ -341,6 +341,12 @@ impl LostWrites {
                 retries.open_count = retries.open_count.saturating_sub(was_withheld.into());
                 retries.add_attempt(&attempt);
             }
+            // The refusals of any other key may precede the attempt that saves its write.
+            Observation::WriteRefused { attempt: attempt @ Attempt { key_hash: Some(key_hash), .. } }
+                if self.positions.contains_key(&(gateway, key_hash)) =>
+            {
+                self.get_retries((gateway, key_hash)).add_attempt(&attempt);
+            }
             Observation::RetryAnswered { key_hash } => match self.positions.remove(&(gateway, key_hash)) {
                 Some(position) => _ = self.by_position.remove(&position),
                 None => self.get_retries((gateway, key_hash)).is_answered = true,
