@@ -175,3 +175,27 @@ def test_refused_retry_is_abandoned_write(run):
         time.sleep(8)
         assert "abandoned_write" not in run.run_command("findings").stdout
     assert wait_until(lambda: "abandoned_write" in run.run_command("findings").stdout, 60)
+
+
+def test_crash_hides_refused_late_bet(start_run):
+    run = start_run("gateways = 2")
+    stall_id = run.inject_fault("beacon_stall")
+    position = run.save_draw("spin")
+    time.sleep(0.3)
+    send_refused_write(run, BET, "bet")
+    run.end_fault(stall_id)
+    wait_until_ready(run, position)
+    time.sleep(1.1)
+    pause_id = run.inject_fault("pause", validators=[0, 1])
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(run.write_records, key="bet")
+        time.sleep(0.5)
+        crash_id = run.inject_fault("gateway_crash", gateways=[0])
+        require_setup(result.result().status == 0, "the retry was answered before the crash")
+    run.end_fault(pause_id)
+    is_saved = wait_until(lambda: run.get_json("/v1/records?kind=bet", index=1)["records"], 30)
+    require_setup(is_saved, "the interrupted retry was not saved")
+    run.end_fault(crash_id)
+    run.wait_for_gateway()
+    run.save_records(key="bet")
+    assert_findings(run, {"bet_after_draw": 1})

@@ -89,13 +89,14 @@ pub(super) enum Event {
         first_unix_ms: u64,
     },
     /// Every write has this event and `WriteEnded`, so they have no field names. The fields are the request's hash, its
-    /// time and height, its `attempt_hash`, `draw_count` and notable records, the filters of its kind and key, and its
-    /// `queue_delay_ms`.
+    /// time and height, its `attempt_hash`, `draw_count` and notable records, the filters of its kind and key, its
+    /// `queue_delay_ms`, and the milliseconds since the arrival of its refused attempt.
     WriteStarted(
         u64,
         (u64, Height),
         (u64, u64, Vec<(u64, NotableRecord)>),
         [ReadFilter; 2],
+        #[serde(default)] u64,
         #[serde(default)] u64,
     ),
     /// The request's hash, the log's height, and whether `AttemptLost` preceded it.
@@ -239,13 +240,14 @@ impl NodeObserver {
                 (attempt_hash, draw_count, records),
                 filters,
                 queue_delay_ms,
+                retry_delay_ms,
             ) => {
                 self.readers.lock().count_write(filters);
                 let notable = NotableRecords {
                     records,
                     draw_count,
                     attempt_hash,
-                    arrival_unix_ms: unix_ms,
+                    arrival_unix_ms: unix_ms.saturating_sub(retry_delay_ms),
                     queue_delay_ms,
                     ..Default::default()
                 };

@@ -126,6 +126,7 @@ impl NodeObserver {
             fields,
             filters,
             notable.queue_delay_ms,
+            start.unix_ms.saturating_sub(notable.arrival_unix_ms),
         ));
     }
 
