@@ -8,7 +8,7 @@ import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.processes import send_signal
-from harness.records import BET, build_draw
+from harness.records import BET, build_bet, build_draw
 
 
 def assert_findings(run, expected_counts):
@@ -199,3 +199,20 @@ def test_crash_hides_refused_late_bet(start_run):
     run.wait_for_gateway()
     run.save_records(key="bet")
     assert_findings(run, {"bet_after_draw": 1})
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_evicted_refusal_flags_timely_bet(start_run, gateway_count):
+    run = start_run(f"gateways = {gateway_count}")
+    run.inject_fault("beacon_stall")
+    fault_id = run.inject_fault("refuse_write", kind="bet")
+    require_setup(run.write_records(key="bet").status == 429, "the first attempt was not refused")
+    for index in range(70):
+        status = run.write_records([build_bet([index, number]) for number in range(1000)], str(index)).status
+        require_setup(status == 429, f"write {index} has {status=}; expected 429")
+    run.end_fault(fault_id)
+    run.save_draw("spin")
+    time.sleep(1.1)
+    run.save_records(key="bet", index=gateway_count - 1)
+    report = run.finish_run()
+    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 1)

@@ -32,9 +32,19 @@ impl<Key: Hash + Eq, Value, const CAPACITY: usize> RecentMap<Key, Value, CAPACIT
         self.newer.values_mut().chain(self.older.values_mut())
     }
 
+    fn needs_eviction(&self, key: &Key) -> bool {
+        self.newer.len() >= CAPACITY && !self.newer.contains_key(key)
+    }
+
+    /// The values that `get_or_insert` with `key` would remove.
+    pub fn list_evicted_values(&self, key: &Key) -> impl Iterator<Item = &Value> {
+        let entries = self.needs_eviction(key).then_some(&self.older).into_iter().flatten();
+        entries.filter(move |(other, _)| *other != key).map(|(_, value)| value)
+    }
+
     pub fn get_or_insert(&mut self, key: Key, create_value: impl FnOnce() -> Value) -> &mut Value {
         let older_value = self.older.remove(&key);
-        if self.newer.len() >= CAPACITY && !self.newer.contains_key(&key) {
+        if self.needs_eviction(&key) {
             std::mem::swap(&mut self.newer, &mut self.older);
             self.newer.clear();
         }

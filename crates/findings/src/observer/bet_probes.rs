@@ -253,9 +253,7 @@ impl NodeObserver {
         }
         let [is_key_deferred, is_record_deferred] =
             bet.fingerprints.map(|hash| table.find_first_attempt_time(&[hash], arrival_unix_ms).is_some());
-        let may_be_timely = |table: &DrawTable, unix_ms| {
-            unix_ms <= bet.draw_saved_unix_ms || table.precedes_scheduled_round(bet.draw_position, unix_ms)
-        };
+        let may_be_timely = |table: &DrawTable, unix_ms| table.may_be_timely(bet, unix_ms);
         let is_claimable = !is_key_deferred
             && table.explained_bets.get_value(&bet.position).is_none()
             && (table.find_first_attempt_time(&bet.fingerprints, arrival_unix_ms))

@@ -85,6 +85,28 @@ struct Deferral {
     unsaved_count: u64,
 }
 
+impl Deferral {
+    fn is_active(&self, unix_ms: u64) -> bool {
+        self.unsaved_count > 0 && unix_ms <= self.last_unix_ms + RETRY_PERIOD_MS
+    }
+
+    fn precedes_draw(&self, draw: &PendingDraw) -> bool {
+        // An attempt that has waited in its connection is recorded after the draws of that wait.
+        self.draw_count <= draw.index
+            || self.first_unix_ms < draw.saved.saved_unix_ms
+            || !draw.closes_bets(self.first_unix_ms)
+    }
+
+    fn merge_bounds(self, other: Self) -> Self {
+        Self {
+            draw_count: self.draw_count.min(other.draw_count),
+            first_unix_ms: self.first_unix_ms.min(other.first_unix_ms),
+            last_unix_ms: self.last_unix_ms.max(other.last_unix_ms),
+            ..self
+        }
+    }
+}
+
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct DrawTable {
     /// It may still have draws that have become ready.
@@ -102,6 +124,9 @@ pub(super) struct DrawTable {
     first_draws: RecentMap<u64, SavedDraw, { 1 << 13 }>,
     /// By the fingerprint of an idempotency key, of a body without one, or of a record.
     deferrals: RecentMap<u64, Deferral, { 1 << 15 }>,
+    /// The bounds of the active deferrals that `deferrals` has evicted.
+    #[serde(default)]
+    evicted_deferrals: Option<Deferral>,
     #[serde(default)]
     pub refused_records: RefusedRecords,
     /// By the fingerprint of an idempotency key, the earliest arrival of a write that has waited in its connection.
@@ -146,7 +171,7 @@ pub(super) enum NotableRecord {
         fingerprints: [u64; 2],
         is_provisional: bool,
     },
-    /// A bet beside a pending draw, whose first attempt may have found the gateway down.
+    /// A bet beside a pending draw, whose first attempt may have found the gateway down, or been evicted.
     UncheckedBet {
         keys: Vec<String>,
     },
@@ -191,15 +216,19 @@ fn is_overdue(draw: &SavedDraw, policy: &RoundPolicy, unix_ms: u64) -> bool {
 
 impl DrawTable {
     fn find_deferral(&self, fingerprint: u64, unix_ms: u64) -> Option<Deferral> {
-        let deferral = self.deferrals.get_value(&fingerprint).copied();
-        deferral.filter(|deferral| {
-            deferral.unsaved_count > 0 && unix_ms <= deferral.last_unix_ms + RETRY_PERIOD_MS
-        })
+        self.deferrals.get_value(&fingerprint).copied().filter(|deferral| deferral.is_active(unix_ms))
+    }
+
+    fn find_evicted_deferrals(&self, unix_ms: u64) -> Option<Deferral> {
+        self.evicted_deferrals.filter(|bounds| bounds.is_active(unix_ms))
     }
 
     fn add_deferral(&mut self, fingerprint: u64, draw_count: u64, first_unix_ms: u64, unix_ms: u64) {
         let new_deferral = Deferral { draw_count, first_unix_ms, ..Deferral::default() };
         let deferral = self.find_deferral(fingerprint, unix_ms).unwrap_or(new_deferral);
+        let evicted = self.deferrals.list_evicted_values(&fingerprint).copied().chain(self.evicted_deferrals);
+        self.evicted_deferrals =
+            evicted.filter(|other| other.is_active(unix_ms)).reduce(Deferral::merge_bounds);
         *self.deferrals.get_or_default(fingerprint) = Deferral {
             first_unix_ms: first_unix_ms.min(deferral.first_unix_ms),
             last_unix_ms: unix_ms.max(deferral.last_unix_ms),
@@ -229,8 +258,9 @@ impl DrawTable {
 
     pub fn end_deferrals(&mut self, fingerprints: &[u64]) {
         for fingerprint in fingerprints {
-            let count = &mut self.deferrals.get_or_default(*fingerprint).unsaved_count;
-            *count = count.saturating_sub(1);
+            if let Some(deferral) = self.deferrals.get_value_mut(fingerprint) {
+                deferral.unsaved_count = deferral.unsaved_count.saturating_sub(1);
+            }
         }
     }
 
@@ -249,10 +279,18 @@ impl DrawTable {
         self.restart.filter(|restart| unix_ms < restart.unix_ms + UNSEEN_RETRY_PERIOD_MS)
     }
 
-    /// Whether an attempt of `bet`, which another gateway has saved, can have found this one down before the draw.
+    /// Whether an attempt of `bet` before the draw can have found this gateway down, or been evicted.
     pub fn may_have_missed_attempt(&self, bet: &BetProbe) -> bool {
         self.find_restart(bet.get_earliest_arrival())
             .is_some_and(|restart| restart.last_draw_position < Some(bet.draw_position))
+            || self
+                .find_evicted_deferrals(bet.get_earliest_arrival())
+                .is_some_and(|bounds| self.may_be_timely(bet, bounds.first_unix_ms))
+    }
+
+    /// Whether an attempt of `bet` at `unix_ms` can have preceded the close of the bets.
+    pub fn may_be_timely(&self, bet: &BetProbe, unix_ms: u64) -> bool {
+        unix_ms <= bet.draw_saved_unix_ms || self.precedes_scheduled_round(bet.draw_position, unix_ms)
     }
 
     fn record_schedule(&mut self, draw: &PendingDraw) {
@@ -270,12 +308,7 @@ impl DrawTable {
     }
 
     fn was_deferred_before(&self, fingerprint: u64, draw: &PendingDraw, unix_ms: u64) -> bool {
-        self.find_deferral(fingerprint, unix_ms).is_some_and(|deferral| {
-            // An attempt that has waited in its connection is recorded after the draws of that wait.
-            deferral.draw_count <= draw.index
-                || deferral.first_unix_ms < draw.saved.saved_unix_ms
-                || !draw.closes_bets(deferral.first_unix_ms)
-        })
+        self.find_deferral(fingerprint, unix_ms).is_some_and(|deferral| deferral.precedes_draw(draw))
     }
 
     fn is_pending(&self, draw: &SavedDraw, context: &impl DrawContext) -> bool {
@@ -580,11 +613,14 @@ impl NodeObserver {
                 None,
             );
         }
-        let record = draw.map(|draw| match table.find_restart(unix_ms) {
-            Some(restart) if restart.draw_count <= draw.index => {
+        let record = draw.map(|draw| {
+            if table.find_restart(unix_ms).is_some_and(|restart| restart.draw_count <= draw.index)
+                || table.find_evicted_deferrals(unix_ms).is_some_and(|bounds| bounds.precedes_draw(&draw))
+            {
                 NotableRecord::UncheckedBet { keys: Vec::from_iter(parse_key(text)) }
+            } else {
+                NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: false }
             }
-            _ => NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: false },
         });
         (record, explained_draw.map(|draw| draw.index))
     }
