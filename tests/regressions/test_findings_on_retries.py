@@ -8,7 +8,7 @@ import pytest
 
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.processes import send_signal
-from harness.records import BET, build_bet, build_draw
+from harness.records import BET, HAND, build_bet, build_draw
 
 
 def assert_findings(run, expected_counts):
@@ -216,3 +216,30 @@ def test_evicted_refusal_flags_timely_bet(start_run, gateway_count):
     run.save_records(key="bet", index=gateway_count - 1)
     report = run.finish_run()
     assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 1)
+
+
+@pytest.mark.open_bug("a late bet has no finding", is_intermittent=True)
+def test_second_draw_hides_late_bet_on_ready_draw(start_run):
+    """It passes if gateway 1 reads the first draws before the first attempts."""
+    run, keys = start_run("gateways = 2"), "abcd"
+    fault_ids = [run.inject_fault("beacon_stall"), run.inject_fault("refuse_write", kind="bet")]
+    pid = run.get_pid(index=1)
+    with ThreadPoolExecutor(len(keys)) as executor:
+        send_signal([pid], signal.SIGSTOP)
+        try:
+            for key in keys:
+                run.save_draw("spin", key=key)
+            time.sleep(0.3)
+            statuses = executor.map(lambda key: run.write_records([BET | {"key": key}], key, index=1).status, keys)
+            time.sleep(1)
+        finally:
+            send_signal([pid], signal.SIGCONT)
+        require_setup(set(statuses) == {429}, "a first attempt was not refused")
+    time.sleep(1.1)
+    positions = [run.save_draw("deal", key=key, parameters=HAND) for key in keys]
+    for fault_id in fault_ids:
+        run.end_fault(fault_id)
+    for key, position in zip(keys, positions, strict=True):
+        wait_until_ready(run, position)
+        run.save_records([BET | {"key": key}], key, index=1)
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": len(keys)}, "a late bet has no finding"

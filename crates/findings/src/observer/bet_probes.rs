@@ -175,6 +175,14 @@ impl NodeObserver {
                 && draw.closes_bets(bet.arrival.earliest_unix_ms)
         };
         let Some(draw) = batches.last_draws.get_value(&bet.scope).filter(may_close_bets) else { return };
+        // A bet has one probe, and it can have arrived between two draws. Any gateway may know a later round as scheduled.
+        let is_earlier = |other: &PendingDraw| {
+            may_close_bets(&other)
+                && !other.is_restored
+                && other.saved.height < draw.saved.height
+                && other.saved.round <= draw.saved.round
+        };
+        let draw = self.draws.lock().find_first_pending_draw(bet.scope, context, is_earlier).unwrap_or(*draw);
         let probe = BetProbe::new(receipt, bet.index, bet.fingerprints, bet.arrival, &draw.saved, context);
         let bet = BetProbe { is_provisional: true, is_draw_unseen: true, ..probe };
         self.record_observation(

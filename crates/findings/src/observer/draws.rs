@@ -249,6 +249,15 @@ impl DrawTable {
         self.pending.get(&scope)?.iter().rfind(|draw| draw.saved.position == position).copied()
     }
 
+    pub fn find_first_pending_draw(
+        &self,
+        scope: Scope,
+        context: &impl DrawContext,
+        is_relevant: impl Fn(&PendingDraw) -> bool,
+    ) -> Option<PendingDraw> {
+        self.list_pending_draws(Some(scope), context, is_relevant).next()
+    }
+
     pub fn add_deferrals(&mut self, fingerprints: &[u64], has_keyed_bet: bool, unix_ms: u64) {
         self.keyed_bet_unix_ms = has_keyed_bet.then_some(unix_ms).or(self.keyed_bet_unix_ms);
         fingerprints

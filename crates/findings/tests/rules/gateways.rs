@@ -243,3 +243,24 @@ fn draw_on_demand_closes_bets_before_another_gateway_reads_it() {
     observer.observe_foreign_height(BET_RECEIPT.height, &network, network.unix_ms);
     assert_eq!(network.exit_app(), build_summary(true, 0));
 }
+
+#[test]
+fn second_draw_hides_no_bet_that_followed_the_first() {
+    for (saved_unix_ms, is_late) in [(100, true), (101, false)] {
+        let mut network = create_network();
+        network.unix_ms = 100;
+        let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+        for (id, unix_ms) in [("a", saved_unix_ms), ("b", 200)] {
+            network.unix_ms = unix_ms;
+            let draw = create_draw(id, 2);
+            let receipt = network.save_record(draw.clone());
+            network.get_observer(GATEWAY).observe_commit(receipt.height, unix_ms);
+            let observer = network.get_observer(OTHER_GATEWAY);
+            observer.observe_saved(inspect_record(&network, &draw, id), &receipt, &network, 200);
+            observer.observe_foreign_draw(parse_record(&draw).as_bytes(), receipt.first_position);
+        }
+        commit_bet(&mut network, notable);
+        network.get_observer(OTHER_GATEWAY).observe_foreign_height(BET_RECEIPT.height, &network, 200);
+        assert_eq!(network.exit_app(), build_summary(is_late, 0), "saved_unix_ms={saved_unix_ms}");
+    }
+}
