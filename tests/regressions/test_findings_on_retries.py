@@ -243,3 +243,19 @@ def test_second_draw_hides_late_bet_on_ready_draw(start_run):
         wait_until_ready(run, position)
         run.save_records([BET | {"key": key}], key, index=1)
     assert run.finish_run()["finding_counts"] == {"bet_after_draw": len(keys)}, "a late bet has no finding"
+
+
+@pytest.mark.parametrize("is_late", [False, True])
+def test_beacon_lag_hides_late_bet(start_run, is_late):
+    run = start_run("gateways = 2\nbeacon_lag = 64")
+    delay_id = run.inject_fault("delay", validators="all", delay="100ms")
+    position = run.save_draw("spin")
+    require_setup(wait_until(lambda: run.get_draw(position)["beacon_height"], 60), "the round is not committed")
+    if is_late:
+        time.sleep(0.5)
+        send_refused_write(run, BET, "bet", 1)
+        require_setup(run.get_draw(position)["status"] == "pending", "the draw was ready at the first attempt")
+    run.end_fault(delay_id)
+    wait_until_ready(run, position)
+    run.save_records(key="bet", index=1)
+    assert_findings(run, {"bet_after_draw": 1} if is_late else {})

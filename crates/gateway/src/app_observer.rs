@@ -114,7 +114,8 @@ impl DrawContext for AppObserver {
         let state = self
             .chain_index
             .read_ledger(|ledger| ledger.get_draw_state(draw.round, draw.position, draw.height));
-        state.value.and(state.beacon_height).map(|height| height.max(draw.height))
+        let beacon_lag = u64::from(self.chain_index.get_committee().get_genesis().parameters.beacon_lag);
+        state.value.and(state.beacon_height).map(|height| Height(height.0 + beacon_lag).max(draw.height))
     }
 }
 

@@ -41,7 +41,7 @@ pub trait DrawContext {
 
     fn is_pending(&self, draw: &SavedDraw) -> bool;
 
-    /// The first height that has both `draw` and its round; `None` while it is pending.
+    /// The first height that has `draw` and publishes its round's value; `None` while it is pending.
     fn find_ready_height(&self, draw: &SavedDraw) -> Option<Height>;
 }
 
