@@ -259,3 +259,25 @@ def test_beacon_lag_hides_late_bet(start_run, is_late):
     wait_until_ready(run, position)
     run.save_records(key="bet", index=1)
     assert_findings(run, {"bet_after_draw": 1} if is_late else {})
+
+
+@pytest.mark.parametrize(
+    "gateway_count", [1, pytest.param(2, marks=pytest.mark.open_bug("the late bet has no finding"))]
+)
+def test_missing_cutoff_hides_late_bet(start_run, gateway_count):
+    """The draw's round is published, and the stopped operators give no reading for its cutoff."""
+    run = start_run(f"gateways = {gateway_count}")
+    round_number = run.get_draw(run.save_draw("other", key="other"), 30)["round"]
+    pids = [run.get_pid("operators", index) for index in range(len(run.descriptor["operators"]))]
+    send_signal(pids, signal.SIGSTOP)
+    try:
+        position = run.save_records([build_draw("spin", round_number)], query="?allow_late=true")["first_position"]
+        time.sleep(0.3)
+        send_refused_write(run, BET, "bet")
+        time.sleep(1.1)
+        require_setup(run.get_draw(position)["status"] == "pending", "the draw was ready at the first attempt")
+    finally:
+        send_signal(pids, signal.SIGCONT)
+    wait_until_ready(run, position)
+    run.save_records(key="bet")
+    assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}, "the late bet has no finding"
