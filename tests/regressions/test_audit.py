@@ -205,4 +205,5 @@ def test_export_to_empty_output_includes_report(network, tmp_path):
     command = list(map(str, network.build_command("export", "/dev/stdout")))
     with (path := tmp_path / "log.jsonl").open("w") as output:
         subprocess.run(command, stdout=output, stderr=output, check=True)
+        assert output.tell() == path.stat().st_size, "the file was replaced"
     assert run_process(BINARY, "audit", path).returncode == 0

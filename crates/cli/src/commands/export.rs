@@ -1,6 +1,7 @@
 //! `wildgate export`: the verified log, with its proofs, as one file.
 
 use std::io::{self, BufWriter, Write};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -62,17 +63,20 @@ fn export_to_file(data_dir: &Path, path: &Path) -> Result<AuditReport> {
     Ok(report)
 }
 
-/// Also true of a link such as `/dev/stdout` to a redirected file, whose earlier contents a replacement would destroy.
-fn is_standard_output(path: &Path) -> bool {
-    let has_contents = |path: &PathBuf| path.metadata().is_ok_and(|file| file.is_file() && file.len() > 0);
-    let output_path = Path::new("/proc/self/fd/1").canonicalize().ok().filter(has_contents);
-    path == Path::new("-")
-        || (path.is_symlink() && output_path.is_some() && path.canonicalize().ok() == output_path)
+/// Whether `path` is a link such as `/dev/stdout` to the regular file that is open as `descriptor`.
+fn is_descriptor_link(path: &Path, descriptor: impl AsRawFd) -> bool {
+    let open_path = Path::new("/proc/self/fd").join(descriptor.as_raw_fd().to_string()).canonicalize();
+    path.is_symlink()
+        && path.is_file()
+        && open_path.is_ok_and(|open_path| path.canonicalize().ok() == Some(open_path))
 }
 
-/// The report goes to standard error.
+/// The report goes to standard error, unless it would end up in a complete export that is named by a link.
 fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
     let report = write_export(arguments.data_dir.get_path(), BlockingStream(io::stdout().lock()))?;
+    if report.verdict == Verdict::Passed && is_descriptor_link(&arguments.file, io::stderr()) {
+        return Ok(report.get_exit_code());
+    }
     print_diagnostic(if arguments.output.json {
         serde_json::to_string(&report)?
     } else {
@@ -82,7 +86,8 @@ fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
 }
 
 pub fn run_export(arguments: &Arguments) -> ExitCode {
-    if !is_standard_output(&arguments.file) {
+    // Replacing a redirected file would destroy its earlier and later contents.
+    if arguments.file != Path::new("-") && !is_descriptor_link(&arguments.file, io::stdout()) {
         return print_report(
             arguments.output,
             export_to_file(arguments.data_dir.get_path(), &arguments.file),
