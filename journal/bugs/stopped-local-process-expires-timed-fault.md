@@ -10,7 +10,7 @@
 
 **Failed attempt:** `waitid` alone, which reports a stop only after the last thread's. On a busy host, 2 of 9 commands preceded that.
 
-**Cost:** While a local process of an affected role stays stopped, a timed fault starts 10 s later, even if that process is no target. Each timed fault reads one file per thread of those processes.
+**Cost:** While a local process [that may be affected](timed-fault-waits-for-other-validator.md) stays stopped, a timed fault starts 10 s later. Each timed fault reads one file per thread of those processes.
 
 **Open:** A local target that continues 10 to 30 s after the command still uses up the duration; after that, the command fails. A longer timeout only moves this window.
 Counting the duration from the last acknowledgement would lengthen the fault on the other targets, and has not been tried.

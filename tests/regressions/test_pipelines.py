@@ -387,6 +387,23 @@ def test_stopped_local_process_expires_timed_fault(start_network, stop_s):
         assert local.write_records().status == 429, "the fault has expired"
 
 
+@pytest.mark.parametrize(("fault_type", "index"), [("pause", 1), ("crash", 1), ("crash", 0)])
+def test_timed_fault_waits_for_other_validator(network, fault_type, index):
+    send_signal([network.get_pid("validators", 0)], signal.SIGSTOP)
+    start_time = time.monotonic()
+    network.require_command("fault", fault_type, "--validators", index, "--duration", "60s")
+    assert time.monotonic() - start_time < 10
+
+
+def test_timed_fault_starts_after_heal(network):
+    send_signal([network.get_pid()], signal.SIGSTOP)
+    with ThreadPoolExecutor() as executor:
+        executor.submit(network.run_command, "fault", "refuse_write", "--duration", "60s")
+        time.sleep(5)
+        network.require_command("heal")
+    assert network.write_records().status == 200
+
+
 def test_timed_fault_beside_stopped_gateway(start_cluster):
     cluster = start_cluster(4, "gateways = 3", validator_count=4)
     send_signal([cluster.get_state()["gateways"][2]["pid"]], signal.SIGSTOP)

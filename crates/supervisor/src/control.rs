@@ -348,7 +348,10 @@ async fn start_fault(
     if has_duration {
         // The timeout of a machine or process that has just stopped must not elapse within the duration.
         supervisor.replicate_to_responsive_machines().await;
-        supervisor.wait_for_stopped_processes(fault.get_target_role(), command_time).await;
+        supervisor
+            .wait_for_stopped_processes(&fault, command_time)
+            .await
+            .map_err(|error| create_problem(StatusCode::UNPROCESSABLE_ENTITY, &error))?;
     }
     tokio::join!(supervisor.refresh_statuses(), supervisor.flush_timeline());
     let id = supervisor

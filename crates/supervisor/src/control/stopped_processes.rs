@@ -5,9 +5,11 @@
 use std::fs;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tokio::time::Instant;
 use wildgate_control::ProcessState;
+use wildgate_control::fault::{Fault, FaultType, Selector};
 use wildgate_node::role::Role;
 use wildgate_types::Peer;
 
@@ -19,15 +21,17 @@ const STOPPED_PROCESS_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Supervisor {
-    /// Waits for the stopped processes that a fault on `target_role` may affect. `apply_plan` awaits the local ones
-    /// too, but within the fault's duration.
-    pub(super) async fn wait_for_stopped_processes(&self, target_role: Role, command_time: Instant) {
-        // Operators apply the gateways' faults about rounds.
-        let is_affected =
-            |role| role == target_role || (target_role, role) == (Role::Gateway, Role::Operator);
+    /// Waits for the stopped processes that `fault` may need. `apply_plan` awaits the local ones too, but within the
+    /// fault's duration. Fails if a heal comes meanwhile, since its caller expects that no fault follows.
+    pub(super) async fn wait_for_stopped_processes(
+        &self,
+        fault: &Fault,
+        command_time: Instant,
+    ) -> Result<()> {
         let is_candidate = |identity, status: &NodeStatus| {
-            status.process == ProcessState::Running && is_affected(Role::split_identity(identity).0)
+            status.process == ProcessState::Running && may_need_acknowledgement(fault, identity)
         };
+        let heal_count = self.state.lock().plan.heal_count;
         while command_time.elapsed() < STOPPED_PROCESS_TIMEOUT {
             let mut local_statuses = self.list_local_statuses(&self.state.lock());
             local_statuses.retain(|(identity, status)| is_candidate(*identity, status));
@@ -40,10 +44,15 @@ impl Supervisor {
             if !has_stopped_process
                 && !tokio::task::spawn_blocking(has_stopping_process).await.unwrap_or(false)
             {
-                return;
+                break;
             }
             tokio::time::sleep(POLL_INTERVAL).await;
+            ensure!(
+                self.state.lock().plan.heal_count == heal_count,
+                "the fault has not started: the network was healed while the fault waited for a stopped process"
+            );
         }
+        Ok(())
     }
 
     /// Waits for the stopped processes that have not acknowledged their directives.
@@ -63,6 +72,18 @@ impl Supervisor {
             let machine = self.addresses.get_machine(identity, &state.plan.lasting);
             is_selected(identity, &state.links.get_node_status(machine, identity))
         })
+    }
+}
+
+fn may_need_acknowledgement(fault: &Fault, identity: Peer) -> bool {
+    let ((role, index), target_role) = (Role::split_identity(identity), fault.get_target_role());
+    match (fault.get_type(), &fault.selector) {
+        (FaultType::Crash | FaultType::GatewayCrash, _) => false,
+        (FaultType::Pause | FaultType::Delay, Selector::Indexes(indexes)) => {
+            role == target_role && indexes.contains(&index)
+        }
+        // Operators apply the gateways' faults about rounds.
+        _ => role == target_role || (target_role, role) == (Role::Gateway, Role::Operator),
     }
 }
 
