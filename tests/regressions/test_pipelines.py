@@ -387,11 +387,20 @@ def test_stopped_local_process_expires_timed_fault(start_network, stop_s):
         assert local.write_records().status == 429, "the fault has expired"
 
 
-@pytest.mark.parametrize(("fault_type", "index"), [("pause", 1), ("crash", 1), ("crash", 0)])
-def test_timed_fault_waits_for_other_validator(network, fault_type, index):
-    send_signal([network.get_pid("validators", 0)], signal.SIGSTOP)
+@pytest.mark.parametrize(
+    ("stopped_role", "fault"),
+    [
+        ("validators", "pause --validators 1"),
+        ("validators", "crash --validators 1"),
+        ("validators", "crash --validators 0"),
+        ("operators", "lose_response"),
+        ("operators", "beacon_stall --operators 1"),
+    ],
+)
+def test_timed_fault_waits_for_unaffected_process(network, stopped_role, fault):
+    send_signal([network.get_pid(stopped_role, 0)], signal.SIGSTOP)
     start_time = time.monotonic()
-    network.require_command("fault", fault_type, "--validators", index, "--duration", "60s")
+    network.require_command("fault", *fault.split(), "--duration", "60s")
     assert time.monotonic() - start_time < 10
 
 

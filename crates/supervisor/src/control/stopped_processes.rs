@@ -9,7 +9,7 @@ use anyhow::{Result, ensure};
 use rustix::process::Signal;
 use tokio::time::Instant;
 use wildgate_control::ProcessState;
-use wildgate_control::fault::{Fault, FaultType, Selector};
+use wildgate_control::fault::{Effect, Fault, Selector};
 use wildgate_node::role::Role;
 use wildgate_types::Peer;
 
@@ -77,13 +77,15 @@ impl Supervisor {
 
 fn may_need_acknowledgement(fault: &Fault, identity: Peer) -> bool {
     let ((role, index), target_role) = (Role::split_identity(identity), fault.get_target_role());
-    match (fault.get_type(), &fault.selector) {
-        (FaultType::Crash | FaultType::GatewayCrash, _) => false,
-        (FaultType::Pause | FaultType::Delay, Selector::Indexes(indexes)) => {
-            role == target_role && indexes.contains(&index)
+    match (&fault.effect, &fault.selector) {
+        (Effect::Crash { .. } | Effect::GatewayCrash { .. }, _) => false,
+        (Effect::Request { action, .. }, _) if role == Role::Operator => action.is_about_rounds(),
+        // These also change the directives of nodes that are no targets.
+        (Effect::Partition { .. } | Effect::Hostile { .. } | Effect::BeaconEquivocation { .. }, _) => {
+            role == target_role
         }
-        // Operators apply the gateways' faults about rounds.
-        _ => role == target_role || (target_role, role) == (Role::Gateway, Role::Operator),
+        (_, Selector::Indexes(indexes)) => role == target_role && indexes.contains(&index),
+        _ => role == target_role,
     }
 }
 
