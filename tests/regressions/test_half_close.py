@@ -75,7 +75,9 @@ def read_event(connection):
     """Returns the data of a stream's first event, and leaves `connection` open."""
     with http.client.HTTPResponse(connection) as response:
         response.begin()
-        return json.loads(next(line for line in response if line.startswith(b"data:")).removeprefix(b"data:"))
+        data = next(line for line in response if line.startswith(b"data:")).removeprefix(b"data:")
+        assert response.readline() == b"\n", "the event is incomplete"
+        return json.loads(data)
 
 
 def read_json(connection):
