@@ -8,7 +8,7 @@ use wildgate_node::{BeaconFaults, RequestAction, RequestFault};
 use wildgate_types::limits::{MAX_EARLY_ROUND_COUNT, OPERATOR_COUNT};
 use wildgate_types::{
     BeaconMode, BlsSignature, CommittedSegment, Committee, EarlyRound, Height, Message, OperatorIndex, Peer,
-    PublishedRound, ReadingList, Round,
+    ProducerId, PublishedRound, ReadingAnchor, ReadingList, Round,
 };
 
 use crate::OperatorSigner;
@@ -203,16 +203,17 @@ impl Operator {
         }
     }
 
-    /// `list` must be from a writer. A round that this operator computes from now on flags none of the draws that it covers.
-    pub fn record_readings(&mut self, list: &ReadingList) {
+    /// A round that this operator computes from now on flags none of the draws that `list` covers.
+    /// Returns `false`, without that effect, if the heights in `list` may be those of an abandoned chain.
+    pub fn record_readings(&mut self, writer: ProducerId, list: &ReadingList) -> bool {
+        if !self.is_gateway(writer) && !self.anchors.has_client_advanced(writer, &list.readings) {
+            return false;
+        }
         let heights = list.readings.iter().map(|reading| reading.clock.verified_height);
         self.saved_height = heights.fold(self.saved_height, Height::max);
-        if let Some(common_height) = self.anchors.raise_common_height(&list.readings) {
-            for restored in self.anchors.restored_rounds.clone() {
-                self.raise_saved_height(EarlyRound {
-                    saved_height: restored.saved_height.min(common_height),
-                    ..restored
-                });
+        for reading in list.readings.iter().rev() {
+            if let Some(anchor) = reading.anchor {
+                self.confirm_restored_heights(reading.clock.verified_height, anchor);
             }
         }
         // The next process needs the anchor while a draw that precedes an early round has no cutoff.
@@ -221,6 +222,24 @@ impl Operator {
             && self.early_rounds.values().any(|early| early.saved_height > list.covered_height)
         {
             self.early_release.revision += 1;
+        }
+        true
+    }
+
+    /// A gateway stops with its network. An embedded client can outlive a restore, and then has an abandoned chain.
+    fn is_gateway(&self, writer: ProducerId) -> bool {
+        writer.0 < self.reading_wait.gateway_count
+    }
+
+    /// `anchor` identifies the block at `height` of the present chain.
+    fn confirm_restored_heights(&mut self, height: Height, anchor: ReadingAnchor) {
+        if self.anchors.raise_common_height(height, anchor) {
+            for restored in self.anchors.restored_rounds.clone() {
+                self.raise_saved_height(EarlyRound {
+                    saved_height: restored.saved_height.min(height),
+                    ..restored
+                });
+            }
         }
     }
 
@@ -271,10 +290,12 @@ impl Operator {
                 self.drift_steps[sender.to_usize()] = DriftSteps::default()
             }
             (Peer::Producer(writer), &Message::HeightReply { request_id, height, anchor }) => {
-                // An embedded client can outlive a restore, and then has the height of an abandoned chain.
-                if writer.0 < self.reading_wait.gateway_count {
+                if self.is_gateway(writer) {
                     self.saved_height = self.saved_height.max(height);
                     self.anchors.insert_anchor(anchor);
+                    self.confirm_restored_heights(height, anchor);
+                } else {
+                    self.anchors.record_client_height(writer, anchor.process_nonce, height);
                 }
                 if self.reading_wait.record_reply(peer, request_id) && self.faults.stall.is_none() {
                     self.repeat_requests(unix_ms);

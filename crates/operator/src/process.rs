@@ -122,8 +122,11 @@ impl EventLoop {
                     operator.lock().set_faults(get_confirmed_time_ms(), faults.beacon.clone());
                 }
                 event = self.events.recv() => match event.context("the transport has stopped")? {
-                    TransportEvent::Message(peer @ Peer::Producer(_), Message::Readings(list)) => {
-                        operator.lock().record_readings(&list);
+                    TransportEvent::Message(peer @ Peer::Producer(writer), Message::Readings(mut list)) => {
+                        if !operator.lock().record_readings(writer, &list) {
+                            // That of an abandoned chain would remove the stored readings of the present one.
+                            list.covered_height = Height(0);
+                        }
                         _ = self.reading_lists.try_send((peer, list));
                     }
                     TransportEvent::Message(peer, message) => operator.lock().handle_message(get_confirmed_time_ms(), peer, &message),

@@ -46,7 +46,10 @@ pub struct Cluster {
 fn create_operator(committee: &Arc<Committee>, index: usize, unix_ms: u64) -> Operator {
     let index = OperatorIndex(index as u8);
     let keys = NodeKeys::derive_from_seed(SEED, Peer::Operator(index));
-    Operator::new(committee.clone(), index, Box::new(OperatorKeys::new(&keys).unwrap()), unix_ms)
+    let mut operator =
+        Operator::new(committee.clone(), index, Box::new(OperatorKeys::new(&keys).unwrap()), unix_ms);
+    operator.set_gateway_count(1);
+    operator
 }
 
 impl Cluster {

@@ -161,7 +161,7 @@ fn the_drift_of_a_lost_peer_expires() {
 fn a_running_drift_exempts_the_draws_that_preceded_each_of_its_rounds() {
     let mut cluster = run_with_drift();
     for (height, round) in [(7, 3), (9, 4)] {
-        cluster.operators[0].record_readings(&build_list(height));
+        cluster.operators[0].record_readings(ProducerId(0), &build_list(height));
         cluster.run_through_round(round);
     }
     assert_eq!(list_drift_steps(&cluster), [(1_201, 0), (1_203, 7), (1_204, 9)]);
@@ -201,7 +201,7 @@ fn a_long_list_keeps_its_due_rounds_and_the_heights_of_new_ones() {
 fn restart_after_leak(has_reading: bool) -> Cluster {
     let mut cluster = Cluster::new();
     if has_reading {
-        cluster.operators[0].record_readings(&build_list(7));
+        cluster.operators[0].record_readings(ProducerId(0), &build_list(7));
     }
     leak_round_and_restart(cluster)
 }
@@ -221,7 +221,7 @@ fn a_restarted_operator_announces_a_round_at_once_and_its_height_once_that_is_co
     let mut cluster = restart_after_leak(true);
     let get_height = |cluster: &Cluster| find_early_round(cluster, 2, 10).map(|early| early.saved_height);
     assert_eq!(get_height(&cluster), Some(Height(0)));
-    cluster.operators[0].record_readings(&build_list(7));
+    cluster.operators[0].record_readings(ProducerId(0), &build_list(7));
     cluster.run_for(1);
     assert_eq!(get_height(&cluster), Some(Height(7)));
 }
@@ -231,7 +231,7 @@ fn neither_another_operator_nor_a_second_computation_raises_an_announced_height(
     let mut cluster = restart_after_leak(true);
     let early = EarlyRound { saved_height: Height(50), ..find_early_round(&cluster, 2, 10).unwrap() };
     cluster.operators[2].handle_message(cluster.unix_ms, get_operator(1), &Message::EarlyRound(early));
-    cluster.operators[0].record_readings(&build_list(50));
+    cluster.operators[0].record_readings(ProducerId(0), &build_list(50));
     cluster.set_faults(&[0, 1], &build_drift(-3_600_000, 0.0));
     compute_round(&mut cluster, 10);
     assert!(cluster.operators[0].read_round(cluster.unix_ms, Round(10)).is_some());
@@ -248,7 +248,7 @@ fn assert_exempt_reading(delay_ms: u64, interrupt: impl Fn(&mut Cluster)) {
     cluster.run_for(delay_ms);
     for operator in &mut cluster.operators {
         operator.handle_connection(cluster.unix_ms, PRODUCER);
-        operator.record_readings(&build_list(7));
+        operator.record_readings(ProducerId(0), &build_list(7));
     }
     cluster.run_for(6_000);
     for index in 0..3 {
@@ -353,7 +353,10 @@ fn a_drift_waits_for_a_connected_embedded_client() {
     let mut cluster = resume_with_drift(1);
     connect_writer(&mut cluster, SECOND_WRITER);
     answer_height_requests(&mut cluster, PRODUCER, 5);
-    cluster.operators.iter_mut().for_each(|operator| operator.record_readings(&build_list(7)));
+    cluster
+        .operators
+        .iter_mut()
+        .for_each(|operator| _ = operator.record_readings(ProducerId(0), &build_list(7)));
     answer_height_requests(&mut cluster, SECOND_WRITER, 7);
     assert_eq!(get_drift_height(&cluster), Some(7));
 }
@@ -365,6 +368,43 @@ fn the_height_reply_of_an_embedded_client_exempts_no_draw() {
     answer_height_requests(&mut cluster, SECOND_WRITER, 216);
     answer_height_requests(&mut cluster, PRODUCER, 5);
     assert_eq!(get_drift_height(&cluster), Some(5));
+}
+
+#[test]
+fn the_reading_of_an_embedded_client_exempts_draws_only_above_its_first_height() {
+    for (height, process_nonce, expected) in [(216, 1, 5), (217, 2, 5), (217, 1, 217)] {
+        let mut cluster = resume_with_drift(1);
+        for reply_height in [216, height] {
+            connect_writer(&mut cluster, SECOND_WRITER);
+            answer_height_requests(&mut cluster, SECOND_WRITER, reply_height);
+        }
+        let mut list = build_list(height);
+        list.readings[0].anchor.as_mut().unwrap().process_nonce = process_nonce;
+        cluster.operators.iter_mut().for_each(|operator| _ = operator.record_readings(ProducerId(1), &list));
+        answer_height_requests(&mut cluster, PRODUCER, 5);
+        assert_eq!(get_drift_height(&cluster), Some(expected));
+    }
+}
+
+#[test]
+fn a_stored_height_is_confirmed_by_an_idle_gateway_but_not_by_an_embedded_client() {
+    let mut cluster = Cluster::new();
+    connect_writer(&mut cluster, PRODUCER);
+    answer_height_requests(&mut cluster, PRODUCER, 1);
+    // These anchors of another process exceed the operator's limit.
+    let mut list = build_list(7);
+    for index in 0..1_000_u16 {
+        let anchor = list.readings[0].anchor.as_mut().unwrap();
+        anchor.process_nonce = 2;
+        anchor.block_hash.0[..2].copy_from_slice(&index.to_le_bytes());
+        cluster.operators[0].record_readings(ProducerId(0), &list);
+    }
+    let mut cluster = leak_round_and_restart(cluster);
+    cluster.operators[0].record_readings(ProducerId(1), &list);
+    assert_eq!(find_early_round(&cluster, 0, 10).unwrap().saved_height, Height(0));
+    connect_writer(&mut cluster, PRODUCER);
+    answer_height_requests(&mut cluster, PRODUCER, 9);
+    assert_eq!(find_early_round(&cluster, 0, 10).unwrap().saved_height, Height(7));
 }
 
 #[test]
@@ -393,7 +433,7 @@ fn the_anchor_of_a_height_reply_confirms_a_stored_leak_height() {
         answer_height_requests(&mut cluster, PRODUCER, 1);
         let (mut cluster, mut list) = (leak_round_and_restart(cluster), build_list(7));
         list.readings[0].anchor.as_mut().unwrap().process_nonce = process_nonce;
-        cluster.operators[0].record_readings(&list);
+        cluster.operators[0].record_readings(ProducerId(0), &list);
         assert_eq!(find_early_round(&cluster, 0, 10).unwrap().saved_height, Height(expected));
     }
 }
@@ -410,7 +450,7 @@ fn a_reading_that_follows_the_wait_is_exempt_from_a_drift() {
 #[should_panic(expected = "the selected draw is not exempt")]
 fn an_operator_that_restarts_before_any_reading_exempts_the_selected_draw() {
     let mut cluster = restart_after_leak(false);
-    cluster.operators[0].record_readings(&build_list(7));
+    cluster.operators[0].record_readings(ProducerId(0), &build_list(7));
     let saved_height = find_early_round(&cluster, 0, 10).unwrap().saved_height;
     assert_eq!(saved_height, Height(7), "the selected draw is not exempt");
 }

@@ -381,12 +381,12 @@ fn no_round_between_two_leaked_ones_is_listed() {
 #[test]
 fn an_early_round_exempts_only_the_draws_whose_readings_preceded_its_computation() {
     let mut cluster = run_with_faults(&[0, 1], &build_drift(-3_600_000, 0.0), 1);
-    cluster.operators[0].record_readings(&build_list(7));
+    cluster.operators[0].record_readings(ProducerId(0), &build_list(7));
     cluster.operators[0].handle_request(cluster.unix_ms, wildgate_operator::Recipient::Http, Round(10));
-    cluster.operators[0].record_readings(&build_list(9));
+    cluster.operators[0].record_readings(ProducerId(0), &build_list(9));
     cluster.operators[1].handle_request(cluster.unix_ms, Recipient::Http, Round(10));
     cluster.run_for(1);
-    cluster.operators[0].record_readings(&build_list(11));
+    cluster.operators[0].record_readings(ProducerId(0), &build_list(11));
     let early = cluster.operators[0].list_early_rounds(Round(9))[0];
     assert_eq!((early.published.round, early.saved_height), (Round(10), Height(9)));
 }
