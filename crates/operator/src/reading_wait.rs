@@ -96,6 +96,7 @@ impl ReadingWait {
                 self.request_recipients.insert(peer);
                 self.may_have_draws = true;
                 if let Some(wait) = active {
+                    wait.replied_writers.remove(&peer);
                     let duration_ms = unix_ms.abs_diff(wait.start_ms) + READING_TIMEOUT_MS;
                     wait.duration_ms = duration_ms.clamp(wait.duration_ms, MAX_WAIT_MS);
                 }
@@ -110,6 +111,9 @@ impl ReadingWait {
 
     pub fn record_disconnection(&mut self, peer: Peer) {
         self.connected_writers.remove(&peer);
+        if let Some(wait) = &mut self.active {
+            wait.replied_writers.remove(&peer);
+        }
     }
 
     pub fn is_active(&self) -> bool {

@@ -417,6 +417,24 @@ fn a_reply_from_before_a_pause_does_not_end_the_wait() {
 }
 
 #[test]
+fn a_reply_on_a_closed_connection_does_not_end_the_wait() {
+    for is_replaced in [false, true] {
+        let mut cluster = resume_with_drift(2);
+        connect_writer(&mut cluster, SECOND_WRITER);
+        answer_height_requests(&mut cluster, PRODUCER, 5);
+        if is_replaced {
+            connect_writer(&mut cluster, PRODUCER);
+        } else {
+            cluster.operators.iter_mut().for_each(|operator| operator.handle_disconnection(PRODUCER));
+        }
+        answer_height_requests(&mut cluster, SECOND_WRITER, 5);
+        connect_writer(&mut cluster, PRODUCER);
+        answer_height_requests(&mut cluster, PRODUCER, 7);
+        assert_eq!(get_drift_height(&cluster), Some(7), "is_replaced is {is_replaced}");
+    }
+}
+
+#[test]
 fn a_running_gateway_exempts_the_draws_of_an_absent_one() {
     let mut cluster = resume_with_drift(2);
     answer_height_requests(&mut cluster, PRODUCER, 7);
