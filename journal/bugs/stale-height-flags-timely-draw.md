@@ -26,8 +26,7 @@ reached the draw's round by then, the draw is late, which is the safe answer.
 No height can be raised afterwards: the operator gets the same messages if the draw is committed just before or just after the computation, within one round.
 The heights in `readings.json` would exempt the draws whose readings preceded a restart, but only once a writer has confirmed their anchors, and so need a change to entries that are
 already public. That has not been tried.
-The wait also does not cover a round that is computed while the reading or the leak's selection is in transit. With one drifting operator, 1 of 100 selected draws is late in some runs,
-with and without the fix, probably because that operator gets a partial before the selection (no test).
+The wait also does not cover a round that two drifting operators compute while the reading is in transit. A leak [has its own height](partial-overtakes-leak-selection.md).
 
 **Tests:** `test_stale_height_flags_timely_draw`, `test_absent_gateway_leaves_stale_height`, and `a_paused_operator_processes_the_readings_before_a_drift` with its variants for a restart and a partition.
 `a_reading_that_follows_the_wait_is_exempt_from_a_drift` is expected to fail.

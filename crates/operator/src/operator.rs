@@ -261,21 +261,11 @@ impl Operator {
             (_, &Message::AttestationRequest { round }) => {
                 self.handle_request(unix_ms, Recipient::Peer(peer), round)
             }
-            (Peer::Operator(sender), &Message::PartialSignature { round, signature })
-                if self.accepts_partial(unix_ms, round) =>
-            {
-                self.join_early_round(unix_ms, sender, round);
-                match self.exchange.add_partial(unix_ms, sender, round, signature) {
-                    PartialOutcome::Unneeded => {}
-                    PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
-                    PartialOutcome::Combined(PendingRound { mut recipients }) => {
-                        recipients.extend(self.producer_requests.remove_round(round));
-                        self.increment_counter("combined_rounds");
-                        self.announce_early_round(unix_ms, round);
-                        self.deliver_combined_round(unix_ms, round, recipients);
-                        self.release_deliveries(unix_ms);
-                    }
-                }
+            (Peer::Operator(sender), &Message::PartialSignature { round, signature }) => {
+                self.handle_partial(unix_ms, sender, round, signature, Height(0))
+            }
+            (Peer::Operator(sender), &Message::LeakedPartialSignature { round, signature, saved_height }) => {
+                self.handle_partial(unix_ms, sender, round, signature, saved_height)
             }
             (Peer::Operator(sender), &Message::EarlyRound(early)) => {
                 self.handle_early_round(unix_ms, sender, early)
@@ -305,6 +295,32 @@ impl Operator {
             _ => {}
         }
         self.acknowledge_early_rounds(unix_ms);
+    }
+
+    /// The commit at `leak_height` preceded the partial, which can overtake the gateway's reading and selection.
+    fn handle_partial(
+        &mut self,
+        unix_ms: u64,
+        sender: OperatorIndex,
+        round: Round,
+        signature: BlsSignature,
+        leak_height: Height,
+    ) {
+        if !self.accepts_partial(unix_ms, round) {
+            return;
+        }
+        self.join_early_round(unix_ms, sender, round);
+        match self.exchange.add_partial(unix_ms, sender, round, signature) {
+            PartialOutcome::Unneeded => {}
+            PartialOutcome::Invalid => self.increment_counter("invalid_partials"),
+            PartialOutcome::Combined(PendingRound { mut recipients }) => {
+                recipients.extend(self.producer_requests.remove_round(round));
+                self.increment_counter("combined_rounds");
+                self.announce_early_round(unix_ms, round, leak_height);
+                self.deliver_combined_round(unix_ms, round, recipients);
+                self.release_deliveries(unix_ms);
+            }
+        }
     }
 
     /// Each operator repeats its request for a partial that it has dropped. A leak has its own height, so it needs no reading.
@@ -339,13 +355,13 @@ impl Operator {
     }
 
     /// `round` has just been computed. The other signer may have restarted, or its drift may have ended.
-    fn announce_early_round(&mut self, unix_ms: u64, round: Round) {
+    fn announce_early_round(&mut self, unix_ms: u64, round: Round, leak_height: Height) {
         let is_early = round > self.get_due_round(unix_ms);
         let Some(group_signature) = self.exchange.get_signature(round).filter(|_| is_early) else { return };
         let mut early = self.apply_leak_height(EarlyRound {
             first_round: round,
             published: PublishedRound { round, group_signature },
-            saved_height: self.saved_height,
+            saved_height: self.saved_height.max(leak_height),
         });
         if self.is_unlisted_early_round(unix_ms, &early) {
             self.record_early_round(unix_ms, early);
@@ -617,6 +633,13 @@ impl Operator {
 
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
         self.messages.extend(self.reading_wait.take_requests());
+        for (_, message) in &mut self.messages {
+            if let Message::PartialSignature { round, signature } = *message
+                && let Some(saved_height) = self.outbox.get_selected_rounds().get_leak_height(round)
+            {
+                *message = Message::LeakedPartialSignature { round, signature, saved_height };
+            }
+        }
         std::mem::take(&mut self.messages)
     }
 

@@ -138,6 +138,12 @@ pub enum Message {
         height: Height,
         anchor: ReadingAnchor,
     },
+    /// Replaces `PartialSignature` for a round that the sender leaks after the commit at `saved_height`.
+    LeakedPartialSignature {
+        round: Round,
+        signature: BlsSignature,
+        saved_height: Height,
+    },
 }
 
 fn decode_entries(reader: &mut impl io::Read) -> io::Result<Vec<BeaconEntry>> {

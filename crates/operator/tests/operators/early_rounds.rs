@@ -133,6 +133,19 @@ fn leak_round(cluster: &mut Cluster, indexes: &[usize], round: u64, height: u64)
     cluster.run_for(1);
 }
 
+/// Operator 2 drifts, and gets neither the reading nor the selection before the partial of operator 0.
+#[test]
+fn a_partial_that_overtakes_its_selection_exempts_the_selected_draw() {
+    let mut cluster = run_with_faults(&[2], &build_drift(-3_600_000, 0.0), 1);
+    // The second draw follows the leak.
+    for (indexes, height) in [(&[0][..], 7), (&[0, 1, 2], 9)] {
+        leak_round(&mut cluster, indexes, 10, height);
+        for index in 0..3 {
+            assert_eq!(find_early_round(&cluster, index, 10).unwrap().saved_height, Height(7));
+        }
+    }
+}
+
 #[test]
 fn a_drift_is_reported_only_while_two_operators_drift() {
     for healed_index in [0, 1] {
