@@ -261,9 +261,7 @@ def test_beacon_lag_hides_late_bet(start_run, is_late):
     assert_findings(run, {"bet_after_draw": 1} if is_late else {})
 
 
-@pytest.mark.parametrize(
-    "gateway_count", [1, pytest.param(2, marks=pytest.mark.open_bug("the late bet has no finding"))]
-)
+@pytest.mark.parametrize("gateway_count", [1, 2])
 def test_missing_cutoff_hides_late_bet(start_run, gateway_count):
     """The draw's round is published, and the stopped operators give no reading for its cutoff."""
     run = start_run(f"gateways = {gateway_count}")

@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wildgate_types::{BatchHeader, Cutoff, DrawNotice, PageStore, PagedMap, Position, ProducerId, Round};
+use wildgate_types::{
+    BatchHeader, Cutoff, DrawNotice, Height, PageStore, PagedMap, Position, ProducerId, Round,
+};
 
 use crate::uncovered_batches::{UncoveredBatch, UncoveredBatches};
 
@@ -16,16 +18,28 @@ pub(crate) struct DrawCutoffs {
     runs: PagedMap<Position, Option<Round>>,
     /// By writer, and never empty. Each has a run of its own, without a cutoff.
     uncovered: BTreeMap<ProducerId, UncoveredBatches>,
+    /// By the first position of a batch, the height at which it got its cutoff. `None` before `track_heights`.
+    heights: Option<PagedMap<Position, Height>>,
     store: Option<Arc<dyn PageStore>>,
 }
 
 impl DrawCutoffs {
     pub fn new(store: Option<Arc<dyn PageStore>>) -> Self {
-        Self { runs: PagedMap::new(store.clone()), uncovered: BTreeMap::new(), store }
+        Self { runs: PagedMap::new(store.clone()), uncovered: BTreeMap::new(), heights: None, store }
+    }
+
+    pub fn track_heights(&mut self) {
+        self.heights = Some(PagedMap::new(self.store.clone()));
     }
 
     /// Adds a batch whose cutoff is known at its commit.
-    pub fn push_covered_batch(&mut self, first_position: Position, cutoff: Round) {
+    pub fn push_covered_batch(&mut self, first_position: Position, height: Height, cutoff: Round) {
+        // The entry only ends the range of an earlier batch that had no cutoff at its commit.
+        if let Some(heights) = &mut self.heights
+            && (heights.count_entries() > 0 || !self.uncovered.is_empty())
+        {
+            heights.insert_value(first_position, height);
+        }
         if self.get_cutoff(first_position) != Some(cutoff) {
             self.runs.insert_value(first_position, Some(cutoff));
         }
@@ -39,14 +53,20 @@ impl DrawCutoffs {
             .push_batch(batch);
     }
 
-    /// Takes a header whose block is above those of all pushed batches.
-    pub fn append_header(&mut self, header: &BatchHeader) {
+    /// Takes a header whose `height` is above those of all pushed batches.
+    pub fn append_header(&mut self, header: &BatchHeader, height: Height) {
+        let mut cover_batch = |batch: UncoveredBatch, round| {
+            set_cutoff(&mut self.runs, batch.first_position, round);
+            if let Some(heights) = &mut self.heights {
+                heights.insert_value(batch.first_position, height);
+            }
+        };
         match (&header.notice, header.clock) {
             (Some(DrawNotice::Cutoffs(cutoffs)), _) => {
                 for Cutoff { producer, clock } in cutoffs {
                     let Some(batches) = self.uncovered.get_mut(producer) else { continue };
                     for batch in batches.remove_batches(clock.verified_height, |_| true) {
-                        set_cutoff(&mut self.runs, batch.first_position, clock.round);
+                        cover_batch(batch, clock.round);
                     }
                 }
             }
@@ -57,7 +77,7 @@ impl DrawCutoffs {
                         producer == header.producer || batch.is_abandoned(clock.round)
                     };
                     for batch in batches.remove_batches(clock.verified_height, is_covered) {
-                        set_cutoff(&mut self.runs, batch.first_position, clock.round);
+                        cover_batch(batch, clock.round);
                     }
                 }
             }
@@ -69,6 +89,11 @@ impl DrawCutoffs {
     /// `None` until a header covers the draw at `position`.
     pub fn get_cutoff(&self, position: Position) -> Option<Round> {
         self.runs.list_up_to(position).next()?.1
+    }
+
+    /// The draw at `position` must have a cutoff. The result may be `None` if it has had that since its commit.
+    pub fn get_cutoff_height(&self, position: Position) -> Option<Height> {
+        Some(self.heights.as_ref()?.list_up_to(position).next()?.1)
     }
 
     pub fn get_uncovered_batches(&self) -> &BTreeMap<ProducerId, UncoveredBatches> {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_payload::{DecodedBatch, RecordFields, write_positioned_record};
-use wildgate_types::{Height, Position};
+use wildgate_types::{Height, Position, Round};
 
 use crate::finding::{MAX_POSITION_COUNT, MAX_RECORD_COUNT, cut_record};
 use crate::{DrawContext, FaultId, FindingSettings, Observation, ReadFilter, SavedDraw, compute_fingerprint};
@@ -86,6 +86,7 @@ pub struct BetProbe {
     pub draw_position: Position,
     pub draw_saved_unix_ms: u64,
     pub draw_height: Height,
+    pub draw_round: Round,
     /// From `DrawContext::find_ready_height`.
     pub ready_height: Option<Height>,
     /// The latest possible.
@@ -128,6 +129,7 @@ impl BetProbe {
             draw_position: draw.position,
             draw_saved_unix_ms: draw.saved_unix_ms,
             draw_height: draw.height,
+            draw_round: draw.round,
             ready_height: context.find_ready_height(draw),
             arrival_unix_ms: arrival.latest_unix_ms,
             clock_error_ms: arrival.latest_unix_ms.saturating_sub(arrival.earliest_unix_ms),

@@ -111,11 +111,8 @@ impl DrawContext for AppObserver {
     }
 
     fn find_ready_height(&self, draw: &SavedDraw) -> Option<Height> {
-        let state = self
-            .chain_index
-            .read_ledger(|ledger| ledger.get_draw_state(draw.round, draw.position, draw.height));
-        let beacon_lag = u64::from(self.chain_index.get_committee().get_genesis().parameters.beacon_lag);
-        state.value.and(state.beacon_height).map(|height| Height(height.0 + beacon_lag).max(draw.height))
+        self.chain_index
+            .read_ledger(|ledger| ledger.find_ready_height(draw.round, draw.position, draw.height))
     }
 }
 

@@ -198,7 +198,7 @@ async fn observe_read(State(state): State<Arc<ReadObserver>>, request: Request, 
         None => {}
     }
     if let Some(Some(round)) = round {
-        observer.observe_served_round(round);
+        observer.observe_served_round(round, state.get_moment().unix_ms);
     }
     if let Some(target) = target.filter(|_| is_content && !is_gateway) {
         let round =

@@ -33,7 +33,7 @@ impl CommitTimes {
         }
     }
 
-    fn find_commit_time(&self, height: Height) -> Option<u64> {
+    pub fn find_commit_time(&self, height: Height) -> Option<u64> {
         self.0.get(self.0.partition_point(|(other, _)| *other < height)).map(|(_, unix_ms)| *unix_ms)
     }
 }
@@ -251,7 +251,7 @@ impl NodeObserver {
         let is_behind =
             self.foreign_batches.get().is_some_and(|batches| batches.lock().observed_height < bet.height);
         let (table, arrival_unix_ms) = (self.draws.lock(), bet.get_earliest_arrival());
-        let ready_unix_ms = bet.ready_height.and_then(|height| table.commit_times.find_commit_time(height));
+        let was_draw_ready = table.was_draw_ready(bet);
         if let Some(unix_ms) = table.commit_times.find_commit_time(bet.draw_height) {
             answer.commit_times.insert(bet.position, unix_ms);
         }
@@ -274,7 +274,7 @@ impl NodeObserver {
                 .map(|unix_ms| (bet.position, unix_ms)),
         );
         drop(table);
-        if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= bet.arrival_unix_ms) {
+        if precedes_round || was_draw_ready {
             answer.deferred_bets.insert(bet.position);
         } else if is_behind && is_record_deferred && !is_key_deferred {
             answer.undecided_bets.insert(bet.position);

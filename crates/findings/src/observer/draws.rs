@@ -41,7 +41,7 @@ pub trait DrawContext {
 
     fn is_pending(&self, draw: &SavedDraw) -> bool;
 
-    /// The first height that has `draw` and publishes its round's value; `None` while it is pending.
+    /// The first height at which `draw` is ready; `None` while it is pending.
     fn find_ready_height(&self, draw: &SavedDraw) -> Option<Height>;
 }
 
@@ -132,8 +132,8 @@ pub(super) struct DrawTable {
     /// By the fingerprint of an idempotency key, the earliest arrival of a write that has waited in its connection.
     #[serde(default)]
     pub waiting_times: RecentMap<u64, u64, { 1 << 13 }>,
-    /// The rounds whose value the app got from the drand routes. Their draws count as ready.
-    served_rounds: RecentMap<Round, (), { 1 << 10 }>,
+    /// The rounds whose value the app got from the drand routes, each with the first such time. Their draws count as ready.
+    served_rounds: RecentMap<Round, u64, { 1 << 10 }>,
     /// When a fault last refused or held a bet with an idempotency key.
     keyed_bet_unix_ms: Option<u64>,
     /// On one of several gateways, the bets that have ended a deferral, each with the time of its first attempt.
@@ -312,8 +312,15 @@ impl DrawTable {
         self.scheduled_times.get_value(&draw_position).is_some_and(|due_ms| unix_ms < *due_ms)
     }
 
-    pub fn add_served_round(&mut self, round: Round) {
-        self.served_rounds.get_or_default(round);
+    pub fn add_served_round(&mut self, round: Round, unix_ms: u64) {
+        self.served_rounds.get_or_insert(round, || unix_ms);
+    }
+
+    /// Whether this gateway had the draw of `bet` ready, or had served its round, at the bet's latest arrival.
+    pub fn was_draw_ready(&self, bet: &BetProbe) -> bool {
+        let commit_unix_ms = bet.ready_height.and_then(|height| self.commit_times.find_commit_time(height));
+        let served_unix_ms = self.served_rounds.get_value(&bet.draw_round).copied();
+        commit_unix_ms.into_iter().chain(served_unix_ms).any(|unix_ms| unix_ms <= bet.arrival_unix_ms)
     }
 
     fn was_deferred_before(&self, fingerprint: u64, draw: &PendingDraw, unix_ms: u64) -> bool {
@@ -491,8 +498,8 @@ impl NodeObserver {
         }
     }
 
-    pub fn observe_served_round(&self, round: Round) {
-        self.record_event(Event::RoundServed { round });
+    pub fn observe_served_round(&self, round: Round, unix_ms: u64) {
+        self.record_event(Event::RoundServed { round, unix_ms });
     }
 
     pub(super) fn is_bet(&self, text: &[u8]) -> bool {

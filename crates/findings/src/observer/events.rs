@@ -55,6 +55,7 @@ pub(super) enum Event {
     },
     RoundServed {
         round: Round,
+        unix_ms: u64,
     },
     WaitStarted {
         position: u64,
@@ -218,7 +219,7 @@ impl NodeObserver {
                 self.readers.lock().add_events(filter, positions, unix_ms)
             }
             Event::PositionServed { position, height } => self.readers.lock().add_lookup(position, height),
-            Event::RoundServed { round } => self.draws.lock().add_served_round(round),
+            Event::RoundServed { round, unix_ms } => self.draws.lock().add_served_round(round, unix_ms),
             Event::WaitStarted { position, unix_ms } => self.readers.lock().start_wait(position, unix_ms),
             Event::WaitEnded { position, unix_ms } => self.readers.lock().end_wait(position, unix_ms),
             Event::WaitRefused { position, retry_after_ms } => {

@@ -129,7 +129,7 @@ fn draw_is_not_pending_once_the_gateway_has_served_its_round() {
     for (round, expected) in [(2, vec![]), (1, vec![(Redraw, vec![0, 2]), (BetAfterDraw, vec![0, 1])])] {
         let mut network = save_first_draw();
         network.advance_time(10_000);
-        network.get_observer(GATEWAY).observe_served_round(Round(round));
+        network.get_observer(GATEWAY).observe_served_round(Round(round), network.unix_ms);
         network.save_record(create_bet("t", 1));
         network.save_record(create_draw("b", 6));
         assert_eq!(network.finish_app(), expected);

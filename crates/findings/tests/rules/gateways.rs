@@ -3,7 +3,7 @@
 use wildgate_api::Receipt;
 use wildgate_findings::FindingName::BetAfterDraw;
 use wildgate_findings::NotableRecords;
-use wildgate_types::{Height, Position};
+use wildgate_types::{Height, Position, Round};
 
 use crate::network::*;
 
@@ -53,6 +53,20 @@ fn bet_is_not_late_if_another_gateway_had_the_draw_ready() {
         network.get_observer(GATEWAY).observe_commit(receipt.height.get_next(), ready_unix_ms);
         commit_bet(&mut network, notable);
         assert_eq!(network.exit_app(), build_summary(is_late, 0), "ready_unix_ms={ready_unix_ms}");
+    }
+}
+
+#[test]
+fn bet_is_not_late_if_another_gateway_had_served_the_round() {
+    for (served_unix_ms, is_late) in [(100, false), (101, true)] {
+        let mut network = create_network();
+        let receipt = network.save_record(create_draw("a", 2));
+        observe_draw(&network, &receipt);
+        network.unix_ms = 100;
+        let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+        network.get_observer(GATEWAY).observe_served_round(Round(2), served_unix_ms);
+        commit_bet(&mut network, notable);
+        assert_eq!(network.exit_app(), build_summary(is_late, 0), "served_unix_ms={served_unix_ms}");
     }
 }
 
