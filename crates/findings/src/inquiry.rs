@@ -83,6 +83,8 @@ pub struct BetProbe {
     pub height: Height,
     /// Of the request and of the record.
     pub fingerprints: [u64; 2],
+    /// Whether the request has an idempotency key. Otherwise an equal bet has the same `fingerprints`.
+    pub is_keyed: bool,
     pub draw_position: Position,
     pub draw_saved_unix_ms: u64,
     pub draw_height: Height,
@@ -118,6 +120,7 @@ impl BetProbe {
         receipt: &Receipt,
         index: u64,
         fingerprints: [u64; 2],
+        is_keyed: bool,
         arrival: ArrivalBounds,
         draw: &SavedDraw,
         context: &impl DrawContext,
@@ -126,6 +129,7 @@ impl BetProbe {
             position: Position(receipt.first_position.0 + index),
             height: receipt.height,
             fingerprints,
+            is_keyed,
             draw_position: draw.position,
             draw_saved_unix_ms: draw.saved_unix_ms,
             draw_height: draw.height,

@@ -45,6 +45,7 @@ pub(super) struct ArrivedBet {
     pub index: u64,
     pub scope: Scope,
     pub fingerprints: [u64; 2],
+    pub is_keyed: bool,
     /// It is not late for a draw with a lower `PendingDraw::index`.
     pub draw_count: u64,
     pub arrival: ArrivalBounds,
@@ -183,7 +184,15 @@ impl NodeObserver {
                 && other.saved.round <= draw.saved.round
         };
         let draw = self.draws.lock().find_first_pending_draw(bet.scope, context, is_earlier).unwrap_or(*draw);
-        let probe = BetProbe::new(receipt, bet.index, bet.fingerprints, bet.arrival, &draw.saved, context);
+        let probe = BetProbe::new(
+            receipt,
+            bet.index,
+            bet.fingerprints,
+            bet.is_keyed,
+            bet.arrival,
+            &draw.saved,
+            context,
+        );
         let bet = BetProbe { is_provisional: true, is_draw_unseen: true, ..probe };
         self.record_observation(
             Observation::BetAfterDraw { draw: draw.saved, bet, is_overdue: false },
@@ -259,8 +268,9 @@ impl NodeObserver {
         if table.may_have_missed_attempt(bet) {
             answer.unchecked_bets.insert(bet.position);
         }
-        let [is_key_deferred, is_record_deferred] =
+        let [is_request_deferred, is_record_deferred] =
             bet.fingerprints.map(|hash| table.find_first_attempt_time(&[hash], arrival_unix_ms).is_some());
+        let is_key_deferred = bet.is_keyed && is_request_deferred;
         let may_be_timely = |table: &DrawTable, unix_ms| table.may_be_timely(bet, unix_ms);
         let is_claimable = !is_key_deferred
             && table.explained_bets.get_value(&bet.position).is_none()

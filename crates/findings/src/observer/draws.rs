@@ -169,6 +169,7 @@ pub(super) enum NotableRecord {
     LateBet {
         draw: SavedDraw,
         fingerprints: [u64; 2],
+        is_keyed: bool,
         is_provisional: bool,
     },
     /// A bet beside a pending draw, whose first attempt may have found the gateway down, or been evicted.
@@ -547,7 +548,7 @@ impl NodeObserver {
                 let (scope, fingerprints) =
                     (Scope::identify_record(text, &self.settings), [attempt_hash, fingerprint]);
                 let (mut record, explained_index) =
-                    self.inspect_bet(text, scope, fingerprints, context, unix_ms);
+                    self.inspect_bet(text, scope, fingerprints, is_keyed, context, unix_ms);
                 let (mut draw_count, mut first_unix_ms) = (explained_index.unwrap_or(draw_count), None);
                 if let Some(refused) = restore_attempt(&mut notable, fingerprint) {
                     (record, draw_count) = (refused.record, refused.draw_count);
@@ -560,7 +561,15 @@ impl NodeObserver {
                 if let Some(scope) = scope.filter(|_| self.has_other_gateways()) {
                     notable.first_attempt_times.extend(first_unix_ms.map(|first_ms| (index, first_ms)));
                     let arrival = notable.get_arrival_bounds();
-                    let bet = ArrivedBet { index, scope, fingerprints, draw_count, arrival, first_unix_ms };
+                    let bet = ArrivedBet {
+                        index,
+                        scope,
+                        fingerprints,
+                        is_keyed,
+                        draw_count,
+                        arrival,
+                        first_unix_ms,
+                    };
                     notable.other_bets.extend(record.is_none().then_some(bet));
                 }
                 notable.records.extend(record.map(|record| (index, record)));
@@ -608,6 +617,7 @@ impl NodeObserver {
         text: &[u8],
         scope: Option<Scope>,
         fingerprints: [u64; 2],
+        is_keyed: bool,
         context: &impl DrawContext,
         unix_ms: u64,
     ) -> (Option<NotableRecord>, Option<u64>) {
@@ -625,7 +635,12 @@ impl NodeObserver {
             && table.find_deferral(fingerprints[0], unix_ms).is_none()
         {
             return (
-                Some(NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: true }),
+                Some(NotableRecord::LateBet {
+                    draw: draw.saved,
+                    fingerprints,
+                    is_keyed,
+                    is_provisional: true,
+                }),
                 None,
             );
         }
@@ -635,7 +650,7 @@ impl NodeObserver {
             {
                 NotableRecord::UncheckedBet { keys: Vec::from_iter(parse_key(text)) }
             } else {
-                NotableRecord::LateBet { draw: draw.saved, fingerprints, is_provisional: false }
+                NotableRecord::LateBet { draw: draw.saved, fingerprints, is_keyed, is_provisional: false }
             }
         });
         (record, explained_draw.map(|draw| draw.index))
@@ -663,9 +678,10 @@ impl NodeObserver {
         for (index, record) in notable.records {
             let position = Position(receipt.first_position.0 + index);
             match record {
-                NotableRecord::LateBet { draw, fingerprints, is_provisional } => {
+                NotableRecord::LateBet { draw, fingerprints, is_keyed, is_provisional } => {
                     let is_overdue = is_overdue(&draw, policy, arrival_unix_ms);
-                    let probe = BetProbe::new(receipt, index, fingerprints, arrival, &draw, context);
+                    let probe =
+                        BetProbe::new(receipt, index, fingerprints, is_keyed, arrival, &draw, context);
                     let bet = BetProbe { is_provisional, ..probe };
                     self.report_late_bet(draw, bet, notable.queue_delay_ms > 0, is_overdue, unix_ms);
                 }

@@ -2,7 +2,7 @@
 
 use wildgate_api::Receipt;
 use wildgate_findings::FindingName::BetAfterDraw;
-use wildgate_findings::NotableRecords;
+use wildgate_findings::{NotableRecords, Refusal, RefusedRequest};
 use wildgate_types::{Height, Position, Round};
 
 use crate::network::*;
@@ -277,4 +277,26 @@ fn second_draw_hides_no_bet_that_followed_the_first() {
         network.get_observer(OTHER_GATEWAY).observe_foreign_height(BET_RECEIPT.height, &network, 200);
         assert_eq!(network.exit_app(), build_summary(is_late, 0), "saved_unix_ms={saved_unix_ms}");
     }
+}
+
+#[test]
+fn timely_bet_without_a_key_ends_no_refusal_of_an_equal_one() {
+    let (mut network, bet) = (create_network(), parse_record(&create_bet("t", 1)));
+    let refusal =
+        Refusal { retry_after_s: 1, fault_id: None, connection_id: 0, arrival_unix_ms: 0, unix_ms: 0 };
+    let request = RefusedRequest::Write { idempotency_key: None, body: b"body" };
+    network.get_observer(GATEWAY).observe_refusal(request, refusal);
+    let texts = [(bet.as_bytes(), false)];
+    let notable =
+        network.get_observer(OTHER_GATEWAY).inspect_records(texts, hash_key("body"), false, &network, 0);
+    let receipt = network.save_record(create_draw("a", 2));
+    network.get_observer(GATEWAY).observe_commit(receipt.height, network.unix_ms);
+    observe_draw(&network, &receipt);
+    commit_bet(&mut network, notable);
+    for gateway in [GATEWAY, OTHER_GATEWAY] {
+        network.get_observer(gateway).observe_foreign_height(Height(u64::MAX), &network, network.unix_ms);
+    }
+    network.advance_time(3_000);
+    network.save_records("body", &[create_bet("t", 1)]);
+    assert_eq!(network.finish_app(), []);
 }
