@@ -25,6 +25,9 @@ pub struct Inquiry {
     pub retained_unix_ms: Option<u64>,
     /// The late bets of other gateways. Only a gateway gets any.
     pub bets: Vec<BetProbe>,
+    /// Only a gateway gets any.
+    #[serde(default)]
+    pub draws: Vec<DrawProbe>,
     /// The `content_hash` and `deadline_unix_ms` of each storm that answers can still withdraw. Only a gateway gets any.
     #[serde(default)]
     pub storms: Vec<(u64, u64)>,
@@ -51,6 +54,9 @@ pub struct InquiryAnswer {
     pub dropped_count: u64,
     /// For each probe.
     pub reads: Vec<ReadSummary>,
+    /// For each of `Inquiry::draws`.
+    #[serde(default)]
+    pub draw_times: Vec<DrawTimes>,
     /// The positions of the inquiry's bets at whose arrival the draw was ready on this gateway, or at one of whose
     /// attempts it was scheduled and not due.
     pub deferred_bets: BTreeSet<Position>,
@@ -74,6 +80,24 @@ pub struct InquiryAnswer {
     /// The search has covered the blocks up to this height.
     pub searched_height: Height,
     pub committed_height: Height,
+}
+
+/// Asks for a gateway's times of a draw and of a second one that repeats it, since the reporting gateway may lag.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DrawProbe {
+    pub first_position: Position,
+    pub first_round: Round,
+    pub ready_height: Option<Height>,
+    pub second_position: Position,
+    pub second_height: Height,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DrawTimes {
+    /// Of the first draw.
+    pub ready_unix_ms: Option<u64>,
+    /// Of the second draw.
+    pub saved_unix_ms: Option<u64>,
 }
 
 /// Asks whether a gateway has refused or held a bet before a draw was saved.

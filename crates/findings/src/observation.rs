@@ -87,6 +87,8 @@ pub enum Observation {
         first: SavedDraw,
         second: SavedDraw,
         has_equal_data: bool,
+        /// From `DrawContext::find_ready_height` for `first`, if it is below the height of `second`.
+        ready_height: Option<Height>,
     },
     /// The bet first arrived at this gateway after `draw` was saved and while it was pending.
     BetAfterDraw {

@@ -10,6 +10,7 @@ use super::writes::{LostWrites, ReceiptDelivery};
 use super::{Judgement, ListOptions, RECENT_AGE_MS, Subject};
 use crate::draw::{create_redraw_finding, create_repeated_id_finding};
 use crate::finding::MAX_POSITION_COUNT;
+use crate::inquiry::{DrawProbe, DrawTimes};
 use crate::recent_map::RecentMap;
 use crate::{BetProbe, FaultId, Finding, FindingName, InquiryAnswer, NodeClocks, Observation, SavedDraw};
 
@@ -22,7 +23,7 @@ const FIRST_WAIT_DELAY_MS: u64 = 1_200;
 
 enum SuspicionKind {
     RepeatedId { id: String },
-    Repetition { second: SavedDraw, has_equal_data: bool },
+    Repetition { second: SavedDraw, has_equal_data: bool, ready_height: Option<Height> },
     LateBets { bets: BTreeMap<Position, LateBet> },
 }
 
@@ -74,6 +75,8 @@ struct Suspicion {
     delivery: ReceiptDelivery,
     /// Whether the gateway of `first` lost observations while it was undecided.
     has_gap: bool,
+    /// The gateways that have answered its `DrawProbe`.
+    probed_gateways: BTreeSet<Peer>,
     kind: SuspicionKind,
 }
 
@@ -160,9 +163,10 @@ impl SuspectDraws {
                 let key = (second.position, FindingName::RepeatedDrawId);
                 (key, first, convert_draw(second), is_overdue, SuspicionKind::RepeatedId { id })
             }
-            Observation::DrawRepeated { first, second, has_equal_data } => {
+            Observation::DrawRepeated { first, second, has_equal_data, ready_height } => {
                 let key = (second.position, FindingName::Redraw);
-                (key, first, convert_draw(second), true, SuspicionKind::Repetition { second, has_equal_data })
+                let kind = SuspicionKind::Repetition { second, has_equal_data, ready_height };
+                (key, first, convert_draw(second), true, kind)
             }
             Observation::BetAfterDraw { draw, bet: probe, is_overdue } => {
                 let key = (draw.position, FindingName::BetAfterDraw);
@@ -208,11 +212,50 @@ impl SuspectDraws {
                 is_overdue,
                 delivery: ReceiptDelivery::Probable,
                 has_gap: false,
+                probed_gateways: BTreeSet::new(),
                 kind,
             };
             self.suspicions.entry((key, draw.position)).or_insert(suspicion);
         }
         has_space
+    }
+
+    /// The repeated draws that `gateway` has not been asked about.
+    pub fn list_draw_probes(&self, gateway: Peer) -> Vec<DrawProbe> {
+        let create_probe = |suspicion: &Suspicion| {
+            let SuspicionKind::Repetition { second, ready_height, .. } = suspicion.kind else { return None };
+            (!suspicion.probed_gateways.contains(&gateway)).then_some(DrawProbe {
+                first_position: suspicion.draw.position,
+                first_round: suspicion.draw.round,
+                ready_height,
+                second_position: second.position,
+                second_height: second.height,
+            })
+        };
+        self.suspicions.values().filter_map(create_probe).collect()
+    }
+
+    /// Removes the repetition of `probe` if `gateway` had the first draw ready when the second arrived.
+    pub fn add_draw_times(
+        &mut self,
+        gateway: Peer,
+        probe: &DrawProbe,
+        times: &DrawTimes,
+        clocks: &NodeClocks,
+    ) {
+        let key = ((probe.second_position, FindingName::Redraw), probe.first_position);
+        let Some(Suspicion { second, probed_gateways, .. }) = self.suspicions.get_mut(&key) else { return };
+        probed_gateways.insert(gateway);
+        // A gateway dates the draw of another writer by its read of the batch.
+        if let Some(unix_ms) = times.saved_unix_ms {
+            let saved_unix_ms = clocks.compute_latest_time(unix_ms, gateway, second.gateway);
+            second.start_unix_ms = second.start_unix_ms.min(saved_unix_ms);
+        }
+        let precedes_arrival =
+            |unix_ms| clocks.compute_earliest_time(unix_ms, gateway, second.gateway) <= second.start_unix_ms;
+        if times.ready_unix_ms.is_some_and(precedes_arrival) {
+            self.suspicions.remove(&key);
+        }
     }
 
     /// The late bets that `gateway` has not been asked about. Their times are the latest possible on its clock, so
@@ -359,7 +402,7 @@ impl SuspectDraws {
                 fault = writes.find_loss_fault(draw.position, options.faults).or(fault);
                 create_repeated_id_finding(draw.position, second.receipt.first_position, id)
             }
-            SuspicionKind::Repetition { second, has_equal_data } => {
+            SuspicionKind::Repetition { second, has_equal_data, .. } => {
                 let judge_repetition = |is_receipt_lost| {
                     suspicion.judge_repetition(*has_equal_data, is_receipt_lost, options.is_final)
                 };

@@ -333,6 +333,7 @@ impl Inspector {
         let mut inquiry = Inquiry { acknowledged, probes, retained_unix_ms, ..Inquiry::default() };
         if matches!(node, Peer::Producer(_)) {
             inquiry.bets = self.draws.list_bet_probes(node, &self.clocks);
+            inquiry.draws = self.draws.list_draw_probes(node);
             inquiry.storms = self.storms.list_deadlines(self.clocks.get_offset(node));
         }
         if reads_log {
@@ -391,6 +392,9 @@ impl Inspector {
         let inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
         self.draws.remove_deferred_bets(node, &inquiry.bets, &answer, &self.clocks, self.gateway_count);
+        for (probe, times) in inquiry.draws.iter().zip(&answer.draw_times) {
+            self.draws.add_draw_times(node, probe, times, &self.clocks);
+        }
         self.selection_counts.insert(node, answer.selection_counts);
         for (unix_ms, observation) in answer.observations {
             self.add_observation(node, observation, unix_ms);

@@ -260,7 +260,7 @@ impl NodeObserver {
         let is_behind =
             self.foreign_batches.get().is_some_and(|batches| batches.lock().observed_height < bet.height);
         let (table, arrival_unix_ms) = (self.draws.lock(), bet.get_earliest_arrival());
-        let was_draw_ready = table.was_draw_ready(bet);
+        let ready_unix_ms = table.find_ready_time(bet.draw_round, bet.ready_height);
         if let Some(unix_ms) = table.commit_times.find_commit_time(bet.draw_height) {
             answer.commit_times.insert(bet.position, unix_ms);
         }
@@ -284,7 +284,7 @@ impl NodeObserver {
                 .map(|unix_ms| (bet.position, unix_ms)),
         );
         drop(table);
-        if precedes_round || was_draw_ready {
+        if precedes_round || ready_unix_ms.is_some_and(|unix_ms| unix_ms <= bet.arrival_unix_ms) {
             answer.deferred_bets.insert(bet.position);
         } else if is_behind && is_record_deferred && !is_key_deferred {
             answer.undecided_bets.insert(bet.position);

@@ -16,7 +16,7 @@ use super::events::Event;
 use super::refused_records::{RefusedRecord, RefusedRecords, hash_refused_record};
 use super::{NodeObserver, ReadFilter};
 use crate::draw::{DrawSummary, MAX_SCOPE_DRAW_COUNT, Scope, parse_key};
-use crate::inquiry::ArrivalBounds;
+use crate::inquiry::{ArrivalBounds, DrawProbe, DrawTimes};
 use crate::recent_map::RecentMap;
 use crate::{BetProbe, FindingName, Observation, SavedDraw, compute_fingerprint};
 
@@ -317,11 +317,18 @@ impl DrawTable {
         self.served_rounds.get_or_insert(round, || unix_ms);
     }
 
-    /// Whether this gateway had the draw of `bet` ready, or had served its round, at the bet's latest arrival.
-    pub fn was_draw_ready(&self, bet: &BetProbe) -> bool {
-        let commit_unix_ms = bet.ready_height.and_then(|height| self.commit_times.find_commit_time(height));
-        let served_unix_ms = self.served_rounds.get_value(&bet.draw_round).copied();
-        commit_unix_ms.into_iter().chain(served_unix_ms).any(|unix_ms| unix_ms <= bet.arrival_unix_ms)
+    /// When this gateway first had a draw with these fields ready, or served its round.
+    pub fn find_ready_time(&self, round: Round, ready_height: Option<Height>) -> Option<u64> {
+        let commit_unix_ms = ready_height.and_then(|height| self.commit_times.find_commit_time(height));
+        let served_unix_ms = self.served_rounds.get_value(&round).copied();
+        commit_unix_ms.into_iter().chain(served_unix_ms).min()
+    }
+
+    pub fn answer_draw_probe(&self, probe: &DrawProbe) -> DrawTimes {
+        DrawTimes {
+            ready_unix_ms: self.find_ready_time(probe.first_round, probe.ready_height),
+            saved_unix_ms: self.commit_times.find_commit_time(probe.second_height),
+        }
     }
 
     fn was_deferred_before(&self, fingerprint: u64, draw: &PendingDraw, unix_ms: u64) -> bool {
@@ -710,8 +717,14 @@ impl NodeObserver {
                     }
                     for first in earlier_draws {
                         let has_equal_data = first.summary.data_hash == summary.data_hash;
-                        let observation =
-                            Observation::DrawRepeated { first: first.saved, second, has_equal_data };
+                        let ready_height =
+                            context.find_ready_height(&first.saved).filter(|ready| *ready < height);
+                        let observation = Observation::DrawRepeated {
+                            first: first.saved,
+                            second,
+                            has_equal_data,
+                            ready_height,
+                        };
                         self.record_observation(observation, unix_ms);
                     }
                 }

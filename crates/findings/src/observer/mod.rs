@@ -213,6 +213,9 @@ impl NodeObserver {
         });
         self.report_storm_changes(&inquiry.storms, now.unix_ms);
         let mut answer = InquiryAnswer::default();
+        answer
+            .draw_times
+            .extend(inquiry.draws.iter().map(|probe| self.draws.lock().answer_draw_probe(probe)));
         inquiry.bets.iter().for_each(|bet| self.answer_bet_probe(bet, &mut answer));
         let interrupted_count = self.open_writes.lock().interrupted.len() as u64;
         let mut queue = self.queue.lock();

@@ -1,7 +1,7 @@
 //! Bets on `OTHER_GATEWAY`, which learns of the commits and the batches of `GATEWAY` late.
 
 use wildgate_api::Receipt;
-use wildgate_findings::FindingName::BetAfterDraw;
+use wildgate_findings::FindingName::{BetAfterDraw, Redraw};
 use wildgate_findings::{NotableRecords, Refusal, RefusedRequest};
 use wildgate_types::{Height, Position, Round};
 
@@ -299,4 +299,36 @@ fn timely_bet_without_a_key_ends_no_refusal_of_an_equal_one() {
     network.advance_time(3_000);
     network.save_records("body", &[create_bet("t", 1)]);
     assert_eq!(network.finish_app(), []);
+}
+
+/// The app waits for a draw until 10,010 ms. `OTHER_GATEWAY` inspects a second one at 10,100 ms.
+fn inspect_second_draw() -> (Network, NotableRecords) {
+    let mut network = create_network();
+    let receipt = network.save_record(create_draw("a", 2));
+    observe_draw(&network, &receipt);
+    network.wait_for_draw(0, 10_000);
+    network.unix_ms = 10_100;
+    let notable = inspect_record(&network, &create_draw("b", 6), "second");
+    (network, notable)
+}
+
+#[test]
+fn draw_is_no_redraw_if_another_gateway_had_the_first_ready() {
+    for (ready_unix_ms, expected) in [(10_100, vec![]), (10_101, vec![(Redraw, vec![0, 2])])] {
+        let (mut network, notable) = inspect_second_draw();
+        network.ready_rounds.insert(2);
+        network.get_observer(GATEWAY).observe_commit(Height(2), ready_unix_ms);
+        commit_bet(&mut network, notable);
+        assert_eq!(network.finish_app(), expected, "ready_unix_ms={ready_unix_ms}");
+    }
+}
+
+#[test]
+fn draw_arrives_no_later_than_its_first_commit() {
+    for (saved_unix_ms, expected) in [(9_000, vec![]), (10_050, vec![(Redraw, vec![0, 2])])] {
+        let (mut network, notable) = inspect_second_draw();
+        network.get_observer(GATEWAY).observe_commit(BET_RECEIPT.height, saved_unix_ms);
+        commit_bet(&mut network, notable);
+        assert_eq!(network.finish_app(), expected, "saved_unix_ms={saved_unix_ms}");
+    }
 }
