@@ -159,8 +159,10 @@ impl AppObserver {
         let records = records.iter().map(|record| (record.as_bytes(), record.get_draw_round().is_some()));
         let key_hash = key.map(hash_key);
         let attempt_hash = key_hash.unwrap_or_else(|| compute_fingerprint(body));
+        let is_log_stale = self.chain_index.read_readiness().check_readable().is_err();
         let mut notable =
             self.recorder.observer.inspect_records(records, attempt_hash, key.is_some(), self, unix_ms);
+        notable.is_log_stale = is_log_stale;
         self.recorder.observer.record_queue_delay(&mut notable, || {
             let age = measure_request_age(self.recorder.observer.has_other_gateways());
             let elapsed_ms = get_unix_time_ms().saturating_sub(unix_ms);
@@ -177,8 +179,7 @@ impl AppObserver {
     }
 
     pub fn observe_refused_records(&self, write: &ArrivedWrite, problem: &Problem) {
-        // In a stale log, a ready draw is still pending.
-        if problem.fault_id.is_some() && self.chain_index.read_readiness().check_readable().is_ok() {
+        if problem.fault_id.is_some() {
             let is_keyed = write.key_hash.is_some();
             self.recorder.observer.observe_refused_records(&write.notable, is_keyed, write.start.unix_ms);
         }

@@ -174,8 +174,22 @@ pub(super) enum NotableRecord {
     },
     /// A bet beside a pending draw, whose first attempt may have found the gateway down, or been evicted.
     UncheckedBet {
+        draw: SavedDraw,
         keys: Vec<String>,
     },
+}
+
+impl NotableRecord {
+    /// Returns whether the record is still notable.
+    fn remove_ready_draws(&mut self, context: &impl DrawContext) -> bool {
+        match self {
+            Self::Draw { earlier_draws, .. } => {
+                earlier_draws.retain(|draw| context.is_pending(&draw.saved));
+                true
+            }
+            Self::LateBet { draw, .. } | Self::UncheckedBet { draw, .. } => context.is_pending(draw),
+        }
+    }
 }
 
 /// The records of one attempt that matter once it is saved, each with its index in the write.
@@ -188,6 +202,8 @@ pub struct NotableRecords {
     /// If a fault holds this attempt, the result of its `observe_deferral`.
     #[serde(skip)]
     pub held_fingerprints: Vec<u64>,
+    /// Whether the gateway was catching up at the arrival, so that its log showed ready draws as pending.
+    pub is_log_stale: bool,
     /// Only one of several gateways has any.
     #[serde(skip)]
     pub(super) other_bets: Vec<ArrivedBet>,
@@ -655,7 +671,7 @@ impl NodeObserver {
             if table.find_restart(unix_ms).is_some_and(|restart| restart.draw_count <= draw.index)
                 || table.find_evicted_deferrals(unix_ms).is_some_and(|bounds| bounds.precedes_draw(&draw))
             {
-                NotableRecord::UncheckedBet { keys: Vec::from_iter(parse_key(text)) }
+                NotableRecord::UncheckedBet { draw: draw.saved, keys: Vec::from_iter(parse_key(text)) }
             } else {
                 NotableRecord::LateBet { draw: draw.saved, fingerprints, is_keyed, is_provisional: false }
             }
@@ -666,11 +682,14 @@ impl NodeObserver {
     /// Call when the attempt that had `notable` has saved its write.
     pub fn observe_saved(
         &self,
-        notable: NotableRecords,
+        mut notable: NotableRecords,
         receipt: &Receipt,
         context: &impl DrawContext,
         unix_ms: u64,
     ) {
+        if notable.is_log_stale {
+            notable.records.retain_mut(|(_, record)| record.remove_ready_draws(context));
+        }
         let (policy, arrival_unix_ms) = (context.get_policy(), notable.arrival_unix_ms);
         let (height, mut draws, arrival) = (receipt.height, Vec::new(), notable.get_arrival_bounds());
         // A probe of one of these bets must not end a second deferral.
@@ -694,7 +713,7 @@ impl NodeObserver {
                 }
                 NotableRecord::UncheckedBet { .. }
                     if self.settings.ignore.contains(&FindingName::BetAfterDraw) => {}
-                NotableRecord::UncheckedBet { keys } => {
+                NotableRecord::UncheckedBet { keys, .. } => {
                     self.record_observation(Observation::RecordsUnchecked { keys }, unix_ms)
                 }
                 NotableRecord::Draw { summary, id, earlier_draws, unchecked_keys, is_scheduled } => {

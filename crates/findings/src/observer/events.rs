@@ -91,7 +91,7 @@ pub(super) enum Event {
     },
     /// Every write has this event and `WriteEnded`, so they have no field names. The fields are the request's hash, its
     /// time and height, its `attempt_hash`, `draw_count` and notable records, the filters of its kind and key, its
-    /// `queue_delay_ms`, and the milliseconds since the arrival of its refused attempt.
+    /// `queue_delay_ms`, the milliseconds since the arrival of its refused attempt, and its `is_log_stale`.
     WriteStarted(
         u64,
         (u64, Height),
@@ -99,6 +99,7 @@ pub(super) enum Event {
         [ReadFilter; 2],
         #[serde(default)] u64,
         #[serde(default)] u64,
+        #[serde(default)] bool,
     ),
     /// The request's hash, the log's height, and whether `AttemptLost` preceded it.
     WriteEnded(u64, Height, bool),
@@ -242,6 +243,7 @@ impl NodeObserver {
                 filters,
                 queue_delay_ms,
                 retry_delay_ms,
+                is_log_stale,
             ) => {
                 self.readers.lock().count_write(filters);
                 let notable = NotableRecords {
@@ -250,6 +252,7 @@ impl NodeObserver {
                     attempt_hash,
                     arrival_unix_ms: unix_ms.saturating_sub(retry_delay_ms),
                     queue_delay_ms,
+                    is_log_stale,
                     ..Default::default()
                 };
                 self.open_writes.lock().start_write(request_hash, Moment { unix_ms, height }, notable);

@@ -127,6 +127,7 @@ impl NodeObserver {
             filters,
             notable.queue_delay_ms,
             start.unix_ms.saturating_sub(notable.arrival_unix_ms),
+            notable.is_log_stale,
         ));
     }
 

@@ -30,10 +30,10 @@ pub(super) fn hash_refused_record([attempt_hash, record_hash]: [u64; 2]) -> u64 
 }
 
 impl NodeObserver {
-    /// A fault has refused the attempt that had `notable`. The gateway's log must have been current at its arrival.
+    /// A fault has refused the attempt that had `notable`.
     pub fn observe_refused_records(&self, notable: &NotableRecords, is_keyed: bool, unix_ms: u64) {
         // Another gateway can save the retry, and an equal body is then a new write.
-        if !is_keyed && self.has_other_gateways() {
+        if !is_keyed && self.has_other_gateways() || notable.is_log_stale {
             return;
         }
         let NotableRecords {

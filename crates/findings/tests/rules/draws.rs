@@ -392,3 +392,22 @@ fn write_is_compared_with_the_draws_that_are_restored_from_the_log() {
         assert_eq!((list.unchecked_request_count, summarize_list(list)), (unchecked_count, expected));
     }
 }
+
+#[test]
+fn write_that_met_a_stale_log_is_compared_with_the_draws_that_stay_pending() {
+    for (is_ready, expected) in
+        [(true, vec![]), (false, vec![(Redraw, vec![0, 2]), (BetAfterDraw, vec![0, 1])])]
+    {
+        let mut network = save_first_draw();
+        network.wait_for_draw(0, 10_000);
+        let [bet, draw] = [create_bet("t", 1), create_draw("b", 6)].map(|record| parse_record(&record));
+        let texts = [(bet.as_bytes(), false), (draw.as_bytes(), true)];
+        let mut notable =
+            network.get_observer(GATEWAY).inspect_records(texts, 0, true, &network, network.unix_ms);
+        notable.is_log_stale = true;
+        network.ready_rounds.extend(is_ready.then_some(2));
+        let receipt = network.save_records("held", &[create_bet("other", 1), create_bet("other", 2)]);
+        network.get_observer(GATEWAY).observe_saved(notable, &receipt, &network, network.unix_ms);
+        assert_eq!(network.finish_app(), expected, "is_ready={is_ready}");
+    }
+}
