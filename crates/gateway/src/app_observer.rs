@@ -376,6 +376,13 @@ impl Drop for WriteWatch<'_> {
     }
 }
 
+pub(crate) async fn send_heartbeats(observer: Arc<NodeObserver>) {
+    loop {
+        observer.observe_heartbeat(get_unix_time_ms());
+        tokio::time::sleep(NodeObserver::HEARTBEAT_INTERVAL).await;
+    }
+}
+
 /// Finds the writes that were open at a crash. Earlier processes have saved nothing above `last_height`.
 pub(crate) async fn observe_interrupted_writes(gateway: &Gateway, last_height: Height) -> anyhow::Result<()> {
     let (context, observer) = (&*gateway.app_observer, &gateway.app_observer.recorder.observer);

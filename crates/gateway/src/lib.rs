@@ -110,6 +110,7 @@ pub async fn run_gateway(context: NodeContext) -> anyhow::Result<()> {
     read_limits.runtime.spawn(maintenance::fetch_missing_payloads(gateway.clone()));
     read_limits.runtime.spawn(stored_draws::request_stored_rounds(gateway.clone()));
     read_limits.runtime.spawn(gateway.labels.clone().follow_log(gateway.log.clone()));
+    tokio::spawn(app_observer::send_heartbeats(gateway.app_observer.recorder.observer.clone()));
     read_limits.runtime.spawn(app_observer::restore_lost_draws(gateway.clone()));
     read_limits.runtime.spawn(app_observer::observe_foreign_draws(gateway.clone(), foreign_draw_heights));
     let router = build_router(gateway.clone(), read_limits, &access)

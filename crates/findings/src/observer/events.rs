@@ -34,6 +34,11 @@ pub(super) enum Event {
     Restarted {
         unix_ms: u64,
     },
+    /// The process was suspended from `start_unix_ms` on.
+    Resumed {
+        start_unix_ms: u64,
+        unix_ms: u64,
+    },
     RequestSelected {
         fault_id: FaultId,
     },
@@ -209,6 +214,9 @@ impl NodeObserver {
                 let last_unix_ms = self.get_last_inquiry().map_or(unix_ms, |moment| moment.unix_ms);
                 self.readers.lock().interrupt_waits(last_unix_ms, unix_ms);
                 self.interrupt_attempts(unix_ms);
+            }
+            Event::Resumed { start_unix_ms, unix_ms } => {
+                self.readers.lock().extend_pauses(start_unix_ms, unix_ms)
             }
             Event::RequestSelected { fault_id } => {
                 *self.queue.lock().selection_counts.entry(fault_id).or_default() += 1

@@ -12,6 +12,7 @@ mod refusals;
 mod refused_records;
 mod replication;
 mod retry_periods;
+mod suspensions;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::hash::{BuildHasher, RandomState};
@@ -107,6 +108,8 @@ pub struct NodeObserver {
     refusals: Mutex<RefusalTable>,
     has_retry_loop: AtomicBool,
     is_restarted: AtomicBool,
+    /// Only a gateway has one. It is locked before `event_log`.
+    heartbeat_unix_ms: Mutex<Option<u64>>,
     readers: Mutex<ReaderTable>,
     open_writes: Mutex<OpenWriteTable>,
     /// Only one of several gateways has it. It is locked before `event_log`.
@@ -139,6 +142,7 @@ impl NodeObserver {
             refusals: Mutex::default(),
             has_retry_loop: AtomicBool::default(),
             is_restarted: AtomicBool::default(),
+            heartbeat_unix_ms: Mutex::default(),
             readers: Mutex::default(),
             open_writes: Mutex::default(),
             foreign_batches: OnceLock::new(),
@@ -204,6 +208,7 @@ impl NodeObserver {
 
     /// The caller adds the parts that need the log.
     pub fn answer_inquiry(&self, inquiry: &Inquiry, now: Moment) -> InquiryAnswer {
+        self.check_suspension(now.unix_ms);
         let summarize_reads = || self.readers.lock().answer_probes(inquiry, now.unix_ms);
         let reads = self.track_unread_writes(&inquiry.probes, now.unix_ms, summarize_reads);
         let acknowledged = inquiry.acknowledged.filter(|(process_id, _)| *process_id == self.process_id);

@@ -462,6 +462,15 @@ impl ReaderTable {
         }
     }
 
+    /// The gateway was suspended from `start_unix_ms` until now, which is no pause of the app.
+    pub fn extend_pauses(&mut self, start_unix_ms: u64, unix_ms: u64) {
+        for (wait, _) in self.draw_waits.list_values_mut().filter(|(_, open_count)| *open_count == 0) {
+            if wait.last_unix_ms + wait.max_pause_ms >= start_unix_ms {
+                wait.max_pause_ms += unix_ms.saturating_sub(start_unix_ms.max(wait.last_unix_ms));
+            }
+        }
+    }
+
     pub fn answer_probes(&mut self, inquiry: &Inquiry, unix_ms: u64) -> Vec<ReadSummary> {
         self.retained_unix_ms = inquiry.retained_unix_ms;
         let (probes, expiry_unix_ms) = (&inquiry.probes, self.get_expiry_time(unix_ms));
@@ -573,6 +582,7 @@ impl NodeObserver {
 
     /// A request for the draw at `position` has arrived. `end_draw_wait` must follow.
     pub fn start_draw_wait(&self, position: u64, unix_ms: u64) {
+        self.check_suspension(unix_ms);
         self.record_event(Event::WaitStarted { position, unix_ms });
     }
 

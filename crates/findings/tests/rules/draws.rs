@@ -411,3 +411,20 @@ fn write_that_met_a_stale_log_is_compared_with_the_draws_that_stay_pending() {
         assert_eq!(network.finish_app(), expected, "is_ready={is_ready}");
     }
 }
+
+#[test]
+fn suspension_of_the_gateway_is_no_pause_of_the_app() {
+    for (is_suspended, expected) in [(true, vec![]), (false, vec![(Redraw, vec![0, 1])])] {
+        let mut network = save_first_draw();
+        network.wait_for_draw(0, 10_000);
+        network.save_record(create_draw("b", 6));
+        for index in 0..12 {
+            if index == 0 || !is_suspended {
+                network.get_observer(GATEWAY).observe_heartbeat(network.unix_ms);
+            }
+            network.unix_ms += 250;
+        }
+        network.wait_for_draw(0, 10);
+        assert_eq!(network.finish_app(), expected, "is_suspended={is_suspended}");
+    }
+}
