@@ -74,6 +74,8 @@ pub struct InquiryAnswer {
     pub selection_counts: BTreeMap<FaultId, u64>,
     /// The writes that a crash has interrupted, and that the gateway has not searched its log for.
     pub interrupted_count: u64,
+    /// The earliest arrival of a refused or open draw that is reported as `DrawRepeated` once it is saved.
+    pub unsaved_draw_unix_ms: Option<u64>,
     /// For the first receipts; `None` if its records cannot be read now.
     pub descriptions: Vec<Option<WriteDescription>>,
     pub copies: Vec<RecordCopy>,

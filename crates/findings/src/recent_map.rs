@@ -28,6 +28,10 @@ impl<Key: Hash + Eq, Value, const CAPACITY: usize> RecentMap<Key, Value, CAPACIT
         self.newer.get_mut(key).or_else(|| self.older.get_mut(key))
     }
 
+    pub fn list_values(&self) -> impl Iterator<Item = &Value> {
+        self.newer.values().chain(self.older.values())
+    }
+
     pub fn list_values_mut(&mut self) -> impl Iterator<Item = &mut Value> {
         self.newer.values_mut().chain(self.older.values_mut())
     }

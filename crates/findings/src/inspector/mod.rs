@@ -195,6 +195,7 @@ struct NodeProgress {
     interrupted_count: u64,
     /// The time of the last answer without an interrupted write.
     resolved_unix_ms: u64,
+    unsaved_draw_unix_ms: Option<u64>,
     unix_ms: u64,
     committed_height: Height,
 }
@@ -302,9 +303,11 @@ impl Inspector {
     fn find_retained_time(&self, target: Peer) -> Option<u64> {
         let gateways = self.nodes.iter().filter(|(node, _)| matches!(node, Peer::Producer(_)));
         let unreported = gateways.map(|(gateway, progress)| {
-            (*gateway, progress.resolved_unix_ms.saturating_sub(READER_RETENTION_MS))
+            let unix_ms = progress.resolved_unix_ms.saturating_sub(READER_RETENTION_MS);
+            (*gateway, unix_ms.min(progress.unsaved_draw_unix_ms.unwrap_or(u64::MAX)))
         });
-        let reported = self.writes.list_subjects().filter(|subject| self.is_recent(subject));
+        let draws = self.draws.list_awaited_subjects().filter(|subject| subject.probed_unix_ms.is_none());
+        let reported = self.writes.list_subjects().filter(|subject| self.is_recent(subject)).chain(draws);
         let times = unreported.chain(reported.map(|subject| (subject.gateway, subject.start_unix_ms)));
         times.map(|(gateway, unix_ms)| self.clocks.convert_time(unix_ms, gateway, target)).min()
     }
@@ -364,6 +367,7 @@ impl Inspector {
         let earlier_progress = self.nodes.get(&node).filter(|_| interrupted_count > 0);
         let progress = NodeProgress {
             resolved_unix_ms: earlier_progress.map_or(unix_ms, |progress| progress.resolved_unix_ms),
+            unsaved_draw_unix_ms: answer.unsaved_draw_unix_ms,
             process_id,
             observation_count,
             dropped_count,

@@ -180,6 +180,10 @@ pub(super) enum NotableRecord {
 }
 
 impl NotableRecord {
+    pub fn may_repeat_draw(&self) -> bool {
+        matches!(self, Self::Draw { earlier_draws, .. } if !earlier_draws.is_empty())
+    }
+
     /// Returns whether the record is still notable.
     fn remove_ready_draws(&mut self, context: &impl DrawContext) -> bool {
         match self {

@@ -223,6 +223,7 @@ impl NodeObserver {
             .extend(inquiry.draws.iter().map(|probe| self.draws.lock().answer_draw_probe(probe)));
         inquiry.bets.iter().for_each(|bet| self.answer_bet_probe(bet, &mut answer));
         let interrupted_count = self.open_writes.lock().interrupted.len() as u64;
+        let unsaved_draw_unix_ms = self.find_unsaved_draw_time(now.unix_ms);
         let mut queue = self.queue.lock();
         queue.has_direct_read = false;
         let observations = Vec::from_iter(queue.observations.iter().take(MAX_ANSWERED_COUNT).cloned());
@@ -237,6 +238,7 @@ impl NodeObserver {
             reads,
             selection_counts: queue.selection_counts.clone(),
             interrupted_count,
+            unsaved_draw_unix_ms,
             committed_height: now.height,
             ..answer
         }

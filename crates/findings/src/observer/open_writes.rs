@@ -110,6 +110,14 @@ impl OpenWriteTable {
         attempts
     }
 
+    /// The earliest arrival of a draw that may repeat another.
+    pub fn find_repeated_draw_time(&self) -> Option<u64> {
+        let writes = self.open.values().chain(self.interrupted.values()).map(|write| &write.notable);
+        let draws =
+            writes.filter(|notable| notable.records.iter().any(|(_, record)| record.may_repeat_draw()));
+        draws.map(|notable| notable.arrival_unix_ms).min()
+    }
+
     pub fn count_writes(&self) -> usize {
         self.open.len() + self.interrupted.len()
     }

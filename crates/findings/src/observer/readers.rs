@@ -311,6 +311,11 @@ impl FilterReaders {
         for reader in &self.page_readers {
             let Some(index) = reader.find_pass_index(positions) else { continue };
             summary.is_served = true;
+            if is_for_draws {
+                let restarts = reader.passes.range(index..).filter(|pass| pass.is_restart);
+                let restart_unix_ms = restarts.map(|pass| pass.start.unix_ms).max();
+                summary.listed_unix_ms = summary.listed_unix_ms.max(restart_unix_ms);
+            }
             let Some(read) = reader.first_reads.get(reader.find_first_read_index(positions)) else {
                 continue;
             };
@@ -323,9 +328,6 @@ impl FilterReaders {
                 *height = height.iter().copied().chain([read.moment.height]).min();
             }
             if is_for_draws {
-                let restarts = reader.passes.range(index..).filter(|pass| pass.is_restart);
-                let restart_unix_ms = restarts.map(|pass| pass.start.unix_ms).max();
-                summary.listed_unix_ms = summary.listed_unix_ms.max(restart_unix_ms);
                 listings.push((read.moment.unix_ms, reader.start_position));
             }
         }

@@ -21,6 +21,12 @@ pub(super) struct RefusedRecord {
     refusal_unix_ms: u64,
 }
 
+impl RefusedRecord {
+    fn is_active(&self, unix_ms: u64) -> bool {
+        unix_ms <= self.refusal_unix_ms + RETRY_PERIOD_MS
+    }
+}
+
 /// By `hash_refused_record`. The value is `None` once the record is saved.
 pub(super) type RefusedRecords = RecentMap<u64, Option<RefusedRecord>, { 1 << 12 }>;
 
@@ -58,7 +64,7 @@ impl NodeObserver {
         let entries = notable.records.iter().filter_map(|(_, record)| {
             let hashes = match record {
                 NotableRecord::LateBet { fingerprints, .. } => *fingerprints,
-                NotableRecord::Draw { summary, earlier_draws, .. } if !earlier_draws.is_empty() => {
+                NotableRecord::Draw { summary, .. } if record.may_repeat_draw() => {
                     [attempt_hash, summary.id_hash]
                 }
                 NotableRecord::Draw { .. } | NotableRecord::UncheckedBet { .. } => return None,
@@ -78,6 +84,17 @@ impl NodeObserver {
 
     pub(super) fn find_refused_record(&self, hash: u64, unix_ms: u64) -> Option<RefusedRecord> {
         let refused = self.draws.lock().refused_records.get_value(&hash)?.clone();
-        refused.filter(|refused| unix_ms <= refused.refusal_unix_ms + RETRY_PERIOD_MS)
+        refused.filter(|refused| refused.is_active(unix_ms))
+    }
+
+    /// The value of `InquiryAnswer::unsaved_draw_unix_ms`.
+    pub(super) fn find_unsaved_draw_time(&self, unix_ms: u64) -> Option<u64> {
+        let table = self.draws.lock();
+        let draws = table.refused_records.list_values().flatten().filter(|refused| {
+            refused.is_active(unix_ms) && refused.record.as_ref().is_some_and(NotableRecord::may_repeat_draw)
+        });
+        let refused_unix_ms = draws.map(|refused| refused.arrival_unix_ms).min();
+        drop(table);
+        refused_unix_ms.into_iter().chain(self.open_writes.lock().find_repeated_draw_time()).min()
     }
 }

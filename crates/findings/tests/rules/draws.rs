@@ -1,6 +1,6 @@
 use serde_json::{Value, json};
 use wildgate_findings::FindingName::*;
-use wildgate_findings::{FaultEffect, FaultSpan, Observation, Refusal, RefusedRequest};
+use wildgate_findings::{FaultEffect, FaultSpan, Observation, Refusal, RefusedRequest, WriteIdentity};
 use wildgate_types::Round;
 
 use crate::network::*;
@@ -426,5 +426,47 @@ fn suspension_of_the_gateway_is_no_pause_of_the_app() {
         }
         network.wait_for_draw(0, 10);
         assert_eq!(network.finish_app(), expected, "is_suspended={is_suspended}");
+    }
+}
+
+#[test]
+fn listing_outlives_a_long_refusal_or_hold_of_the_second_draw() {
+    for (is_held, is_listed) in [(false, true), (true, true), (false, false), (true, false)] {
+        let (mut network, records) = (save_first_draw(), [parse_record(&create_draw("b", 60))]);
+        for _ in 0..130 {
+            network.read_page(GATEWAY, Some("t"), 0, true);
+            network.advance_time(1_000);
+        }
+        let inspect_draw = |network: &Network| {
+            let texts = [(records[0].as_bytes(), true)];
+            network.get_observer(GATEWAY).inspect_records(
+                texts,
+                hash_key("b"),
+                true,
+                network,
+                network.unix_ms,
+            )
+        };
+        let (mut notable, identity) = (inspect_draw(&network), WriteIdentity::new(Some("b"), &records));
+        if is_held {
+            network.get_observer(GATEWAY).start_write(identity, &notable, network.get_moment());
+        }
+        for index in 0..130 {
+            if !is_held {
+                network.get_observer(GATEWAY).observe_deferral(Some("b"), &records, network.unix_ms);
+                network.get_observer(GATEWAY).observe_refused_records(&notable, true, network.unix_ms);
+                notable = inspect_draw(&network);
+            }
+            network.advance_time(1_000);
+            network.ready_rounds.insert(2);
+            if index == 0 && is_listed {
+                network.read_page(GATEWAY, Some("t"), 0, true);
+            }
+        }
+        let receipt = network.save_record(create_bet("other", 1));
+        network.get_observer(GATEWAY).observe_saved(notable, &receipt, &network, network.unix_ms);
+        network.get_observer(GATEWAY).end_write(identity.request_hash, receipt.height, false);
+        let expected = Vec::from_iter((!is_listed).then(|| (Redraw, vec![0, 1])));
+        assert_eq!(network.finish_app(), expected, "is_held={is_held}, is_listed={is_listed}");
     }
 }
