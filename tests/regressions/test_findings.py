@@ -794,13 +794,15 @@ def test_false_bet_after_draw_on_pipelined_bet_after_crash(start_run, is_chunked
         ("close", "second"),
         ("close", None),
         ("read", "second"),
-        pytest.param("chunked", "second", marks=pytest.mark.open_bug("the timely bet has a finding")),
+        ("chunked", "second"),
+        ("chunked", None),
+        pytest.param("large", "second", marks=pytest.mark.open_bug("the timely bet has a finding")),
     ],
 )
 def test_false_bet_after_draw_on_other_forms_of_pipelined_bet(run, variant, key):
     run.inject_fault("beacon_stall")
     hold_id = run.inject_fault("hold_write", kind="bet", count=1, delay="20s")
-    request = encode_write_request(run, [BET], is_chunked=variant == "chunked", idempotency_key=key)
+    request = encode_write_request(run, [BET], variant == "chunked", 70_000 * (variant == "large"), key)
     if variant == "close":
         request = request.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
     if variant == "read":

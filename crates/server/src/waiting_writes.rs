@@ -1,7 +1,9 @@
 //! Reports the writes that wait behind another request of their connection, since their client may retry them elsewhere.
 
+use std::borrow::Cow;
+
 use axum::body::{Body, Bytes};
-use axum::http::Request;
+use axum::http::{Request, header};
 use axum::response::Response;
 use futures::FutureExt;
 
@@ -19,16 +21,52 @@ pub struct WaitingRequest;
 #[derive(Clone, Copy)]
 pub struct UnservedRequest;
 
-/// Removes the requests up to the first `POST` to `path` from `input`. It stops at an incomplete or chunked one.
+/// Returns the content of the chunked body at the start of `input`, and the bytes after its trailers.
+fn decode_chunks(mut input: &[u8]) -> Option<(Vec<u8>, &[u8])> {
+    let mut body = Vec::new();
+    loop {
+        let httparse::Status::Complete((line_bytes, chunk_bytes)) = httparse::parse_chunk_size(input).ok()?
+        else {
+            return None;
+        };
+        input = &input[line_bytes..];
+        if chunk_bytes == 0 {
+            break;
+        }
+        let (chunk, remainder) = input.split_at_checked(chunk_bytes.try_into().ok()?)?;
+        body.extend_from_slice(chunk);
+        input = remainder.strip_prefix(b"\r\n")?;
+    }
+    match httparse::parse_headers(input, &mut [httparse::EMPTY_HEADER; MAX_HEADER_COUNT]).ok()? {
+        httparse::Status::Complete((trailer_bytes, _)) => Some((body, &input[trailer_bytes..])),
+        httparse::Status::Partial => None,
+    }
+}
+
+/// Splits the `input` that follows `head` after its body. `None` if that is incomplete or invalid.
+fn split_body<'a>(head: &httparse::Request<'_, '_>, input: &'a [u8]) -> Option<(Cow<'a, [u8]>, &'a [u8])> {
+    let is_chunked = |field: &httparse::Header| {
+        field.name.eq_ignore_ascii_case(header::TRANSFER_ENCODING.as_str())
+            && field.value.eq_ignore_ascii_case(b"chunked")
+    };
+    match head.headers.iter().any(is_chunked) {
+        true => decode_chunks(input).map(|(body, remainder)| (body.into(), remainder)),
+        false => {
+            input.split_at_checked(read_body_length(head)?).map(|(body, remainder)| (body.into(), remainder))
+        }
+    }
+}
+
+/// Removes the requests up to the first `POST` to `path` from `input`. It stops at an incomplete or invalid one.
 fn take_next_write(input: &mut &[u8], path: &str) -> Option<Request<Body>> {
     while !input.is_empty() {
         let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
         let mut head = httparse::Request::new(&mut headers);
         let httparse::Status::Complete(head_bytes) = head.parse(input).ok()? else { break };
-        let (body, remainder) = input[head_bytes..].split_at_checked(read_body_length(&head)?)?;
+        let (body, remainder) = split_body(&head, &input[head_bytes..])?;
         *input = remainder;
         if is_write(&head, path) {
-            return build_request(&head, Bytes::copy_from_slice(body), Bytes::copy_from_slice);
+            return build_request(&head, body.into_owned().into(), Bytes::copy_from_slice);
         }
     }
     None
@@ -64,5 +102,23 @@ pub(crate) async fn report_unserved_writes<Answer: Future<Output = Response>>(
         times.consume_input(input.len());
         request.extensions_mut().insert(UnservedRequest);
         answer(request).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn chunked_body_is_decoded_only_if_it_is_complete_and_valid() {
+        for input in ["2\r\nab\r\n1\r\nc\r\n0\r\n\r\n", "3;name=value\r\nabc\r\n0\r\nTrailer: 1\r\n\r\n"] {
+            assert_eq!(decode_chunks(format!("{input}GET").as_bytes()), Some((b"abc".to_vec(), &b"GET"[..])));
+            assert!((0..input.len()).all(|length| decode_chunks(&input.as_bytes()[..length]).is_none()));
+        }
+        for input in
+            ["ffffffffffffffff\r\na", "1\r\nab\r\n0\r\n\r\n", "x\r\n\r\n", "0\r\nGET / HTTP/1.1\r\n\r\n"]
+        {
+            assert_eq!(decode_chunks(input.as_bytes()), None, "input={input:?}");
+        }
     }
 }
