@@ -218,9 +218,8 @@ def test_evicted_refusal_flags_timely_bet(start_run, gateway_count):
     assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 1)
 
 
-@pytest.mark.open_bug("a late bet has no finding", is_intermittent=True)
 def test_second_draw_hides_late_bet_on_ready_draw(start_run):
-    """It passes if gateway 1 reads the first draws before the first attempts."""
+    """Gateway 1 usually reads the first attempts before the first draws."""
     run, keys = start_run("gateways = 2"), "abcd"
     fault_ids = [run.inject_fault("beacon_stall"), run.inject_fault("refuse_write", kind="bet")]
     pid = run.get_pid(index=1)

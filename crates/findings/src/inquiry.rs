@@ -127,6 +127,10 @@ pub struct BetProbe {
     pub is_draw_unseen: bool,
     /// Whether the bet may end the deferral of an equal bet with another idempotency key. One gateway at a time gets it.
     pub may_claim: bool,
+    /// Whether `ready_height` is that of a later draw, so that the bet may have arrived between two draws.
+    pub is_merged: bool,
+    /// Set by the inspector, since one bet can have several reports.
+    pub report_index: u64,
 }
 
 /// When a request's last byte arrived. A bet is late only if it is so at both times.
@@ -166,6 +170,8 @@ impl BetProbe {
             is_provisional: false,
             is_draw_unseen: false,
             may_claim: false,
+            is_merged: false,
+            report_index: 0,
         }
     }
 }

@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Peer, Position};
 
+use super::bet_reports::BetReports;
 use super::faults::{FaultEffect, describe_fault, find_delaying_fault};
 use super::writes::{LostWrites, ReceiptDelivery};
 use super::{Judgement, ListOptions, RECENT_AGE_MS, Subject};
@@ -34,7 +35,7 @@ struct LateBet {
     observed_unix_ms: u64,
     /// The gateways that have given their final answer.
     gateways: BTreeSet<Peer>,
-    /// Whether one of them may have been down at such an attempt.
+    /// Whether one of them may have been down at such an attempt, or the probe has `is_merged`.
     is_unchecked: bool,
     /// Whether all gateways have found it late.
     is_confirmed: bool,
@@ -123,6 +124,7 @@ pub(super) struct SuspectDraws {
     /// later one. The second is the draw's.
     suspicions: BTreeMap<((Position, FindingName), Position), Suspicion>,
     excess_bet_count: usize,
+    bet_reports: BetReports,
     /// By first position: the end position, and the fault that withheld the write's rounds.
     withheld_writes: BTreeMap<Position, (u64, FaultId)>,
     /// The positions of each `Observation::WaitHalfClosed`.
@@ -168,7 +170,11 @@ impl SuspectDraws {
                 let kind = SuspicionKind::Repetition { second, has_equal_data, ready_height };
                 (key, first, convert_draw(second), true, kind)
             }
+            Observation::BetAfterDraw { bet, .. } if self.bet_reports.has_probe(bet.position) => {
+                return self.bet_reports.queue_report(bet.position, (gateway, observation, unix_ms));
+            }
             Observation::BetAfterDraw { draw, bet: probe, is_overdue } => {
+                let probe = self.bet_reports.start_probe(probe);
                 let key = (draw.position, FindingName::BetAfterDraw);
                 let gateways = BTreeSet::from_iter((!probe.is_provisional).then_some(gateway));
                 let commit_times = gateways.iter().map(|gateway| (*gateway, None)).collect();
@@ -180,7 +186,7 @@ impl SuspectDraws {
                         source: gateway,
                         observed_unix_ms: unix_ms,
                         gateways,
-                        is_unchecked: false,
+                        is_unchecked: probe.is_merged,
                         is_confirmed: false,
                         claimant: None,
                         commit_times,
@@ -192,6 +198,7 @@ impl SuspectDraws {
                 {
                     let is_excess = bets.len() >= MAX_POSITION_COUNT;
                     if is_excess && self.excess_bet_count >= MAX_EXCESS_BET_COUNT {
+                        self.bet_reports.end_probe(probe.position, Height(0));
                         return bets.values().any(|bet| bet.is_confirmed);
                     }
                     self.excess_bet_count += usize::from(is_excess);
@@ -216,6 +223,8 @@ impl SuspectDraws {
                 kind,
             };
             self.suspicions.entry((key, draw.position)).or_insert(suspicion);
+        } else {
+            self.bet_reports.end_probe(second.receipt.first_position, Height(0));
         }
         has_space
     }
@@ -275,7 +284,8 @@ impl SuspectDraws {
         bets.flatten().filter(|bet| !bet.gateways.contains(&gateway)).map(convert_probe).collect()
     }
 
-    /// Removes the bets among `probes` that are not late by the `answer` of `gateway`.
+    /// Removes the bets among `probes` that are not late by the `answer` of `gateway`. Returns their further reports,
+    /// as arguments of `add_observation`.
     pub fn remove_deferred_bets(
         &mut self,
         gateway: Peer,
@@ -283,32 +293,41 @@ impl SuspectDraws {
         answer: &InquiryAnswer,
         clocks: &NodeClocks,
         gateway_count: usize,
-    ) {
-        let probed = BTreeSet::from_iter(probes.iter().map(|probe| probe.position));
+    ) -> Vec<(Peer, Observation, u64)> {
+        let mut reports = Vec::new();
+        let probed = BTreeSet::from_iter(probes.iter().map(|probe| probe.report_index));
         self.excess_bet_count = 0;
         self.suspicions.retain(|_, Suspicion { kind, second, .. }| {
             let SuspicionKind::LateBets { bets } = kind else { return true };
             let (mut confirmed_count, mut unchecked_count) = (0, 0);
             bets.retain(|position, bet| {
-                if probed.contains(position) {
+                let is_answered = probed.contains(&bet.probe.report_index);
+                if is_answered {
                     bet.add_times(gateway, answer, clocks);
                     bet.gateways.extend((!answer.undecided_bets.contains(position)).then_some(gateway));
                 }
-                if answer.claimable_bets.contains(position)
+                if is_answered
+                    && answer.claimable_bets.contains(position)
                     && bet.claimant.is_none_or(|claimant| bet.gateways.contains(&claimant))
                 {
                     bet.claimant = Some(gateway);
                 }
-                bet.is_unchecked |= answer.unchecked_bets.contains(position);
+                bet.is_unchecked |= is_answered && answer.unchecked_bets.contains(position);
                 let is_timely = bet.may_be_timely() && bet.commit_times.len() >= gateway_count;
                 let is_probed = bet.gateways.len() >= gateway_count;
-                if is_timely || answer.deferred_bets.contains(position) {
+                if is_timely || is_answered && answer.deferred_bets.contains(position) {
+                    let end_height = if is_timely { bet.probe.draw_height } else { Height(u64::MAX) };
+                    reports.extend(self.bet_reports.end_probe(*position, end_height));
                     return false;
                 }
                 bet.is_confirmed = is_probed && !bet.is_unchecked;
                 let count = if bet.is_unchecked { &mut unchecked_count } else { &mut confirmed_count };
                 *count += usize::from(is_probed);
-                !is_probed || *count <= MAX_POSITION_COUNT
+                let is_kept = !is_probed || *count <= MAX_POSITION_COUNT;
+                if !is_kept {
+                    self.bet_reports.end_probe(*position, Height(0));
+                }
+                is_kept
             });
             self.excess_bet_count += bets.len().saturating_sub(MAX_POSITION_COUNT);
             let Some((&first_position, bet)) = bets.iter().min_by_key(|(_, bet)| bet.is_unchecked) else {
@@ -323,6 +342,7 @@ impl SuspectDraws {
             }
             true
         });
+        reports
     }
 
     fn add_withheld_write(&mut self, receipt: &Receipt, fault_id: FaultId) {

@@ -1,5 +1,6 @@
 //! The supervisor's part. It keeps each observation that may be a defect, and asks the nodes for its records, reads and copies.
 
+mod bet_reports;
 mod direct_reads;
 mod draws;
 mod faults;
@@ -205,7 +206,7 @@ struct NodeProgress {
 pub struct InquiryProgress {
     /// It had observations, descriptions or claimable bets, about which the next inquiry asks.
     pub has_news: bool,
-    /// It reached a limit of its size.
+    /// It reached a limit of its size, or acquitted a bet that has a further report.
     pub has_backlog: bool,
 }
 
@@ -393,9 +394,14 @@ impl Inspector {
                 self.storms.record_gap(reported_unix_ms);
             }
         }
-        let inquiry_progress = measure_progress(inquiry, &answer);
+        let mut inquiry_progress = measure_progress(inquiry, &answer);
         self.update_subjects(node, inquiry, &answer);
-        self.draws.remove_deferred_bets(node, &inquiry.bets, &answer, &self.clocks, self.gateway_count);
+        let reports =
+            self.draws.remove_deferred_bets(node, &inquiry.bets, &answer, &self.clocks, self.gateway_count);
+        inquiry_progress.has_backlog |= !reports.is_empty();
+        for (gateway, observation, unix_ms) in reports {
+            self.add_observation(gateway, observation, unix_ms);
+        }
         for (probe, times) in inquiry.draws.iter().zip(&answer.draw_times) {
             self.draws.add_draw_times(node, probe, times, &self.clocks);
         }

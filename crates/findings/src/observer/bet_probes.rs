@@ -7,18 +7,19 @@ use serde::{Deserialize, Serialize};
 use wildgate_api::Receipt;
 use wildgate_types::{Height, Position};
 
+use super::draw_history::DrawHistory;
 use super::draws::{DrawTable, NotableRecord, NotableRecords, PendingDraw};
 use super::events::Event;
 use super::{DrawContext, NodeObserver};
 use crate::draw::Scope;
 use crate::inquiry::ArrivalBounds;
-use crate::{
-    BetProbe, InquiryAnswer, LocatedRecords, Observation, RecentMap, SavedDraw, compute_fingerprint,
-};
+use crate::{BetProbe, InquiryAnswer, LocatedRecords, Observation, SavedDraw, compute_fingerprint};
 
 /// It covers over a minute of blocks. A probe arrives within seconds.
 const MAX_COMMIT_TIME_COUNT: usize = 1 << 13;
 const MAX_UNCOMPARED_BET_COUNT: usize = 1 << 18;
+/// A bet is compared with this many of the first, and of the last, draws that its gateway reads between its arrival and its commit.
+const MAX_COMPARED_DRAW_COUNT: usize = 8;
 
 /// When this gateway made its latest blocks readable, or learned that another one had, in order of height.
 #[derive(Default, Serialize, Deserialize)]
@@ -54,9 +55,10 @@ pub(super) struct ArrivedBet {
 }
 
 /// How far this gateway has read the batches of the others.
+#[derive(Default)]
 pub(super) struct ForeignBatches {
     observed_height: Height,
-    last_draws: RecentMap<Scope, PendingDraw, { 1 << 13 }>,
+    draws: DrawHistory,
     /// The saved bets above `observed_height`.
     uncompared_bets: Vec<(Receipt, ArrivedBet)>,
 }
@@ -64,9 +66,7 @@ pub(super) struct ForeignBatches {
 impl NodeObserver {
     /// Call at the start of a gateway that is not the only one. `observe_foreign_height` must follow that start and each commit.
     pub fn track_foreign_batches(&self) {
-        let (observed_height, last_draws, uncompared_bets) = Default::default();
-        let batches = ForeignBatches { observed_height, last_draws, uncompared_bets };
-        self.foreign_batches.get_or_init(|| batches.into());
+        self.foreign_batches.get_or_init(Default::default);
     }
 
     pub fn has_other_gateways(&self) -> bool {
@@ -126,7 +126,7 @@ impl NodeObserver {
         let Some(batches) = self.foreign_batches.get() else { return };
         let Some(scope) = Scope::identify_record(text, &self.settings) else { return };
         let Some(draw) = self.draws.lock().find_draw(scope, position) else { return };
-        *batches.lock().last_draws.get_or_insert(scope, || draw) = draw;
+        batches.lock().draws.add_draw(scope, draw);
     }
 
     /// The other writers' batches up to `height` are observed or skipped.
@@ -175,8 +175,11 @@ impl NodeObserver {
                 && draw.saved.height < receipt.height
                 && draw.closes_bets(bet.arrival.earliest_unix_ms)
         };
-        let Some(draw) = batches.last_draws.get_value(&bet.scope).filter(may_close_bets) else { return };
-        // A bet has one probe, and it can have arrived between two draws. Any gateway may know a later round as scheduled.
+        let unseen_draws =
+            batches.draws.list_draws(bet.scope).take_while(|draw| draw.index >= bet.draw_count);
+        let mut draws = Vec::from_iter(unseen_draws.filter(may_close_bets));
+        let Some(&draw) = draws.first() else { return };
+        // A pending draw covers the later ones. Any gateway may know a later round as scheduled.
         let is_earlier = |other: &PendingDraw| {
             may_close_bets(&other)
                 && !other.is_restored
@@ -184,20 +187,33 @@ impl NodeObserver {
                 && other.saved.round <= draw.saved.round
         };
         let draw = self.draws.lock().find_first_pending_draw(bet.scope, context, is_earlier).unwrap_or(*draw);
-        let probe = BetProbe::new(
-            receipt,
-            bet.index,
-            bet.fingerprints,
-            bet.is_keyed,
-            bet.arrival,
-            &draw.saved,
-            context,
-        );
-        let bet = BetProbe { is_provisional: true, is_draw_unseen: true, ..probe };
-        self.record_observation(
-            Observation::BetAfterDraw { draw: draw.saved, bet, is_overdue: false },
-            unix_ms,
-        );
+        let create_probe = |draw: &PendingDraw| BetProbe {
+            is_provisional: true,
+            is_draw_unseen: true,
+            ..BetProbe::new(
+                receipt,
+                bet.index,
+                bet.fingerprints,
+                bet.is_keyed,
+                bet.arrival,
+                &draw.saved,
+                context,
+            )
+        };
+        let mut merged = None;
+        if draws.len() > 2 * MAX_COMPARED_DRAW_COUNT {
+            let omitted = MAX_COMPARED_DRAW_COUNT..draws.len() - MAX_COMPARED_DRAW_COUNT;
+            let (first, ready_height) =
+                (draws[omitted.end - 1], context.find_ready_height(&draws[omitted.start].saved));
+            merged = Some((first.saved, BetProbe { ready_height, is_merged: true, ..create_probe(first) }));
+            draws.drain(omitted);
+        }
+        draws.retain(|other| other.index != draw.index && !context.is_pending(&other.saved));
+        draws.push(&draw);
+        draws.sort_unstable_by_key(|draw| draw.index);
+        for (draw, bet) in draws.into_iter().map(|draw| (draw.saved, create_probe(draw))).chain(merged) {
+            self.record_observation(Observation::BetAfterDraw { draw, bet, is_overdue: false }, unix_ms);
+        }
     }
 
     /// Reports `bet`, which this gateway inspected after it had seen `draw`. If `was_queued`, its socket had it earlier.

@@ -3,6 +3,7 @@
 mod answers;
 mod bet_probes;
 mod draw_gaps;
+mod draw_history;
 mod draw_slots;
 mod draws;
 mod events;

@@ -332,3 +332,42 @@ fn draw_arrives_no_later_than_its_first_commit() {
         assert_eq!(network.finish_app(), expected, "saved_unix_ms={saved_unix_ms}");
     }
 }
+
+/// Draw `index` is pending from `1_000 * index + 1_000` for 500 ms. `OTHER_GATEWAY` reads all after the bet's arrival.
+#[test]
+fn bet_is_compared_with_each_draw_that_has_become_ready() {
+    for (draw_index, is_late) in (0..20).flat_map(|index| [(index, false), (index, true)]) {
+        let mut network = create_network();
+        network.unix_ms = 1_000 * draw_index + if is_late { 1_499 } else { 1_500 };
+        let notable = inspect_record(&network, &create_bet("t", 1), "bet");
+        for index in 0..20 {
+            let draw = create_draw(&index.to_string(), 2 + index);
+            network.unix_ms = 100_000;
+            let receipt = network.save_record(draw.clone());
+            network.ready_rounds.insert(2 + index);
+            network.save_record(create_bet("other", 1));
+            network.get_observer(GATEWAY).observe_commit(receipt.height, 1_000 * index + 1_000);
+            network.get_observer(GATEWAY).observe_commit(receipt.height.get_next(), 1_000 * index + 1_500);
+            let observer = network.get_observer(OTHER_GATEWAY);
+            observer.observe_saved(
+                inspect_record(&network, &draw, "draw"),
+                &receipt,
+                &network,
+                network.unix_ms,
+            );
+            observer.observe_foreign_draw(parse_record(&draw).as_bytes(), receipt.first_position);
+        }
+        let receipt = network.save_record(create_bet("other", 1));
+        let observer = network.get_observer(OTHER_GATEWAY);
+        observer.observe_saved(notable, &receipt, &network, network.unix_ms);
+        observer.observe_foreign_height(receipt.height, &network, network.unix_ms);
+        network.advance_time(10_000);
+        let ((list, _), is_merged) = (network.list_findings(None, true), (8..12).contains(&draw_index));
+        let expected = (is_late && !is_merged).then(|| (BetAfterDraw, vec![2 * draw_index, 40]));
+        assert_eq!(
+            (list.unchecked_request_count, summarize_list(list)),
+            (u64::from(is_merged && (is_late || draw_index < 11)), Vec::from_iter(expected)),
+            "draw_index={draw_index}, is_late={is_late}"
+        );
+    }
+}
