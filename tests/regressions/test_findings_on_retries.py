@@ -84,20 +84,25 @@ def test_refusal_outlasts_draw_and_hides_late_bet(start_run, gateway_count, key,
     assert_findings(run, {"bet_after_draw": 1} if is_late else {})
 
 
-@pytest.mark.open_bug("the late bet has no finding")
-def test_retry_on_other_gateway_hides_late_bet(start_run):
+@pytest.mark.parametrize(
+    "retry_key", ["bet", pytest.param("other", marks=pytest.mark.open_bug("the late bet has no finding"))]
+)
+def test_retry_on_other_gateway_hides_late_bet(start_run, retry_key):
     run = start_run("gateways = 2")
     stall_id = run.inject_fault("beacon_stall")
     position = run.save_draw("spin")
+    time.sleep(0.3)
     send_refused_write(run, BET, "bet")
     run.end_fault(stall_id)
     wait_until_ready(run, position)
     time.sleep(1.1)
-    run.save_records([BET], "bet", index=1)
+    run.save_records([BET], retry_key, index=1)
     assert run.finish_run()["finding_counts"] == {"bet_after_draw": 1}, "the late bet has no finding"
 
 
-def test_refusal_outlasts_draw_and_hides_redraw(run):
+@pytest.mark.parametrize("retry_index", [0, 1])
+def test_refusal_outlasts_draw_and_hides_redraw(start_run, retry_index):
+    run = start_run(f"gateways = {retry_index + 1}")
     stall_id = run.inject_fault("beacon_stall")
     position = run.save_draw("first")
     other_position = run.save_draw("other", key="other")
@@ -106,7 +111,8 @@ def test_refusal_outlasts_draw_and_hides_redraw(run):
     run.end_fault(stall_id)
     wait_until_ready(run, other_position)
     time.sleep(1.1)
-    run.save_records([build_draw("second", run.get_json("/v1/status")["next_draw_round"] + 3)], "second")
+    draw = build_draw("second", run.get_json("/v1/status")["next_draw_round"] + 3)
+    run.save_records([draw], "second", index=retry_index)
     assert_findings(run, {"redraw": 1})
 
 

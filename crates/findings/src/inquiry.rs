@@ -70,6 +70,12 @@ pub struct InquiryAnswer {
     pub claimable_bets: BTreeSet<Position>,
     /// The positions of those whose first attempt may have found this gateway down before their draw.
     pub unchecked_bets: BTreeSet<Position>,
+    /// The positions of those with `is_foreign` whose saved attempt this gateway knows the arrival of.
+    pub admitted_bets: BTreeSet<Position>,
+    /// One of several running gateways has read the others' batches up to this height.
+    pub observed_height: Option<Height>,
+    /// The height of the last bet or draw that such a gateway knows of.
+    pub saved_height: Height,
     /// The requests that each fault has selected on this gateway.
     pub selection_counts: BTreeMap<FaultId, u64>,
     /// The writes that a crash has interrupted, and that the gateway has not searched its log for.
@@ -129,6 +135,8 @@ pub struct BetProbe {
     pub may_claim: bool,
     /// Whether `ready_height` is that of a later draw, so that the bet may have arrived between two draws.
     pub is_merged: bool,
+    /// Whether the arrival is that of a refused attempt on a gateway that has not saved the bet.
+    pub is_foreign: bool,
     /// Set by the inspector, since one bet can have several reports.
     pub report_index: u64,
 }
@@ -171,6 +179,7 @@ impl BetProbe {
             is_draw_unseen: false,
             may_claim: false,
             is_merged: false,
+            is_foreign: false,
             report_index: 0,
         }
     }
@@ -252,13 +261,20 @@ pub struct LocatedRecords<'a> {
 }
 
 impl LocatedRecords<'_> {
+    /// Of the request that has the record at `index`.
+    pub fn find_idempotency_key(&self, index: usize) -> Option<&str> {
+        let requests = self.records.list_requests();
+        requests
+            .get(requests.partition_point(|request| request.records.end <= index))?
+            .idempotency_key
+            .as_deref()
+    }
+
     /// `receipt` must refer to records of this batch.
     pub fn describe_write(&self, receipt: &Receipt, settings: &FindingSettings) -> WriteDescription {
         let first_index = (receipt.first_position.0 - self.first_position.0) as usize;
-        let requests = self.records.list_requests();
-        let request = requests.get(requests.partition_point(|request| request.records.end <= first_index));
         let mut description = WriteDescription {
-            idempotency_key: request.and_then(|request| request.idempotency_key.clone()),
+            idempotency_key: self.find_idempotency_key(first_index).map(str::to_owned),
             ..WriteDescription::default()
         };
         let (mut filters, mut keys) = (BTreeSet::new(), BTreeSet::new());

@@ -481,13 +481,15 @@ async fn observe_block(gateway: &Gateway, height: Height, reserve_fetch: &mut im
             }
             continue;
         };
+        let records = LocatedRecords { first_position: batch_position, height, records: &batch };
         if may_have_retry() {
-            let records = LocatedRecords { first_position: batch_position, height, records: &batch };
-            observer.observe_foreign_requests(&records, unix_ms);
+            observer.observe_foreign_requests(&records, context, unix_ms);
         }
         for index in batch.list_draw_indexes() {
             let Some(text) = batch.get_record(index) else { continue };
-            let notable = observer.inspect_records([(text, true)], 0, false, context, unix_ms);
+            // This gateway may have refused an attempt with that key.
+            let key_hash = records.find_idempotency_key(index).map_or(0, hash_key);
+            let notable = observer.inspect_records([(text, true)], key_hash, false, context, unix_ms);
             let receipt = Receipt {
                 first_position: Position(batch_position.0 + index as u64),
                 record_count: 1,

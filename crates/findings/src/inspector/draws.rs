@@ -30,13 +30,15 @@ enum SuspicionKind {
 
 struct LateBet {
     probe: BetProbe,
-    /// The gateway that saved it, on whose clock the times of `probe` are.
+    /// The gateway that reported it, on whose clock the times of `probe` are.
     source: Peer,
     observed_unix_ms: u64,
     /// The gateways that have given their final answer.
     gateways: BTreeSet<Peer>,
     /// Whether one of them may have been down at such an attempt, or the probe has `is_merged`.
     is_unchecked: bool,
+    /// Whether the gateway that saved it has compared the arrival of its own attempt.
+    is_admission_known: bool,
     /// Whether all gateways have found it late.
     is_confirmed: bool,
     /// The gateway whose probe has `may_claim`.
@@ -187,6 +189,7 @@ impl SuspectDraws {
                         observed_unix_ms: unix_ms,
                         gateways,
                         is_unchecked: probe.is_merged,
+                        is_admission_known: !probe.is_foreign,
                         is_confirmed: false,
                         claimant: None,
                         commit_times,
@@ -320,6 +323,8 @@ impl SuspectDraws {
                     reports.extend(self.bet_reports.end_probe(*position, end_height));
                     return false;
                 }
+                bet.is_admission_known |= is_answered && answer.admitted_bets.contains(position);
+                bet.is_unchecked |= is_probed && !bet.is_admission_known;
                 bet.is_confirmed = is_probed && !bet.is_unchecked;
                 let count = if bet.is_unchecked { &mut unchecked_count } else { &mut confirmed_count };
                 *count += usize::from(is_probed);

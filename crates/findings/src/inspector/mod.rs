@@ -197,6 +197,8 @@ struct NodeProgress {
     /// The time of the last answer without an interrupted write.
     resolved_unix_ms: u64,
     unsaved_draw_unix_ms: Option<u64>,
+    observed_height: Option<Height>,
+    saved_height: Height,
     unix_ms: u64,
     committed_height: Height,
 }
@@ -369,6 +371,8 @@ impl Inspector {
         let progress = NodeProgress {
             resolved_unix_ms: earlier_progress.map_or(unix_ms, |progress| progress.resolved_unix_ms),
             unsaved_draw_unix_ms: answer.unsaved_draw_unix_ms,
+            observed_height: answer.observed_height,
+            saved_height: answer.saved_height,
             process_id,
             observation_count,
             dropped_count,
@@ -427,6 +431,13 @@ impl Inspector {
     /// Those that have ever answered.
     fn list_gateways(&self) -> impl Iterator<Item = Peer> {
         self.nodes.keys().copied().filter(|node| matches!(node, Peer::Producer(_)))
+    }
+
+    /// Whether a gateway may still report a bet or a draw once it has read the others' batches.
+    fn has_lagging_gateway(&self) -> bool {
+        let saved_height = self.nodes.values().map(|node| node.saved_height).max().unwrap_or_default();
+        let answering = self.nodes.iter().filter(|(node, _)| !self.silent_gateways.contains(node));
+        answering.filter_map(|(_, node)| node.observed_height).any(|height| height < saved_height)
     }
 
     fn update_subjects(&mut self, node: Peer, inquiry: &Inquiry, answer: &InquiryAnswer) {
@@ -535,7 +546,7 @@ impl Inspector {
             list.unchecked_request_count +=
                 self.nodes.values().map(|node| node.interrupted_count).sum::<u64>();
         }
-        let mut has_undecided = false;
+        let mut has_undecided = options.is_final && self.has_lagging_gateway();
         for (keys, judgement) in judgements {
             let is_match = options.matches_key(keys);
             match judgement {

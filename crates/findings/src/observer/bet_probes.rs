@@ -47,6 +47,8 @@ pub(super) struct ArrivedBet {
     pub scope: Scope,
     pub fingerprints: [u64; 2],
     pub is_keyed: bool,
+    /// As `NotableRecords::is_foreign`.
+    pub is_foreign: bool,
     /// It is not late for a draw with a lower `PendingDraw::index`.
     pub draw_count: u64,
     pub arrival: ArrivalBounds,
@@ -58,6 +60,8 @@ pub(super) struct ArrivedBet {
 #[derive(Default)]
 pub(super) struct ForeignBatches {
     observed_height: Height,
+    /// Of the last write with a bet or a draw.
+    saved_height: Height,
     draws: DrawHistory,
     /// The saved bets above `observed_height`.
     uncompared_bets: Vec<(Receipt, ArrivedBet)>,
@@ -83,18 +87,42 @@ impl NodeObserver {
         self.has_other_gateways() && self.draws.lock().has_keyed_bet_deferral(unix_ms)
     }
 
-    /// Ends the deferrals of the bets whose retries another gateway has saved in `batch`.
-    pub fn observe_foreign_requests(&self, batch: &LocatedRecords, unix_ms: u64) {
+    /// Ends the deferrals of the bets whose retries another gateway has saved in `batch`, and judges their refused attempts.
+    pub fn observe_foreign_requests(&self, batch: &LocatedRecords, context: &impl DrawContext, unix_ms: u64) {
         for request in batch.records.list_requests() {
-            let key_hash = request.idempotency_key.as_deref().map(|key| compute_fingerprint(key.as_bytes()));
-            let is_deferred =
-                |hash: &u64| self.draws.lock().find_first_attempt_time(&[*hash], unix_ms).is_some();
-            let Some(key_hash) = key_hash.filter(is_deferred) else { continue };
+            let Some(key) = &request.idempotency_key else { continue };
+            let key_hash = compute_fingerprint(key.as_bytes());
+            let Some(key_unix_ms) = self.draws.lock().find_first_attempt_time(&[key_hash], unix_ms) else {
+                continue;
+            };
             let positions = (batch.first_position.0 + request.records.start as u64..).map(Position);
             let records = positions.zip(batch.records.list_range(request.records.clone()));
             for (position, text) in records.filter(|(_, text)| self.is_bet(text)) {
-                self.claim_deferrals(position, [key_hash, compute_fingerprint(text)], |_, _| true, unix_ms);
+                let fingerprints = [key_hash, compute_fingerprint(text)];
+                let first_unix_ms = self.claim_deferrals(position, fingerprints, |_, _| true, unix_ms);
+                if let Some(notable) =
+                    self.restore_refused_bet(text, fingerprints, key_unix_ms, first_unix_ms, unix_ms)
+                {
+                    let receipt = Receipt { first_position: position, record_count: 1, height: batch.height };
+                    self.observe_saved(notable, &receipt, context, unix_ms);
+                }
             }
+        }
+    }
+
+    /// Another gateway may refuse a later attempt of this write, and take that for the first.
+    pub(super) fn record_admission_time(&self, notable: &NotableRecords) {
+        if self.has_other_gateways() && !notable.is_empty() {
+            let attempt_times = notable.first_attempt_times.iter().map(|(_, unix_ms)| *unix_ms);
+            let unix_ms = attempt_times.fold(notable.get_arrival_bounds().earliest_unix_ms, u64::min);
+            self.draws.lock().admission_times.get_or_insert(notable.attempt_hash, || unix_ms);
+        }
+    }
+
+    pub(super) fn add_foreign_heights(&self, answer: &mut InquiryAnswer) {
+        if let Some(batches) = self.foreign_batches.get().map(|batches| batches.lock()) {
+            (answer.observed_height, answer.saved_height) =
+                (Some(batches.observed_height), batches.saved_height);
         }
     }
 
@@ -150,6 +178,7 @@ impl NodeObserver {
     ) {
         let Some(batches) = self.foreign_batches.get() else { return };
         let mut batches = batches.lock();
+        batches.saved_height = batches.saved_height.max(receipt.height);
         if receipt.height <= batches.observed_height {
             bets.into_iter().for_each(|bet| self.compare_bet(&batches, receipt, bet, context, unix_ms));
         } else if batches.uncompared_bets.len() < MAX_UNCOMPARED_BET_COUNT {
@@ -190,6 +219,7 @@ impl NodeObserver {
         let create_probe = |draw: &PendingDraw| BetProbe {
             is_provisional: true,
             is_draw_unseen: true,
+            is_foreign: bet.is_foreign,
             ..BetProbe::new(
                 receipt,
                 bet.index,
@@ -280,7 +310,16 @@ impl NodeObserver {
         if let Some(unix_ms) = table.commit_times.find_commit_time(bet.draw_height) {
             answer.commit_times.insert(bet.position, unix_ms);
         }
-        let waiting_unix_ms = table.waiting_times.get_value(&bet.fingerprints[0]).copied();
+        let admission_unix_ms =
+            table.admission_times.get_value(&bet.fingerprints[0]).filter(|_| bet.is_foreign);
+        answer.admitted_bets.extend(admission_unix_ms.map(|_| bet.position));
+        let waiting_unix_ms = table
+            .waiting_times
+            .get_value(&bet.fingerprints[0])
+            .into_iter()
+            .chain(admission_unix_ms)
+            .min()
+            .copied();
         if table.may_have_missed_attempt(bet) {
             answer.unchecked_bets.insert(bet.position);
         }

@@ -132,6 +132,9 @@ pub(super) struct DrawTable {
     /// By the fingerprint of an idempotency key, the earliest arrival of a write that has waited in its connection.
     #[serde(default)]
     pub waiting_times: RecentMap<u64, u64, { 1 << 13 }>,
+    /// On one of several gateways, by `attempt_hash`, the earliest arrival of any attempt of an admitted write.
+    #[serde(skip)]
+    pub admission_times: RecentMap<u64, u64, { 1 << 16 }>,
     /// The rounds whose value the app got from the drand routes, each with the first such time. Their draws count as ready.
     served_rounds: RecentMap<Round, u64, { 1 << 10 }>,
     /// When a fault last refused or held a bet with an idempotency key.
@@ -208,6 +211,9 @@ pub struct NotableRecords {
     pub held_fingerprints: Vec<u64>,
     /// Whether the gateway was catching up at the arrival, so that its log showed ready draws as pending.
     pub is_log_stale: bool,
+    /// Whether this gateway has refused the attempt, and another writer has saved its retry.
+    #[serde(skip)]
+    pub(super) is_foreign: bool,
     /// Only one of several gateways has any.
     #[serde(skip)]
     pub(super) other_bets: Vec<ArrivedBet>,
@@ -593,6 +599,7 @@ impl NodeObserver {
                         scope,
                         fingerprints,
                         is_keyed,
+                        is_foreign: false,
                         draw_count,
                         arrival,
                         first_unix_ms,
@@ -712,7 +719,7 @@ impl NodeObserver {
                     let is_overdue = is_overdue(&draw, policy, arrival_unix_ms);
                     let probe =
                         BetProbe::new(receipt, index, fingerprints, is_keyed, arrival, &draw, context);
-                    let bet = BetProbe { is_provisional, ..probe };
+                    let bet = BetProbe { is_provisional, is_foreign: notable.is_foreign, ..probe };
                     self.report_late_bet(draw, bet, notable.queue_delay_ms > 0, is_overdue, unix_ms);
                 }
                 NotableRecord::UncheckedBet { .. }
@@ -795,7 +802,7 @@ impl NodeObserver {
 }
 
 impl NotableRecords {
-    fn restore_arrival(&mut self, hash: u64, refused: &RefusedRecord) {
+    pub(super) fn restore_arrival(&mut self, hash: u64, refused: &RefusedRecord) {
         self.refused_hashes.push(hash);
         self.arrival_unix_ms = refused.arrival_unix_ms;
         (self.min_queue_delay_ms, self.queue_delay_ms) = (refused.min_queue_delay_ms, refused.queue_delay_ms);

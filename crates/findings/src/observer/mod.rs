@@ -219,6 +219,7 @@ impl NodeObserver {
         });
         self.report_storm_changes(&inquiry.storms, now.unix_ms);
         let mut answer = InquiryAnswer::default();
+        self.add_foreign_heights(&mut answer);
         answer
             .draw_times
             .extend(inquiry.draws.iter().map(|probe| self.draws.lock().answer_draw_probe(probe)));

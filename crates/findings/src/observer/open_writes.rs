@@ -127,6 +127,7 @@ impl NodeObserver {
     /// The gateway has admitted an attempt that may save a write. `end_write` must follow.
     pub fn start_write(&self, identity: WriteIdentity, notable: &NotableRecords, start: Moment) {
         let WriteIdentity { request_hash, filters } = identity;
+        self.record_admission_time(notable);
         let fields = (notable.attempt_hash, notable.draw_count, notable.records.clone());
         self.record_event(Event::WriteStarted(
             request_hash,

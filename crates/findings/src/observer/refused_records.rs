@@ -4,8 +4,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::NodeObserver;
+use super::bet_probes::ArrivedBet;
 use super::draws::{NotableRecord, NotableRecords, RETRY_PERIOD_MS};
 use super::events::Event;
+use crate::draw::Scope;
 use crate::recent_map::RecentMap;
 
 /// A record as of its first attempt. The fields without a comment are those of that attempt's `NotableRecords`.
@@ -74,6 +76,39 @@ impl NodeObserver {
         let other_entries =
             notable.other_bets.iter().map(|bet| create_entry(bet.fingerprints, None, bet.draw_count));
         self.update_refused_records(entries.chain(other_entries).collect());
+    }
+
+    /// The refused attempt of the bet with `text`, which another writer has saved. `key_unix_ms` is the earliest arrival
+    /// of its idempotency key, and `first_unix_ms` is as in `ArrivedBet`.
+    pub(super) fn restore_refused_bet(
+        &self,
+        text: &[u8],
+        fingerprints: [u64; 2],
+        key_unix_ms: u64,
+        first_unix_ms: Option<u64>,
+        unix_ms: u64,
+    ) -> Option<NotableRecords> {
+        let hash = hash_refused_record(fingerprints);
+        let (refused, scope) =
+            (self.find_refused_record(hash, unix_ms)?, Scope::identify_record(text, &self.settings)?);
+        let mut notable = NotableRecords { is_foreign: true, ..Default::default() };
+        notable.restore_arrival(hash, &refused);
+        notable.queue_delay_ms =
+            notable.queue_delay_ms.max(refused.arrival_unix_ms.saturating_sub(key_unix_ms));
+        match refused.record {
+            Some(record) => notable.records.push((0, record)),
+            None => notable.other_bets.push(ArrivedBet {
+                index: 0,
+                scope,
+                fingerprints,
+                is_keyed: true,
+                is_foreign: true,
+                draw_count: refused.draw_count,
+                arrival: notable.get_arrival_bounds(),
+                first_unix_ms,
+            }),
+        }
+        Some(notable)
     }
 
     pub(super) fn update_refused_records(&self, entries: Vec<(u64, Option<RefusedRecord>)>) {

@@ -141,7 +141,7 @@ fn refusal_explains_no_bet_after_another_gateway_has_saved_its_retry() {
         // The probes precede the read of the first batch.
         network.advance_time(2_000);
         let observer = network.get_observer(OTHER_GATEWAY);
-        observer.observe_foreign_requests(&network.locate_block(Height(1)), network.unix_ms);
+        observer.observe_foreign_requests(&network.locate_block(Height(1)), &network, network.unix_ms);
         observer.observe_foreign_height(BET_RECEIPT.height, &network, network.unix_ms);
         assert_eq!(network.exit_app(), build_summary(is_late, 1), "saved_key={saved_key}");
     }
@@ -369,5 +369,48 @@ fn bet_is_compared_with_each_draw_that_has_become_ready() {
             (u64::from(is_merged && (is_late || draw_index < 11)), Vec::from_iter(expected)),
             "draw_index={draw_index}, is_late={is_late}"
         );
+    }
+}
+
+/// The draw is saved at 10 ms, and `OTHER_GATEWAY` refuses an attempt at 100 ms. `GATEWAY` saves the bet once the draw is ready.
+#[test]
+fn refused_bet_is_judged_although_another_gateway_saves_it() {
+    for (admission_unix_ms, is_late) in [(Some(300), true), (Some(9), false), (None, false)] {
+        for is_draw_read in [false, true] {
+            let (mut network, bet) = (create_network(), create_bet("t", 1));
+            let receipt = network.save_record(create_draw("a", 2));
+            network.get_observer(GATEWAY).observe_commit(receipt.height, 10);
+            if is_draw_read {
+                observe_draw(&network, &receipt);
+            }
+            network.unix_ms = 100;
+            let (observer, notable) =
+                (network.get_observer(OTHER_GATEWAY), inspect_record(&network, &bet, "bet"));
+            observer.observe_deferral(Some("bet"), &[parse_record(&bet)], 100);
+            observer.observe_refused_records(&notable, true, 100);
+            if !is_draw_read {
+                observe_draw(&network, &receipt);
+            }
+            network.ready_rounds.insert(2);
+            network.save_record(create_bet("other", 1));
+            network.get_observer(GATEWAY).observe_commit(Height(2), 200);
+            if let Some(unix_ms) = admission_unix_ms {
+                network.unix_ms = unix_ms;
+                network.start_write("bet", &bet);
+            }
+            network.unix_ms = 300;
+            let height = network.save_records("bet", &[bet]).height;
+            network.get_observer(GATEWAY).observe_foreign_height(height, &network, network.unix_ms);
+            assert!(network.list_findings(None, true).1, "a final list must wait for OTHER_GATEWAY");
+            let observer = network.get_observer(OTHER_GATEWAY);
+            observer.observe_foreign_requests(&network.locate_block(height), &network, network.unix_ms);
+            observer.observe_foreign_height(height, &network, network.unix_ms);
+            let (list, has_undecided) = network.list_findings(None, true);
+            assert_eq!(
+                (has_undecided, list.unchecked_request_count, summarize_list(list)),
+                (false, u64::from(admission_unix_ms.is_none()), build_summary(is_late, 0)),
+                "admission_unix_ms={admission_unix_ms:?}, is_draw_read={is_draw_read}"
+            );
+        }
     }
 }
