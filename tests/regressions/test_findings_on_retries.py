@@ -207,8 +207,7 @@ def test_crash_hides_refused_late_bet(start_run):
     assert_findings(run, {"bet_after_draw": 1})
 
 
-@pytest.mark.parametrize("gateway_count", [1, 2])
-def test_evicted_refusal_flags_timely_bet(start_run, gateway_count):
+def retry_bet_after_many_refusals(start_run, gateway_count, retry_key):
     run = start_run(f"gateways = {gateway_count}")
     run.inject_fault("beacon_stall")
     fault_id = run.inject_fault("refuse_write", kind="bet")
@@ -219,9 +218,22 @@ def test_evicted_refusal_flags_timely_bet(start_run, gateway_count):
     run.end_fault(fault_id)
     run.save_draw("spin")
     time.sleep(1.1)
-    run.save_records(key="bet", index=gateway_count - 1)
+    run.save_records(key=retry_key, index=gateway_count - 1)
     report = run.finish_run()
-    assert (report["finding_counts"], report["unchecked_request_count"]) == ({}, 1)
+    return report["finding_counts"], report["unchecked_request_count"]
+
+
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_evicted_refusal_flags_timely_bet(start_run, gateway_count):
+    assert retry_bet_after_many_refusals(start_run, gateway_count, "bet") == ({}, 0)
+
+
+@pytest.mark.open_bug("the timely bet is unchecked")
+@pytest.mark.parametrize("gateway_count", [1, 2])
+def test_evicted_refusal_leaves_bet_with_new_key_unchecked(start_run, gateway_count):
+    finding_counts, unchecked_count = retry_bet_after_many_refusals(start_run, gateway_count, "other")
+    assert finding_counts == {}
+    assert unchecked_count == 0, "the timely bet is unchecked"
 
 
 def test_second_draw_hides_late_bet_on_ready_draw(start_run):

@@ -313,13 +313,8 @@ impl NodeObserver {
         let admission_unix_ms =
             table.admission_times.get_value(&bet.fingerprints[0]).filter(|_| bet.is_foreign);
         answer.admitted_bets.extend(admission_unix_ms.map(|_| bet.position));
-        let waiting_unix_ms = table
-            .waiting_times
-            .get_value(&bet.fingerprints[0])
-            .into_iter()
-            .chain(admission_unix_ms)
-            .min()
-            .copied();
+        let key_unix_ms = table.find_key_arrival(bet.fingerprints[0], arrival_unix_ms);
+        let waiting_unix_ms = key_unix_ms.into_iter().chain(admission_unix_ms.copied()).min();
         if table.may_have_missed_attempt(bet) {
             answer.unchecked_bets.insert(bet.position);
         }

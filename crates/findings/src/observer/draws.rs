@@ -124,6 +124,10 @@ pub(super) struct DrawTable {
     first_draws: RecentMap<u64, SavedDraw, { 1 << 13 }>,
     /// By the fingerprint of an idempotency key, of a body without one, or of a record.
     deferrals: RecentMap<u64, Deferral, { 1 << 15 }>,
+    /// By the fingerprint of an idempotency key, the bounds of the deferred attempts of a write with bets. Unlike in
+    /// `deferrals`, no record evicts an entry, and no saved bet ends it.
+    #[serde(default)]
+    bet_attempts: RecentMap<u64, Deferral, { 1 << 15 }>,
     /// The bounds of the active deferrals that `deferrals` has evicted.
     #[serde(default)]
     evicted_deferrals: Option<Deferral>,
@@ -285,8 +289,28 @@ impl DrawTable {
         self.list_pending_draws(Some(scope), context, is_relevant).next()
     }
 
-    pub fn add_deferrals(&mut self, fingerprints: &[u64], has_keyed_bet: bool, unix_ms: u64) {
-        self.keyed_bet_unix_ms = has_keyed_bet.then_some(unix_ms).or(self.keyed_bet_unix_ms);
+    fn find_bet_attempts(&self, key_hash: u64, unix_ms: u64) -> Option<Deferral> {
+        self.bet_attempts.get_value(&key_hash).copied().filter(|bounds| bounds.is_active(unix_ms))
+    }
+
+    /// The earliest arrival of a write with `key_hash` that has waited in its connection, or had bets and was deferred.
+    pub fn find_key_arrival(&self, key_hash: u64, unix_ms: u64) -> Option<u64> {
+        let deferral_unix_ms = self.find_bet_attempts(key_hash, unix_ms).map(|bounds| bounds.first_unix_ms);
+        self.waiting_times.get_value(&key_hash).copied().into_iter().chain(deferral_unix_ms).min()
+    }
+
+    pub fn add_deferrals(&mut self, fingerprints: &[u64], bet_key_hash: Option<u64>, unix_ms: u64) {
+        if let Some(key_hash) = bet_key_hash {
+            self.keyed_bet_unix_ms = Some(unix_ms);
+            let attempt = Deferral {
+                draw_count: self.draw_count,
+                first_unix_ms: unix_ms,
+                last_unix_ms: unix_ms,
+                unsaved_count: 1,
+            };
+            *self.bet_attempts.get_or_default(key_hash) =
+                self.find_bet_attempts(key_hash, unix_ms).unwrap_or(attempt).merge_bounds(attempt);
+        }
         fingerprints
             .iter()
             .for_each(|fingerprint| self.add_deferral(*fingerprint, self.draw_count, unix_ms, unix_ms));
@@ -485,11 +509,11 @@ impl NodeObserver {
         let is_retry = key_hash.is_some_and(|hash| self.draws.lock().find_deferral(hash, unix_ms).is_some());
         let bets = records.iter().map(Record::as_bytes).filter(|text| self.is_bet(text));
         let mut fingerprints = Vec::from_iter(bets.map(compute_fingerprint).chain(key_hash));
-        let has_keyed_bet = key_hash.is_some() && fingerprints.len() > 1;
+        let bet_key_hash = key_hash.filter(|_| fingerprints.len() > 1);
         let draws = records.iter().filter(|record| record.get_draw_round().is_some()).map(Record::as_bytes);
         fingerprints.extend(draws.filter(|text| !self.is_bet(text)).map(compute_fingerprint));
         let event =
-            Event::WriteDeferred { fingerprints: fingerprints.clone(), filters, has_keyed_bet, unix_ms };
+            Event::WriteDeferred { fingerprints: fingerprints.clone(), filters, bet_key_hash, unix_ms };
         self.record_event(event);
         if is_retry {
             // This attempt replaces the earlier one.
@@ -656,9 +680,12 @@ impl NodeObserver {
         unix_ms: u64,
     ) -> (Option<NotableRecord>, Option<u64>) {
         let (table, mut explained_draw) = (self.draws.lock(), None);
+        let attempts = table.find_bet_attempts(fingerprints[0], unix_ms);
         let draw = table.list_pending_draws(scope, context, |draw| draw.closes_bets(unix_ms)).find(|draw| {
-            let was_deferred =
-                fingerprints.iter().any(|fingerprint| table.was_deferred_before(*fingerprint, draw, unix_ms));
+            let was_deferred = attempts.is_some_and(|bounds| bounds.precedes_draw(draw))
+                || fingerprints
+                    .iter()
+                    .any(|fingerprint| table.was_deferred_before(*fingerprint, draw, unix_ms));
             explained_draw = explained_draw.or(was_deferred.then_some(*draw));
             !was_deferred
         });
@@ -666,7 +693,7 @@ impl NodeObserver {
         if let (None, Some(draw)) = (draw, explained_draw)
             && self.has_other_gateways()
             && table.has_keyed_bet_deferral(unix_ms)
-            && table.find_deferral(fingerprints[0], unix_ms).is_none()
+            && table.find_deferral(fingerprints[0], unix_ms).or(attempts).is_none()
         {
             return (
                 Some(NotableRecord::LateBet {

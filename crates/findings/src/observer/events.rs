@@ -77,7 +77,8 @@ pub(super) enum Event {
     WriteDeferred {
         fingerprints: Vec<u64>,
         filters: Vec<ReadFilter>,
-        has_keyed_bet: bool,
+        /// Of the idempotency key, if the write has a bet.
+        bet_key_hash: Option<u64>,
         unix_ms: u64,
     },
     WriteQueued {
@@ -234,9 +235,9 @@ impl NodeObserver {
             Event::WaitRefused { position, retry_after_ms } => {
                 self.readers.lock().extend_max_pause(position, retry_after_ms)
             }
-            Event::WriteDeferred { fingerprints, filters, has_keyed_bet, unix_ms } => {
+            Event::WriteDeferred { fingerprints, filters, bet_key_hash, unix_ms } => {
                 self.readers.lock().explain_next_polls(&filters);
-                self.draws.lock().add_deferrals(&fingerprints, has_keyed_bet, unix_ms);
+                self.draws.lock().add_deferrals(&fingerprints, bet_key_hash, unix_ms);
             }
             Event::WriteQueued { key_hash, unix_ms } => {
                 let mut table = self.draws.lock();

@@ -122,7 +122,7 @@ impl NodeObserver {
         let content_hash = request.hash_content();
         if let RefusedRequest::Write { .. } = request {
             let (fingerprints, filters, unix_ms) = (vec![content_hash], Vec::new(), refusal.arrival_unix_ms);
-            self.record_event(Event::WriteDeferred { fingerprints, filters, has_keyed_bet: false, unix_ms });
+            self.record_event(Event::WriteDeferred { fingerprints, filters, bet_key_hash: None, unix_ms });
         }
         let is_keyed = matches!(request, RefusedRequest::Write { idempotency_key: Some(_), .. });
         let request_hash = if is_keyed { content_hash } else { content_hash ^ refusal.connection_id };
