@@ -30,6 +30,8 @@ A short delay beside a write stands for the preemption that the woken reader cau
 | A write is held | The request arrives before its client's timeout. |
 | The roulette example passes within 5 s per test | The [one Node.js thread](bugs/roulette-tests-time-out-beside-other-jobs.md) of its 24 concurrent tests gets most of a core. Its network has only 7 validators. |
 | A draw is not late | A commit takes less than 1.5 s. This one was found by reading, and failed in no run. |
+| Tests that stop a process | SIGSTOP takes effect before `kill` returns. At a load average of 95, a gateway answered 23 of 200 requests that were sent after it. The harnesses now wait for the stop. |
+| A waiting receipt of a lost machine | Listing a machine's processes takes under 0.7 s. It failed once in 15 runs, and always with a scan of 0.8 s. The test now lists them first. |
 
 ## Causes in the product
 

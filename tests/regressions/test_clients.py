@@ -16,7 +16,7 @@ import pytest
 import wildgate
 from harness.conditions import repeat_in_background, require_setup, wait_until
 from harness.connections import build_response, forward_request, run_proxy, run_slow_proxy
-from harness.processes import BINARY, REPOSITORY, run_process, run_tool, run_typescript, start_process
+from harness.processes import BINARY, REPOSITORY, run_process, run_tool, run_typescript, send_signal, start_process
 from harness.records import BET, DIE
 
 
@@ -336,7 +336,7 @@ def test_typescript_sdk_changes_large_number(network):
 def test_sdk_findings_hide_unchecked_requests(network):
     network.inject_fault("lose_response", count=1, mode="504")
     require_setup([network.write_records().status for _ in range(2)] == [504, 200], "the write was not duplicated")
-    os.kill(network.get_pid(), signal.SIGSTOP)
+    send_signal([network.get_pid()], signal.SIGSTOP)
     try:
         source = "return sdk.Network.attach(argv[0]).listFindings().catch((error) => error.message);"
         results = [run_typescript(source, network.directory)]

@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from harness.conditions import require_setup, wait_until
+from harness.processes import list_process_tree, send_signal
 from harness.records import BET, build_draw
 
 
@@ -51,11 +52,14 @@ def test_waiting_receipt_of_lost_machine_counts_as_served(start_cluster):
     cluster.inject_fault("lose_response", mode="504", count=1)
     require_setup(cluster.write_records(key="bet", index=1).status == 504, "the write did not get 504")
     require_setup(wait_until(lambda: get_finding_counts(cluster), 30), "the write was not listed as abandoned")
+    # The receipt waits for 1 s, which a scan of /proc can outlast.
+    pids = list_process_tree(cluster.machines[1].launcher.pid)
     cluster.machines[3].signal_processes(signal.SIGSTOP)
     try:
         with ThreadPoolExecutor(1) as executor:
             retry = executor.submit(cluster.write_records, key="bet", index=1)
             time.sleep(0.3)
+            send_signal(pids, signal.SIGKILL)
             cluster.machines[1].kill_processes()
             require_setup(retry.result().status == 0, "the retry got a response")
     finally:

@@ -1,6 +1,7 @@
 """A user's test suite, with the SDK and the pytest plugin, on a network with failed parts."""
 
 import json
+import os
 import signal
 import sys
 import threading
@@ -381,7 +382,8 @@ def test_fault_start_precedes_stopped_gateway(start_cluster, stack, stop_s, opti
 def test_stopped_local_process_expires_timed_fault(start_network, stop_s):
     local = start_network("gateways = 2")
     network, pid = Network.attach(local.directory), local.get_pid(index=1)
-    send_signal([pid], signal.SIGSTOP)
+    # Unlike with `send_signal`, the signal can still be pending when the fault starts.
+    os.kill(pid, signal.SIGSTOP)
     threading.Timer(stop_s, send_signal, ([pid], signal.SIGCONT)).start()
     with network.inject_fault("refuse_write", duration="3s"):
         assert local.write_records().status == 429, "the fault has expired"

@@ -8,7 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from harness.conditions import require_setup
+from harness.conditions import require_setup, wait_until
 
 REPOSITORY = Path(__file__).resolve().parents[3]
 BINARY = Path(os.environ.get("WILDGATE_BINARY", REPOSITORY / "target/release/wildgate")).resolve()
@@ -80,10 +80,23 @@ def list_process_tree(root_pid):
     return pids
 
 
+def is_stopped(pid):
+    """The first thread that stops interrupts all others, which then run no more user code."""
+    with contextlib.suppress(OSError):
+        thread_fields = (read_stat_fields(path.name) for path in Path(f"/proc/{pid}/task").iterdir())
+        return any(fields and fields[0] in "Tt" for fields in thread_fields)
+    return False
+
+
 def send_signal(pids, signal_number):
+    """After SIGSTOP it waits for the stop: all threads run until the kernel schedules the one that has the signal."""
+    pids = list(pids)
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, signal_number)
+    if signal_number == signal.SIGSTOP:
+        has_stopped = wait_until(lambda: all(is_stopped(pid) or not is_running(pid) for pid in pids), 30, 0.001)
+        require_setup(has_stopped, f"one of {pids} still runs after SIGSTOP")
 
 
 @contextlib.contextmanager
