@@ -310,6 +310,24 @@ def test_restore_of_killed_network_keeps_log_of_wiped_node(network, tmp_path):
     assert network.read_values() == list(range(10)), "the launch has undone the restore"
 
 
+def test_audit_of_restored_killed_network_reports_loss(start_network, tmp_path):
+    network = start_network('[[faults]]\ntype = "crash"\nvalidators = [3]', validator_count=8)
+    network.save_values(range(3))
+    network.kill_nodes()
+    shutil.copytree(network.directory, tmp_path / "backup")
+    network.start_nodes()
+    network.require_command("heal")
+    height = network.save_values(range(3, 13))[-1]["height"]
+    has_records = wait_until(lambda: network.get_status(role="validators", index=3)["committed_height"] >= height, 60)
+    require_setup(has_records, f"validator 3 did not reach height {height}")
+    network.stop_nodes()
+    shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+    assert network.run_command("audit").returncode == 2
+    network.assert_launch()
+    assert network.read_values() == list(range(3))
+    network.assert_command("audit")
+
+
 @pytest.mark.parametrize("fault", [["gateway_crash"], ["crash", "--validators", 3]], ids=["gateway", "validator"])
 def test_restore_keeps_log_of_wiped_node(start_network, tmp_path, fault):
     network = start_network(validator_count=8)

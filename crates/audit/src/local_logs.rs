@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::anyhow;
 use rayon::prelude::*;
 use wildgate_control::history::MachineHistory;
+use wildgate_control::lock::is_running;
 use wildgate_control::{DataDir, NetworkDescriptor};
 use wildgate_node::receipt_file::read_receipt_height;
 use wildgate_payload::restore_payload;
@@ -93,10 +94,10 @@ impl LocalLogs {
         loop {
             let is_last_attempt = Instant::now() >= deadline;
             let mut logs = Self::open_snapshots(committee, data_dir, descriptor, hostile_validators, notes)?;
-            let was_empty =
-                |head: &&Head| descriptor.supervisor_pid.is_none() && history.was_node_empty(head.owner);
+            let was_empty = |head: &&Head| history.was_node_empty(head.owner);
             if let Some(Head { owner, .. }) =
                 logs.heads.iter().max_by_key(|head| (head.height, !was_empty(head))).filter(was_empty)
+                && (descriptor.supervisor_pid.is_none() || !is_running(data_dir)?)
             {
                 let cause = "as after a restore over the directory; audit it after `wildgate up`";
                 return Err(anyhow!(
