@@ -207,3 +207,13 @@ def test_export_to_empty_output_includes_report(network, tmp_path):
         subprocess.run(command, stdout=output, stderr=output, check=True)
         assert output.tell() == path.stat().st_size, "the file was replaced"
     assert run_process(BINARY, "audit", path).returncode == 0
+
+
+@pytest.mark.parametrize(("link", "descriptor"), [("/dev/stderr", 2), ("/dev/fd/3", 3), ("/proc/$$/fd/3", 3)])
+def test_export_replaces_file_of_descriptor(network, tmp_path, link, descriptor):
+    network.save_records()
+    network.stop_nodes()
+    script = f'exec {descriptor}>"$0"; echo earlier >&{descriptor}; "$@" && echo later >&{descriptor}'
+    command = network.build_command("export")
+    run_process("sh", "-c", script.replace('"$@"', f'"$@" {link}'), path := tmp_path / "output.log", *command)
+    assert path.read_text() == f"earlier\n{network.require_command('export', '-')}later\n"

@@ -1,7 +1,8 @@
 //! `wildgate export`: the verified log, with its proofs, as one file.
 
+use std::fs::File;
 use std::io::{self, BufWriter, Write};
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -71,6 +72,24 @@ fn is_descriptor_link(path: &Path, descriptor: impl AsRawFd) -> bool {
         && open_path.is_ok_and(|open_path| path.canonicalize().ok() == Some(open_path))
 }
 
+/// The descriptor of a regular file that `path` names, as `/dev/fd/3` does, or `/dev/stderr` through another link.
+fn find_linked_descriptor(path: &Path) -> Option<RawFd> {
+    let follow_link = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
+    // A cycle of links is no file.
+    std::iter::successors(path.is_file().then(|| path.to_owned()), follow_link).find_map(|link| {
+        let descriptor = link.file_name()?.to_str()?.parse().ok()?;
+        is_descriptor_link(&link, descriptor).then_some(descriptor)
+    })
+}
+
+/// Writes at the offset of `descriptor` and advances it, which a second `open` of its file would not do.
+#[expect(unsafe_code)]
+fn export_to_descriptor(data_dir: &Path, descriptor: RawFd) -> Result<AuditReport> {
+    // SAFETY: `find_linked_descriptor` found it open, and the process closes no descriptor that it has inherited.
+    let descriptor = unsafe { BorrowedFd::borrow_raw(descriptor) };
+    write_export(data_dir, File::from(descriptor.try_clone_to_owned().context("cannot write the export")?))
+}
+
 /// The report goes to standard error, unless it would end up in a complete export that is named by a link.
 fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
     let report = write_export(arguments.data_dir.get_path(), BlockingStream(io::stdout().lock()))?;
@@ -88,10 +107,12 @@ fn export_to_standard_output(arguments: &Arguments) -> Result<u8> {
 pub fn run_export(arguments: &Arguments) -> ExitCode {
     // Replacing a redirected file would destroy its earlier and later contents.
     if arguments.file != Path::new("-") && !is_descriptor_link(&arguments.file, io::stdout()) {
-        return print_report(
-            arguments.output,
-            export_to_file(arguments.data_dir.get_path(), &arguments.file),
-        );
+        let data_dir = arguments.data_dir.get_path();
+        let result = match find_linked_descriptor(&arguments.file) {
+            Some(descriptor) => export_to_descriptor(data_dir, descriptor),
+            None => export_to_file(data_dir, &arguments.file),
+        };
+        return print_report(arguments.output, result);
     }
     let result = export_to_standard_output(arguments);
     result
