@@ -8,7 +8,8 @@
 **Cause:** The backup has no `receipt.bin` or `owner.json`, so those of the discarded logs remained. Both files come from
 fixes after 0.3.0.
 
-**Fix:** A launch that finds version 1 of `history.json` removes both, also in a copy from `--from`.
+**Fix:** A launch that finds version 1 of `history.json` removes both, also in a copy from `--from`. Before that launch, `audit` and `export`
+still exited with 2, as another model tester showed. They now ignore `receipt.bin` by the same rule.
 
 **Cost:** None.
 

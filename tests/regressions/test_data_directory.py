@@ -508,6 +508,7 @@ def test_restore_over_upgrade_keeps_stale_files(create_network):
         network.save_values([value])
     network.stop_nodes()
     shutil.copytree(backup, network.directory, dirs_exist_ok=True)
+    assert network.run_command("export", "-").returncode == 0
     network.assert_launch()
     network.assert_command("audit")
 

@@ -89,7 +89,10 @@ impl LocalLogs {
         let mut history = read_history(data_dir)?;
         history.has_durable_proofs &= has_all_receipts;
         // The only commit proof behind a receipt can be lost with no vote, so that its log still looks intact.
-        let stored_height = read_receipt_height(data_dir, history.started_nodes.iter().copied())?;
+        let mut stored_height = read_receipt_height(data_dir, history.started_nodes.iter().copied())?;
+        if stored_height > Height(0) && MachineHistory::has_stale_files(data_dir)? {
+            stored_height = Height(0);
+        }
         let (deadline, note_count) = (Instant::now() + PROOF_TIMEOUT, notes.len());
         loop {
             let is_last_attempt = Instant::now() >= deadline;

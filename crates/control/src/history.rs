@@ -147,12 +147,17 @@ impl MachineHistory {
         Ok(Self { format_version: HISTORY_FORMAT_VERSION, ..history })
     }
 
-    /// Releases up to 0.3.0 wrote no file that describes a log. So if one of them wrote the history in `source`, such
-    /// files in `target` remain from before a backup was restored over the directory, and describe other logs.
+    /// Releases up to 0.3.0 wrote no file that describes a log. So if one of them wrote the history in `data_dir`, such
+    /// files remain from before a backup was restored over the directory, and describe other logs.
+    pub fn has_stale_files(data_dir: &DataDir) -> Result<bool> {
+        let history: Self = read_json_up_to_version(&data_dir.get_history_path(), HISTORY_FORMAT_VERSION)?;
+        Ok(history.format_version == 1)
+    }
+
+    /// Removes the stale files of `source` from `target`, which is that directory or its copy.
     pub fn remove_stale_files(source: &DataDir, target: &DataDir) -> Result<()> {
-        let history: Self = read_json_up_to_version(&source.get_history_path(), HISTORY_FORMAT_VERSION)?;
-        if history.format_version == 1 {
-            for node in history.started_nodes {
+        if Self::has_stale_files(source)? {
+            for node in Self::read_from(source)?.started_nodes {
                 for name in [OWNER_FILE_NAME, RECEIPT_FILE_NAME] {
                     remove_file(&target.get_node_dir(node).join(name))?;
                 }
