@@ -1,6 +1,7 @@
 """What a launch accepts as its directory, and when it is ready."""
 
 import fcntl
+import json
 import os
 import shutil
 import subprocess
@@ -41,6 +42,19 @@ def test_down_reports_running_old_release_stopped(create_network):
             assert not wait_until(lambda: command.poll() == 0, 2), "`down` succeeded while the lock was held"
             fcntl.flock(file, fcntl.LOCK_UN)
             assert command.wait() == 0
+
+
+def test_copy_refuses_stored_launch_rollback(start_network, create_network):
+    """Releases up to 0.2.0 accepted a rollback beside `f` hostile validators."""
+    network = start_network('[[faults]]\ntype = "hostile"\nvalidators = [1]\nbehaviors = ["censor"]')
+    network.save_values([0])
+    network.stop_nodes()
+    settings = json.loads((path := network.directory / "settings.json").read_text())
+    settings["scenario"]["faults"].append({"type": "crash", "disk": "rollback", "validators": [0], "duration": "1s"})
+    path.write_text(json.dumps(settings))
+    copy = create_network("copy")
+    copy.assert_launch("--from", network.directory)
+    assert copy.read_values() == [0]
 
 
 def test_single_host_reports_ready_early(create_cluster):

@@ -80,13 +80,14 @@ impl CopySource {
         Ok(Self { settings, history: MachineHistory::read_from(source)?, _lock: lock })
     }
 
-    /// Fails if a copy cannot start with `scenario`.
+    /// Fails if `scenario` has other faults, with which a copy cannot start. The stored ones are accepted as in a
+    /// resume, because an earlier release may have had other limits.
     fn derive_history(&self, scenario: &Scenario) -> Result<MachineHistory> {
         let mut history = self.history.clone();
         if scenario.list_faults() != self.settings.scenario.list_faults() {
             history.lasting.forget_schedule();
+            FaultPlan::new(scenario, history.lasting.clone()).check_launch()?;
         }
-        FaultPlan::new(scenario, history.lasting.clone()).check_launch()?;
         Ok(history)
     }
 }
