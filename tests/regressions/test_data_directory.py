@@ -264,6 +264,28 @@ def test_launch_as_root_locks_out_owner(create_network, public_directory):
     assert owner.read_values() == expected_values
 
 
+@pytest.mark.needs("root", "setpriv")
+@pytest.mark.parametrize("operation", ["wipe", "copy"])
+def test_lost_and_found_fails_wipe_and_copy(create_network, public_directory, operation):
+    prefix = ("setpriv", "--reuid=61003", "--regid=61003", "--clear-groups")
+    network, copy = (
+        create_network(public_directory / name, binary=public_directory / "wildgate", prefix=prefix)
+        for name in ("network", "copy")
+    )
+    network.start_nodes("--validators", 4)
+    network.save_values([0])
+    (path := network.directory / "gateways/0/lost+found").mkdir(0o700)
+    if operation == "wipe":
+        fault_id = network.inject_fault("gateway_crash", disk="wipe")
+        assert list(path.parent.iterdir()) == [path]
+        network.call_control(f"/v1/faults/{fault_id}", method="DELETE")
+        assert wait_until(lambda: network.read_values() == [0], 40), network.get_state()["pending"]
+    else:
+        network.require_command("down")
+        copy.assert_launch("--from", network.directory)
+        assert copy.read_values() == [0]
+
+
 @pytest.mark.needs("root")
 def test_root_resume_cannot_start_private_binary(start_network, public_directory):
     binary = public_directory / "wildgate"

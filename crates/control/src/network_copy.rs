@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use wildgate_node::data_dir::{
     DataDir, PRIVATE_DIRECTORY_MODE, PRIVATE_FILE_MODE, create_directories, fsync_paths, is_present,
-    read_versioned_json, remove_file, write_json_durably,
+    list_directory, read_versioned_json, remove_file, write_json_durably,
 };
 
 use crate::history::MachineHistory;
@@ -22,17 +22,17 @@ use crate::scenario::Scenario;
 use crate::settings::Settings;
 
 /// Adds the new paths to `created`. The copy is writable by its owner only, even if the source is read-only.
-fn copy_tree(source: &Path, target: &Path, created: &mut Vec<PathBuf>) -> io::Result<()> {
+fn copy_tree(source: &Path, target: &Path, created: &mut Vec<PathBuf>) -> Result<()> {
     created.push(target.to_owned());
     if !source.is_dir() {
         let mut file = File::options().write(true).create_new(true).mode(PRIVATE_FILE_MODE).open(target)?;
-        return io::copy(&mut File::open(source)?, &mut file).map(drop);
+        io::copy(&mut File::open(source)?, &mut file)?;
+        return Ok(());
     }
     create_directories(target, PRIVATE_DIRECTORY_MODE)?;
-    fs::read_dir(source)?.try_for_each(|entry| {
-        let name = entry?.file_name();
-        copy_tree(&source.join(&name), &target.join(&name), created)
-    })
+    list_directory(source)?
+        .iter()
+        .try_for_each(|path| copy_tree(path, &target.join(path.strip_prefix(source)?), created))
 }
 
 fn list_static_files(data_dir: &DataDir, settings: &Settings) -> Vec<PathBuf> {
@@ -52,6 +52,7 @@ fn copy_stored_data(source: &DataDir, target: &DataDir, settings: &Settings) -> 
             let parent = to.parent().expect("the path is in the data directory");
             created.push(parent.to_owned());
             create_directories(parent, PRIVATE_DIRECTORY_MODE)
+                .map_err(anyhow::Error::from)
                 .and_then(|()| copy_tree(&from, &to, &mut created))
                 .with_context(|| format!("cannot copy {} to {}", from.display(), to.display()))?;
         }

@@ -17,6 +17,8 @@ use crate::working_directory::enter_directory;
 pub const FORMAT_VERSION: u32 = 1;
 /// In a validator's directory. It only describes the log, and so is no data of its own.
 pub const OWNER_FILE_NAME: &str = "owner.json";
+/// `mkfs` creates it at the root of a volume, where only root can read it.
+const LOST_AND_FOUND_NAME: &str = "lost+found";
 const FSYNC_THREAD_COUNT: usize = 8;
 /// For secrets, and for whatever is locked: a user who can open a file or directory can also lock it.
 pub const PRIVATE_FILE_MODE: u32 = 0o600;
@@ -279,11 +281,12 @@ pub fn is_present(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Empty if `path` does not exist.
+/// Omits `lost+found`. Empty if `path` does not exist.
 pub fn list_directory(path: &Path) -> Result<Vec<PathBuf>> {
     let list_paths = || fs::read_dir(path)?.map(|entry| Ok(entry?.path())).collect();
-    let paths = ignore_not_found(list_paths()).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(paths.unwrap_or_default())
+    let paths: Option<Vec<_>> =
+        ignore_not_found(list_paths()).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(paths.into_iter().flatten().filter(|path| !path.ends_with(LOST_AND_FOUND_NAME)).collect())
 }
 
 /// As `fs::create_dir_all`, with at most the permissions of `mode` under any umask.
@@ -312,10 +315,17 @@ pub fn remove_file(path: &Path) -> Result<()> {
     check_removal(path, fs::remove_file(path))
 }
 
-/// If `path` is a mount point, removes only its entries.
+/// If `path` is a mount point, removes only its entries, except another user's `lost+found`.
 pub fn remove_directory(path: &Path) -> Result<()> {
     match fs::remove_dir_all(path) {
         Err(error) if error.kind() == ErrorKind::ResourceBusy && list_directory(path)?.is_empty() => Ok(()),
+        Err(error)
+            if error.kind() == ErrorKind::PermissionDenied && path.join(LOST_AND_FOUND_NAME).is_dir() =>
+        {
+            let remove_entry =
+                |entry: &PathBuf| if entry.is_dir() { remove_directory(entry) } else { remove_file(entry) };
+            list_directory(path)?.iter().try_for_each(remove_entry)
+        }
         result => check_removal(path, result),
     }
 }
