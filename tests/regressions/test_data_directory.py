@@ -325,6 +325,20 @@ def restore_backup_with_wipe(network, backup_path, fault, stop_network):
     shutil.copytree(backup_path, network.directory, dirs_exist_ok=True)
 
 
+@pytest.mark.open_bug("the launch has undone the restore")
+def test_restore_of_earlier_release_keeps_log_of_wiped_node(network, tmp_path):
+    restore_backup_with_wipe(network, tmp_path / "backup", ["gateway_crash"], network.kill_nodes)
+    remove_empty_nodes_field(network)
+    assert network.launch_nodes().returncode == 0, "the launch has undone the restore, and failed"
+    assert network.read_values() == list(range(10)), "the launch has undone the restore"
+
+
+def remove_empty_nodes_field(network):
+    history = json.loads((path := network.directory / "history.json").read_text())
+    del history["empty_nodes"]
+    path.write_text(json.dumps(history))
+
+
 def convert_to_running_snapshot(network):
     """An atomic snapshot of a running network differs from a killed one only in `liveness.bin`."""
     path = network.directory / "liveness.bin"
@@ -376,9 +390,7 @@ def test_launch_keeps_log_of_node_that_restarted_during_copy(network, create_net
     if resolution == "declaration":
         (copy.directory / "running-copy").touch()
     if resolution == "edited_history":
-        history = json.loads((copy.directory / "history.json").read_text())
-        del history["empty_nodes"]
-        (copy.directory / "history.json").write_text(json.dumps(history))
+        remove_empty_nodes_field(copy)
     with (copy.directory / "gateways/0/chain.log").open("rb") as log:
         # The gateway may not have fetched a later block's payloads, and only a running copy may drop that block.
         error = copy.launch_nodes().stderr
