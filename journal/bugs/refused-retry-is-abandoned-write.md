@@ -7,3 +7,5 @@
   `RetryLost` does not fit, since the refusals before a write's saving attempt would count as its retries.
 - **Cost:** One stored observation per such refusal.
 - **Test:** `test_refused_retry_is_abandoned_write`.
+- **Effect on outages:** The model tester `dealers` found that an app which retries through an outage of 15 s, gives up at the first 503 and exits 20 s later is now inconclusive, and no longer gets `abandoned_write`.
+  This stays: the gateway sees no attempt during its outage, so a correct app whose backoff has grown to 15 s shows it the same requests.
