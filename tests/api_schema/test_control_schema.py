@@ -41,6 +41,8 @@ def test_each_operation_answers_as_documented(tmp_path: Path) -> None:
         document = read_json(f"{descriptor['control_url']}/openapi.json")
         validate(document)
         assert not any(keyword in json.dumps(document) for keyword in ["oneOf", "anyOf", '"uint'])
+        parameters = document["paths"]["/v1/faults"]["delete"]["parameters"]
+        assert [parameter["name"] for parameter in parameters] == ["repeated", "request_id"]
         operations = [
             (method, path, item[method])
             for method in METHOD_ORDER

@@ -102,19 +102,28 @@ impl DocumentBuilder {
             "start_fault",
             "Starts a fault, and answers once it is in force",
         );
+        let description =
+            "Another side of a partition of machines has made this end, so it does not count as a change.";
+        let repeated = json!({"name": "repeated", "in": "query", "description": description, "schema": {"type": "boolean"}});
+        let request_id = json!({
+            "name": "request_id",
+            "in": "query",
+            "description": "The machines of one side count the heals with the same value once.",
+            "schema": {"type": "integer", "format": "int64", "minimum": 0, "maximum": u32::MAX},
+        });
         self.add_operation::<EmptyBody>(
             "delete",
             "/v1/faults",
             "heal_network",
             "Ends all faults and cancels scheduled ones",
-        );
+        )["parameters"] = json!([repeated, request_id]);
         let id = json!({"name": "id", "in": "path", "required": true, "schema": {"type": "integer", "format": "int64"}});
         self.add_operation::<FaultReferenceBody>(
             "delete",
             "/v1/faults/{id}",
             "end_fault",
             "Ends one fault",
-        )["parameters"] = json!([id]);
+        )["parameters"] = json!([id, repeated]);
     }
 
     fn add_test_control_routes(&mut self) {
