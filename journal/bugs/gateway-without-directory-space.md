@@ -8,5 +8,8 @@ Partly open.
 - **Fix.** It tries to create a gateway's directory once per second, and then starts the process.
 - **Open.** Until then no read is answered. A process reaches all of its files through its working directory, so it cannot run without
   one; changing that was not attempted. With an inode for the directory but none for its files, the process exits and needs `heal`.
+- **Rejected by analysis.** A substitute directory on another file system would hold `receipt.bin` and `clocks.bin`, where no audit or later process
+  finds them. Running without one needs optional `ReceiptFile`, `ClockFile` and `LabelPages` files, a refusal of writes until all exist, and
+  a restart once there is space. That has not been built.
 - **Cost.** None.
 - **Tests.** `test_gateway_without_directory_space_stays_failed`; `test_gateway_without_directory_space_refuses_reads` is expected to fail.

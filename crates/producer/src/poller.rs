@@ -13,6 +13,8 @@ use wildgate_types::{Height, ProducerId, ValidatorIndex};
 pub(crate) const INITIAL_POLL_WIDTH: usize = 4;
 /// Limits a hostile validator to one failed pairing check in this time.
 const PENALTY_DURATION: Duration = Duration::from_secs(2);
+/// With its doubling, the second poll follows an idle leader's next commit, and neither interval reaches 1 s.
+const SILENT_LEADER_POLL_INTERVAL: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Default)]
 struct ValidatorState {
@@ -33,6 +35,8 @@ pub(crate) struct ProgressPoller {
     start_time: Duration,
     /// Since the last progress.
     poll_count: u32,
+    /// The last commit came from a validator that does not lead, so the next one may not be pushed either.
+    pub is_leader_silent: bool,
 }
 
 impl ProgressPoller {
@@ -43,6 +47,7 @@ impl ProgressPoller {
             cursor: 0,
             start_time: now,
             poll_count: 0,
+            is_leader_silent: false,
         }
     }
 
@@ -81,6 +86,8 @@ impl ProgressPoller {
     pub fn compute_poll_time(&self, urgent_interval: Option<Duration>) -> Duration {
         // An idle leader commits once per `RETRANSMISSION_INTERVAL`.
         let interval = RETRANSMISSION_INTERVAL * if self.poll_count == 0 { 3 } else { 2 } / 2;
+        let urgent_interval =
+            urgent_interval.or(self.is_leader_silent.then_some(SILENT_LEADER_POLL_INTERVAL));
         let back_off = |urgent: Duration| urgent.saturating_mul(2_u32.saturating_pow(self.poll_count));
         self.start_time + urgent_interval.map_or(interval, back_off).min(interval)
     }

@@ -53,8 +53,12 @@ impl<Reply> Producer<Reply> {
 
     fn verify_report(&mut self, now: Now, sender: ValidatorIndex, progress: Progress) {
         let Progress { committed, sync_info, next_proposal_delay_us } = progress;
+        let previous_height = self.get_height();
         let is_valid = committed.is_none_or(|segment| self.apply_segment(now, segment))
             && self.light_client.apply_sync_info(&sync_info).is_ok();
+        if self.get_height() > previous_height {
+            self.poller.is_leader_silent = next_proposal_delay_us.is_none();
+        }
         self.light_client.record_reporter(sender, next_proposal_delay_us.is_some());
         self.follow_leader(now);
         if !is_valid || self.monitor.check_certificate(now.elapsed, &sync_info.highest_certificate).is_err() {
