@@ -172,6 +172,19 @@ mod tests {
     }
 
     #[test]
+    fn polls_sooner_while_the_leader_is_silent() {
+        let (mut poller, start) = create_connected_poller();
+        assert_eq!(poller.compute_poll_time(None) - start, Duration::from_millis(1_500));
+        poller.is_leader_silent = true;
+        let times = [(); 2].map(|()| {
+            let time = poller.compute_poll_time(None);
+            poller.select_validators(time);
+            (time - start).as_millis()
+        });
+        assert_eq!(times, [400, 1_200]);
+    }
+
+    #[test]
     fn polls_sooner_for_blocks_that_are_known_to_exist() {
         let (mut poller, start) = create_connected_poller();
         let delays = [(); 6].map(|()| {
