@@ -40,7 +40,7 @@ fn removed_network_changes_no_file_of_a_restored_backup() {
         network.submit_bet("after-the-backup");
         let pids = network.read_descriptor().list_pids();
         // The supervisor then notices the removal only after the restore.
-        send_signal(pids[0], Signal::STOP);
+        stop_process(pids[0]);
         network.run_script(&format!(r#"{removal} && cp -a '{backup}/.' "$WILDGATE_DATA_DIR""#));
         let checksums = list_checksums(&network);
         send_signal(pids[0], Signal::CONT);
@@ -73,7 +73,7 @@ fn down_and_up_wait_for_a_network_without_its_lock_files() {
         network.run_successfully(&UP_SMALL);
     }
     let supervisor_pid = network.read_descriptor().supervisor_pid.unwrap();
-    send_signal(supervisor_pid, Signal::STOP);
+    stop_process(supervisor_pid);
     network.run_script("rm -r ./*");
     let output = network.run_command(&UP_SMALL);
     send_signal(supervisor_pid, Signal::CONT);

@@ -250,6 +250,13 @@ pub fn send_signal(pid: u32, signal: rustix::process::Signal) {
     rustix::process::kill_process(rustix::process::Pid::from_raw(pid as i32).unwrap(), signal).unwrap();
 }
 
+/// Sends SIGSTOP and waits for the stop: all threads run until the kernel schedules the one that has the signal.
+#[track_caller]
+pub fn stop_process(pid: u32) {
+    send_signal(pid, rustix::process::Signal::STOP);
+    wait_until("the process is stopped", || read_process_state(pid) == Some('T'));
+}
+
 #[track_caller]
 pub fn wait_for_exit(pids: &[u32]) {
     wait_until("every process has exited", || pids.iter().all(|pid| read_process_state(*pid).is_none()));

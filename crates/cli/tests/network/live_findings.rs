@@ -212,7 +212,7 @@ fn tight_loop_is_a_retry_storm_and_equal_requests_of_many_clients_are_not() {
 fn gateway_that_does_not_answer_leaves_the_requests_unchecked() {
     let network = &TestNetwork::start(&["--validators", "4"]);
     let pid = network.read_descriptor().gateways[0].pid.unwrap();
-    send_signal(pid, rustix::process::Signal::STOP);
+    stop_process(pid);
     let output = network.run_command(&["findings"]);
     send_signal(pid, rustix::process::Signal::CONT);
     assert_eq!(output.status.code(), Some(3), "{}", String::from_utf8_lossy(&output.stdout));
@@ -223,8 +223,7 @@ fn gateway_that_does_not_answer_leaves_the_requests_unchecked() {
 fn gateway_that_does_not_answer_at_the_stop_counts_as_unchecked() {
     let network = TestNetwork::start(&["--validators", "4"]);
     let pid = network.read_descriptor().gateways[0].pid.unwrap();
-    send_signal(pid, rustix::process::Signal::STOP);
-    wait_until("the gateway is stopped", || read_process_state(pid) == Some('T'));
+    stop_process(pid);
     network.run_successfully(&["down"]);
     let stored = std::fs::read(network.get_data_dir().join("logs/observations/findings.json")).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&stored).unwrap()["unchecked_request_count"], 1);
