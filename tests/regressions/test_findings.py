@@ -462,7 +462,7 @@ def send_bets_to_paused_gateway(run, pipelined_bytes=b""):
     run.inject_fault("beacon_stall")
     for key in map(str, range(4)):
         with open_connection(run.get_url(index=2)) as connection:
-            os.kill(run.get_pid(index=2), signal.SIGSTOP)
+            send_signal([run.get_pid(index=2)], signal.SIGSTOP)
             try:
                 body = json.dumps({"records": [BET | {"key": key}]})
                 connection.request("POST", "/v1/records", body, run.build_headers("write_token"))
@@ -517,7 +517,7 @@ def test_pipelined_bets_follow_the_start_of_a_pause(start_run, is_chunked, is_la
         if is_late:
             run.save_draw("spin")
             time.sleep(3)
-        os.kill(run.get_pid(index=1), signal.SIGSTOP)
+        send_signal([run.get_pid(index=1)], signal.SIGSTOP)
         try:
             time.sleep(0.1)
             connection.sock.sendall(2 * encode_bet_request(run, is_chunked))
@@ -597,7 +597,7 @@ def test_pause_hides_arrival_of_single_bet(start_run, is_chunked, is_late):
     run.inject_fault("beacon_stall")
     with open_connection(run.get_url(index=1)) as connection:
         connection.connect()
-        os.kill(run.get_pid(index=1), signal.SIGSTOP)
+        send_signal([run.get_pid(index=1)], signal.SIGSTOP)
         try:
             time.sleep(0.1)
             if is_late:
@@ -922,11 +922,11 @@ def test_false_retry_storm_after_failover_to_silent_gateway(start_run):
     time.sleep(5)
     supervisor_pid = run.descriptor["supervisor_pid"]
     # No inquiry collects the answers before the gateway is paused.
-    os.kill(supervisor_pid, signal.SIGSTOP)
+    send_signal([supervisor_pid], signal.SIGSTOP)
     try:
         for _ in range(12):
             run.save_records(key="bet", index=1)
-        os.kill(run.get_pid(index=1), signal.SIGSTOP)
+        send_signal([run.get_pid(index=1)], signal.SIGSTOP)
     finally:
         os.kill(supervisor_pid, signal.SIGCONT)
     try:
