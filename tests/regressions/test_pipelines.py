@@ -270,7 +270,6 @@ def test_replacement_reuses_ended_id(start_cluster, options):
 
 
 @pytest.mark.needs("root", "nft")
-@pytest.mark.open_bug("the healed fault is in force")
 def test_end_lost_via_rebooted_machine(start_cluster):
     cluster = start_cluster(5, '[[faults]]\ntype = "refuse_write"\nkey = "a"', validator_count=5, has_namespaces=True)
     machines = cluster.machines

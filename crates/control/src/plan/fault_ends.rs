@@ -62,6 +62,28 @@ impl FaultEnds {
     }
 }
 
+/// The ends and heals of a discarded plan, with the launch to which they apply.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct LaunchEnds {
+    term: u64,
+    last_launch_id: FaultId,
+    ends: FaultEnds,
+    heal_count: u64,
+    heal_request_ids: Vec<u32>,
+}
+
+impl LaunchEnds {
+    /// Keeps only the higher term, since a plan of the lower one cannot win again.
+    fn merge_from(&mut self, mut other: Self) {
+        if (other.term, other.heal_count) > (self.term, self.heal_count) {
+            std::mem::swap(self, &mut other);
+        }
+        if other.term == self.term {
+            self.ends.insert_ends(other.ends.0);
+        }
+    }
+}
+
 impl FaultPlan {
     /// As `heal_all`, but raises `heal_count` once per `request_id`. A client repeats a heal on every machine of another
     /// side, and a merge takes a higher count for a heal that the winning side has missed.
@@ -81,9 +103,22 @@ impl FaultPlan {
     /// Ends the faults that commands have ended in `discarded`, and after a `heal` there the schedule. The version
     /// stays, because every machine does the same.
     pub(super) fn merge_ends(&mut self, discarded: Self) {
+        let Self { version, last_launch_id, ends, heal_count, heal_request_ids, pending_ends, .. } =
+            discarded;
+        let latest_ends =
+            LaunchEnds { term: version.term, last_launch_id, ends, heal_count, heal_request_ids };
+        for launch_ends in pending_ends.into_iter().chain([latest_ends]) {
+            if self.version.term == 0 && launch_ends.term > 0 {
+                self.pending_ends.get_or_insert_default().merge_from(launch_ends.clone());
+            }
+            self.apply_ends(launch_ends);
+        }
+    }
+
+    fn apply_ends(&mut self, discarded: LaunchEnds) {
         // Each launch numbers its initial faults from 1, and starts them again. All later ids are unique.
         let has_same_launch_faults = self.last_launch_id == discarded.last_launch_id
-            && [0, self.version.term].contains(&discarded.version.term);
+            && [0, self.version.term].contains(&discarded.term);
         let last_launch_id = self.last_launch_id.max(discarded.last_launch_id);
         let FaultEnds(mut ends) = discarded.ends;
         ends.retain(|id, _| has_same_launch_faults || *id > last_launch_id);

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use wildgate_types::ValidatorIndex;
 
 pub use self::app_activity::AppCounters;
-use self::fault_ends::FaultEnds;
+use self::fault_ends::{FaultEnds, LaunchEnds};
 pub use self::lasting::{Adoption, LastingState};
 pub use self::launch_faults::READY_TIMEOUT;
 pub use self::majority::MajorityCount;
@@ -127,6 +127,8 @@ pub struct FaultPlan {
     /// The scenario's `hostile` faults that a command has ended early.
     pub healed_hostility: Vec<FaultRecord>,
     ends: FaultEnds,
+    /// In term 0, the ends of the outdated plans that this one has replaced. Their launch may still be running.
+    pending_ends: Option<LaunchEnds>,
     last_id: FaultId,
     /// The highest id of a fault that started at launch.
     last_launch_id: FaultId,
@@ -259,7 +261,7 @@ impl FaultPlan {
         }
         if let Some(machine) = coordinator.filter(|_| self.version.term == 0) {
             self.version = PlanVersion { term: majority_version.term + 1, machine, ..self.version };
-            self.is_provisional = false;
+            (self.is_provisional, self.pending_ends) = (false, None);
         }
     }
 

@@ -362,6 +362,33 @@ fn restarted_majority_starts_the_launch_faults_that_an_outdated_minority_has_hea
 }
 
 #[test]
+fn ends_of_outdated_minorities_reach_the_running_plan_through_restarted_machines() {
+    for (is_heal, has_next_term) in [(false, false), (true, false), (false, true), (true, true)] {
+        let (scenario, mut majority) = create_plan_with_launch_fault();
+        let (mut minority, unchanged) = (majority.clone(), majority.clone());
+        if is_heal {
+            minority.heal_all();
+        } else {
+            assert!(minority.end_fault(1) && minority.end_fault(2));
+        }
+        let id = start_stall(&mut majority, &scenario, 0);
+        majority.version.record_change(0, 9_000);
+        majority.record_majority(majority.version, Some(0));
+        let [mut first, mut second, mut next] =
+            [(); 3].map(|()| resume_plan(&scenario, majority.lasting.clone()));
+        assert!(!first.merge_from(minority) && !first.merge_from(unchanged) && !second.merge_from(first));
+        if has_next_term {
+            next.record_majority(next.version, Some(0));
+            assert_merged_ids(&next, &second, &[1]);
+        } else {
+            assert_merged_ids(&majority, &second, &[id]);
+            majority.merge_from(second);
+            assert_eq!(majority.heal_count, u64::from(is_heal));
+        }
+    }
+}
+
+#[test]
 fn heals_that_are_repeated_in_a_random_order_count_once() {
     for seed in 0..100 {
         let mut generator = StdRng::seed_from_u64(seed);
