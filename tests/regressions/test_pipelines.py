@@ -287,7 +287,6 @@ def test_end_lost_via_rebooted_machine(start_cluster):
 
 
 @pytest.mark.needs("root", "nft")
-@pytest.mark.open_bug("the side with fewer changes won")
 def test_fewer_changes_win_even_partition(start_cluster):
     cluster = start_cluster(2, validator_count=4, has_namespaces=True)
     coordinator = find_coordinator(cluster)
@@ -295,6 +294,10 @@ def test_fewer_changes_win_even_partition(start_cluster):
     time.sleep(3)
     cluster.set_partition([follower])
     time.sleep(6)
+    is_detected = wait_until(
+        lambda: any(node["process"] == "unreachable" for node in coordinator.get_state()["validators"]), 60
+    )
+    require_setup(is_detected, "the coordinator has not detected the partition")
     expected_ids = [follower.inject_fault("refuse_write", key=key, duration="600s") for key in "abcde"]
     coordinator.inject_fault("refuse_write", key="z", duration="600s")
     end_partition(cluster)

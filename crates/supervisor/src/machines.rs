@@ -106,7 +106,8 @@ pub(crate) struct MachineLinks {
     confirmed_height: Height,
     /// The confirmed height at the latest `start_catch_up` on any machine.
     pub catch_up_height: Height,
-    /// When this machine last sent a plan that machines with more than half of the validators answered.
+    /// When this machine last sent a plan that machines with more than half of the validators answered. It is 0 once
+    /// that majority is silent, as on a former follower, so that it favors no side of an even partition.
     pub majority_clock_ms: u64,
     /// No deferred loss of the plan has started after this time.
     pub deferral_time: Instant,
@@ -429,6 +430,9 @@ impl Supervisor {
                 replacements,
             }) = response
             else {
+                if state.links.is_in_minority(self.get_settings()) {
+                    state.links.majority_clock_ms = 0;
+                }
                 return;
             };
             remote.statuses = statuses.into_iter().collect();
