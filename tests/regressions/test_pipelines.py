@@ -305,7 +305,6 @@ def test_fewer_changes_win_even_partition(start_cluster):
 
 
 @pytest.mark.needs("root", "nft")
-@pytest.mark.open_bug("the scheduled fault is in force")
 def test_scheduled_fault_has_two_ids(start_cluster):
     cluster = start_cluster(3, '[[faults]]\ntype = "refuse_write"\nat = "12s"', validator_count=6, has_namespaces=True)
     cluster.set_partition(cluster.machines[:1])

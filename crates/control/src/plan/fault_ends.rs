@@ -1,14 +1,31 @@
 //! Keeps a fault that a command has ended from returning with the plan of another side of a partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{FaultPlan, MAX_ACTIVE_FAULT_COUNT};
+use super::{ActiveFault, FaultPlan, MAX_ACTIVE_FAULT_COUNT};
 use crate::fault::{FaultId, FaultRecord};
 
 /// Bounds the number of concurrent heals whose repeats are recognized.
 const MAX_HEAL_REQUEST_COUNT: usize = 64;
+
+/// One start of a scenario's fault. Each side of a partition gives it another id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct ScheduledStart {
+    /// The schedule starts again in each term.
+    term: u64,
+    schedule_index: usize,
+    scheduled_ms: Option<u64>,
+}
+
+impl ActiveFault {
+    /// `None` for a fault from the control API, and in term 0, which identifies no launch.
+    fn get_scheduled_start(&self, term: u64) -> Option<ScheduledStart> {
+        let schedule_index = self.schedule_index.filter(|_| term > 0)?;
+        Some(ScheduledStart { term, schedule_index, scheduled_ms: self.record.scheduled_ms })
+    }
+}
 
 /// The later of two ends of one id is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -17,6 +34,8 @@ struct FaultEnd {
     /// Distinguishes the fault from one with the same id: a replacement can issue an id that its predecessor issued
     /// in a minority. `None` if the fault was not in force where it was ended.
     start_unix_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    scheduled_start: Option<ScheduledStart>,
 }
 
 impl FaultEnd {
@@ -34,18 +53,27 @@ impl FaultEnds {
         self.0.values().max().map_or(0, |end| end.sequence + 1)
     }
 
-    pub(super) fn record_ends<'a>(&mut self, records: impl Iterator<Item = &'a FaultRecord>) {
+    pub(super) fn record_ends<'a>(&mut self, faults: impl Iterator<Item = &'a ActiveFault>, term: u64) {
         let sequence = self.compute_next_sequence();
-        self.insert_ends(
-            records
-                .map(|record| (record.id, FaultEnd { sequence, start_unix_ms: Some(record.start_unix_ms) })),
-        );
+        self.insert_ends(faults.map(|active| {
+            let (start_unix_ms, scheduled_start) =
+                (Some(active.record.start_unix_ms), active.get_scheduled_start(term));
+            (active.record.id, FaultEnd { sequence, start_unix_ms, scheduled_start })
+        }));
     }
 
-    /// As `record_ends`, without the fault's record. An earlier end of `id` keeps its `start_unix_ms`.
+    /// As `record_ends`, without the fault's record. An earlier end of `id` changes only its `sequence`.
     pub(super) fn record_id_end(&mut self, id: FaultId) {
-        let start_unix_ms = self.0.get(&id).and_then(|end| end.start_unix_ms);
-        self.insert_ends([(id, FaultEnd { sequence: self.compute_next_sequence(), start_unix_ms })]);
+        let (start_unix_ms, scheduled_start) =
+            self.0.get(&id).map_or((None, None), |end| (end.start_unix_ms, end.scheduled_start));
+        self.insert_ends([(
+            id,
+            FaultEnd { sequence: self.compute_next_sequence(), start_unix_ms, scheduled_start },
+        )]);
+    }
+
+    fn has_end_of(&self, record: &FaultRecord) -> bool {
+        self.0.get(&record.id).is_some_and(|end| end.matches_record(record))
     }
 
     /// Evicts the oldest ends beyond the number that one `heal` can cause.
@@ -103,6 +131,13 @@ impl FaultPlan {
     /// Ends the faults that commands have ended in `discarded`, and after a `heal` there the schedule. The version
     /// stays, because every machine does the same.
     pub(super) fn merge_ends(&mut self, discarded: Self) {
+        // This side may have ended the other side's id of a scheduled fault.
+        let ended_faults = discarded.active.iter().filter(|active| {
+            active.record.id > discarded.last_launch_id && self.ends.has_end_of(&active.record)
+        });
+        self.end_scheduled_starts(
+            ended_faults.filter_map(|active| active.get_scheduled_start(discarded.version.term)).collect(),
+        );
         let Self { version, last_launch_id, ends, heal_count, heal_request_ids, pending_ends, .. } =
             discarded;
         let latest_ends =
@@ -115,20 +150,28 @@ impl FaultPlan {
         }
     }
 
+    fn end_scheduled_starts(&mut self, starts: BTreeSet<ScheduledStart>) {
+        let term = self.version.term;
+        self.end_early(|active| {
+            active.get_scheduled_start(term).is_some_and(|start| starts.contains(&start))
+        });
+    }
+
     fn apply_ends(&mut self, discarded: LaunchEnds) {
         // Each launch numbers its initial faults from 1, and starts them again. All later ids are unique.
         let has_same_launch_faults = self.last_launch_id == discarded.last_launch_id
             && [0, self.version.term].contains(&discarded.term);
         let last_launch_id = self.last_launch_id.max(discarded.last_launch_id);
-        let FaultEnds(mut ends) = discarded.ends;
-        ends.retain(|id, _| has_same_launch_faults || *id > last_launch_id);
-        self.ends.insert_ends(ends.clone());
+        let mut ends = discarded.ends;
+        ends.0.retain(|id, _| has_same_launch_faults || *id > last_launch_id);
+        self.ends.insert_ends(ends.0.clone());
         // This renews the sequence numbers, so an end is not evicted before it reaches the other copies of this plan.
-        self.end_early(|record| ends.get(&record.id).is_some_and(|end| end.matches_record(record)));
+        self.end_early(|active| ends.has_end_of(&active.record));
+        self.end_scheduled_starts(ends.0.values().filter_map(|end| end.scheduled_start).collect());
         if has_same_launch_faults && discarded.heal_count > self.heal_count {
             self.heal_count = discarded.heal_count;
             self.heal_request_ids = discarded.heal_request_ids;
-            self.end_early(|record| record.is_from_scenario);
+            self.end_early(|active| active.record.is_from_scenario);
             self.cancel_schedule();
         }
     }

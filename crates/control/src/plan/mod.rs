@@ -380,7 +380,7 @@ impl FaultPlan {
         if !self.is_known_id(id) {
             return false;
         }
-        self.end_early(|record| record.id == id);
+        self.end_early(|active| active.record.id == id);
         // The fault may be in force only on another side of a partition.
         self.ends.record_id_end(id);
         true
@@ -400,9 +400,9 @@ impl FaultPlan {
         }
     }
 
-    fn end_early(&mut self, is_selected: impl Fn(&FaultRecord) -> bool) {
-        let ended_faults: Vec<_> = self.active.extract_if(.., |active| is_selected(&active.record)).collect();
-        self.ends.record_ends(ended_faults.iter().map(|ended| &ended.record));
+    fn end_early(&mut self, is_selected: impl Fn(&ActiveFault) -> bool) {
+        let ended_faults: Vec<_> = self.active.extract_if(.., |active| is_selected(active)).collect();
+        self.ends.record_ends(ended_faults.iter(), self.version.term);
         for ended in ended_faults {
             let is_known = self.healed_hostility.iter().any(|record| record.fault == ended.record.fault);
             if ended.record.is_from_scenario

@@ -299,6 +299,27 @@ fn heal_on_the_losing_side_cancels_the_schedule_and_keeps_later_requests() {
 }
 
 #[test]
+fn end_of_a_scheduled_fault_applies_to_the_same_start_in_the_same_term() {
+    let faults = json!([{"type": "refuse_read", "at": "1s"}, {"type": "refuse_write", "at": "1s"}]);
+    let scenario = parse_scenario(json!({"validators": 7, "faults": faults}));
+    let start_schedule = |mut plan: FaultPlan, machine| {
+        plan.ready_clock_ms = Some(0);
+        plan.record_majority(plan.version, Some(0));
+        plan.record_majority(plan.version, Some(0));
+        plan.fire_due(&scenario, Moment { clock_ms: 1_000, machine, machine_count: 2, ..Moment::default() });
+        plan.version.record_change(machine, 0);
+        plan
+    };
+    let [mut loser, winner] = [0, 1].map(|machine| start_schedule(create_ready_plan(&scenario), machine));
+    let mut ended = winner.clone();
+    assert!(ended.end_fault(2));
+    assert_merged_ids(&ended, &loser, &[5]);
+    assert!(loser.end_fault(2));
+    assert_merged_ids(&winner, &loser, &[5]);
+    assert_merged_ids(&start_schedule(resume_plan(&scenario, winner.lasting), 1), &loser, &[7, 9]);
+}
+
+#[test]
 fn ends_on_a_restarted_machine_apply_to_the_running_plan() {
     let (scenario, running) = create_plan_with_launch_fault();
     let mut restarted = resume_plan(&scenario, running.lasting.clone());
