@@ -407,6 +407,14 @@ def test_timed_fault_waits_for_unaffected_process(network, stopped_role, fault):
     assert time.monotonic() - start_time < 10
 
 
+def test_unaffected_stopped_process_expires_timed_fault(network):
+    network.inject_fault("beacon_stall", duration="3s")
+    send_signal([network.get_pid("operators", 0)], signal.SIGSTOP)
+    require_setup(wait_until(lambda: not list_fault_ids(network), 60), "beacon_stall has not expired")
+    network.require_command("fault", "refuse_write", "--duration", "60s")
+    assert network.write_records().status == 429, "the fault is not in force"
+
+
 def test_timed_fault_starts_after_heal(network):
     send_signal([network.get_pid()], signal.SIGSTOP)
     with ThreadPoolExecutor() as executor:

@@ -218,14 +218,10 @@ impl Supervisor {
     }
 
     /// Puts the new fault `id` in force, and returns it if its change of disks is still deferred.
-    async fn apply_new_fault(
-        self: &Arc<Self>,
-        id: FaultId,
-        has_duration: bool,
-    ) -> Result<Option<FaultRecord>> {
+    async fn apply_new_fault(self: &Arc<Self>, id: FaultId, fault: &Fault) -> Result<Option<FaultRecord>> {
         let apply_plan = async || {
-            if has_duration {
-                tokio::join!(self.apply_plan(), self.replicate_to_responsive_machines()).0
+            if fault.duration.is_some() {
+                tokio::join!(self.apply_fault_locally(fault), self.replicate_to_responsive_machines()).0
             } else {
                 self.apply_plan_everywhere().await
             }
@@ -235,7 +231,7 @@ impl Supervisor {
         apply_plan().await?;
         if was_deferred {
             self.protect_recovery();
-            self.apply_plan().await?;
+            self.apply_fault_locally(fault).await?;
             if find_deferred().is_none() {
                 apply_plan().await?;
             }
@@ -362,7 +358,7 @@ async fn start_fault(
         .map_err(create_server_problem)?
         .map_err(|error| Problem::new(StatusCode::UNPROCESSABLE_ENTITY, error))?;
     let replacement_count = supervisor.count_replacements();
-    let deferred = supervisor.apply_new_fault(id, has_duration).await.map_err(|error| {
+    let deferred = supervisor.apply_new_fault(id, &fault).await.map_err(|error| {
         // The caller gets no id with which to end the fault.
         supervisor.change_plan(|plan, _| plan.end_fault(id));
         supervisor.spawn_replication();

@@ -484,7 +484,7 @@ impl Supervisor {
         }
         if waits_for_nodes {
             // One stopped process must not make the whole machine unreachable.
-            self.apply_plan_until(NodeStatus::has_applied_or_is_blocked).await?;
+            self.apply_plan_until(|_, status, revision| status.has_applied_or_is_blocked(revision)).await?;
         } else {
             self.send_directives()?;
         }

@@ -394,23 +394,27 @@ impl Supervisor {
 
     /// Returns once the plan is in force on this machine and `network.json` has the new pids.
     pub(crate) async fn apply_plan(&self) -> Result<()> {
-        self.apply_plan_until(NodeStatus::has_applied).await
+        self.apply_plan_until(|_, status, revision| status.has_applied(revision)).await
     }
 
-    /// As `apply_plan`, but waits for each node only until `is_done` holds for its status and its directive's revision.
-    pub(crate) async fn apply_plan_until(&self, is_done: fn(&NodeStatus, u64) -> bool) -> Result<()> {
+    /// As `apply_plan`, but waits for each node only until `is_done` holds for it, its status and its directive's revision.
+    pub(crate) async fn apply_plan_until(
+        &self,
+        is_done: impl Fn(Peer, &NodeStatus, u64) -> bool,
+    ) -> Result<()> {
         self.send_directives()?;
         self.environment.status_changed.notify_one();
         self.wait_for_directives(is_done).await?;
         self.send_directives()
     }
 
-    async fn wait_for_directives(&self, is_done: fn(&NodeStatus, u64) -> bool) -> Result<()> {
+    async fn wait_for_directives(&self, is_done: impl Fn(Peer, &NodeStatus, u64) -> bool) -> Result<()> {
+        let is_done = &is_done;
         let wait_for_node = |(&identity, node): (&Peer, &LocalNode)| {
             let (revision, mut status) =
                 (node.handle.directive.borrow().revision, node.handle.status.clone());
             async move {
-                let is_in_force = status.wait_for(|status| is_done(status, revision));
+                let is_in_force = status.wait_for(|status| is_done(identity, status, revision));
                 tokio::time::timeout(ACKNOWLEDGEMENT_TIMEOUT, is_in_force).await.is_err().then_some(identity)
             }
         };
@@ -450,7 +454,7 @@ impl Supervisor {
                 directive.is_graceful_stop = !is_temporary;
             });
         }
-        let mut result = self.wait_for_directives(NodeStatus::has_applied).await;
+        let mut result = self.wait_for_directives(|_, status, revision| status.has_applied(revision)).await;
         self.phase.send_replace(LifecyclePhase::Stopped);
         if !is_temporary && (has_descriptor || self.state.lock().history.was_ready) {
             let state = &mut *self.state.lock();

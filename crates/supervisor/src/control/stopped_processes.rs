@@ -55,6 +55,19 @@ impl Supervisor {
         Ok(())
     }
 
+    /// As `apply_plan`. If `fault` has a duration, this skips the stopped processes that it does not need, which may
+    /// have an earlier directive to acknowledge.
+    pub(super) async fn apply_fault_locally(&self, fault: &Fault) -> Result<()> {
+        self.apply_plan_until(|identity, status, revision| {
+            if fault.duration.is_none() || may_need_acknowledgement(fault, identity) {
+                status.has_applied(revision)
+            } else {
+                status.has_applied_or_is_blocked(revision)
+            }
+        })
+        .await
+    }
+
     /// Waits for the stopped processes that have not acknowledged their directives.
     pub(super) async fn wait_for_blocked_processes(&self, command_time: Instant) {
         let is_blocked = |_, status: &NodeStatus| {
