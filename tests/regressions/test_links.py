@@ -58,9 +58,10 @@ def test_backlog_never_drains_slow_uplink(stack, create_cluster):
     time.sleep(10)
     cluster.inject_fault("pause", validators=list(range(40)))
     time.sleep(20)
-    cluster.require_command("heal")
 
+    # The leader may already have most of the backlog, and commit it before `heal` returns.
     start_time, start_count = time.monotonic(), cluster.get_status()["record_count"]
+    cluster.require_command("heal")
     time.sleep(100)
     records_per_s = (cluster.get_status()["record_count"] - start_count) / (time.monotonic() - start_time)
     assert records_per_s >= 5_000

@@ -28,7 +28,7 @@ const MAX_SLACK: f64 = 3.0;
 /// What the deadline needs to know of an uncommitted batch.
 #[derive(Clone, Copy, Debug)]
 pub struct PendingBatch {
-    /// When its first record arrived.
+    /// When its first record arrived, not counting a wait for the window or behind an earlier upload.
     pub start_time: Duration,
     /// The weighted size of the uncommitted batches when it was sent to the current leader, its own included.
     pub backlog_bytes: usize,

@@ -116,6 +116,18 @@ impl<Attachment> BatchStream<Attachment> {
         self.in_flight.iter_mut().for_each(|sent| sent.pending.backlog_bytes = backlog_bytes);
     }
 
+    /// Raises the start time of each batch after the oldest that is among the last `unsent_bytes` for the leader, since its wait
+    /// for the uplink is not the leader's. Returns the unsent bytes of the oldest batch.
+    pub fn postpone_unsent_batches(&mut self, mut unsent_bytes: usize, start_time: Duration) -> usize {
+        for sent in self.in_flight.iter_mut().skip(1).rev() {
+            if unsent_bytes > 0 {
+                sent.pending.start_time = sent.pending.start_time.max(start_time);
+            }
+            unsent_bytes = unsent_bytes.saturating_sub(sent.encoded_bytes);
+        }
+        unsent_bytes
+    }
+
     /// Whether a leader will accept one more batch.
     pub fn is_window_open(&self) -> bool {
         self.phase == ProducerPhase::Active

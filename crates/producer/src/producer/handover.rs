@@ -17,9 +17,11 @@ impl<Reply> Producer<Reply> {
             return;
         };
         let unsent_bytes = count_unsent_bytes(leader.into());
-        let later_bytes = self.stream.list_in_flight().skip(1).map(|sent| sent.encoded_bytes).sum();
+        // A deadline allows for a block interval between a batch's first record and its departure.
+        let start_time = now.elapsed.saturating_sub(self.monitor.get_block_interval());
+        let oldest_bytes = self.stream.postpone_unsent_batches(unsent_bytes, start_time);
         self.delivery.record_unsent_bytes(now.elapsed, unsent_bytes);
-        self.monitor.transfer.record_unsent_bytes(now.elapsed, unsent_bytes.saturating_sub(later_bytes));
+        self.monitor.transfer.record_unsent_bytes(now.elapsed, oldest_bytes);
     }
 
     /// Before a handover that may take long: the validators must allow for it, and the leader must start its view meanwhile.

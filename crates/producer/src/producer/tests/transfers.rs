@@ -194,3 +194,22 @@ fn commit_after_a_fast_upload_withdraws_the_transfer_notice_and_the_next_turn_ha
         []
     );
 }
+
+#[test]
+fn wait_behind_an_earlier_upload_does_not_count_against_the_leader() {
+    let interval_counts = [0, 1].map(|unsent_bytes| {
+        let mut fixture = Fixture::start_active();
+        let [first_header, _] = [(); 2].map(|()| fixture.send_requests(&[1]));
+        fixture.now.elapsed += COPY_TIME;
+        fixture.producer.sample_upload(fixture.now, |_| unsent_bytes);
+        for envelope in fixture.commit_batches(vec![first_header]).messages {
+            let Message::Probe(probe) = envelope.message else { continue };
+            for sender in 0..4 {
+                fixture.deliver_probe_status(sender, probe.view, probe.probe_id, ProbeStatus::default());
+            }
+        }
+        let (turn_time, _) = fixture.run_turn(MAX_TURN_TIME, |_| build_upload_state(Duration::ZERO));
+        turn_time.as_millis() / INTERVAL.as_millis()
+    });
+    assert_eq!(interval_counts, [0, 2]);
+}
