@@ -120,6 +120,22 @@ def test_restore_keeps_stale_readings(tmp_path, start_network):
     assert_late_draw(network, network.write_records([build_draw("known", public_round)], query="?allow_late=true"))
 
 
+@pytest.mark.open_bug("a draw on a known value is not late")
+def test_restore_reopens_on_demand_round(tmp_path, start_network):
+    network = start_network('beacon_mode = "on_demand"')
+    network.stop_nodes()
+    shutil.copytree(network.directory, tmp_path / "backup")
+    draws = []
+    for _ in range(2):
+        shutil.copytree(tmp_path / "backup", network.directory, dirs_exist_ok=True)
+        network.start_nodes()
+        draws.append(network.get_draw(network.save_draw("hand"), 30))
+        require_setup(draws[-1]["status"] == "ready", f"the draw is not ready: {draws[-1]}")
+        network.stop_nodes()
+
+    assert draws[1]["late"] or draws[1]["round"] > draws[0]["round"], "a draw on a known value is not late"
+
+
 @pytest.fixture
 def clock_path(tmp_path):
     set_clock_offset(tmp_path / "clock", 0)
