@@ -63,8 +63,27 @@ pub(crate) struct FindingState {
     direct_read_counts: tokio::sync::Mutex<BTreeMap<Peer, u64>>,
     /// The ready gateways that did not answer the last inspection.
     silent_gateway_count: AtomicUsize,
-    /// When a request last reported the app's exit; `None` if the app has lost a receipt since.
-    exit_time: Mutex<Option<Instant>>,
+    /// The last report of the app's exit; `None` if the app has lost a receipt since.
+    app_exit: Mutex<Option<AppExit>>,
+}
+
+struct AppExit {
+    time: Instant,
+    /// The lowest upper bound of `time` on each node's clock. An answer's bound exceeds it by the inquiry's latency.
+    bounds_unix_ms: BTreeMap<Peer, u64>,
+}
+
+impl AppExit {
+    /// Returns whether `answer`, to an inquiry sent after `inquiry_time`, has an attempt that started after the exit.
+    fn add_answer(&mut self, node: Peer, inquiry_time: Instant, answer: &InquiryAnswer) -> bool {
+        let Some(exit_age) = inquiry_time.checked_duration_since(self.time) else { return false };
+        let known_unix_ms = self.bounds_unix_ms.entry(node).or_insert(u64::MAX);
+        let bound_unix_ms = answer.unix_ms.saturating_sub(exit_age.as_millis() as u64).min(*known_unix_ms);
+        if answer.clock_unix_ms.is_some() {
+            *known_unix_ms = bound_unix_ms;
+        }
+        has_attempt_after(answer, bound_unix_ms)
+    }
 }
 
 impl FindingState {
@@ -77,7 +96,7 @@ impl FindingState {
             inspector_id: RandomState::new().hash_one(0),
             direct_read_counts: Default::default(),
             silent_gateway_count: 0.into(),
-            exit_time: Mutex::default(),
+            app_exit: Mutex::default(),
         }
     }
 }
@@ -114,11 +133,10 @@ fn is_stopped_gateway(node: &NodeState) -> bool {
     node.role == Role::Gateway && matches!(node.process, ProcessState::Crashed | ProcessState::Failed)
 }
 
-/// Whether `answer` has an attempt that started less than `age` before it.
-fn has_recent_attempt(answer: &InquiryAnswer, age: Duration) -> bool {
+fn has_attempt_after(answer: &InquiryAnswer, unix_ms: u64) -> bool {
     answer.observations.iter().any(|(_, observation)| match observation {
         Observation::ReceiptLost { attempt, .. } | Observation::RetryLost { attempt, .. } => {
-            Duration::from_millis(answer.unix_ms.saturating_sub(attempt.start_unix_ms)) < age
+            attempt.start_unix_ms > unix_ms
         }
         _ => false,
     })
@@ -206,7 +224,7 @@ impl Supervisor {
         includes_old: bool,
     ) -> InquiryProgress {
         let probes = self.findings.inspector.lock().list_probes(includes_old);
-        let (start_time, exit_age) = (Instant::now(), Duration::from_millis(self.get_exit_age_ms(true)));
+        let start_time = Instant::now();
         let log_reader = nodes.iter().position(|node| is_ready_gateway(node));
         let ask_node = async |(index, node): (usize, &&NodeState)| {
             let identity = node.role.to_identity(node.index);
@@ -236,10 +254,7 @@ impl Supervisor {
             let Some(result) = results.next().flatten() else { return true };
             let result = result.map(|(inquiry, answer)| {
                 direct_read_counts.insert(identity, count_direct_reads(node));
-                if has_recent_attempt(&answer, exit_age) {
-                    // A later report of the exit stays.
-                    self.findings.exit_time.lock().take_if(|time| *time < start_time);
-                }
+                self.findings.app_exit.lock().take_if(|exit| exit.add_answer(identity, start_time, &answer));
                 let InquiryProgress { has_news, has_backlog } =
                     inspector.apply_answer(identity, &inquiry, answer);
                 progress.has_news |= has_news;
@@ -283,7 +298,7 @@ impl Supervisor {
     }
 
     fn get_exit_age_ms(&self, is_final: bool) -> u64 {
-        let exit_time = self.findings.exit_time.lock().filter(|_| is_final);
+        let exit_time = self.findings.app_exit.lock().as_ref().map(|exit| exit.time).filter(|_| is_final);
         exit_time.map_or(0, |time| time.elapsed().as_millis() as u64)
     }
 
@@ -327,7 +342,8 @@ impl Supervisor {
         is_final: bool,
     ) -> Vec<FindingList> {
         if is_final {
-            *self.findings.exit_time.lock() = Some(Instant::now());
+            *self.findings.app_exit.lock() =
+                Some(AppExit { time: Instant::now(), bounds_unix_ms: BTreeMap::new() });
         }
         self.refresh_statuses().await;
         let deadline = Instant::now() + DECISION_TIMEOUT;

@@ -1,0 +1,24 @@
+"""Findings on requests that follow a report of the app's exit."""
+
+import json
+import signal
+import time
+
+from harness.conditions import require_setup, wait_until
+from harness.processes import send_signal
+
+
+def test_slow_inquiry_hides_abandoned_write_after_final_query(network):
+    """The stop delays the inquiry that collects the lost write for longer than that write followed the exit."""
+    network.inject_fault("lose_response", count=1)
+    network.call_control("/v1/findings?final=true").require_body()
+    time.sleep(0.1)
+    require_setup(network.write_records(key="bet").status == 0, "the write got a response")
+    send_signal([network.get_pid()], signal.SIGSTOP)
+    time.sleep(3)
+    send_signal([network.get_pid()], signal.SIGCONT)
+    is_listed = wait_until(lambda: network.call_control("/v1/findings").require_body()["findings"], 30)
+    require_setup(is_listed, "the write was not listed as abandoned")
+    network.stop_nodes()
+    [path] = network.directory.rglob("findings.json")
+    assert json.loads(path.read_text())["finding_counts"] == {"abandoned_write": 1}
