@@ -263,6 +263,21 @@ def test_integers_of_any_length_survive_encoding() -> None:
         assert parse_json(encode_json(value)) == value
 
 
+@pytest.mark.parametrize("key", [True, False, None, 1.5, 7, 'é"'])
+def test_long_integer_changes_no_key(key: object) -> None:
+    assert parse_json(encode_json({key: 10**5000})).keys() == parse_json(encode_json({key: 1})).keys()
+
+
+def test_long_integer_is_a_valid_key() -> None:
+    assert parse_json(encode_json({10**5000: 1})) == {"1" + "0" * 5000: 1}
+
+
+@pytest.mark.parametrize(("key", "error_type"), [((1, 2), TypeError), (float("nan"), ValueError)])
+def test_long_integer_admits_no_invalid_key(key: object, error_type: type[Exception]) -> None:
+    with pytest.raises(error_type):
+        encode_json({"first": 10**5000, key: 1})
+
+
 def test_invalid_arguments_are_refused_at_once() -> None:
     with pytest.raises(ValueError, match="url='localhost:80'"):
         Client("localhost:80")

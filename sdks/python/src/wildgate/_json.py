@@ -28,6 +28,14 @@ def parse_json(text: str | bytes) -> Any:
         return json.loads(text, parse_int=_parse_integer)
 
 
+def _encode_key(key: object) -> str:
+    if isinstance(key, str):
+        return _encode_text(key)
+    if key is None or isinstance(key, int | float):
+        return f'"{_encode_text(key)}"'
+    raise TypeError(f"keys must be str, int, float, bool or None, not {type(key).__name__}")
+
+
 def _encode_text(value: object) -> str:
     try:
         return _ENCODER.encode(value)
@@ -35,7 +43,7 @@ def _encode_text(value: object) -> str:
         if "integer string conversion" not in str(error):
             raise
     if isinstance(value, dict):
-        return "{" + ",".join(f"{_encode_text(str(key))}:{_encode_text(item)}" for key, item in value.items()) + "}"
+        return "{" + ",".join(f"{_encode_key(key)}:{_encode_text(item)}" for key, item in value.items()) + "}"
     if isinstance(value, list | tuple):
         return "[" + ",".join(map(_encode_text, value)) + "]"
     assert isinstance(value, int)
