@@ -3,6 +3,7 @@
 import itertools
 import json
 import shutil
+import signal
 import subprocess
 import time
 
@@ -10,7 +11,7 @@ import pytest
 
 import wildgate
 from harness.conditions import map_concurrently, repeat_in_background, require_setup, wait_until
-from harness.processes import BINARY, run_process, start_process
+from harness.processes import BINARY, kill_at_exit, run_process, send_signal, start_process
 from harness.records import build_bet
 
 
@@ -190,6 +191,26 @@ def test_audit_reports_read_error_as_loss(start_network, tmp_path):
         if "INJECTED" in trace_path.read_text():
             exit_codes.add(result.returncode)
     assert exit_codes == {2}
+
+
+@pytest.mark.needs("strace")
+def test_audit_during_resume_reports_loss(start_network, tmp_path):
+    """strace stops the audit when it opens the last validator's log. Every batch needs the shards of two logs."""
+    network = start_network("data_shards = 2")
+    network.save_records()
+    network.stop_nodes()
+    (trace_path := tmp_path / "strace.log").touch()
+    log_path = network.directory / "validators/3/chain.log"
+    prefix = ["strace", "-D", "-f", "-E", "RAYON_NUM_THREADS=1", "-o", trace_path, "-P", log_path]
+    command = [*prefix, "-e", "inject=openat:signal=SIGSTOP:when=1", *network.build_command("audit")]
+    with start_process(*command) as audit, kill_at_exit(audit.pid):
+        require_setup(wait_until(lambda: "stopped by SIGSTOP" in trace_path.read_text(), 60), "the audit did not stop")
+        network.start_nodes()
+        network.save_values(range(5))
+        network.require_command("status", "--wait", "60s")
+        send_signal([audit.pid], signal.SIGCONT)
+        output = audit.communicate(timeout=120)[0]
+    assert audit.returncode == 0, output
 
 
 def test_export_replaces_redirected_output(network, tmp_path):

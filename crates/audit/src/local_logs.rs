@@ -232,9 +232,8 @@ impl LocalLogs {
             receipt_height: Height(0),
             is_running_copy,
         };
-        if descriptor.supervisor_pid.is_some() {
-            local_logs.reopen_shorter_logs(data_dir);
-        }
+        // A network that `descriptor` describes as stopped may have resumed since.
+        local_logs.reopen_shorter_logs(data_dir);
         Ok(local_logs)
     }
 
