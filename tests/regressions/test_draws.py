@@ -588,6 +588,23 @@ def test_foreign_draw_pending_after_restart(start_network):
     assert json.loads(network.run_command("audit", "--json").stdout)["draws"]["pending_count"] == 0
 
 
+def test_rolled_back_gateway_leaves_draw_pending(start_network):
+    """Gateway 2 keeps no full copy. Its observer has seen the draw, so only the loss of the payload remains."""
+    network = start_network('gateways = 3\nbeacon_period = "1s"')
+    stall_id = network.inject_fault("beacon_stall")
+    position = network.save_draw("hand")
+    last_round = network.get_draw(position)["round"] + 12
+    require_setup(wait_until(lambda: network.get_status(index=2)["next_draw_round"] > last_round, 90), "no progress")
+    network.require_command("findings")
+    crash_id = network.inject_fault("gateway_crash", gateways=[2])
+    (network.directory / "gateways/2/chain.log").unlink()
+    network.end_fault(crash_id)
+    require_setup(network.retry_write(index=2).status == 200, "gateway 2 saves no write")
+    network.inject_fault("gateway_crash", gateways=[0, 1])
+    network.end_fault(stall_id)
+    assert network.get_draw(position, wait_s=40, role="validators")["status"] == "ready"
+
+
 def test_pending_draw_is_slow_after_resume(start_network):
     network = start_network("gateways = 30")
     record = build_draw("draw-1", network.get_status(index=29)["next_draw_round"] + 1)

@@ -1,0 +1,10 @@
+# A gateway that had lost its log left another writer's draw pending
+
+- **Found by:** the model tester `records`. 0.3.0 has it too.
+- **How it showed:** Gateway 0 saved a draw during a beacon outage. Gateway 2 restarted after a rollback or without `chain.log`, and gateways 0 and 1 crashed.
+  After the outage the draw stayed pending on validators and in exports, until a client read it from gateway 2.
+- **Cause:** The scan for stored rounds skips a block without a payload, because its fetch requests the rounds. Only gateways 0 and 1 fetch without a reader,
+  and the observer fetches no draw that it has already seen.
+- **Fix:** Once a gateway is ready, it fetches the blocks with draws that its log lacks, newest first and one at a time, and retries those that fail.
+- **Cost:** One more background pass over the log per start, and each gateway stores those blocks.
+- **Test:** `test_rolled_back_gateway_leaves_draw_pending`.
