@@ -183,6 +183,20 @@ def test_refused_retry_is_abandoned_write(run):
     assert wait_until(lambda: "abandoned_write" in run.run_command("findings").stdout, 60)
 
 
+@pytest.mark.open_bug("the abandoned write is not reported")
+def test_outage_hides_abandoned_write(run):
+    run.lose_receipt(idempotency_key="lost")
+    pause_id = run.inject_fault("pause", validators=[0, 1])
+    crash_id = run.inject_fault("gateway_crash")
+    with repeat_in_background(lambda: run.write_records(key="lost", timeout_s=1), 0.3):
+        time.sleep(30)
+    run.end_fault(crash_id)
+    require_setup(wait_until(lambda: run.write_records(key="lost").status == 503, 30), "no retry got 503")
+    run.end_fault(pause_id)
+    time.sleep(20)
+    assert run.finish_run()["finding_counts"].get("abandoned_write") == 1, "the abandoned write is not reported"
+
+
 def test_crash_hides_refused_late_bet(start_run):
     run = start_run("gateways = 2")
     stall_id = run.inject_fault("beacon_stall")
